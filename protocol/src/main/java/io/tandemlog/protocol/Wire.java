@@ -1,0 +1,109 @@
+package io.tandemlog.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+
+/** Encodes and decodes the primitive types of the wire and disk formats. */
+public final class Wire {
+  private Wire() {}
+
+  /** Writes {@code value} as an unsigned LEB128 integer. */
+  public static void writeVarint(ByteBuf output, long value) {
+    while ((value & ~0x7FL) != 0) {
+      output.writeByte((int) value | 0x80);
+      value >>>= 7;
+    }
+    output.writeByte((int) value);
+  }
+
+  /** Returns the number of bytes that {@link #writeVarint} writes for {@code value}. */
+  public static int getVarintSize(long value) {
+    return (70 - Long.numberOfLeadingZeros(value | 1)) / 7;
+  }
+
+  public static long readVarint(ByteBuf input) {
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      byte next = input.readByte();
+      value |= (long) (next & 0x7F) << shift;
+      if (next >= 0) {
+        return value;
+      }
+    }
+    throw new MalformedFrameException("varint is longer than 10 bytes");
+  }
+
+  /** Reads a varint that must fit a non-negative {@code int}. */
+  public static int readVarintAsInt(ByteBuf input) {
+    long value = readVarint(input);
+    if (value < 0 || value > Integer.MAX_VALUE) {
+      throw new MalformedFrameException(
+          "varint " + Long.toUnsignedString(value) + " exceeds 2^31-1");
+    }
+    return (int) value;
+  }
+
+  /** Reads a byte length or an element count, which cannot exceed the remaining bytes. */
+  public static int readLength(ByteBuf input) {
+    int length = readVarintAsInt(input);
+    if (length > input.readableBytes()) {
+      throw new MalformedFrameException(
+          "length " + length + " exceeds the " + input.readableBytes() + " remaining bytes");
+    }
+    return length;
+  }
+
+  public static void writeBytes(ByteBuf output, byte[] value) {
+    writeVarint(output, value.length);
+    output.writeBytes(value);
+  }
+
+  public static byte[] readBytes(ByteBuf input) {
+    byte[] value = new byte[readLength(input)];
+    input.readBytes(value);
+    return value;
+  }
+
+  public static void skipBytes(ByteBuf input) {
+    input.skipBytes(readLength(input));
+  }
+
+  public static void writeString(ByteBuf output, String value) {
+    writeBytes(output, value.getBytes(UTF_8));
+  }
+
+  public static String readString(ByteBuf input) {
+    return new String(readBytes(input), UTF_8);
+  }
+
+  /** Writes a count and then each value as a varint. */
+  public static void writeVarints(ByteBuf output, long[] values) {
+    writeVarint(output, values.length);
+    for (long value : values) {
+      writeVarint(output, value);
+    }
+  }
+
+  public static long[] readVarints(ByteBuf input) {
+    long[] values = new long[readLength(input)];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = readVarint(input);
+    }
+    return values;
+  }
+
+  /** Starts a frame, and returns the index that {@link #endFrame} needs. */
+  public static int beginFrame(ByteBuf output, int frameType) {
+    int startIndex = output.writerIndex();
+    output.writeInt(0).writeByte(frameType);
+    return startIndex;
+  }
+
+  /** Completes the frame that starts at {@code startIndex}, and returns its length field. */
+  public static int endFrame(ByteBuf output, int startIndex) {
+    int length = output.writerIndex() - startIndex - Integer.BYTES;
+    output.setInt(startIndex, length);
+    return length;
+  }
+}

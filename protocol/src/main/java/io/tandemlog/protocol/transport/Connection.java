@@ -1,0 +1,26 @@
+package io.tandemlog.protocol.transport;
+
+import io.netty.buffer.ByteBuf;
+
+/** An ordered byte stream of frames. All methods are called on the loop that owns it. */
+public interface Connection {
+  /** Sends {@code bytes}, and releases the buffer. After a close the bytes are dropped. */
+  void write(ByteBuf bytes);
+
+  /** Returns false while unsent output exceeds its limit. {@code onWritable} follows. */
+  boolean isWritable();
+
+  /** Sets the highest accepted length field. It starts at 64 KiB, which covers a handshake. */
+  void setMaxFrameBytes(int maxFrameBytes);
+
+  /** Stops or resumes reading from the socket. Frames that were already read may still arrive. */
+  void setReading(boolean isReading);
+
+  /** Directs later events to {@code handler}, without an {@code onOpen} call. */
+  void setHandler(ConnectionHandler handler);
+
+  /** Closes after a best-effort flush. No frame arrives afterwards; {@code onClosed} follows. */
+  void close();
+
+  String getRemoteAddress();
+}

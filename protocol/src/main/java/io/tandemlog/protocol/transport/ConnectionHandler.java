@@ -1,0 +1,22 @@
+package io.tandemlog.protocol.transport;
+
+import io.netty.buffer.ByteBuf;
+
+/** Receives the events of one {@link Connection} on its loop. */
+public interface ConnectionHandler {
+  void onOpen(Connection connection);
+
+  /** Handles one frame. {@code body} is valid until this returns, unless the handler retains it. */
+  void onFrame(int frameType, ByteBuf body);
+
+  /**
+   * Reports an invalid length field, or that {@link #onFrame} threw {@code MalformedFrameException}
+   * or read past the body. The handler may write a last frame; the connection then closes.
+   */
+  void onMalformedFrame(String description);
+
+  void onWritable();
+
+  /** The last event, delivered exactly once. */
+  void onClosed(String reason);
+}

@@ -1,0 +1,54 @@
+package io.tandemlog.server.core;
+
+import java.util.List;
+
+/** One loop's view of the cluster. It may be stale: safety never depends on it. */
+public interface ClusterView {
+  /** The node id that stands for no node. */
+  int NO_NODE = 0;
+
+  int getLocalNodeId();
+
+  long getClusterId();
+
+  int getPartitionCount();
+
+  /** Returns the median of this node's clock and its replica peers' clocks. */
+  long getClusterMicros();
+
+  /** Returns the node that leads the partition, or {@link #NO_NODE} if none is known to be up. */
+  int getLeader(int partitionId);
+
+  /** Returns false while this node is cut off from most of the cluster, or is stopping. */
+  boolean isAcceptingWrites();
+
+  /** Returns advertised addresses of live nodes for clients: at most 32, in random order. */
+  List<String> getGatewayAddresses();
+
+  /**
+   * Returns whether heartbeats from the node, a replica peer, are recent and show a working disk.
+   * For this node it returns whether its own disk works.
+   */
+  boolean isPeerAlive(int nodeId);
+
+  /** Tells {@code nodeId}, which sent a message for a partition not led here, what is known. */
+  void reportMisrouted(int nodeId, int partitionId);
+
+  void addListener(Listener listener);
+
+  /** Receives changes of the view. */
+  interface Listener {
+    /**
+     * The partition has a reachable leader, and earlier messages to or from the partition may have
+     * been lost: its term changed, or the session to its node was reset. A message that is sent to
+     * {@link #getLeader} is either handled by an active leader or followed by this call.
+     */
+    default void onRouteReset(int partitionId) {}
+
+    /** {@link #isPeerAlive} changed. */
+    default void onPeerLivenessChanged(int nodeId) {}
+
+    /** {@link #isAcceptingWrites} became false, so clients should move to another node. */
+    default void onWritesRefused() {}
+  }
+}

@@ -1,0 +1,13 @@
+package io.tandemlog.server.core;
+
+import io.tandemlog.storage.KeyValueStore;
+import io.tandemlog.storage.SharedLog;
+
+/** The services of one loop of a node that belongs to a cluster. */
+public record LoopContext(
+    NodeLoop loop,
+    Messenger messenger,
+    ClusterView cluster,
+    SharedLog log,
+    KeyValueStore store,
+    Counters counters) {}

@@ -1,0 +1,30 @@
+package io.tandemlog.server.data;
+
+import java.time.Duration;
+
+/**
+ * The settings of partitions and gateways. Byte and count budgets are for the whole node.
+ *
+ * @param retryWindow how long a transaction id can be sent again
+ * @param keyWindow how long an idempotency key is remembered
+ * @param admissionBytes the budget for transactions that the node's gateway has in flight
+ * @param cachedStreamCount how many streams without follows or changes stay in memory
+ * @param recentRecordCount how many index entries stay in memory before a checkpoint is requested
+ */
+public record DataSettings(
+    Duration retryWindow,
+    Duration keyWindow,
+    long admissionBytes,
+    int cachedStreamCount,
+    int recentRecordCount) {
+
+  /** Returns the defaults for a node whose maximum heap size is {@code heapBytes}. */
+  public static DataSettings createDefault(long heapBytes) {
+    return new DataSettings(
+        Duration.ofHours(1),
+        Duration.ofHours(24),
+        Math.min(heapBytes / 16, 32 << 20),
+        (int) Math.min(heapBytes / 1024, 4_000_000),
+        (int) Math.min(heapBytes / 256, 8_000_000));
+  }
+}

@@ -1,0 +1,45 @@
+package io.tandemlog.server.replication;
+
+import io.netty.buffer.ByteBuf;
+
+/**
+ * One Raft group's member on this node, as its {@link StateMachine} sees it.
+ *
+ * <p>An entry has two sections. Its operations stay in memory until they are applied. Its payload
+ * is only in the shared log, where the state machine addresses it by position.
+ */
+public interface Replica {
+  int getGroupId();
+
+  long getTerm();
+
+  long getAppliedIndex();
+
+  /** Returns whether {@link #propose} would accept an entry now, as far as is known. */
+  boolean canPropose();
+
+  /**
+   * Appends one entry, a copy of the readable bytes of both buffers, and starts to replicate it.
+   * Returns false if this is not an active leader, or if the log's buffer or the window of
+   * uncommitted entries is full or leadership is being transferred; {@link
+   * StateMachine#onProposeReady} or {@link StateMachine#onLeaderStop} then follows. An accepted
+   * entry is applied here unless {@code onLeaderStop} comes first. Never applies before it returns.
+   */
+  boolean propose(ByteBuf operations, ByteBuf payload);
+
+  /**
+   * Runs {@code callback} once a majority has confirmed this leadership after the call, and every
+   * entry that was committed before the call is applied. It is dropped if leadership ends first.
+   * Calls share confirmation rounds.
+   */
+  void confirmLeadership(Runnable callback);
+
+  /** Resumes applying after {@link StateMachine#apply} returned false. */
+  void resumeApply();
+
+  /** Requests a checkpoint of this group soon, because its state machine holds too much memory. */
+  void requestCheckpoint();
+
+  /** Returns the node ids of the group's other voters. */
+  int[] getPeerVoters();
+}

@@ -1,0 +1,72 @@
+package io.tandemlog.server.replication;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.storage.KeyValueReader;
+import io.tandemlog.storage.KeyValueStore;
+import io.tandemlog.storage.SharedLog;
+import java.util.function.Function;
+
+/** The replicated state of one Raft group. Called only on the group's loop. */
+public interface StateMachine {
+  /** Announces an entry that will probably be applied soon, so that its state can be loaded. */
+  default void prefetch(byte[] operations) {}
+
+  /**
+   * Applies a committed entry. Raft's own entries are not passed, so indexes have gaps. Returns
+   * false, with nothing changed, if it must first load state: it then calls {@link
+   * Replica#resumeApply}, and gets the same entry again.
+   *
+   * @param payloadPosition the position of the entry's payload in this node's shared log
+   */
+  boolean apply(long index, byte[] operations, long payloadPosition);
+
+  /** This replica is the active leader: it has applied every entry of earlier terms. */
+  void onLeaderStart();
+
+  void onLeaderStop();
+
+  /** A proposal that was refused may now succeed. */
+  void onProposeReady();
+
+  /** Captures the state at the applied index. At most one checkpoint is in progress. */
+  Checkpoint startCheckpoint();
+
+  /** This replica was removed or is being replaced. No call follows. */
+  default void close() {}
+
+  /** State that is on its way to the store. */
+  interface Checkpoint {
+    /** Writes the state, on a worker. The batch also records the applied index. */
+    void write(KeyValueStore.Batch batch);
+
+    /** Runs on the loop once the write is visible in the store. */
+    void onWritten();
+  }
+
+  /** Creates state machines and copies their stored state between nodes. Runs on workers. */
+  interface Factory {
+    /** Reads the group's last checkpoint, if any, and returns a constructor to call on the loop. */
+    Function<Replica, StateMachine> load(int groupId, KeyValueReader store);
+
+    /** Starts to export the checkpoint in {@code store} with the log data that it refers to. */
+    SnapshotExporter openExporter(int groupId, KeyValueReader store, SharedLog log);
+
+    /** Starts to import a snapshot into the group's empty tables. */
+    SnapshotImporter openImporter(int groupId);
+  }
+
+  /** Produces the chunks of a snapshot in order. */
+  interface SnapshotExporter {
+    /** Appends the next chunk, about {@code targetBytes} long. Returns false after the last one. */
+    boolean exportChunk(int targetBytes, ByteBuf output);
+  }
+
+  /** Consumes the chunks of a snapshot in order. */
+  interface SnapshotImporter {
+    /**
+     * Stores one chunk, which the caller has appended to the shared log at {@code chunkPosition},
+     * so that index entries can refer to the records in it.
+     */
+    void importChunk(ByteBuf chunk, long chunkPosition, KeyValueStore.Batch batch);
+  }
+}

@@ -1,0 +1,36 @@
+package io.tandemlog.storage;
+
+import java.util.function.Consumer;
+
+/**
+ * An ordered map of byte strings (unsigned lexicographic order). All methods block, are
+ * thread-safe, and throw {@link CorruptionException} on damaged data.
+ *
+ * <p>A write is atomic and visible at once, but durable only after {@link #flush}. A crash keeps a
+ * prefix of the writes, which includes all those that were flushed.
+ */
+public interface KeyValueStore extends KeyValueReader {
+  /** Applies the changes that {@code writer} makes as one atomic write. */
+  void write(Consumer<Batch> writer);
+
+  void flush();
+
+  /** Returns a view of the current contents, which the caller closes. Does not block. */
+  Snapshot openSnapshot();
+
+  /** The changes of one write, applied in order. */
+  interface Batch {
+    void put(byte[] key, byte[] value);
+
+    void delete(byte[] key);
+
+    /** Deletes the keys from {@code startKey} (inclusive) to {@code endKey} (exclusive). */
+    void deleteRange(byte[] startKey, byte[] endKey);
+  }
+
+  /** An immutable view of the store. */
+  interface Snapshot extends KeyValueReader, AutoCloseable {
+    @Override
+    void close();
+  }
+}

@@ -1,0 +1,76 @@
+package io.tandemlog.storage;
+
+import io.netty.buffer.ByteBuf;
+
+/**
+ * A node's append-only log, shared by all its Raft groups. All methods are thread-safe.
+ *
+ * <p>A position is a byte address that is never reused for other synced data. Byte {@code k} of a
+ * record appended at position {@code p} has position {@code p + k}, so callers can address any
+ * range inside a record. Recent bytes are served from the memory that they were written from.
+ */
+public interface SharedLog {
+  /** The result of {@link #append} when unsynced data fills the buffer. */
+  long BUFFER_FULL = -1;
+
+  /** The largest record: the largest transaction plus its metadata. */
+  int MAX_RECORD_BYTES = 24 << 20;
+
+  /**
+   * Appends one record, the readable bytes of {@code parts} in order, without blocking or changing
+   * their indexes. Returns its position, or {@link #BUFFER_FULL}: retry after the next sync.
+   */
+  long append(ByteBuf... parts);
+
+  /** Requests a group commit of everything appended so far. A loop calls it once per iteration. */
+  void requestSync();
+
+  /** Returns the position below which every record is durable. */
+  long getSyncedPosition();
+
+  /** Returns a position above all appended records and at or below all later ones. */
+  long getEndPosition();
+
+  /** Returns the lowest position that is still stored. */
+  long getStartPosition();
+
+  /** Adds a listener that runs on the writer's thread after each group commit. */
+  void addSyncListener(Runnable listener);
+
+  /** Appends the range to {@code output} if it is in memory, synced or not. Does not block. */
+  boolean readCached(long position, int length, ByteBuf output);
+
+  /**
+   * Appends the range to {@code output}, from memory or disk. Blocks. Returns false if the range
+   * was released. The caller verifies its own checksum of the range.
+   */
+  boolean read(long position, int length, ByteBuf output);
+
+  /**
+   * Reads the whole record at {@code position}, as {@link #read} does, and verifies its checksum.
+   *
+   * @throws CorruptionException if the checksum does not match
+   */
+  boolean readRecord(long position, int length, ByteBuf output);
+
+  /**
+   * Passes each intact record at or after {@code fromPosition} to {@code visitor}, discards a torn
+   * tail, syncs what remains and enables appends. Blocks; called once, before any append.
+   *
+   * @param fromPosition 0, a record's position or an earlier value of {@link #getEndPosition} that
+   *     was synced
+   * @throws CorruptionException if data that had been synced is damaged or missing
+   */
+  void recover(long fromPosition, RecordVisitor visitor);
+
+  /** Allows the segments wholly below {@code position} to be recycled. Blocks. */
+  void releaseBefore(long position);
+
+  /** Returns whether free disk space is below the reserve, so that new payloads must be refused. */
+  boolean isNearlyFull();
+
+  /** Receives records during recovery. {@code record} is valid until the call returns. */
+  interface RecordVisitor {
+    void visitRecord(long position, ByteBuf record);
+  }
+}
