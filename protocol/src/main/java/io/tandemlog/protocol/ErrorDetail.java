@@ -15,6 +15,25 @@ public record ErrorDetail(
     return new ErrorDetail(code, message, "", "", 0);
   }
 
+  /** Returns the error for a {@code quantity}, such as "record count", that is past its limit. */
+  public static ErrorDetail ofLimit(String quantity, long actualValue, long limit) {
+    String message = quantity + " is " + actualValue + ", which exceeds the limit of " + limit;
+    return new ErrorDetail(ErrorCode.LIMIT_EXCEEDED, message, "", "", actualValue);
+  }
+
+  /** Returns the error for an {@code offset} below the stream's {@code firstOffset}. */
+  public static ErrorDetail ofTrimmed(String stream, long offset, long firstOffset) {
+    String message =
+        "offset " + offset + " of stream \"" + stream + "\" is trimmed; the first offset is ";
+    return new ErrorDetail(
+        ErrorCode.OFFSET_TRIMMED, message + firstOffset, stream, "", firstOffset);
+  }
+
+  public static ErrorDetail ofDeleted(String stream) {
+    return new ErrorDetail(
+        ErrorCode.STREAM_DELETED, "stream \"" + stream + "\" is deleted", stream, "", 0);
+  }
+
   public static ErrorDetail read(ByteBuf input) {
     return new ErrorDetail(
         ErrorCode.fromWireCode(Wire.readVarintAsInt(input)),

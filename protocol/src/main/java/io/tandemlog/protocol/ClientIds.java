@@ -1,0 +1,20 @@
+package io.tandemlog.protocol;
+
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+
+/** Derives client ids. Records show the id to readers, but only its owner knows the identity. */
+public final class ClientIds {
+  public static final int IDENTITY_BYTES = 16;
+
+  private ClientIds() {}
+
+  public static long deriveClientId(byte[] identity) {
+    try {
+      return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(identity)).getLong();
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK is required to provide SHA-256", e);
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package io.tandemlog.protocol;
+
+import io.netty.buffer.ByteBuf;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** A stream's offsets and cursors. A stream with no record has both offsets at 0. */
+public record StreamState(
+    long firstOffset, long nextOffset, boolean isDeleted, Map<String, Long> cursors) {
+
+  public static StreamState read(ByteBuf input) {
+    long firstOffset = Wire.readVarint(input);
+    long nextOffset = Wire.readVarint(input);
+    boolean isDeleted = input.readBoolean();
+    int cursorCount = Wire.readLength(input);
+    Map<String, Long> cursors = cursorCount == 0 ? Map.of() : new TreeMap<>();
+    for (int i = 0; i < cursorCount; i++) {
+      cursors.put(Wire.readString(input), input.readLong());
+    }
+    return new StreamState(firstOffset, nextOffset, isDeleted, cursors);
+  }
+
+  public void write(ByteBuf output) {
+    Wire.writeVarint(output, firstOffset);
+    Wire.writeVarint(output, nextOffset);
+    output.writeBoolean(isDeleted);
+    Wire.writeVarint(output, cursors.size());
+    cursors.forEach(
+        (name, value) -> {
+          Wire.writeString(output, name);
+          output.writeLong(value);
+        });
+  }
+
+  /** Returns the offset at which a follow or read with this {@link StartKind} starts. */
+  public long resolveStart(int startKind, long startValue, String cursorName) {
+    return switch (startKind) {
+      case StartKind.OFFSET -> startValue;
+      case StartKind.EARLIEST -> firstOffset;
+      case StartKind.TAIL -> nextOffset;
+      case StartKind.LAST -> Math.max(firstOffset, nextOffset - startValue);
+      case StartKind.CURSOR -> cursors.getOrDefault(cursorName, 0L);
+      default -> throw new IllegalArgumentException("unknown startKind " + startKind);
+    };
+  }
+}
