@@ -1,0 +1,54 @@
+package io.tandemlog.client;
+
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.MalformedFrameException;
+import org.jspecify.annotations.Nullable;
+
+/** A transaction's immutable content: the end of its COMMIT frame, or why it is invalid. */
+final class EncodedTransaction {
+  final String sender;
+
+  /** The fields from {@code key} to {@code streams}; empty if {@link #error} is set. */
+  final byte[] body;
+
+  final @Nullable ErrorDetail error;
+  final boolean isOrdered;
+  final boolean isKeyed;
+
+  /** Whether it has an expected offset or a cursor, which clash with an unfinished predecessor. */
+  final boolean isConditional;
+
+  final int streamCount;
+
+  /** For each append, its stream's index times 2^16 plus its index among that stream's records. */
+  private final int[] appendLocations;
+
+  EncodedTransaction(
+      TransactionEncoder source, byte[] body, int[] appendLocations, @Nullable ErrorDetail error) {
+    this.sender = source.getSender();
+    this.body = body;
+    this.error = error;
+    this.isOrdered = source.isOrdered;
+    this.isKeyed = source.key != null;
+    this.isConditional = source.isConditional();
+    this.streamCount = source.getStreamCount();
+    this.appendLocations = appendLocations;
+  }
+
+  String sender() {
+    return sender;
+  }
+
+  /** Converts a COMMIT_RESULT's offsets, one per stream, to one per append. */
+  long[] toAppendOffsets(long[] streamOffsets) {
+    if (streamOffsets.length != streamCount) {
+      throw new MalformedFrameException(
+          "COMMIT_RESULT has " + streamOffsets.length + " offsets for " + streamCount + " streams");
+    }
+    long[] offsets = new long[appendLocations.length];
+    for (int i = 0; i < offsets.length; i++) {
+      offsets[i] = streamOffsets[appendLocations[i] >>> 16] + (appendLocations[i] & 0xFFFF);
+    }
+    return offsets;
+  }
+}

@@ -1,0 +1,16 @@
+package io.tandemlog.client;
+
+/** An open follow of one stream. It resumes by itself after a reconnect. Thread-safe. */
+public interface Follow extends AutoCloseable {
+  String getStream();
+
+  /** Returns the offset after the last record passed to the handler, or -1 before it has opened. */
+  long getNextOffset();
+
+  /** Adds to the demand of a follow opened {@link FollowOptions#withManualDemand}. */
+  void request(long recordCount);
+
+  /** Ends the follow without an event. A handler call that has already begun still completes. */
+  @Override
+  void close();
+}

@@ -1,0 +1,39 @@
+package io.tandemlog.client;
+
+import io.tandemlog.protocol.ErrorCode;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Receives the records and events of follows.
+ *
+ * <p>The calls for one follow are made one at a time, in order. Calls for different follows may be
+ * concurrent. A call may block, which stalls only its follow. If it throws, the follow ends with
+ * {@link #onError}.
+ */
+@FunctionalInterface
+public interface FollowHandler {
+  void onRecord(StreamRecord record);
+
+  /** Reports the offset of the follow's first record. Called once, before any record. */
+  default void onOpened(String stream, long offset) {}
+
+  /** Reports that the follow has reached the tail for the first time. Called once. */
+  default void onCaughtUp(String stream) {}
+
+  /** Ends the follow, because its next offset is below {@code firstOffset}. */
+  default void onTrimmed(String stream, long firstOffset, TandemException error) {
+    onError(stream, error);
+  }
+
+  /** Ends the follow, because its stream is deleted. */
+  default void onDeleted(String stream, TandemException error) {
+    onError(stream, error);
+  }
+
+  /** Ends the follow for any other reason, except {@link Follow#close}. */
+  default void onError(String stream, TandemException error) {
+    if (error.getCode() != ErrorCode.CLIENT_CLOSED) {
+      LoggerFactory.getLogger(FollowHandler.class).warn("follow of \"{}\" ended", stream, error);
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package io.tandemlog.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.Names;
+import org.jspecify.annotations.Nullable;
+
+/** Applies {@link Names} to strings, whose unpaired surrogates would silently encode as "?". */
+final class NameChecks {
+  private NameChecks() {}
+
+  static @Nullable ErrorDetail checkStreamName(String name) {
+    ErrorDetail error = checkSurrogates("stream name", name);
+    return error != null ? error : Names.checkStreamName(name.getBytes(UTF_8));
+  }
+
+  static @Nullable ErrorDetail checkName(String kind, String name) {
+    ErrorDetail error = checkSurrogates(kind, name);
+    return error != null ? error : Names.checkName(kind, name.getBytes(UTF_8));
+  }
+
+  private static @Nullable ErrorDetail checkSurrogates(String kind, String name) {
+    for (int index = 0; index < name.length(); ) {
+      int codePoint = name.codePointAt(index);
+      if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
+        return ErrorDetail.of(
+            ErrorCode.INVALID_REQUEST, kind + " has an unpaired surrogate at index " + index);
+      }
+      index += Character.charCount(codePoint);
+    }
+    return null;
+  }
+}

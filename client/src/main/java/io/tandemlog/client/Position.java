@@ -1,0 +1,85 @@
+package io.tandemlog.client;
+
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.StartKind;
+
+/** Where a follow or a read starts. */
+public final class Position {
+  private static final Position EARLIEST = new Position(StartKind.EARLIEST, 0, "");
+  private static final Position TAIL = new Position(StartKind.TAIL, 0, "");
+
+  final int kind;
+  final long value;
+  final String cursorName;
+
+  private Position(int kind, long value, String cursorName) {
+    this.kind = kind;
+    this.value = value;
+    this.cursorName = cursorName;
+  }
+
+  /** Starts at {@code offset}. A follow past the tail waits, and a trimmed offset is an error. */
+  public static Position offset(long offset) {
+    ClientBuilder.checkAtLeast("offset", offset, 0);
+    return new Position(StartKind.OFFSET, offset, "");
+  }
+
+  /** Starts at the first offset that is not trimmed. */
+  public static Position earliest() {
+    return EARLIEST;
+  }
+
+  /** Starts after the last record. */
+  public static Position tail() {
+    return TAIL;
+  }
+
+  /** Starts with the last {@code recordCount} records, or all of them if there are fewer. */
+  public static Position last(long recordCount) {
+    ClientBuilder.checkAtLeast("recordCount", recordCount, 0);
+    return new Position(StartKind.LAST, recordCount, "");
+  }
+
+  /** Starts at the offset that is the value of the stream's cursor {@code name}. */
+  public static Position cursor(String name) {
+    ErrorDetail error = NameChecks.checkName("cursor name", name);
+    if (error != null) {
+      throw new IllegalArgumentException(error.message());
+    }
+    return new Position(StartKind.CURSOR, 0, name);
+  }
+
+  /**
+   * Parses an offset, {@code earliest}, {@code tail}, {@code last:N} or {@code cursor:NAME}.
+   *
+   * @throws IllegalArgumentException if {@code text} is none of these
+   */
+  public static Position parse(String text) {
+    if (text.equals("earliest")) {
+      return EARLIEST;
+    } else if (text.equals("tail")) {
+      return TAIL;
+    } else if (text.startsWith("cursor:")) {
+      return cursor(text.substring("cursor:".length()));
+    }
+    try {
+      return text.startsWith("last:")
+          ? last(Long.parseLong(text.substring("last:".length())))
+          : offset(Long.parseLong(text));
+    } catch (NumberFormatException e) {
+      throw new IllegalArgumentException(
+          "position \"" + text + "\" is not an offset, earliest, tail, last:N or cursor:NAME", e);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return switch (kind) {
+      case StartKind.EARLIEST -> "earliest";
+      case StartKind.TAIL -> "tail";
+      case StartKind.LAST -> "last:" + value;
+      case StartKind.CURSOR -> "cursor:" + cursorName;
+      default -> Long.toString(value);
+    };
+  }
+}

@@ -1,0 +1,108 @@
+package io.tandemlog.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.Wire;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** A committed record. */
+public final class StreamRecord {
+  private static final byte[] EMPTY = new byte[0];
+
+  private final String stream;
+  private final long offset;
+  private final long timestamp;
+  private final long clientId;
+  private final long sequence;
+  private final byte[] sender;
+  private final byte[] headers;
+  private final int dataLength;
+  private final byte[] data;
+
+  /** Decodes the fields of a RECORD frame that follow {@code offset}. */
+  StreamRecord(String stream, long offset, ByteBuf input, boolean isHeadersOnly) {
+    this.stream = stream;
+    this.offset = offset;
+    timestamp = input.readLong();
+    clientId = input.readLong();
+    sequence = Wire.readVarint(input);
+    sender = Wire.readBytes(input);
+    headers = readArray(input, Wire.readLength(input));
+    dataLength = isHeadersOnly ? Wire.readVarintAsInt(input) : Wire.readLength(input);
+    data = readArray(input, isHeadersOnly ? 0 : dataLength);
+  }
+
+  private static byte[] readArray(ByteBuf input, int length) {
+    byte[] value = length == 0 ? EMPTY : new byte[length];
+    input.readBytes(value);
+    return value;
+  }
+
+  public String getStream() {
+    return stream;
+  }
+
+  public long getOffset() {
+    return offset;
+  }
+
+  /** Returns the commit timestamp, in microseconds of cluster time. */
+  public long getTimestamp() {
+    return timestamp;
+  }
+
+  /** Returns the first half of the transaction id. */
+  public long getClientId() {
+    return clientId;
+  }
+
+  /** Returns the second half of the transaction id. */
+  public long getSequence() {
+    return sequence;
+  }
+
+  /** Returns the transaction id as text: the client id in hexadecimal, "-" and the sequence. */
+  public String getTransactionId() {
+    return java.util.HexFormat.of().toHexDigits(clientId) + "-" + sequence;
+  }
+
+  public String getSender() {
+    return new String(sender, UTF_8);
+  }
+
+  /** Decodes and returns the headers, sorted by name. */
+  public Map<String, String> getHeaders() {
+    if (headers.length == 0) {
+      return Map.of();
+    }
+    Map<String, String> decoded = new LinkedHashMap<>();
+    for (ByteBuf input = Unpooled.wrappedBuffer(headers); input.isReadable(); ) {
+      decoded.put(Wire.readString(input), Wire.readString(input));
+    }
+    return decoded;
+  }
+
+  /** Returns the data without copying it. It is empty if the follow asked for headers only. */
+  public byte[] getData() {
+    return data;
+  }
+
+  /** Returns the data decoded as UTF-8. */
+  public String getText() {
+    return new String(data, UTF_8);
+  }
+
+  /** Returns the length of the stored data, also if the follow asked for headers only. */
+  public int getDataLength() {
+    return dataLength;
+  }
+
+  @Override
+  public String toString() {
+    return "StreamRecord[stream=%s, offset=%d, timestamp=%d, dataLength=%d]"
+        .formatted(stream, offset, timestamp, dataLength);
+  }
+}

@@ -1,0 +1,4 @@
+package io.tandemlog.client;
+
+/** One entry of a stream listing. */
+public record StreamSummary(String name, long firstOffset, long nextOffset) {}

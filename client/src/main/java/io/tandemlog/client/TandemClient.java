@@ -1,0 +1,138 @@
+package io.tandemlog.client;
+
+import io.tandemlog.protocol.StreamState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Flow;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A thread-safe client with one connection, shared by all agents of a process.
+ *
+ * <p>Futures fail with {@link TandemException}. Handlers and completions run on the handler
+ * executor, never on the I/O thread. Only the methods that say so block.
+ */
+public interface TandemClient extends AutoCloseable {
+  /**
+   * Blocks until a client with default settings is connected to an initialized cluster.
+   *
+   * @param servers {@code HOST:PORT[,HOST:PORT...]}; one address is enough to find the rest
+   * @throws TandemException if no server accepts the connection within the connect timeout
+   */
+  static TandemClient connect(String servers) {
+    return builder().servers(servers).connect();
+  }
+
+  static ClientBuilder builder() {
+    return new ClientBuilder();
+  }
+
+  /** Returns the first half of this client's transaction ids. */
+  long getClientId();
+
+  /** Returns the address of the current gateway, or null while the client is not connected. */
+  @Nullable String getGatewayAddress();
+
+  /** Completes once the client is connected, or fails after the connect timeout. */
+  CompletableFuture<Void> whenConnected();
+
+  /** Commits with the default timeout; see {@link #commit(Transaction, Duration)}. */
+  CompletableFuture<CommitResult> commit(Transaction transaction);
+
+  /**
+   * Commits {@code transaction}, and retries until {@code timeout} has passed.
+   *
+   * <p>One {@link Transaction} object commits at most once. Passing it again is a retry: it waits
+   * for the pending attempt, repeats the result, or starts again after a definite failure. If the
+   * submission buffer is full, the future fails at once with the retryable {@code OVERLOADED}.
+   */
+  CompletableFuture<CommitResult> commit(Transaction transaction, Duration timeout);
+
+  /** Like {@link #commit(Transaction)}, but blocks while the submission buffer is full. */
+  CompletableFuture<CommitResult> commitWhenWritable(Transaction transaction)
+      throws InterruptedException;
+
+  /** Returns whether the submission buffer is below its limit. */
+  boolean isWritable();
+
+  /** Completes once the submission buffer is below its limit, or the client is closed. */
+  CompletableFuture<Void> whenWritable();
+
+  /** Follows {@code stream} from {@code offset}, with automatic demand. */
+  default Follow follow(String stream, long offset, FollowHandler handler) {
+    return follow(stream, FollowOptions.from(Position.offset(offset)), handler);
+  }
+
+  /** Follows {@code stream}. An invalid name is reported to {@link FollowHandler#onError}. */
+  Follow follow(String stream, FollowOptions options, FollowHandler handler);
+
+  /** Returns an empty set of follows that share {@code handler}. */
+  FollowSet createFollowSet(FollowHandler handler);
+
+  /**
+   * Returns a publisher that opens one follow per subscriber. It completes if the stream is
+   * deleted, and fails with {@code OFFSET_TRIMMED} if its next offset is trimmed.
+   */
+  Flow.Publisher<StreamRecord> createPublisher(String stream, FollowOptions options);
+
+  /** Returns a blocking iterator over a new follow of {@code stream}. */
+  RecordIterator createIterator(String stream, FollowOptions options);
+
+  /**
+   * Passes one snapshot of {@code streams} to {@code consumer}, stream by stream and one record at
+   * a time, in bounded memory. A stream that is named twice is read once.
+   *
+   * @param limitPerStream the most records to read from each stream, or {@link Long#MAX_VALUE}
+   */
+  CompletableFuture<Snapshot> read(
+      List<String> streams, Position start, long limitPerStream, Consumer<StreamRecord> consumer);
+
+  /** Collects one snapshot of {@code streams} in memory. */
+  default CompletableFuture<List<StreamRecord>> readAll(List<String> streams, Position start) {
+    List<StreamRecord> records = new ArrayList<>();
+    return read(streams, start, Long.MAX_VALUE, records::add).thenApply(snapshot -> records);
+  }
+
+  /** Returns the state of each of {@code streams}, in order. Each state is linearizable. */
+  CompletableFuture<List<StreamState>> stat(List<String> streams);
+
+  default CompletableFuture<StreamState> stat(String stream) {
+    return stat(List.of(stream)).thenApply(states -> states.get(0));
+  }
+
+  /**
+   * Returns one page of the streams whose names start with {@code prefix}, ascending by bytes. A
+   * page with fewer than {@code limit} streams is the last.
+   *
+   * @param after the last name of the previous page, or empty for the first page
+   */
+  CompletableFuture<List<StreamSummary>> listStreams(String prefix, String after, int limit);
+
+  /** Makes {@code offset} the first offset of {@code stream}. */
+  CompletableFuture<StreamState> trim(String stream, long offset);
+
+  /** Deletes {@code stream} permanently. */
+  CompletableFuture<StreamState> delete(String stream);
+
+  /** Returns a JSON description of the stream's partition, pending transactions and followers. */
+  CompletableFuture<String> explain(String stream);
+
+  /** Runs an administrative command and returns JSON. It works on an uninitialized node too. */
+  CompletableFuture<String> admin(String command, String argumentsJson);
+
+  /**
+   * Stops or resumes reading from the socket, to test how a cluster treats a stalled client. The
+   * client does not leave a silent gateway while it is not reading.
+   */
+  void setReading(boolean isReading);
+
+  /** Closes the connection and opens one to another node. Commits and follows resume there. */
+  void reconnect();
+
+  /** Ends all follows, and fails what is unfinished with {@code CLIENT_CLOSED}. */
+  @Override
+  void close();
+}

@@ -1,0 +1,89 @@
+package io.tandemlog.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Map;
+
+/**
+ * Appends and cursor operations that take effect together or not at all.
+ *
+ * <p>The content is immutable. The object also identifies one commit: see {@link
+ * TandemClient#commit(Transaction, java.time.Duration)}.
+ */
+public final class Transaction {
+  private final EncodedTransaction encoded;
+
+  private Transaction(EncodedTransaction encoded) {
+    this.encoded = encoded;
+  }
+
+  public static Builder builder() {
+    return new Builder();
+  }
+
+  /** Returns the stream that scopes this transaction's order and idempotency key. */
+  public String getSender() {
+    return encoded.sender();
+  }
+
+  /** Builds a transaction. An invalid name or an exceeded limit is reported by the commit. */
+  public static final class Builder {
+    private final TransactionEncoder encoder = new TransactionEncoder();
+
+    private Builder() {}
+
+    /** Appends a record. {@code data} is copied by {@link #build}. */
+    public Builder append(String stream, byte[] data) {
+      return append(stream, data, Map.of());
+    }
+
+    /** Appends {@code text} as UTF-8. */
+    public Builder append(String stream, String text) {
+      return append(stream, text.getBytes(UTF_8));
+    }
+
+    public Builder append(String stream, byte[] data, Map<String, String> headers) {
+      encoder.addRecord(stream, data, headers);
+      return this;
+    }
+
+    /** Requires that the record of the preceding {@code append} call gets exactly this offset. */
+    public Builder expectOffset(long offset) {
+      encoder.expectOffset(offset);
+      return this;
+    }
+
+    /** Requires that the cursor has this value. A new cursor is 0. */
+    public Builder expectCursor(String stream, String name, long value) {
+      encoder.expectCursor(stream, name, value);
+      return this;
+    }
+
+    public Builder setCursor(String stream, String name, long value) {
+      encoder.setCursor(stream, name, value);
+      return this;
+    }
+
+    /** Makes any later transaction with this sender and key return this one's result. */
+    public Builder idempotencyKey(String key) {
+      encoder.key = key;
+      return this;
+    }
+
+    /** Sets the sender. The default is the first stream appended to, or else the first cursor's. */
+    public Builder sender(String stream) {
+      encoder.sender = stream;
+      return this;
+    }
+
+    /** With false, exempts the transaction from its sender's order. */
+    public Builder ordered(boolean isOrdered) {
+      encoder.isOrdered = isOrdered;
+      return this;
+    }
+
+    public Transaction build() {
+      return new Transaction(encoder.encode());
+    }
+  }
+}

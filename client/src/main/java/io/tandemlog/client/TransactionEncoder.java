@@ -1,0 +1,257 @@
+package io.tandemlog.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.Limits;
+import io.tandemlog.protocol.Wire;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Groups a transaction's operations by stream, checks the limits and encodes the result. */
+final class TransactionEncoder {
+  private static final byte[] EMPTY = new byte[0];
+  private static final int CURSOR_EXPECT_FLAG = 1;
+  private static final int CURSOR_SET_FLAG = 2;
+
+  @Nullable String key;
+  @Nullable String sender;
+  boolean isOrdered = true;
+
+  private final Map<String, StreamPart> parts = new LinkedHashMap<>(4);
+  private final List<Append> appends = new ArrayList<>(2);
+  private long payloadBytes;
+  private int cursorCount;
+  private boolean hasExpectedOffset;
+  private @Nullable ErrorDetail firstError;
+
+  private static final class StreamPart {
+    final String name;
+    final byte[] nameBytes;
+    final int index;
+    final List<Append> appends = new ArrayList<>(1);
+    final Map<String, Cursor> cursors = new TreeMap<>();
+    long expectedOffsetPlusOne;
+
+    StreamPart(String name, byte[] nameBytes, int index) {
+      this.name = name;
+      this.nameBytes = nameBytes;
+      this.index = index;
+    }
+  }
+
+  private static final class Append {
+    final StreamPart part;
+    final int indexInStream;
+    final byte[] headers;
+    final byte[] data;
+
+    Append(StreamPart part, byte[] headers, byte[] data) {
+      this.part = part;
+      this.indexInStream = part.appends.size();
+      this.headers = headers;
+      this.data = data;
+    }
+  }
+
+  private static final class Cursor {
+    int flags;
+    long expectedValue;
+    long newValue;
+  }
+
+  void addRecord(String stream, byte[] data, Map<String, String> headers) {
+    StreamPart part = getPart(stream);
+    Append append = new Append(part, encodeHeaders(headers), data);
+    checkLimit("record size in bytes", data.length, Limits.MAX_RECORD_DATA_BYTES);
+    checkLimit("header size in bytes", append.headers.length, Limits.MAX_RECORD_HEADER_BYTES);
+    part.appends.add(append);
+    appends.add(append);
+    payloadBytes += (long) data.length + append.headers.length;
+  }
+
+  void expectOffset(long offset) {
+    if (appends.isEmpty()) {
+      throw new IllegalStateException("expectOffset(" + offset + ") must follow an append");
+    }
+    Append append = appends.get(appends.size() - 1);
+    StreamPart part = append.part;
+    // The wire format has one expected offset per stream: that of its first record.
+    long valuePlusOne = offset < 0 ? 0 : offset - append.indexInStream + 1;
+    if (valuePlusOne <= 0
+        || (part.expectedOffsetPlusOne != 0 && part.expectedOffsetPlusOne != valuePlusOne)) {
+      addInvalidRequest(
+          "expected offset %d is impossible for record %d of stream \"%s\" in this transaction"
+              .formatted(offset, append.indexInStream, part.name));
+    }
+    part.expectedOffsetPlusOne = valuePlusOne;
+    hasExpectedOffset = true;
+  }
+
+  void expectCursor(String stream, String name, long value) {
+    addCursorOperation(stream, name, CURSOR_EXPECT_FLAG).expectedValue = value;
+  }
+
+  void setCursor(String stream, String name, long value) {
+    addCursorOperation(stream, name, CURSOR_SET_FLAG).newValue = value;
+  }
+
+  String getSender() {
+    if (sender != null) {
+      return sender;
+    }
+    if (!appends.isEmpty()) {
+      return appends.get(0).part.name;
+    }
+    return parts.isEmpty() ? "" : parts.keySet().iterator().next();
+  }
+
+  boolean isConditional() {
+    return hasExpectedOffset || cursorCount > 0;
+  }
+
+  int getStreamCount() {
+    return parts.size();
+  }
+
+  EncodedTransaction encode() {
+    if (parts.isEmpty()) {
+      addInvalidRequest("transaction has no append and no cursor");
+    }
+    checkLimit("transaction size in bytes", payloadBytes, Limits.MAX_TRANSACTION_BYTES);
+    checkLimit("stream count", parts.size(), Limits.MAX_TRANSACTION_STREAMS);
+    checkLimit("record count", appends.size(), Limits.MAX_TRANSACTION_RECORDS);
+    checkLimit("cursor count", cursorCount, Limits.MAX_TRANSACTION_CURSORS);
+    byte[] keyBytes = EMPTY;
+    if (key != null) {
+      addError(NameChecks.checkName("idempotency key", key));
+      keyBytes = key.getBytes(UTF_8);
+    }
+    if (sender != null) {
+      addError(NameChecks.checkStreamName(sender));
+    }
+    if (firstError != null) {
+      return new EncodedTransaction(this, EMPTY, new int[0], firstError);
+    }
+    int[] locations = new int[appends.size()];
+    for (int i = 0; i < locations.length; i++) {
+      locations[i] = (appends.get(i).part.index << 16) | appends.get(i).indexInStream;
+    }
+    return new EncodedTransaction(this, encodeBody(keyBytes), locations, null);
+  }
+
+  private byte[] encodeBody(byte[] keyBytes) {
+    byte[] senderBytes = getSender().getBytes(UTF_8);
+    int size = getFieldSize(keyBytes) + getFieldSize(senderBytes);
+    size += Wire.getVarintSize(parts.size());
+    for (StreamPart part : parts.values()) {
+      size += getPartSize(part);
+    }
+    byte[] body = new byte[size];
+    ByteBuf output = Unpooled.wrappedBuffer(body).clear();
+    Wire.writeBytes(output, keyBytes);
+    Wire.writeBytes(output, senderBytes);
+    Wire.writeVarint(output, parts.size());
+    for (StreamPart part : parts.values()) {
+      writePart(output, part);
+    }
+    return body;
+  }
+
+  private static int getPartSize(StreamPart part) {
+    int size = getFieldSize(part.nameBytes) + Wire.getVarintSize(part.expectedOffsetPlusOne);
+    size += Wire.getVarintSize(part.cursors.size()) + Wire.getVarintSize(part.appends.size());
+    for (String cursorName : part.cursors.keySet()) {
+      size += getFieldSize(cursorName.getBytes(UTF_8)) + 1 + 2 * Long.BYTES;
+    }
+    for (Append append : part.appends) {
+      size += getFieldSize(append.headers) + getFieldSize(append.data);
+    }
+    return size;
+  }
+
+  private static void writePart(ByteBuf output, StreamPart part) {
+    Wire.writeBytes(output, part.nameBytes);
+    Wire.writeVarint(output, part.expectedOffsetPlusOne);
+    Wire.writeVarint(output, part.cursors.size());
+    part.cursors.forEach(
+        (name, cursor) -> {
+          Wire.writeString(output, name);
+          output.writeByte(cursor.flags).writeLong(cursor.expectedValue).writeLong(cursor.newValue);
+        });
+    Wire.writeVarint(output, part.appends.size());
+    for (Append append : part.appends) {
+      Wire.writeBytes(output, append.headers);
+      Wire.writeBytes(output, append.data);
+    }
+  }
+
+  private static int getFieldSize(byte[] value) {
+    return Wire.getVarintSize(value.length) + value.length;
+  }
+
+  /** Sorts by UTF-8 bytes, so that a key's digest is the same from clients in any language. */
+  private static byte[] encodeHeaders(Map<String, String> headers) {
+    if (headers.isEmpty()) {
+      return EMPTY;
+    }
+    Map<byte[], String> sorted = new TreeMap<>(Arrays::compareUnsigned);
+    headers.forEach((name, value) -> sorted.put(name.getBytes(UTF_8), value));
+    ByteBuf output = Unpooled.buffer();
+    sorted.forEach(
+        (name, value) -> {
+          Wire.writeBytes(output, name);
+          Wire.writeString(output, value);
+        });
+    return ByteBufUtil.getBytes(output);
+  }
+
+  private StreamPart getPart(String stream) {
+    StreamPart part = parts.get(stream);
+    if (part == null) {
+      addError(NameChecks.checkStreamName(stream));
+      part = new StreamPart(stream, stream.getBytes(UTF_8), parts.size());
+      parts.put(stream, part);
+    }
+    return part;
+  }
+
+  private Cursor addCursorOperation(String stream, String name, int flag) {
+    Cursor cursor = getPart(stream).cursors.computeIfAbsent(name, unused -> new Cursor());
+    if (cursor.flags == 0) {
+      addError(NameChecks.checkName("cursor name", name));
+      cursorCount++;
+    } else if ((cursor.flags & flag) != 0) {
+      addInvalidRequest(
+          "cursor \"%s\" of stream \"%s\" is %s twice"
+              .formatted(name, stream, flag == CURSOR_SET_FLAG ? "set" : "checked"));
+    }
+    cursor.flags |= flag;
+    return cursor;
+  }
+
+  private void checkLimit(String quantity, long value, long limit) {
+    if (value > limit) {
+      addError(ErrorDetail.ofLimit(quantity, value, limit));
+    }
+  }
+
+  private void addInvalidRequest(String message) {
+    addError(ErrorDetail.of(ErrorCode.INVALID_REQUEST, message));
+  }
+
+  private void addError(@Nullable ErrorDetail error) {
+    if (firstError == null) {
+      firstError = error;
+    }
+  }
+}
