@@ -1,0 +1,45 @@
+package io.tandemlog.storage;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything durable on one node: the log, the store and a metadata blob. Thread-safe. Methods
+ * block unless they say otherwise, and throw {@link java.io.UncheckedIOException} on an I/O error.
+ *
+ * <p>The contents are opened on first use, so that a caller who gets a {@link CorruptionException}
+ * still holds this object and can {@link #quarantine} them.
+ */
+public interface NodeStorage extends AutoCloseable {
+  /** The size limit of the metadata blob. */
+  int MAX_METADATA_BYTES = 60 << 10;
+
+  /** Returns the log, on which the caller runs {@link SharedLog#recover} once. */
+  SharedLog getLog();
+
+  KeyValueStore getStore();
+
+  /** Returns the last blob written, or null if there is none. */
+  byte @Nullable [] readMetadata();
+
+  /** Replaces the blob atomically and durably. */
+  void writeMetadata(byte[] metadata);
+
+  /**
+   * Moves the log, the store and the metadata aside in one atomic step, replacing any earlier such
+   * copy. Their old instances are closed, and the getters return new, empty ones.
+   */
+  void quarantine();
+
+  /** Returns the latest sample of disk usage. Does not block. */
+  DiskUsage getDiskUsage();
+
+  /**
+   * Returns how long the oldest requested sync has been outstanding, or 0 if none is. The delay is
+   * counted from the first call that saw the request, so poll at a fixed interval. Does not block.
+   */
+  long getSyncDelayNanos(long nowNanos);
+
+  /** Releases all resources. Unsynced records and unflushed writes may be lost. */
+  @Override
+  void close();
+}
