@@ -6,7 +6,10 @@ import io.netty.buffer.ByteBuf;
 public interface ConnectionHandler {
   void onOpen(Connection connection);
 
-  /** Handles one frame. {@code body} is valid until this returns, unless the handler retains it. */
+  /**
+   * Handles one frame. {@code body} is a shared buffer whose indexes delimit the frame's body until
+   * this returns; its reader index need not be 0. {@code retainedSlice} keeps bytes for longer.
+   */
   void onFrame(int frameType, ByteBuf body);
 
   /**

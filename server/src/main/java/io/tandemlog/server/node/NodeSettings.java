@@ -1,0 +1,35 @@
+package io.tandemlog.server.node;
+
+import io.tandemlog.server.data.DataSettings;
+import io.tandemlog.server.session.Authenticator;
+import io.tandemlog.server.session.SessionSettings;
+import io.tandemlog.server.session.SharedSecret;
+import java.util.List;
+
+/**
+ * The settings of a node's state machines, which are the same in production and in simulation.
+ *
+ * @param advertisedAddress the HOST:PORT at which clients and peers reach this node
+ * @param joinAddresses addresses of other nodes, through which this node finds its cluster
+ * @param zone the failure domain, or empty
+ */
+public record NodeSettings(
+    String advertisedAddress,
+    List<String> joinAddresses,
+    String zone,
+    Authenticator authenticator,
+    SessionSettings sessions,
+    DataSettings data) {
+
+  /** Returns settings without credentials for a node whose maximum heap is {@code heapBytes}. */
+  public static NodeSettings createDefault(
+      String advertisedAddress, List<String> joinAddresses, String zone, long heapBytes) {
+    return new NodeSettings(
+        advertisedAddress,
+        joinAddresses,
+        zone,
+        SharedSecret.NONE,
+        SessionSettings.createDefault(),
+        DataSettings.createDefault(heapBytes));
+  }
+}

@@ -1,0 +1,22 @@
+package io.tandemlog.server.session;
+
+/** Receives the state of this node's sessions, on loop 0. */
+public interface LinkListener {
+  /** A session was established. It precedes the session's messages to loop 0. */
+  default void onConnected(int nodeId, String advertisedAddress) {}
+
+  /** An established session ended, or a direct dial failed. Failed dials repeat this. */
+  default void onDisconnected(int nodeId, Cause cause) {}
+
+  /** Why a node is not connected. */
+  enum Cause {
+    /** The remote side closed the connection: its process ended, or it reset the session. */
+    CLOSED,
+    /** A dial failed before its timeout: nothing listens, or a different node does. */
+    REFUSED,
+    /** The node did not answer in time, or the node that relayed the session was lost. */
+    TIMED_OUT,
+    /** This node ended the session: on request, on a full queue, or on malformed input. */
+    RESET_LOCALLY
+  }
+}

@@ -1,0 +1,4 @@
+package io.tandemlog.server.session;
+
+/** What a node states about itself in a peer handshake. */
+public record NodeIdentity(long clusterId, int nodeId, String advertisedAddress) {}
