@@ -1,0 +1,32 @@
+package io.tandemlog.server.replication;
+
+import io.tandemlog.raft.Configuration;
+import io.tandemlog.raft.Role;
+import java.util.List;
+
+/**
+ * The state of one group's replica on this node.
+ *
+ * @param leaderId the leader that this replica trusts, or 0
+ * @param isActiveLeader whether it leads and has applied every entry of earlier terms
+ * @param configuration the latest configuration in its log; empty before it has received any
+ * @param isCaughtUp whether it has a leader and has applied about all that is committed
+ * @param followers the other members on a leader, and empty on any other replica
+ */
+public record ReplicaStatus(
+    int groupId,
+    Role role,
+    long term,
+    int leaderId,
+    boolean isActiveLeader,
+    Configuration configuration,
+    boolean isConfigurationCommitted,
+    long lastIndex,
+    long commitIndex,
+    long appliedIndex,
+    boolean isCaughtUp,
+    List<Follower> followers) {
+
+  /** A leader's view of another member. */
+  public record Follower(int nodeId, long matchIndex, boolean isCaughtUp) {}
+}
