@@ -1,0 +1,46 @@
+package io.tandemlog.simulator.runtime;
+
+/** A machine: a network name and a wall clock, both of which outlive its processes. */
+public final class SimulatedHost {
+  /** The true wall time at the start of every run. */
+  public static final long START_WALL_MICROS = 1_800_000_000_000_000L;
+
+  final SimulatedNetwork network;
+  final int index;
+  private final String name;
+  private long clockOffsetMicros;
+  boolean isPoweredOn = true;
+
+  SimulatedHost(SimulatedNetwork network, int index, String name) {
+    this.network = network;
+    this.index = index;
+    this.name = name;
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  /** Starts a process with {@code loopCount} loops, and powers the host on if it was off. */
+  public SimulatedProcess startProcess(int loopCount) {
+    if (!isPoweredOn) {
+      isPoweredOn = true;
+      network.resumeConnections();
+    }
+    return new SimulatedProcess(this, loopCount);
+  }
+
+  public long getWallMicros() {
+    return START_WALL_MICROS + network.scheduler.getNanos() / 1000 + clockOffsetMicros;
+  }
+
+  /** Makes the wall clock jump to {@code clockOffsetMicros} from the true time. */
+  public void setClockOffsetMicros(long clockOffsetMicros) {
+    this.clockOffsetMicros = clockOffsetMicros;
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}

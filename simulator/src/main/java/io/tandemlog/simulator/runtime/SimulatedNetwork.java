@@ -1,0 +1,214 @@
+package io.tandemlog.simulator.runtime;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.transport.ConnectionHandler;
+import io.tandemlog.server.core.NodeLoop;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+
+/** TCP between simulated hosts. An address is {@code HOST:PORT}, with the host's name. */
+public final class SimulatedNetwork {
+  private static final long CONNECT_TIMEOUT_NANOS = 2 * Scheduler.SECOND;
+  private static final long SYN_RETRY_NANOS = Scheduler.SECOND;
+  private static final long RETRANSMISSION_NANOS = 200 * Scheduler.MILLISECOND;
+
+  final Scheduler scheduler;
+  final NetworkSettings settings;
+  private final Map<String, SimulatedHost> hosts = new HashMap<>();
+  private final Map<String, Listener> listeners = new HashMap<>();
+  private final Set<SimulatedConnection> openConnections = new LinkedHashSet<>();
+  private final Set<SimulatedConnection> blockedConnections = new LinkedHashSet<>();
+  private final List<BitSet> cutDestinations = new ArrayList<>();
+  private final List<Long> extraDelayNanos = new ArrayList<>();
+  private FrameObserver frameObserver = (_, _, _, _) -> {};
+  private int nextEphemeralPort = 32768;
+
+  public SimulatedNetwork(Scheduler scheduler) {
+    this(scheduler, NetworkSettings.createDefault());
+  }
+
+  public SimulatedNetwork(Scheduler scheduler, NetworkSettings settings) {
+    this.scheduler = scheduler;
+    this.settings = settings;
+  }
+
+  public SimulatedHost addHost(String name) {
+    SimulatedHost host = new SimulatedHost(this, hosts.size(), name);
+    if (hosts.putIfAbsent(name, host) != null) {
+      throw new IllegalArgumentException("host name " + name + " is in use");
+    }
+    cutDestinations.add(new BitSet());
+    extraDelayNanos.add(0L);
+    return host;
+  }
+
+  /** Silently drops every packet from {@code source} to {@code destination}, until healed. */
+  public void cutOneWay(SimulatedHost source, SimulatedHost destination) {
+    cutDestinations.get(source.index).set(destination.index);
+  }
+
+  public void cutLink(SimulatedHost first, SimulatedHost second) {
+    cutOneWay(first, second);
+    cutOneWay(second, first);
+  }
+
+  /** Cuts every link between two disjoint sets of hosts. */
+  public void partition(Collection<SimulatedHost> side, Collection<SimulatedHost> otherSide) {
+    side.forEach(first -> otherSide.forEach(second -> cutLink(first, second)));
+  }
+
+  /** Restores every link. Connections that are still open retransmit what was dropped. */
+  public void heal() {
+    cutDestinations.forEach(BitSet::clear);
+    resumeConnections();
+  }
+
+  /** Adds {@code delayNanos} to every packet that {@code host} sends or receives. */
+  public void setExtraDelay(SimulatedHost host, long delayNanos) {
+    extraDelayNanos.set(host.index, delayNanos);
+  }
+
+  /** Resets the connections between two hosts, and loses their data in flight. */
+  public void resetConnections(SimulatedHost first, SimulatedHost second) {
+    for (SimulatedConnection connection : List.copyOf(openConnections)) {
+      if (connection.isBetween(first, second)) {
+        connection.reset();
+      }
+    }
+  }
+
+  /** Resets one random connection. Does nothing if there is none. */
+  public void resetRandomConnection() {
+    if (!openConnections.isEmpty()) {
+      int index = scheduler.getRandom().nextInt(openConnections.size());
+      List.copyOf(openConnections).get(index).reset();
+    }
+  }
+
+  /** Returns the remote host of each socket that is open on {@code host}. */
+  public List<SimulatedHost> getConnectedHosts(SimulatedHost host) {
+    return openConnections.stream()
+        .filter(connection -> connection.getHost() == host)
+        .map(SimulatedConnection::getRemoteHost)
+        .toList();
+  }
+
+  public void setFrameObserver(FrameObserver frameObserver) {
+    this.frameObserver = frameObserver;
+  }
+
+  FrameObserver getFrameObserver() {
+    return frameObserver;
+  }
+
+  boolean canDeliver(SimulatedHost source, SimulatedHost destination) {
+    return destination.isPoweredOn && !cutDestinations.get(source.index).get(destination.index);
+  }
+
+  long drawDelay(SimulatedHost source, SimulatedHost destination) {
+    return settings.delayNanos() / 2
+        + scheduler.drawDelay(settings.delayNanos() / 2)
+        + extraDelayNanos.get(source.index)
+        + extraDelayNanos.get(destination.index);
+  }
+
+  void addListener(
+      String address, SimulatedProcess process, Function<NodeLoop, ConnectionHandler> acceptor) {
+    if (listeners.putIfAbsent(address, new Listener(process, acceptor)) != null) {
+      throw new IllegalStateException("address " + address + " is in use");
+    }
+  }
+
+  void removeProcess(SimulatedProcess process, boolean isClosingSockets) {
+    listeners.values().removeIf(listener -> listener.process == process);
+    for (SimulatedConnection connection : List.copyOf(openConnections)) {
+      if (connection.loop.process == process) {
+        connection.abandon(isClosingSockets);
+      }
+    }
+  }
+
+  void removeConnection(SimulatedConnection connection) {
+    openConnections.remove(connection);
+  }
+
+  /** Registers a connection whose packets are being dropped, to be resumed when a link returns. */
+  void addBlockedConnection(SimulatedConnection connection) {
+    blockedConnections.add(connection);
+  }
+
+  void resumeConnections() {
+    for (SimulatedConnection connection : blockedConnections) {
+      scheduler.schedule(
+          scheduler.getRandom().nextLong(RETRANSMISSION_NANOS), connection::retransmit);
+    }
+    blockedConnections.clear();
+  }
+
+  void connect(SimulatedLoop loop, String address, ConnectionHandler handler) {
+    SimulatedHost remoteHost = hosts.get(address.substring(0, Math.max(0, address.indexOf(':'))));
+    if (remoteHost == null) {
+      loop.execute(() -> handler.onClosed("unknown host in address " + address));
+    } else {
+      sendSyn(new ConnectAttempt(loop, remoteHost, address, handler), CONNECT_TIMEOUT_NANOS);
+    }
+  }
+
+  private void sendSyn(ConnectAttempt attempt, long remainingNanos) {
+    SimulatedHost host = attempt.loop.process.host;
+    scheduler.schedule(
+        drawDelay(host, attempt.remoteHost) + drawDelay(attempt.remoteHost, host),
+        () -> {
+          if (!attempt.loop.process.isAlive()) {
+            return;
+          }
+          if (canDeliver(host, attempt.remoteHost) && canDeliver(attempt.remoteHost, host)) {
+            accept(attempt);
+          } else if (remainingNanos > SYN_RETRY_NANOS) {
+            scheduler.schedule(
+                SYN_RETRY_NANOS, () -> sendSyn(attempt, remainingNanos - SYN_RETRY_NANOS));
+          } else {
+            attempt.loop.schedule(
+                remainingNanos, () -> attempt.handler.onClosed("connect timed out"));
+          }
+        });
+  }
+
+  private void accept(ConnectAttempt attempt) {
+    Listener listener = listeners.get(attempt.address);
+    if (listener == null) {
+      attempt.loop.execute(() -> attempt.handler.onClosed("connection refused"));
+      return;
+    }
+    SimulatedLoop serverLoop = listener.process.pickLoop();
+    String clientAddress = attempt.loop.process.host.getName() + ":" + nextEphemeralPort++;
+    SimulatedConnection client = new SimulatedConnection(attempt.loop, attempt.address);
+    SimulatedConnection server = new SimulatedConnection(serverLoop, clientAddress);
+    openConnections.add(client);
+    openConnections.add(server);
+    client.open(server, () -> attempt.handler);
+    server.open(client, () -> listener.acceptor.apply(serverLoop));
+  }
+
+  /** Sees each frame just before its handler does. */
+  public interface FrameObserver {
+    /** Must not change the indexes of {@code body}. */
+    void onFrame(SimulatedHost source, SimulatedHost destination, int frameType, ByteBuf body);
+
+    default void onMalformedFrame(
+        SimulatedHost source, SimulatedHost destination, String description) {}
+  }
+
+  private record Listener(
+      SimulatedProcess process, Function<NodeLoop, ConnectionHandler> acceptor) {}
+
+  private record ConnectAttempt(
+      SimulatedLoop loop, SimulatedHost remoteHost, String address, ConnectionHandler handler) {}
+}

@@ -1,0 +1,207 @@
+package io.tandemlog.simulator.runtime;
+
+import io.tandemlog.protocol.transport.ConnectionHandler;
+import io.tandemlog.server.core.NodeLoop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** One run of a program on a {@link SimulatedHost}: its loops, workers and sockets. */
+public final class SimulatedProcess {
+  final Scheduler scheduler;
+  final SimulatedHost host;
+
+  /** The origin of {@code getNanos}, which differs between processes. */
+  final long monotonicOffsetNanos;
+
+  private final List<SimulatedLoop> loops = new ArrayList<>();
+  private final TrackingAllocator allocator = new TrackingAllocator();
+  private final ArrayDeque<Runnable> maintenanceJobs = new ArrayDeque<>();
+  private List<Runnable> pausedTasks = new ArrayList<>();
+  private List<Runnable> blockedJobs = new ArrayList<>();
+  private Predicate<RuntimeException> failureHandler = _ -> false;
+  private long workDelayNanos = 300 * Scheduler.MICROSECOND;
+  private long wakeDelayNanos = 50 * Scheduler.MICROSECOND;
+  private boolean isAlive = true;
+  private boolean isPaused;
+  private boolean areWorkersBlocked;
+
+  SimulatedProcess(SimulatedHost host, int loopCount) {
+    this.host = host;
+    scheduler = host.network.scheduler;
+    monotonicOffsetNanos = scheduler.getRandom().nextLong(1L << 50) - scheduler.getNanos();
+    for (int i = 0; i < loopCount; i++) {
+      loops.add(new SimulatedLoop(this, i));
+    }
+  }
+
+  public NodeLoop getLoop(int index) {
+    return loops.get(index);
+  }
+
+  public List<NodeLoop> getLoops() {
+    return List.copyOf(loops);
+  }
+
+  public SimulatedHost getHost() {
+    return host;
+  }
+
+  public TrackingAllocator getAllocator() {
+    return allocator;
+  }
+
+  public boolean isAlive() {
+    return isAlive;
+  }
+
+  public boolean isPaused() {
+    return isPaused;
+  }
+
+  /**
+   * Accepts connections to {@code HOST:port} until the process ends. Each is owned by a random
+   * loop, on which {@code acceptor} creates its handler before {@code onOpen}.
+   */
+  public void listen(int port, Function<NodeLoop, ConnectionHandler> acceptor) {
+    host.network.addListener(host.getName() + ":" + port, this, acceptor);
+  }
+
+  /** Ends the process as SIGKILL does: the kernel closes its sockets, so peers notice. */
+  public void crash() {
+    stop(true);
+  }
+
+  /** Cuts the host's power: peers hear nothing until a process starts on it again. */
+  public void powerOff() {
+    host.isPoweredOn = false;
+    stop(false);
+  }
+
+  /** Freezes loops and workers, as SIGSTOP does. The kernel still accepts connections and data. */
+  public void pause() {
+    isPaused = true;
+  }
+
+  public void resume() {
+    isPaused = false;
+    List<Runnable> tasks = pausedTasks;
+    pausedTasks = new ArrayList<>();
+    tasks.forEach(task -> schedule(drawWakeDelay(), task));
+  }
+
+  /** Sets the typical delay before a {@code runBlocking} job runs, and before it completes. */
+  public void setWorkDelayNanos(long workDelayNanos) {
+    this.workDelayNanos = workDelayNanos;
+  }
+
+  /**
+   * Sets the typical delay before a loop with input iterates. Longer delays make larger batches.
+   */
+  public void setWakeDelayNanos(long wakeDelayNanos) {
+    this.wakeDelayNanos = wakeDelayNanos;
+  }
+
+  /** Stops or resumes {@code runBlocking} jobs, as a hung disk does. */
+  public void setWorkersBlocked(boolean areWorkersBlocked) {
+    this.areWorkersBlocked = areWorkersBlocked;
+    List<Runnable> jobs = blockedJobs;
+    blockedJobs = new ArrayList<>();
+    jobs.forEach(this::scheduleJob);
+  }
+
+  /**
+   * Sets the handler of exceptions that escape a task. If it returns true the process crashes and
+   * the run continues; otherwise, and by default, the exception ends the run.
+   */
+  public void setFailureHandler(Predicate<RuntimeException> failureHandler) {
+    this.failureHandler = failureHandler;
+  }
+
+  /** Runs {@code task} on a thread of this process: late if it is paused, never if it has ended. */
+  public void schedule(long delayNanos, Runnable task) {
+    scheduler.schedule(delayNanos, () -> runTask(task));
+  }
+
+  long drawWakeDelay() {
+    return scheduler.drawDelay(wakeDelayNanos);
+  }
+
+  SimulatedLoop pickLoop() {
+    return loops.get(scheduler.getRandom().nextInt(loops.size()));
+  }
+
+  <T> void runBlocking(
+      SimulatedLoop loop, NodeLoop.WorkClass workClass, Supplier<T> work, Consumer<T> completion) {
+    if (workClass != NodeLoop.WorkClass.MAINTENANCE) {
+      scheduleJob(
+          () -> {
+            T result = work.get();
+            scheduler.schedule(
+                scheduler.drawDelay(workDelayNanos),
+                () -> loop.execute(() -> completion.accept(result)));
+          });
+      return;
+    }
+    maintenanceJobs.add(
+        () -> {
+          T result = work.get();
+          schedule(
+              scheduler.drawDelay(workDelayNanos),
+              () -> finishMaintenanceJob(loop, () -> completion.accept(result)));
+        });
+    if (maintenanceJobs.size() == 1) {
+      scheduleJob(maintenanceJobs.getFirst());
+    }
+  }
+
+  private void finishMaintenanceJob(SimulatedLoop loop, Runnable completion) {
+    loop.execute(completion);
+    maintenanceJobs.removeFirst();
+    if (!maintenanceJobs.isEmpty()) {
+      scheduleJob(maintenanceJobs.getFirst());
+    }
+  }
+
+  private void scheduleJob(Runnable job) {
+    schedule(
+        scheduler.drawDelay(workDelayNanos),
+        () -> {
+          if (areWorkersBlocked) {
+            blockedJobs.add(job);
+          } else {
+            job.run();
+          }
+        });
+  }
+
+  private void runTask(Runnable task) {
+    if (!isAlive) {
+      return;
+    }
+    if (isPaused) {
+      pausedTasks.add(task);
+      return;
+    }
+    try {
+      task.run();
+    } catch (RuntimeException e) {
+      if (!failureHandler.test(e)) {
+        throw new ProcessFailedException(host.getName(), scheduler.getNanos(), e);
+      }
+      scheduler.trace(() -> host + " stopped: " + e);
+      crash();
+    }
+  }
+
+  private void stop(boolean isClosingSockets) {
+    if (isAlive) {
+      isAlive = false;
+      host.network.removeProcess(this, isClosingSockets);
+    }
+  }
+}
