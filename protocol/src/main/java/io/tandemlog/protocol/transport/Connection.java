@@ -10,6 +10,9 @@ public interface Connection {
   /** Returns false while unsent output exceeds its limit. {@code onWritable} follows. */
   boolean isWritable();
 
+  /** Suggests the limit on unsent output. A low limit lets the writer reorder what it holds. */
+  default void setMaxOutputBytes(int maxOutputBytes) {}
+
   /** Sets the highest accepted length field. It starts at 64 KiB, which covers a handshake. */
   void setMaxFrameBytes(int maxFrameBytes);
 

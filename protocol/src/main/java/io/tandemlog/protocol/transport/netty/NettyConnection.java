@@ -1,0 +1,211 @@
+package io.tandemlog.protocol.transport.netty;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.WriteBufferWaterMark;
+import io.tandemlog.protocol.transport.Connection;
+import io.tandemlog.protocol.transport.ConnectionHandler;
+import io.tandemlog.protocol.transport.EventLoop;
+import io.tandemlog.protocol.transport.FrameSplitter;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+
+/** A TCP connection. Writes are gathered, and flushed once at the end of the loop's iteration. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed operation closes the channel.
+final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
+  private static final int DEFAULT_MAX_OUTPUT_BYTES = 2 << 20;
+
+  private final NettyEventLoop loop;
+  private final Channel channel;
+  private final FrameSplitter splitter;
+  private final boolean isCountedAsAccepted;
+  private final String remoteAddress;
+  private final Runnable flushTask = this::flush;
+  private boolean isFlushDeferred;
+  private boolean isAwaitingWritable;
+  private boolean isClosed;
+
+  NettyConnection(
+      NettyEventLoop loop,
+      Channel channel,
+      ConnectionHandler handler,
+      boolean isCountedAsAccepted) {
+    this.loop = loop;
+    this.channel = channel;
+    this.splitter = new FrameSplitter(loop.getAllocator(), handler);
+    this.isCountedAsAccepted = isCountedAsAccepted;
+    this.remoteAddress =
+        channel.remoteAddress() instanceof InetSocketAddress address
+            ? Addresses.format(address.getHostString(), address.getPort())
+            : "unknown";
+  }
+
+  /** Registers a connected channel that is not reading with {@code loop}, and opens it there. */
+  static void adopt(
+      NettyEventLoop loop,
+      Channel channel,
+      ConnectionHandler handler,
+      boolean isCountedAsAccepted) {
+    loop.register(channel)
+        .addListener(
+            ignored ->
+                loop.execute(
+                    () -> new NettyConnection(loop, channel, handler, isCountedAsAccepted).open()));
+  }
+
+  static String describe(Throwable cause) {
+    return cause.getMessage() == null ? cause.toString() : cause.getMessage();
+  }
+
+  void open() {
+    if (!channel.isActive()) {
+      closeWithReason("closed by the remote side");
+      return;
+    }
+    setMaxOutputBytes(DEFAULT_MAX_OUTPUT_BYTES);
+    channel.pipeline().addLast(this);
+    setReading(true);
+    splitter.getHandler().onOpen(this);
+  }
+
+  @Override
+  public void write(ByteBuf bytes) {
+    if (isClosed) {
+      bytes.release();
+      return;
+    }
+    channel.write(bytes, channel.voidPromise());
+    if (!channel.isWritable()) {
+      // A burst within one iteration must not look like a slow receiver.
+      channel.flush();
+    } else if (!isFlushDeferred) {
+      isFlushDeferred = true;
+      loop.deferFlush(flushTask);
+    }
+  }
+
+  @Override
+  public boolean isWritable() {
+    boolean isWritable = !isClosed && channel.isWritable();
+    isAwaitingWritable |= !isWritable;
+    return isWritable;
+  }
+
+  @Override
+  public void setMaxOutputBytes(int maxOutputBytes) {
+    channel
+        .config()
+        .setWriteBufferWaterMark(new WriteBufferWaterMark(maxOutputBytes / 2, maxOutputBytes));
+  }
+
+  @Override
+  public void setMaxFrameBytes(int maxFrameBytes) {
+    splitter.setMaxFrameBytes(maxFrameBytes);
+  }
+
+  @Override
+  public void setReading(boolean isReading) {
+    if (!isClosed) {
+      channel.config().setAutoRead(isReading);
+    }
+  }
+
+  @Override
+  public void setHandler(ConnectionHandler handler) {
+    splitter.setHandler(handler);
+  }
+
+  @Override
+  public void moveTo(EventLoop targetLoop, ConnectionHandler handler) {
+    setReading(false);
+    markClosed();
+    channel.pipeline().remove(this);
+    channel
+        .deregister()
+        .addListener(ignored -> adopt((NettyEventLoop) targetLoop, channel, handler, false));
+  }
+
+  @Override
+  public void close() {
+    closeWithReason("closed locally");
+  }
+
+  @Override
+  public String getRemoteAddress() {
+    return remoteAddress;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf input = (ByteBuf) message;
+    if (!loop.beginCallback()) {
+      input.release();
+      return;
+    }
+    try {
+      if (!splitter.feed(input)) {
+        closeWithReason("malformed frame");
+      }
+    } catch (Throwable e) {
+      // Netty would log the exception and continue.
+      loop.fail(e);
+    }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (isAwaitingWritable && channel.isWritable()) {
+      isAwaitingWritable = false;
+      // This can be called inside a write, which must not reenter the handler.
+      loop.deferWork(
+          () -> {
+            if (!isClosed) {
+              splitter.getHandler().onWritable();
+            }
+          });
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    closeWithReason("closed by the remote side");
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof IOException) {
+      closeWithReason(describe(cause));
+    } else {
+      loop.fail(cause);
+    }
+  }
+
+  private void flush() {
+    isFlushDeferred = false;
+    if (!isClosed) {
+      channel.flush();
+    }
+  }
+
+  private void closeWithReason(String reason) {
+    if (isClosed) {
+      return;
+    }
+    markClosed();
+    if (channel.isOpen()) {
+      channel.flush();
+      channel.close();
+    }
+    loop.execute(() -> splitter.getHandler().onClosed(reason));
+  }
+
+  private void markClosed() {
+    isClosed = true;
+    splitter.close();
+    if (isCountedAsAccepted) {
+      loop.acceptedConnectionCount.decrementAndGet();
+    }
+  }
+}

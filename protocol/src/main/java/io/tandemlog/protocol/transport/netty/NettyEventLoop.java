@@ -1,0 +1,242 @@
+package io.tandemlog.protocol.transport.netty;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import io.tandemlog.protocol.transport.ConnectionHandler;
+import io.tandemlog.protocol.transport.EventLoop;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * An {@link EventLoop} on a daemon thread of its own. The first exception that escapes a task or a
+ * handler stops it: nothing else runs, not even the flushes that were deferred before.
+ */
+public class NettyEventLoop implements EventLoop, AutoCloseable {
+  private static final int MAX_TASKS_PER_ITERATION = 16_384;
+  private static final long NO_WAIT = -1;
+  private static final long UNLIMITED_WAIT = 0;
+
+  /** The accepted connections that are open on this loop, for the listener's choice of a loop. */
+  final AtomicInteger acceptedConnectionCount = new AtomicInteger();
+
+  private final Thread thread;
+  private final ManualIoEventLoop ioLoop;
+  private final Consumer<Throwable> failureHandler;
+  private final Pacer pacer;
+  private final RandomGenerator random = new SecureRandom();
+  private final Queue<Runnable> submittedTasks = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> readyTasks = new ArrayDeque<>();
+  private final Queue<Runnable> deferredWork = new ArrayDeque<>();
+  private final Queue<Runnable> deferredFlushes = new ArrayDeque<>();
+  private final Queue<Timer> timers = new PriorityQueue<>();
+  private long timerCount;
+  private long cachedNanos;
+  private boolean isClockCached;
+  private boolean isCloseRequested;
+  private volatile boolean isStopped;
+
+  /**
+   * Creates a loop that runs once {@link #startThread} is called.
+   *
+   * @param maxCadenceNanos the interval between iterations when the loop is busy; 0 never pauses
+   * @param failureHandler receives the exception that stopped the loop, on its thread
+   */
+  public NettyEventLoop(
+      String threadName, long maxCadenceNanos, Consumer<Throwable> failureHandler) {
+    this.failureHandler = failureHandler;
+    this.pacer = new Pacer(maxCadenceNanos, System.nanoTime());
+    this.thread = new FastThreadLocalThread(this::runUntilStopped, threadName);
+    this.ioLoop =
+        new ManualIoEventLoop(thread, Sockets.createIoHandlerFactory()) {
+          @Override
+          protected boolean canBlock() {
+            return submittedTasks.isEmpty() && deferredWork.isEmpty() && !isStopped;
+          }
+        };
+    thread.setDaemon(true);
+  }
+
+  /** Starts a loop that handles every event at once. */
+  public static NettyEventLoop start(String threadName, Consumer<Throwable> failureHandler) {
+    NettyEventLoop loop = new NettyEventLoop(threadName, 0, failureHandler);
+    loop.startThread();
+    return loop;
+  }
+
+  public final void startThread() {
+    thread.start();
+  }
+
+  public final boolean inEventLoop() {
+    return ioLoop.inEventLoop();
+  }
+
+  @Override
+  public final long getNanos() {
+    if (!isClockCached) {
+      cachedNanos = System.nanoTime();
+      isClockCached = true;
+    }
+    return cachedNanos;
+  }
+
+  @Override
+  public final RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public final ByteBufAllocator getAllocator() {
+    return Sockets.ALLOCATOR;
+  }
+
+  /** A task that is submitted after the loop has stopped is dropped. */
+  @Override
+  public final void execute(Runnable task) {
+    if (!isStopped) {
+      submittedTasks.add(task);
+      ioLoop.wakeup();
+    }
+  }
+
+  @Override
+  public final void schedule(long delayNanos, Runnable task) {
+    long boundedDelayNanos = Math.max(0, Math.min(delayNanos, Long.MAX_VALUE / 4));
+    // The extra nanosecond defers a timer that reschedules itself to the next iteration.
+    timers.add(new Timer(getNanos() + boundedDelayNanos + 1, timerCount++, task));
+  }
+
+  @Override
+  public final void deferWork(Runnable task) {
+    deferredWork.add(task);
+  }
+
+  @Override
+  public final void deferFlush(Runnable task) {
+    deferredFlushes.add(task);
+  }
+
+  @Override
+  public final void connect(String address, ConnectionHandler handler) {
+    Connector.connect(this, address, handler);
+  }
+
+  /**
+   * Runs the tasks submitted so far, then closes all connections without notifying their handlers.
+   * On another thread it waits until the loop's thread has ended.
+   */
+  @Override
+  public final void close() {
+    execute(() -> isCloseRequested = true);
+    if (!inEventLoop()) {
+      try {
+        thread.join();
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+
+  /** Stops the loop after its running task, without a flush. May be called on any thread. */
+  public final void abort() {
+    isStopped = true;
+    ioLoop.wakeup();
+  }
+
+  /** Starts a socket callback, and returns false if it must do nothing. */
+  final boolean beginCallback() {
+    // The first callback after a wait starts the iteration's clock, so the wait is not work.
+    getNanos();
+    return !isStopped;
+  }
+
+  final void fail(Throwable cause) {
+    if (!isStopped) {
+      isStopped = true;
+      failureHandler.accept(cause);
+    }
+  }
+
+  @SuppressWarnings("deprecation") // Its replacement registers a raw handle, not a pipeline.
+  final ChannelFuture register(Channel channel) {
+    return ioLoop.register(channel);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The loop below awaits termination.
+  private void runUntilStopped() {
+    try {
+      while (!isStopped && !isCloseRequested) {
+        runIteration();
+      }
+    } catch (Throwable e) {
+      fail(e);
+    } finally {
+      isStopped = true;
+      ioLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+      while (!ioLoop.isTerminated()) {
+        ioLoop.runNow();
+      }
+    }
+  }
+
+  private void runIteration() {
+    long waitNanos = computeWaitNanos();
+    isClockCached = false;
+    ioLoop.run(waitNanos);
+    long startNanos = getNanos();
+    collectReadyTasks(startNanos);
+    runAll(readyTasks);
+    runAll(deferredWork);
+    runAll(deferredFlushes);
+    long pauseNanos = pacer.computePauseNanos(startNanos, System.nanoTime());
+    if (pauseNanos > 0) {
+      LockSupport.parkNanos(pauseNanos);
+    }
+  }
+
+  private long computeWaitNanos() {
+    Timer timer = timers.peek();
+    if (timer == null) {
+      return UNLIMITED_WAIT;
+    }
+    long remainingNanos = timer.deadlineNanos - System.nanoTime();
+    return remainingNanos > 0 ? remainingNanos : NO_WAIT;
+  }
+
+  private void collectReadyTasks(long nowNanos) {
+    Runnable task;
+    while (readyTasks.size() < MAX_TASKS_PER_ITERATION && (task = submittedTasks.poll()) != null) {
+      readyTasks.add(task);
+    }
+    while (!timers.isEmpty() && timers.element().deadlineNanos - nowNanos <= 0) {
+      readyTasks.add(timers.remove().task);
+    }
+  }
+
+  private void runAll(Queue<Runnable> tasks) {
+    Runnable task;
+    while (!isStopped && (task = tasks.poll()) != null) {
+      task.run();
+    }
+  }
+
+  private record Timer(long deadlineNanos, long sequence, Runnable task)
+      implements Comparable<Timer> {
+    @Override
+    public int compareTo(Timer other) {
+      int order = Long.signum(deadlineNanos - other.deadlineNanos);
+      return order != 0 ? order : Long.compare(sequence, other.sequence);
+    }
+  }
+}

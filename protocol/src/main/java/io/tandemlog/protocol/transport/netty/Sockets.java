@@ -1,0 +1,68 @@
+package io.tandemlog.protocol.transport.netty;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+
+/** Chooses between epoll and NIO, and holds the socket options. */
+final class Sockets {
+  static final ByteBufAllocator ALLOCATOR = new PooledByteBufAllocator(true);
+
+  private static final boolean IS_EPOLL = Epoll.isAvailable();
+  private static final int CONNECT_TIMEOUT_MILLIS = 3000;
+
+  /** Keeps the kernel's unsent queue short, because nothing can overtake the bytes in it. */
+  private static final long MAX_KERNEL_UNSENT_BYTES = 256 << 10;
+
+  /** With the largest read, this bounds the input that one connection adds to an iteration. */
+  private static final int MAX_READS_PER_ITERATION = 4;
+
+  private static final AdaptiveRecvByteBufAllocator READ_SIZES = createReadSizes();
+
+  private Sockets() {}
+
+  static IoHandlerFactory createIoHandlerFactory() {
+    return IS_EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+  }
+
+  static Channel createClientChannel() {
+    return IS_EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
+  }
+
+  static Channel createServerChannel() {
+    Channel channel = IS_EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+    channel.config().setOption(ChannelOption.SO_REUSEADDR, true);
+    return channel;
+  }
+
+  /** Sets the options of a connection. A TLS handler would be added to its pipeline here. */
+  static void configure(Channel channel) {
+    channel
+        .config()
+        .setAllocator(ALLOCATOR)
+        .setRecvByteBufAllocator(READ_SIZES)
+        .setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
+    channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+    if (IS_EPOLL) {
+      channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_KERNEL_UNSENT_BYTES);
+    }
+  }
+
+  private static AdaptiveRecvByteBufAllocator createReadSizes() {
+    AdaptiveRecvByteBufAllocator readSizes =
+        new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, 1 << 20);
+    readSizes.maxMessagesPerRead(MAX_READS_PER_ITERATION);
+    return readSizes;
+  }
+}
