@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.ConnectionHandler;
+import io.tandemlog.protocol.transport.EventLoop;
 import io.tandemlog.protocol.transport.FrameSplitter;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -23,7 +24,7 @@ final class SimulatedConnection implements Connection {
   /** The segment that ends the stream. It is recognized by identity. */
   private static final byte[] END_OF_STREAM = new byte[0];
 
-  final SimulatedLoop loop;
+  SimulatedLoop loop;
   private final SimulatedNetwork network;
   private final Scheduler scheduler;
   private final String remoteAddress;
@@ -49,6 +50,7 @@ final class SimulatedConnection implements Connection {
   private boolean isWritable = true;
   private boolean isReading = true;
   private boolean isReadPending;
+  private boolean isMoving;
   private boolean isClosed;
 
   SimulatedConnection(SimulatedLoop loop, String remoteAddress) {
@@ -100,6 +102,21 @@ final class SimulatedConnection implements Connection {
   @Override
   public void setHandler(ConnectionHandler handler) {
     this.handler = handler;
+  }
+
+  @Override
+  public void moveTo(EventLoop newLoop, ConnectionHandler newHandler) {
+    loop = (SimulatedLoop) newLoop;
+    isMoving = true;
+    loop.execute(
+        () -> {
+          isMoving = false;
+          handler = newHandler;
+          if (!isClosed) {
+            newHandler.onOpen(this);
+            requestRead();
+          }
+        });
   }
 
   @Override
@@ -239,7 +256,7 @@ final class SimulatedConnection implements Connection {
   @SuppressWarnings("ReferenceEquality")
   private void read() {
     isReadPending = false;
-    while (isReading && !unread.isEmpty()) {
+    while (isReading && !isMoving && !unread.isEmpty()) {
       byte[] segment = unread.remove();
       if (segment == END_OF_STREAM) {
         closeWithReason("closed by the peer");
@@ -294,7 +311,7 @@ final class SimulatedConnection implements Connection {
     @Override
     public void onFrame(int frameType, ByteBuf body) {
       network.getFrameObserver().onFrame(getRemoteHost(), getHost(), frameType, body);
-      if (!isClosed) {
+      if (!isClosed && !isMoving) {
         requireNonNull(handler).onFrame(frameType, body);
       }
     }

@@ -10,7 +10,7 @@ import java.util.random.RandomGenerator;
 
 /** A {@link NodeLoop} whose iterations are events of the {@link Scheduler}. */
 final class SimulatedLoop implements NodeLoop {
-  private static final int MAX_DEFERRED_TASKS_PER_ITERATION = 10_000_000;
+  private static final int MAX_DEFERRED_TASKS_PER_ITERATION = 1_000_000;
 
   final SimulatedProcess process;
   private final int index;
@@ -99,12 +99,13 @@ final class SimulatedLoop implements NodeLoop {
   private void runIteration() {
     runTasks(tasks, tasks.size());
     runTasks(deferredWork, MAX_DEFERRED_TASKS_PER_ITERATION);
-    if (!deferredWork.isEmpty() && process.isAlive()) {
-      throw new IllegalStateException("livelock: deferred work of loop " + index + " never ends");
+    boolean isWorkLeft = !deferredWork.isEmpty();
+    runTasks(deferredFlushes, MAX_DEFERRED_TASKS_PER_ITERATION);
+    if ((isWorkLeft || !deferredFlushes.isEmpty()) && process.isAlive()) {
+      throw new IllegalStateException("livelock: deferred tasks of loop " + index + " never end");
     }
-    runTasks(deferredFlushes, deferredFlushes.size());
     isIterationPending = false;
-    if (!tasks.isEmpty() || !deferredWork.isEmpty() || !deferredFlushes.isEmpty()) {
+    if (!tasks.isEmpty() || !deferredWork.isEmpty()) {
       requestIteration();
     }
   }
