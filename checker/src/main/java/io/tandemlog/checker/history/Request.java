@@ -1,0 +1,41 @@
+package io.tandemlog.checker.history;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One stat, trim, delete or read call. A request that fails is simply never finished. */
+public final class Request {
+  final long startTime;
+  final List<SeenRecord> records = new ArrayList<>();
+  long endTime = History.NEVER;
+  List<SeenState> states = List.of();
+  @Nullable ReadResult readResult;
+  private final History history;
+  private final long clientId;
+
+  Request(History history, long clientId) {
+    this.history = history;
+    this.clientId = clientId;
+    startTime = history.advanceTime();
+  }
+
+  public void addRecord(SeenRecord record) {
+    records.add(record);
+    history.addSighting(clientId, record);
+  }
+
+  /** Finishes a stat, trim or delete. */
+  public void finish(List<SeenState> states) {
+    this.states = states;
+    endTime = history.advanceTime();
+  }
+
+  /** Finishes a read whose snapshot has the given timestamp and states. */
+  public void finishRead(Start start, long limitPerStream, long timestamp, List<SeenState> states) {
+    readResult = new ReadResult(start, limitPerStream, timestamp);
+    finish(states);
+  }
+
+  record ReadResult(Start start, long limitPerStream, long timestamp) {}
+}
