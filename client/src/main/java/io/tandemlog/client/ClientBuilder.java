@@ -107,7 +107,7 @@ public final class ClientBuilder {
 
   /** Returns a client that connects in the background. It accepts calls at once. */
   public TandemClient build() {
-    throw new UnsupportedOperationException("the client is not implemented yet");
+    return new DefaultClient(this);
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.tandemlog.client;
 
 import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.MalformedFrameException;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +36,9 @@ final class EncodedTransaction {
     this.appendLocations = appendLocations;
   }
 
-  String sender() {
-    return sender;
+  /** Returns what it is charged against the submission buffer. */
+  int getBufferBytes() {
+    return body.length + Limits.COMMIT_OVERHEAD_BYTES;
   }
 
   /** Converts a COMMIT_RESULT's offsets, one per stream, to one per append. */

@@ -7,6 +7,8 @@ import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.Wire;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /** A committed record. */
 public final class StreamRecord {
@@ -21,6 +23,10 @@ public final class StreamRecord {
   private final byte[] headers;
   private final int dataLength;
   private final byte[] data;
+
+  // Used by BufferedFollow while the record is queued.
+  @Nullable StreamRecord next;
+  int frameBytes;
 
   /** Decodes the fields of a RECORD frame that follow {@code offset}. */
   StreamRecord(String stream, long offset, ByteBuf input, boolean isHeadersOnly) {
@@ -66,7 +72,7 @@ public final class StreamRecord {
 
   /** Returns the transaction id as text: the client id in hexadecimal, "-" and the sequence. */
   public String getTransactionId() {
-    return java.util.HexFormat.of().toHexDigits(clientId) + "-" + sequence;
+    return HexFormat.of().toHexDigits(clientId) + "-" + sequence;
   }
 
   public String getSender() {

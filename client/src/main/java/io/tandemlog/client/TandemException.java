@@ -19,8 +19,13 @@ public final class TandemException extends RuntimeException {
 
   TandemException(
       ErrorDetail detail, boolean isOutcomeKnown, @Nullable CommitResult originalResult) {
+    this(detail, isOutcomeKnown, originalResult, null);
+  }
+
+  private TandemException(
+      ErrorDetail detail, boolean isOutcomeKnown, @Nullable CommitResult originalResult, @Nullable Throwable cause) {
     // The stack of the event loop says nothing about the caller, and overload creates many errors.
-    super(detail.message(), null, true, false);
+    super(detail.message(), cause, false, false);
     this.code = detail.code();
     this.isOutcomeKnown = isOutcomeKnown;
     this.stream = detail.stream();
@@ -41,6 +46,11 @@ public final class TandemException extends RuntimeException {
     return new TandemException(ErrorDetail.of(code, message), false, null);
   }
 
+  static TandemException ofHandlerFailure(String stream, Throwable cause) {
+    String message = "the handler of stream \"" + stream + "\" threw " + cause;
+    return new TandemException(new ErrorDetail(ErrorCode.UNKNOWN, message, stream, "", 0), true, null, cause);
+  }
+
   /**
    * Returns the {@code TandemException} among the causes of {@code error}, for example of a {@code
    * CompletionException}. Any other error is wrapped with the code {@code UNKNOWN}.
@@ -51,9 +61,7 @@ public final class TandemException extends RuntimeException {
         return typed;
       }
     }
-    TandemException wrapper = ofUnknownOutcome(ErrorCode.UNKNOWN, error.toString());
-    wrapper.addSuppressed(error);
-    return wrapper;
+    return new TandemException(ErrorDetail.of(ErrorCode.UNKNOWN, error.toString()), false, null, error);
   }
 
   public ErrorCode getCode() {

@@ -3,6 +3,7 @@ package io.tandemlog.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Appends and cursor operations that take effect together or not at all.
@@ -11,10 +12,13 @@ import java.util.Map;
  * TandemClient#commit(Transaction, java.time.Duration)}.
  */
 public final class Transaction {
-  private final EncodedTransaction encoded;
+  final EncodedTransaction content;
 
-  private Transaction(EncodedTransaction encoded) {
-    this.encoded = encoded;
+  /** The latest submission. The monitor of {@link #content} guards it. */
+  @Nullable PendingCommit submission;
+
+  private Transaction(EncodedTransaction content) {
+    this.content = content;
   }
 
   public static Builder builder() {
@@ -23,7 +27,7 @@ public final class Transaction {
 
   /** Returns the stream that scopes this transaction's order and idempotency key. */
   public String getSender() {
-    return encoded.sender();
+    return content.sender;
   }
 
   /** Builds a transaction. An invalid name or an exceeded limit is reported by the commit. */

@@ -1,0 +1,375 @@
+package io.tandemlog.client;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.FrameType;
+import io.tandemlog.protocol.Wire;
+import org.jspecify.annotations.Nullable;
+
+import java.util.concurrent.Executor;
+
+/**
+ * A follow's position, credit and received records: the loop adds, and one consumer takes.
+ *
+ * <p>The monitor guards everything except the fields that {@link FollowTable} owns. It is never
+ * held while application code runs. A client can have a million instances, so records link to each
+ * other, and events are flags.
+ */
+abstract class BufferedFollow implements Follow {
+  static final int NO_ID = -1;
+  private static final int INITIAL_WINDOW = 64;
+  private static final int MAX_WINDOW = 16_384;
+  private static final int HEADERS_ONLY_FLAG = 1;
+
+  /** A follow is slow if its queue would take more than this many stall checks to drain. */
+  private static final int MAX_BACKLOG_CHECKS = 8;
+
+  private static final int MAX_CHECKS_WITHOUT_PROGRESS = 100;
+
+  /** The items other than records and the final error. */
+  enum Event {
+    OPENED,
+    CAUGHT_UP
+  }
+
+  final FollowTable table;
+  private final String stream;
+  private final FollowOptions options;
+
+  // Owned by FollowTable.
+  int id = NO_ID;
+  @Nullable BufferedFollow previousInTable;
+  @Nullable BufferedFollow nextInTable;
+  boolean isInTable;
+  boolean isQueuedToOpen;
+  boolean isWatched;
+
+  private @Nullable StreamRecord head;
+  private @Nullable StreamRecord tail;
+  private int queuedRecordCount;
+  private int queuedBytes;
+
+  /** The offset of the consumer's next record, or -1 until the start is resolved. */
+  private long nextOffset = -1;
+
+  private long caughtUpOffset = Long.MAX_VALUE;
+  private @Nullable TandemException error;
+  private long demand;
+  private int window = INITIAL_WINDOW;
+  private int recordCredit;
+  private int byteCredit;
+  private int takenSinceCheck;
+  private int checksWithoutProgress;
+  private boolean wasSlowAtLastCheck;
+  private boolean isStarted;
+  private boolean isClosed;
+  private boolean isSubscribed;
+
+  /** Whether its records were dropped. It opens again when its consumer next asks for one. */
+  private boolean isRewound;
+
+  private boolean isOpenedReported;
+  private boolean isCaughtUpReported;
+  private boolean isConsumerNotified;
+  private boolean isUpdatePosted;
+
+  BufferedFollow(FollowTable table, String stream, FollowOptions options) {
+    this.table = table;
+    this.stream = stream;
+    this.options = options;
+    this.demand = options.initialDemand();
+  }
+
+  /** Tells the consumer to call {@link #take} until it returns null. */
+  abstract void wakeConsumer(Executor executor);
+
+  /** Returns whether the consumer waits for a thread, in which case it is not slow itself. */
+  boolean isWaitingForThread() {
+    return false;
+  }
+
+  @Override
+  public final String getStream() {
+    return stream;
+  }
+
+  @Override
+  public final synchronized long getNextOffset() {
+    return nextOffset;
+  }
+
+  @Override
+  public final void request(long recordCount) {
+    ClientBuilder.checkAtLeast("recordCount", recordCount, 0);
+    synchronized (this) {
+      demand = demand + recordCount < 0 ? Long.MAX_VALUE : demand + recordCount;
+      if (needsCredit()) {
+        postUpdate();
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    synchronized (this) {
+      if (!isClosed) {
+        isClosed = true;
+        dropRecords();
+        postUpdate();
+      }
+    }
+  }
+
+  final void start() {
+    ErrorDetail nameError = NameChecks.checkStreamName(stream);
+    synchronized (this) {
+      if (nameError != null) {
+        abort(TandemException.ofFailure(nameError));
+      }
+      isStarted = true;
+      if (postUpdate()) {
+        return;
+      }
+      abort(table.context.createClosedError());
+    }
+    wakeConsumer(table.context.handlerExecutor);
+  }
+
+  /** Ends the follow with {@code cause}, ahead of its queued records. Any thread may call this. */
+  final synchronized void abort(TandemException cause) {
+    dropRecords();
+    end(cause);
+    postUpdate();
+  }
+
+  /** Returns the next record, {@link Event} or final {@link TandemException}, or null. */
+  final synchronized @Nullable Object take() {
+    if (isClosed) {
+      return null;
+    } else if (!isOpenedReported && nextOffset >= 0) {
+      isOpenedReported = true;
+      return Event.OPENED;
+    } else if (!isCaughtUpReported && nextOffset >= caughtUpOffset) {
+      isCaughtUpReported = true;
+      return Event.CAUGHT_UP;
+    } else if (head != null) {
+      return takeRecord(head);
+    } else if (error != null) {
+      isClosed = true;
+      return error;
+    }
+    if (isRewound) {
+      isRewound = false;
+      postUpdate();
+    }
+    isConsumerNotified = false;
+    return null;
+  }
+
+  final synchronized boolean isClosed() {
+    return isClosed;
+  }
+
+  // The remaining package-private methods are called on the loop.
+
+  /** Returns whether the follow will never need the server again. */
+  final synchronized boolean isEnded() {
+    return isClosed || error != null;
+  }
+
+  final synchronized boolean needsSubscription() {
+    return !isSubscribed && !isRewound && !isEnded();
+  }
+
+  final synchronized void onUpdateStarted() {
+    isUpdatePosted = false;
+  }
+
+  final synchronized void onUnsubscribed() {
+    isSubscribed = false;
+  }
+
+  /** Ends the follow with {@code cause}, after its queued records. */
+  final synchronized void end(TandemException cause) {
+    if (error == null) {
+      error = cause;
+    }
+  }
+
+  final synchronized void notifyConsumer() {
+    if (!isConsumerNotified && !isClosed) {
+      isConsumerNotified = true;
+      wakeConsumer(table.context.dispatcher);
+    }
+  }
+
+  final synchronized void writeOpen(ByteBuf output) {
+    isSubscribed = true;
+    recordCredit = 0;
+    byteCredit = 0;
+    recordCredit = getRecordGrant();
+    byteCredit = getByteGrant();
+    Position start = nextOffset < 0 ? options.start() : Position.offset(getReceiveOffset());
+    int startIndex = Wire.beginFrame(output, FrameType.FOLLOW_OPEN);
+    Wire.writeVarint(output, id);
+    Wire.writeString(output, stream);
+    output.writeByte(options.isHeadersOnly() ? HEADERS_ONLY_FLAG : 0).writeByte(start.kind);
+    Wire.writeVarint(output, start.value);
+    Wire.writeString(output, start.cursorName);
+    Wire.writeVarint(output, recordCredit);
+    Wire.writeVarint(output, byteCredit);
+    Wire.endFrame(output, startIndex);
+  }
+
+  final synchronized void grantCredit(GatewayConnection gateway) {
+    if (needsCredit()) {
+      // An empty queue shows that the window, and not the consumer, limits the rate.
+      if (queuedRecordCount <= window / 4 && demand > window) {
+        window = Math.min(MAX_WINDOW, 2 * window);
+      }
+      int recordGrant = getRecordGrant();
+      int byteGrant = getByteGrant();
+      recordCredit += recordGrant;
+      byteCredit += byteGrant;
+      gateway.sendVarints(FrameType.FOLLOW_CREDIT, id, recordGrant, byteGrant);
+    }
+  }
+
+  final synchronized void onOpened(long offset) {
+    if (nextOffset < 0) {
+      nextOffset = offset;
+      notifyConsumer();
+    } else if (!isEnded()) {
+      checkOffset(offset);
+    }
+  }
+
+  final synchronized void onCaughtUp() {
+    if (caughtUpOffset == Long.MAX_VALUE && nextOffset >= 0 && !isEnded()) {
+      caughtUpOffset = getReceiveOffset();
+      notifyConsumer();
+    }
+  }
+
+  /** Queues the record whose remaining fields are in {@code body}, unless the follow has ended. */
+  final synchronized void onRecord(long offset, ByteBuf body, int frameBytes) {
+    if (isEnded() || !checkOffset(offset)) {
+      return;
+    }
+    StreamRecord record = new StreamRecord(stream, offset, body, options.isHeadersOnly());
+    table.context.observeTimestamp(record.getTimestamp());
+    table.budget.hold(frameBytes);
+    record.frameBytes = frameBytes;
+    if (tail == null) {
+      head = record;
+    } else {
+      tail.next = record;
+    }
+    tail = record;
+    queuedRecordCount++;
+    queuedBytes += frameBytes;
+    recordCredit--;
+    byteCredit -= frameBytes;
+    notifyConsumer();
+  }
+
+  final synchronized boolean hasRecords() {
+    return head != null;
+  }
+
+  /**
+   * Drops the queued records if the consumer has stalled, or if it is slow while other follows need
+   * the budget. Returns whether it did, in which case the subscription has to be closed.
+   */
+  final synchronized boolean rewindIfStalled(boolean isUnderPressure) {
+    int takenCount = takenSinceCheck;
+    takenSinceCheck = 0;
+    boolean isSlow = takenCount < queuedRecordCount / (double) MAX_BACKLOG_CHECKS;
+    isSlow &= !isWaitingForThread();
+    checksWithoutProgress = isSlow && takenCount == 0 ? checksWithoutProgress + 1 : 0;
+    // The first check may come just after the records arrived, so it takes two.
+    boolean isStalled =
+        (isSlow && wasSlowAtLastCheck && isUnderPressure)
+            || checksWithoutProgress > MAX_CHECKS_WITHOUT_PROGRESS;
+    wasSlowAtLastCheck = isSlow && !isStalled;
+    if (isStalled) {
+      dropRecords();
+      isRewound = true;
+      checksWithoutProgress = 0;
+      window = Math.max(1, takenCount * MAX_BACKLOG_CHECKS / 2);
+    }
+    return isStalled;
+  }
+
+  private StreamRecord takeRecord(StreamRecord record) {
+    head = record.next;
+    record.next = null;
+    if (head == null) {
+      tail = null;
+    }
+    queuedRecordCount--;
+    queuedBytes -= record.frameBytes;
+    table.budget.release(1, record.frameBytes);
+    nextOffset++;
+    takenSinceCheck++;
+    if (demand != Long.MAX_VALUE) {
+      demand--;
+    }
+    if (!isUpdatePosted && needsCredit()) {
+      postUpdate();
+    }
+    return record;
+  }
+
+  private void dropRecords() {
+    table.budget.release(queuedRecordCount, queuedBytes);
+    head = null;
+    tail = null;
+    queuedRecordCount = 0;
+    queuedBytes = 0;
+  }
+
+  private boolean checkOffset(long offset) {
+    if (nextOffset >= 0 && offset == getReceiveOffset()) {
+      return true;
+    }
+    end(
+        TandemException.ofFailure(
+            ErrorCode.MALFORMED_FRAME,
+            "the gateway sent offset %d of stream \"%s\", expected %d"
+                .formatted(offset, stream, getReceiveOffset())));
+    postUpdate();
+    return false;
+  }
+
+  private long getReceiveOffset() {
+    return nextOffset + queuedRecordCount;
+  }
+
+  private int getRecordGrant() {
+    return (int) Math.max(0, Math.min(demand, window) - queuedRecordCount - recordCredit);
+  }
+
+  private int getByteGrant() {
+    return Math.max(0, table.budget.getFollowWindowBytes() - queuedBytes - byteCredit);
+  }
+
+  /** Credit goes out when half of a window is free, or when it covers all remaining demand. */
+  private boolean needsCredit() {
+    if (!isSubscribed || isEnded()) {
+      return false;
+    }
+    int recordGrant = getRecordGrant();
+    return (recordGrant > 0 && (2 * recordGrant >= window || demand <= window))
+        || getByteGrant() >= table.budget.getFollowWindowBytes() / 2;
+  }
+
+  /** Makes the loop reconcile the subscription. Returns false if the client is closed. */
+  private boolean postUpdate() {
+    if (isStarted && !isUpdatePosted) {
+      isUpdatePosted = table.context.post(() -> table.update(this));
+    }
+    return isUpdatePosted;
+  }
+}

@@ -1,0 +1,114 @@
+package io.tandemlog.client;
+
+import static java.util.Objects.requireNonNull;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.transport.EventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** What a client's components share: the loop, the way onto it, and the way off it. */
+final class ClientContext {
+  private static final long MAX_BACKOFF_NANOS = 100_000_000;
+  private static final Duration MAX_TIMEOUT = Duration.ofDays(3650);
+
+  final EventLoop loop;
+  final Executor handlerExecutor;
+  final HandlerDispatcher dispatcher;
+
+  /** The highest commit timestamp seen. Owned by the loop. */
+  long seenTimestamp;
+
+  private List<Runnable> inbox = new ArrayList<>();
+  private volatile @Nullable ErrorDetail closeReason;
+
+  ClientContext(EventLoop loop, Executor handlerExecutor) {
+    this.loop = loop;
+    this.handlerExecutor = handlerExecutor;
+    this.dispatcher = new HandlerDispatcher(loop, handlerExecutor);
+  }
+
+  /**
+   * Runs {@code task} on the loop, in the order of the calls across all threads, and before the
+   * shutdown. Returns false if the client is closed.
+   */
+  boolean post(Runnable task) {
+    return enqueue(task, null);
+  }
+
+  /** Posts the last task, unless the client is closed already. */
+  void postShutdown(ErrorDetail reason, Runnable task) {
+    enqueue(task, reason);
+  }
+
+  /** Posts {@code task}, or fails {@code future} if the client is closed. */
+  <T> CompletableFuture<T> postOrFail(CompletableFuture<T> future, Runnable task) {
+    if (!post(task)) {
+      future.completeExceptionally(createClosedError());
+    }
+    return future;
+  }
+
+  /** Returns why {@link #post} returned false. */
+  ErrorDetail getCloseReason() {
+    return requireNonNull(closeReason);
+  }
+
+  TandemException createClosedError() {
+    return TandemException.ofFailure(getCloseReason());
+  }
+
+  void observeTimestamp(long timestamp) {
+    seenTimestamp = Math.max(seenTimestamp, timestamp);
+  }
+
+  <T> void complete(CompletableFuture<T> future, T value) {
+    dispatcher.execute(() -> future.complete(value));
+  }
+
+  void fail(CompletableFuture<?> future, TandemException error) {
+    dispatcher.execute(() -> future.completeExceptionally(error));
+  }
+
+  /** Returns a delay that doubles with {@code failureCount} from 2 ms to 100 ms, less jitter. */
+  long getBackoffNanos(int failureCount) {
+    long limit = Math.min(MAX_BACKOFF_NANOS, 1_000_000L << Math.min(failureCount, 7));
+    return limit - loop.getRandom().nextLong(limit / 2);
+  }
+
+  /** Converts {@code timeout}, capped so that adding it to a clock reading cannot overflow. */
+  static long toNanos(Duration timeout) {
+    return (timeout.compareTo(MAX_TIMEOUT) < 0 ? timeout : MAX_TIMEOUT).toNanos();
+  }
+
+  private boolean enqueue(Runnable task, @Nullable ErrorDetail newCloseReason) {
+    boolean wasEmpty;
+    synchronized (this) {
+      if (closeReason != null) {
+        return false;
+      }
+      if (newCloseReason != null) {
+        closeReason = newCloseReason;
+      }
+      wasEmpty = inbox.isEmpty();
+      inbox.add(task);
+    }
+    if (wasEmpty) {
+      loop.execute(this::drainInbox);
+    }
+    return true;
+  }
+
+  private void drainInbox() {
+    List<Runnable> batch;
+    synchronized (this) {
+      batch = inbox;
+      inbox = new ArrayList<>();
+    }
+    batch.forEach(Runnable::run);
+  }
+}

@@ -1,0 +1,125 @@
+package io.tandemlog.client;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.FrameType;
+import io.tandemlog.protocol.MalformedFrameException;
+import io.tandemlog.protocol.Welcome;
+import io.tandemlog.protocol.Wire;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+import java.util.concurrent.CompletableFuture;
+
+/** Wires a client's state machines to its connection. Runs on the loop. */
+final class ClientCore implements GatewayConnection.Listener {
+  final GatewayConnection gateway;
+  final CommitPipeline commits;
+  final FollowTable follows;
+  final RequestTable requests;
+  private final ClientContext context;
+  private final long connectTimeoutNanos;
+  private final Runnable onClosed;
+  private final Set<CompletableFuture<Void>> connectWaiters = new LinkedHashSet<>();
+
+  /** {@code onClosed} runs on the loop once the client no longer needs the loop. */
+  ClientCore(
+      ClientContext context,
+      ClientBuilder settings,
+      byte[] identity,
+      SubmissionBuffer buffer,
+      Runnable onClosed) {
+    this.context = context;
+    this.onClosed = onClosed;
+    connectTimeoutNanos = ClientContext.toNanos(settings.connectTimeout);
+    gateway = new GatewayConnection(context, settings, identity, this);
+    commits = new CommitPipeline(context, gateway, buffer);
+    follows = new FollowTable(context, gateway, settings.deliveryBudgetBytes);
+    requests = new RequestTable(context, gateway, ClientContext.toNanos(settings.requestTimeout));
+  }
+
+  void addConnectWaiter(CompletableFuture<Void> future) {
+    connectWaiters.add(future);
+    completeConnectWaiters();
+    context.loop.schedule(
+        connectTimeoutNanos,
+        () -> {
+          if (connectWaiters.remove(future)) {
+            ErrorDetail cause = gateway.getLastError();
+            String message = "not connected after " + connectTimeoutNanos / 1_000_000 + " ms: ";
+            context.fail(
+                future, TandemException.ofFailure(cause.code(), message + cause.message()));
+          }
+        });
+  }
+
+  /** May be called from any thread, any number of times. */
+  void close(ErrorDetail reason) {
+    context.postShutdown(
+        reason,
+        () -> {
+          TandemException error = TandemException.ofFailure(reason);
+          connectWaiters.forEach(future -> context.fail(future, error));
+          connectWaiters.clear();
+          commits.close(reason);
+          requests.close(reason);
+          follows.close(error);
+          gateway.close();
+          context.dispatcher.runWhenDrained(onClosed);
+        });
+  }
+
+  @Override
+  public void onConnected(Welcome welcome) {
+    commits.onConnected(welcome.commitWindowBytes());
+    follows.deferSend();
+    requests.sendQueued();
+    completeConnectWaiters();
+  }
+
+  @Override
+  public void onDisconnected() {
+    commits.onDisconnected();
+    follows.onDisconnected();
+    requests.onDisconnected();
+  }
+
+  @Override
+  public void onFrame(int frameType, ByteBuf body) {
+    switch (frameType) {
+      case FrameType.COMMIT_RESULT -> commits.onResult(body);
+      case FrameType.COMMIT_WINDOW -> commits.setWindow(Wire.readVarint(body));
+      case FrameType.RESPONSE -> requests.onResponse(body);
+      case FrameType.RECORD,
+          FrameType.FOLLOW_OPENED,
+          FrameType.FOLLOW_CAUGHT_UP,
+          FrameType.FOLLOW_ENDED,
+          FrameType.FOLLOW_CLOSED ->
+          follows.onFrame(frameType, body);
+      default -> throw new MalformedFrameException("unexpected frame type " + frameType);
+    }
+  }
+
+  @Override
+  public void onWritable() {
+    commits.deferSend();
+    follows.deferSend();
+  }
+
+  @Override
+  public void onRejected(ErrorDetail error) {
+    close(error);
+  }
+
+  @Override
+  public boolean hasAdminRequests() {
+    return requests.hasAdminRequests();
+  }
+
+  private void completeConnectWaiters() {
+    if (gateway.isReady()) {
+      connectWaiters.forEach(future -> context.dispatcher.execute(() -> future.complete(null)));
+      connectWaiters.clear();
+    }
+  }
+}

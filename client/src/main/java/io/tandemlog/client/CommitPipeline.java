@@ -1,0 +1,353 @@
+package io.tandemlog.client;
+
+import static java.util.Objects.requireNonNull;
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.CommitStatus;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.FrameType;
+import io.tandemlog.protocol.Limits;
+import io.tandemlog.protocol.MalformedFrameException;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.protocol.transport.EventLoop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+import io.tandemlog.client.PendingCommit.State;
+import io.tandemlog.client.PendingCommit.Waiter;
+
+/** Sends transactions, interprets their results and enforces deadlines. Runs on the loop. */
+final class CommitPipeline {
+  private static final int COMMITS_PER_TURN = 32;
+
+  /** A scan for deadlines visits every transaction, so scans are spaced by this much for each. */
+  private static final long SCAN_SPACING_NANOS_PER_COMMIT = 1000;
+
+  private final ClientContext context;
+  private final EventLoop loop;
+  private final GatewayConnection gateway;
+  private final SubmissionBuffer buffer;
+  private final SequenceTable sequences;
+  private final RetryScheduler retries;
+  private final Map<Object, SenderChain> chains = new LinkedHashMap<>();
+  private final ArrayDeque<SenderChain> sendQueue = new ArrayDeque<>();
+  private long windowBytes;
+  private long chargedBytes;
+  private boolean isSendDeferred;
+  private boolean isScanScheduled;
+  private long scanNanos;
+
+  CommitPipeline(ClientContext context, GatewayConnection gateway, SubmissionBuffer buffer) {
+    this.context = context;
+    this.loop = context.loop;
+    this.gateway = gateway;
+    this.buffer = buffer;
+    this.sequences = new SequenceTable(loop, gateway);
+    this.retries = new RetryScheduler(context, this::queueToSend);
+  }
+
+  void submit(PendingCommit commit, Waiter waiter) {
+    Object key = commit.content.isOrdered ? commit.content.sender : commit;
+    SenderChain chain = chains.get(key);
+    if (chain == null) {
+      chain = new SenderChain(key, sequences);
+      chains.put(key, chain);
+    }
+    chain.append(commit);
+    addWaiter(commit, waiter);
+    queueToSend(chain);
+  }
+
+  /** Makes {@code waiter} wait for a submitted transaction, which may have finished meanwhile. */
+  void addWaiter(PendingCommit commit, Waiter waiter) {
+    waiter.next = commit.waiters;
+    commit.waiters = waiter;
+    if (commit.chain == null) {
+      notifyWaiters(commit, commit.error);
+    } else {
+      waiter.deadlineNanos = loop.getNanos() + waiter.timeoutNanos;
+      scheduleScan(waiter.deadlineNanos);
+    }
+  }
+
+  void onConnected(int commitWindowBytes) {
+    sequences.scheduleReport();
+    setWindow(commitWindowBytes);
+  }
+
+  void setWindow(long commitWindowBytes) {
+    windowBytes = commitWindowBytes;
+    deferSend();
+  }
+
+  void onDisconnected() {
+    chargedBytes = 0;
+    for (PendingCommit commit : sequences.getUnfinished()) {
+      if (commit.state == State.IN_FLIGHT) {
+        SenderChain chain = requireNonNull(commit.chain);
+        chain.markUnresolved(commit);
+        queueToSend(chain);
+      }
+    }
+  }
+
+  /** Decodes each result before it changes any state, so that a malformed one changes none. */
+  void onResult(ByteBuf body) {
+    long sequence = Wire.readVarint(body);
+    int status = body.readUnsignedByte();
+    PendingCommit commit = sequences.get(sequence);
+    if (commit == null || commit.state != State.IN_FLIGHT) {
+      throw new MalformedFrameException(
+          "COMMIT_RESULT for sequence " + sequence + ", which has no unanswered transmission");
+    }
+    SenderChain chain = requireNonNull(commit.chain);
+    switch (status) {
+      case CommitStatus.COMMITTED, CommitStatus.DUPLICATE, CommitStatus.KEY_MISMATCH ->
+          onOffsets(commit, status, body.readLong(), Wire.readVarints(body));
+      case CommitStatus.ABORTED -> onAborted(chain, commit, ErrorDetail.read(body));
+      case CommitStatus.REFUSED -> onRefused(chain, commit, ErrorDetail.read(body));
+      case CommitStatus.RESEND -> resend(chain, commit, null);
+      case CommitStatus.EXPIRED ->
+          finishWithAnswer(
+              commit,
+              TandemException.ofUnknownOutcome(
+                  ErrorCode.EXPIRED,
+                  "the transaction is older than the retry window, so its outcome is unknown"));
+      default -> throw new MalformedFrameException("COMMIT_RESULT has unknown status " + status);
+    }
+    chargedBytes -= commit.chargedBytes;
+    queueToSend(chain);
+  }
+
+  void deferSend() {
+    if (!isSendDeferred && !sendQueue.isEmpty()) {
+      isSendDeferred = true;
+      loop.deferWork(this::sendQueued);
+    }
+  }
+
+  /** Abandons everything. No sequence is sent again, so the last FINISHED covers them all. */
+  void close(ErrorDetail reason) {
+    for (PendingCommit commit : getAllCommits()) {
+      finish(commit, commit.createAbandonError(reason));
+    }
+    sequences.sendReport();
+  }
+
+  private void onOffsets(PendingCommit commit, int status, long timestamp, long[] streamOffsets) {
+    TandemException error = null;
+    if (status == CommitStatus.KEY_MISMATCH) {
+      String sender = commit.content.sender;
+      String message = "sender \"" + sender + "\" has used this idempotency key for other content";
+      error =
+          new TandemException(
+              new ErrorDetail(ErrorCode.KEY_MISMATCH, message, sender, "idempotency_key", 0),
+              true,
+              new CommitResult(timestamp, streamOffsets, true, 0));
+    } else {
+      boolean isDuplicate = status == CommitStatus.DUPLICATE;
+      long[] offsets = commit.content.toAppendOffsets(streamOffsets);
+      commit.result =
+          new CommitResult(timestamp, offsets, isDuplicate, isDuplicate ? 0 : commit.sequence);
+    }
+    context.observeTimestamp(timestamp);
+    finishWithAnswer(commit, error);
+  }
+
+  private void onRefused(SenderChain chain, PendingCommit commit, ErrorDetail error) {
+    if (!commit.isRetransmitted) {
+      // No partition has seen the sequence, so it can be retired and need not hold the watermark.
+      onAborted(chain, commit, error);
+      return;
+    }
+    if (!error.code().isRetryable()) {
+      notifyWaiters(commit, new TandemException(error, false, null));
+    }
+    chain.lastError = error;
+    chain.resetWindow();
+    resend(chain, commit, error);
+  }
+
+  private void onAborted(SenderChain chain, PendingCommit commit, ErrorDetail error) {
+    if (!error.code().isRetryable()) {
+      finishWithAnswer(commit, TandemException.ofFailure(error));
+      return;
+    }
+    if (chain.hasAborted()) {
+      // An abort that follows from an earlier one is progress towards renumbering.
+      chain.growWindow();
+    } else {
+      chain.lastError = error;
+      retries.backOff(chain, error);
+    }
+    chain.markAborted(commit);
+  }
+
+  private void resend(SenderChain chain, PendingCommit commit, @Nullable ErrorDetail error) {
+    chain.markUnresolved(commit);
+    retries.backOff(chain, error);
+    if (chain.failureCount > 1) {
+      chain.resetWindow();
+    }
+  }
+
+  private void finishWithAnswer(PendingCommit commit, @Nullable TandemException error) {
+    SenderChain chain = requireNonNull(commit.chain);
+    chain.growWindow();
+    retries.onProgress(chain);
+    finish(commit, error);
+  }
+
+  private void finish(PendingCommit commit, @Nullable TandemException error) {
+    SenderChain chain = requireNonNull(commit.chain);
+    chain.remove(commit);
+    if (chain.getHead() == null) {
+      chains.remove(chain.key);
+    }
+    if (error != null) {
+      commit.error = error;
+    }
+    buffer.release(commit.content.getBufferBytes());
+    notifyWaiters(commit, error);
+  }
+
+  private void notifyWaiters(PendingCommit commit, @Nullable TandemException error) {
+    for (Waiter waiter = commit.waiters; waiter != null; waiter = waiter.next) {
+      if (error == null) {
+        context.complete(waiter.future, requireNonNull(commit.result));
+      } else {
+        context.fail(waiter.future, error);
+      }
+    }
+    commit.waiters = null;
+  }
+
+  private void queueToSend(SenderChain chain) {
+    if (!chain.isQueuedToSend && !chain.isBackingOff && chain.getHead() != null) {
+      chain.isQueuedToSend = true;
+      sendQueue.add(chain);
+    }
+    deferSend();
+  }
+
+  private boolean canSend() {
+    return chargedBytes < windowBytes && gateway.isWritable();
+  }
+
+  /** Serves the chains in turn, so that one pipelining sender cannot keep the whole window. */
+  private void sendQueued() {
+    isSendDeferred = false;
+    while (!sendQueue.isEmpty() && canSend()) {
+      SenderChain chain = sendQueue.remove();
+      chain.isQueuedToSend = sendTurn(chain);
+      if (chain.isQueuedToSend) {
+        sendQueue.add(chain);
+      }
+    }
+  }
+
+  /** Returns whether {@code chain} may have more to send. */
+  private boolean sendTurn(SenderChain chain) {
+    for (int count = 0; count < COMMITS_PER_TURN && canSend(); count++) {
+      PendingCommit commit = chain.pollSendable();
+      if (commit == null) {
+        return false;
+      }
+      writeCommit(commit);
+    }
+    return true;
+  }
+
+  private void writeCommit(PendingCommit commit) {
+    ByteBuf output = gateway.getOutput();
+    int startIndex = Wire.beginFrame(output, FrameType.COMMIT);
+    long sequence = commit.sequence;
+    Wire.writeVarint(output, sequence);
+    Wire.writeVarint(output, commit.previous == null ? 0 : sequence - commit.previous.sequence);
+    Wire.writeVarint(output, sequence - sequences.getWatermark());
+    output.writeLong(commit.submitMicros).writeLong(context.seenTimestamp);
+    output.writeBytes(commit.content.body);
+    commit.chargedBytes = Wire.endFrame(output, startIndex) - 1 + Limits.COMMIT_OVERHEAD_BYTES;
+    chargedBytes += commit.chargedBytes;
+  }
+
+  private List<PendingCommit> getAllCommits() {
+    List<PendingCommit> commits = new ArrayList<>();
+    for (SenderChain chain : chains.values()) {
+      for (PendingCommit commit = chain.getHead(); commit != null; commit = commit.next) {
+        commits.add(commit);
+      }
+    }
+    return commits;
+  }
+
+  private void scheduleScan(long dueNanos) {
+    if (!isScanScheduled || dueNanos - scanNanos < 0) {
+      isScanScheduled = true;
+      scanNanos = dueNanos;
+      loop.schedule(
+          dueNanos - loop.getNanos(),
+          () -> {
+            if (isScanScheduled && scanNanos == dueNanos) {
+              scanDeadlines();
+            }
+          });
+    }
+  }
+
+  private void scanDeadlines() {
+    isScanScheduled = false;
+    long now = loop.getNanos();
+    long minRemainingNanos = Long.MAX_VALUE;
+    List<PendingCommit> commits = getAllCommits();
+    for (PendingCommit commit : commits) {
+      Waiter waiter = commit.waiters;
+      Waiter expired = null;
+      commit.waiters = null;
+      while (waiter != null) {
+        Waiter next = waiter.next;
+        if (waiter.deadlineNanos - now > 0) {
+          minRemainingNanos = Math.min(minRemainingNanos, waiter.deadlineNanos - now);
+          waiter.next = commit.waiters;
+          commit.waiters = waiter;
+        } else {
+          waiter.next = expired;
+          expired = waiter;
+        }
+        waiter = next;
+      }
+      if (expired != null) {
+        onDeadline(commit, expired);
+      }
+    }
+    if (minRemainingNanos != Long.MAX_VALUE) {
+      long spacingNanos = commits.size() * SCAN_SPACING_NANOS_PER_COMMIT;
+      scheduleScan(now + Math.max(minRemainingNanos, spacingNanos));
+    }
+  }
+
+  /** Reports "failed" and drops the transaction, or reports "unknown" and keeps it in its chain. */
+  private void onDeadline(PendingCommit commit, Waiter expired) {
+    SenderChain chain = requireNonNull(commit.chain);
+    ErrorDetail cause = gateway.isReady() ? chain.lastError : gateway.getLastError();
+    String message = "the commit did not finish within " + expired.timeoutNanos / 1_000_000 + " ms";
+    String suffix = cause == null ? "" : "; the last error was: " + cause.message();
+    ErrorCode code = cause != null && cause.code().isRetryable() ? cause.code() : ErrorCode.TIMEOUT;
+    TandemException error = commit.createAbandonError(ErrorDetail.of(code, message + suffix));
+    if (error.isOutcomeKnown() && commit.waiters == null) {
+      finish(commit, error);
+      queueToSend(chain);
+    } else {
+      error =
+          TandemException.ofUnknownOutcome(
+              ErrorCode.TIMEOUT, message + ", and may still take effect" + suffix);
+    }
+    for (Waiter waiter = expired; waiter != null; waiter = waiter.next) {
+      context.fail(waiter.future, error);
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package io.tandemlog.client;
+
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+import org.jspecify.annotations.Nullable;
+
+import io.tandemlog.client.PendingCommit.Waiter;
+import java.util.concurrent.CompletableFuture;
+
+/** The application threads' side of a commit: recognizes retries and reserves buffer space. */
+final class CommitSubmitter {
+  private final long clientId;
+  private final ClientContext context;
+  private final SubmissionBuffer buffer;
+  private final CommitPipeline pipeline;
+
+  CommitSubmitter(
+      long clientId, ClientContext context, SubmissionBuffer buffer, CommitPipeline pipeline) {
+    this.clientId = clientId;
+    this.context = context;
+    this.buffer = buffer;
+    this.pipeline = pipeline;
+  }
+
+  /** Returns the commit's future, or null if the submission buffer is full. */
+  @Nullable CompletableFuture<CommitResult> trySubmit(Transaction transaction, long timeoutNanos) {
+    EncodedTransaction content = transaction.content;
+    if (content.error != null) {
+      return CompletableFuture.failedFuture(TandemException.ofFailure(content.error));
+    }
+    Waiter waiter = new Waiter(timeoutNanos);
+    // Posting under the lock puts a concurrent retry behind the submission that it joins.
+    synchronized (content) {
+      PendingCommit earlier = transaction.submission;
+      // Through another client, it is the key that prevents a second copy.
+      if (earlier != null
+          && !earlier.hasDefinitelyFailed()
+          && (earlier.clientId == clientId || !content.isKeyed)) {
+        return joinEarlier(earlier, waiter);
+      }
+      if (!buffer.tryReserve(content.getBufferBytes())) {
+        return null;
+      }
+      PendingCommit commit = new PendingCommit(clientId, content);
+      if (context.post(() -> pipeline.submit(commit, waiter))) {
+        transaction.submission = commit;
+        return waiter.future;
+      }
+    }
+    buffer.releaseAfterClose(content.getBufferBytes());
+    return refuse(transaction, context.getCloseReason());
+  }
+
+  /** Returns the future of a transaction that this call did not submit. */
+  static CompletableFuture<CommitResult> refuse(Transaction transaction, ErrorDetail cause) {
+    return CompletableFuture.failedFuture(
+        new TandemException(cause, !transaction.content.isKeyed, null));
+  }
+
+  private CompletableFuture<CommitResult> joinEarlier(PendingCommit earlier, Waiter waiter) {
+    CommitResult result = earlier.result;
+    TandemException error = earlier.error;
+    if (result != null) {
+      return CompletableFuture.completedFuture(result);
+    } else if (error != null) {
+      return CompletableFuture.failedFuture(error);
+    } else if (earlier.clientId != clientId) {
+      return CompletableFuture.failedFuture(
+          TandemException.ofUnknownOutcome(
+              ErrorCode.INVALID_REQUEST,
+              "the transaction is pending in another client; only a transaction with an"
+                  + " idempotency key can be retried through a different client"));
+    } else if (!context.post(() -> pipeline.addWaiter(earlier, waiter))) {
+      return CompletableFuture.failedFuture(
+          new TandemException(context.getCloseReason(), false, null));
+    }
+    return waiter.future;
+  }
+}

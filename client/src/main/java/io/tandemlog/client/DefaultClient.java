@@ -1,0 +1,238 @@
+package io.tandemlog.client;
+
+import io.tandemlog.protocol.ClientIds;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.StreamState;
+import io.tandemlog.protocol.transport.EventLoop;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+import java.security.SecureRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Flow;
+import java.util.concurrent.TimeoutException;
+import io.tandemlog.protocol.transport.netty.NettyEventLoop;
+
+/** Implements the public interface on application threads, by posting to {@link ClientCore}. */
+final class DefaultClient implements TandemClient {
+  private static final Logger LOG = LoggerFactory.getLogger(DefaultClient.class);
+  private static final long CLOSE_TIMEOUT_SECONDS = 1;
+
+  private final long clientId;
+  private final long commitTimeoutNanos;
+  private final long requestTimeoutNanos;
+  private final @Nullable NettyEventLoop ownedLoop;
+  private final CountDownLatch closed = new CountDownLatch(1);
+  private final ClientContext context;
+  private final SubmissionBuffer buffer;
+  private final ClientCore core;
+  private final CommitSubmitter commits;
+  private final RequestSubmitter requests;
+
+  DefaultClient(ClientBuilder settings) {
+    commitTimeoutNanos = ClientContext.toNanos(settings.commitTimeout);
+    requestTimeoutNanos = ClientContext.toNanos(settings.requestTimeout);
+    EventLoop loop = settings.eventLoop;
+    if (loop == null) {
+      ownedLoop = NettyEventLoop.start("tandem-client", this::onLoopFailure);
+      loop = ownedLoop;
+    } else {
+      ownedLoop = null;
+    }
+    // An identity is a secret on a real network, and must follow from the seed in a simulation.
+    byte[] identity = new byte[ClientIds.IDENTITY_BYTES];
+    (loop instanceof NettyEventLoop ? new SecureRandom() : loop.getRandom()).nextBytes(identity);
+    clientId = ClientIds.deriveClientId(identity);
+    context =
+        new ClientContext(
+            loop,
+            Objects.requireNonNullElseGet(
+                settings.handlerExecutor, () -> HandlerDispatcher.SharedPool.INSTANCE));
+    buffer = new SubmissionBuffer(context, settings.submissionBufferBytes);
+    core = new ClientCore(context, settings, identity, buffer, this::releaseLoop);
+    commits = new CommitSubmitter(clientId, context, buffer, core.commits);
+    requests = new RequestSubmitter(context, core.requests);
+    context.post(core.gateway::start);
+  }
+
+  @Override
+  public long getClientId() {
+    return clientId;
+  }
+
+  @Override
+  public @Nullable String getGatewayAddress() {
+    return core.gateway.getGatewayAddress();
+  }
+
+  @Override
+  public CompletableFuture<Void> whenConnected() {
+    CompletableFuture<Void> future = new CompletableFuture<>();
+    return context.postOrFail(future, () -> core.addConnectWaiter(future));
+  }
+
+  @Override
+  public CompletableFuture<CommitResult> commit(Transaction transaction) {
+    return submit(transaction, commitTimeoutNanos);
+  }
+
+  @Override
+  public CompletableFuture<CommitResult> commit(Transaction transaction, Duration timeout) {
+    return submit(
+        transaction, ClientContext.toNanos(ClientBuilder.checkPositive("timeout", timeout)));
+  }
+
+  @Override
+  public CompletableFuture<CommitResult> commitWhenWritable(Transaction transaction)
+      throws InterruptedException {
+    while (true) {
+      CompletableFuture<CommitResult> future = commits.trySubmit(transaction, commitTimeoutNanos);
+      if (future != null) {
+        return future;
+      }
+      try {
+        buffer.whenWritable().get(commitTimeoutNanos, TimeUnit.NANOSECONDS);
+      } catch (ExecutionException | TimeoutException e) {
+        return submit(transaction, commitTimeoutNanos);
+      }
+    }
+  }
+
+  @Override
+  public boolean isWritable() {
+    return buffer.isWritable();
+  }
+
+  @Override
+  public CompletableFuture<Void> whenWritable() {
+    return buffer.whenWritable();
+  }
+
+  @Override
+  public Follow follow(String stream, FollowOptions options, FollowHandler handler) {
+    HandlerFollow follow = new HandlerFollow(core.follows, stream, options, handler);
+    follow.start();
+    return follow;
+  }
+
+  @Override
+  public FollowSet createFollowSet(FollowHandler handler) {
+    return new HandlerFollowSet(core.follows, handler);
+  }
+
+  @Override
+  public Flow.Publisher<StreamRecord> createPublisher(String stream, FollowOptions options) {
+    return FollowSubscription.createPublisher(core.follows, stream, options);
+  }
+
+  @Override
+  public RecordIterator createIterator(String stream, FollowOptions options) {
+    IteratorFollow follow = new IteratorFollow(core.follows, stream, options);
+    follow.start();
+    return follow;
+  }
+
+  @Override
+  public CompletableFuture<Snapshot> read(
+      List<String> streams, Position start, long limitPerStream, Consumer<StreamRecord> consumer) {
+    ClientBuilder.checkAtLeast("limitPerStream", limitPerStream, 0);
+    CompletableFuture<Snapshot> future = new CompletableFuture<>();
+    CompletableFuture<Snapshot> snapshot = requests.takeSnapshot(streams);
+    var unused =
+        snapshot
+            .thenAcceptAsync(
+                states ->
+                    new SnapshotReader(
+                            core.follows, states, start, limitPerStream, consumer, future)
+                        .start(requestTimeoutNanos),
+                context.handlerExecutor)
+            .exceptionally(
+                error -> {
+                  future.completeExceptionally(TandemException.unwrap(error));
+                  return null;
+                });
+    return future;
+  }
+
+  @Override
+  public CompletableFuture<List<StreamState>> stat(List<String> streams) {
+    return requests.stat(streams);
+  }
+
+  @Override
+  public CompletableFuture<List<StreamSummary>> listStreams(
+      String prefix, String after, int limit) {
+    return requests.listStreams(prefix, after, limit);
+  }
+
+  @Override
+  public CompletableFuture<StreamState> trim(String stream, long offset) {
+    return requests.trim(stream, offset);
+  }
+
+  @Override
+  public CompletableFuture<StreamState> delete(String stream) {
+    return requests.delete(stream);
+  }
+
+  @Override
+  public CompletableFuture<String> explain(String stream) {
+    return requests.explain(stream);
+  }
+
+  @Override
+  public CompletableFuture<String> admin(String command, String argumentsJson) {
+    return requests.admin(command, argumentsJson);
+  }
+
+  @Override
+  public void setReading(boolean isReading) {
+    context.post(() -> core.gateway.setReading(isReading));
+  }
+
+  @Override
+  public void reconnect() {
+    context.post(core.gateway::reconnect);
+  }
+
+  /** Waits briefly for its own loop, so that the last frames leave before the process exits. */
+  @Override
+  public void close() {
+    core.close(ErrorDetail.of(ErrorCode.CLIENT_CLOSED, "the client is closed"));
+    if (ownedLoop != null && !ownedLoop.inEventLoop()) {
+      try {
+        if (!closed.await(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+          LOG.debug("the client is still reporting its close to handlers");
+        }
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+
+  private CompletableFuture<CommitResult> submit(Transaction transaction, long timeoutNanos) {
+    CompletableFuture<CommitResult> future = commits.trySubmit(transaction, timeoutNanos);
+    return future != null ? future : CommitSubmitter.refuse(transaction, buffer.createFullError());
+  }
+
+  private void releaseLoop() {
+    closed.countDown();
+    if (ownedLoop != null) {
+      ownedLoop.close();
+    }
+  }
+
+  private void onLoopFailure(Throwable failure) {
+    LOG.error("the client's event loop failed", failure);
+    core.close(ErrorDetail.of(ErrorCode.CLIENT_CLOSED, "the client failed: " + failure));
+  }
+}

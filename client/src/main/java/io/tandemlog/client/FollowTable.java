@@ -1,0 +1,248 @@
+package io.tandemlog.client;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.FrameType;
+import io.tandemlog.protocol.Limits;
+import io.tandemlog.protocol.MalformedFrameException;
+import io.tandemlog.protocol.Wire;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Maps a client's follows to subscriptions on the current connection. Runs on the loop. */
+final class FollowTable {
+  private static final long STALL_CHECK_INTERVAL_NANOS = 10_000_000;
+  private static final int REOPEN_BACKOFF_LEVEL = 7;
+
+  /** Bounds the work of one loop iteration, so that a bulk open does not hold up commits. */
+  private static final int OPENS_PER_ITERATION = 2048;
+
+  final ClientContext context;
+  final DeliveryBudget budget;
+  private final GatewayConnection gateway;
+
+  /** An entry is null from FOLLOW_CLOSE on; its id is free once FOLLOW_CLOSED arrives. */
+  private final List<@Nullable BufferedFollow> followsById = new ArrayList<>();
+
+  private final BitSet usedIds = new BitSet();
+  private final ArrayDeque<BufferedFollow> openQueue = new ArrayDeque<>();
+
+  /** The follows that may have queued records. */
+  private List<BufferedFollow> watched = new ArrayList<>();
+
+  private @Nullable BufferedFollow firstFollow;
+  private int followCount;
+  private int lowestFreeId;
+  private boolean isSendDeferred;
+  private boolean isStallCheckScheduled;
+
+  FollowTable(ClientContext context, GatewayConnection gateway, int budgetBytes) {
+    this.context = context;
+    this.gateway = gateway;
+    this.budget = new DeliveryBudget(context, gateway, budgetBytes);
+  }
+
+  /** Opens, closes or grants credit, whichever the state of {@code follow} calls for. */
+  void update(BufferedFollow follow) {
+    follow.onUpdateStarted();
+    if (!follow.isInTable && followCount >= Limits.MAX_FOLLOWS_PER_CONNECTION) {
+      follow.end(
+          TandemException.ofFailure(
+              ErrorDetail.ofLimit(
+                  "follow count", followCount + 1L, Limits.MAX_FOLLOWS_PER_CONNECTION)));
+    }
+    if (follow.isEnded()) {
+      unsubscribe(follow);
+      unlink(follow);
+      follow.notifyConsumer();
+    } else if (follow.id != BufferedFollow.NO_ID) {
+      follow.grantCredit(gateway);
+    } else {
+      link(follow);
+      queueToOpen(follow);
+    }
+  }
+
+  void onDisconnected() {
+    budget.onDisconnected();
+    for (BufferedFollow follow : followsById) {
+      if (follow != null) {
+        follow.id = BufferedFollow.NO_ID;
+        follow.onUnsubscribed();
+        queueToOpen(follow);
+      }
+    }
+    followsById.clear();
+    usedIds.clear();
+    lowestFreeId = 0;
+  }
+
+  void onFrame(int frameType, ByteBuf body) {
+    int frameBytes = body.readableBytes();
+    int id = Wire.readVarintAsInt(body);
+    if (!usedIds.get(id)) {
+      throw new MalformedFrameException("frame type " + frameType + " has unused follow_id " + id);
+    }
+    BufferedFollow follow = followsById.get(id);
+    if (frameType == FrameType.RECORD) {
+      budget.spendCredit(frameBytes);
+      deferSend();
+    }
+    if (follow == null) {
+      if (frameType == FrameType.FOLLOW_CLOSED) {
+        usedIds.clear(id);
+        lowestFreeId = Math.min(lowestFreeId, id);
+        deferSend();
+      }
+      return;
+    }
+    switch (frameType) {
+      case FrameType.RECORD -> {
+        follow.onRecord(Wire.readVarint(body), body, frameBytes);
+        watch(follow);
+      }
+      case FrameType.FOLLOW_OPENED -> follow.onOpened(Wire.readVarint(body));
+      case FrameType.FOLLOW_CAUGHT_UP -> follow.onCaughtUp();
+      case FrameType.FOLLOW_ENDED -> onEnded(follow, ErrorDetail.read(body));
+      default -> throw new MalformedFrameException("FOLLOW_CLOSED for open follow_id " + id);
+    }
+  }
+
+  /** Sends pending opens and connection credit at the end of this iteration. */
+  void deferSend() {
+    if (!isSendDeferred) {
+      isSendDeferred = true;
+      context.loop.deferWork(this::sendPending);
+    }
+  }
+
+  void close(TandemException reason) {
+    for (BufferedFollow follow = firstFollow; follow != null; follow = firstFollow) {
+      follow.abort(reason);
+      unlink(follow);
+      follow.notifyConsumer();
+    }
+  }
+
+  private void onEnded(BufferedFollow follow, ErrorDetail error) {
+    if (error.code().isRetryable()) {
+      unsubscribe(follow);
+      context.loop.schedule(
+          context.getBackoffNanos(REOPEN_BACKOFF_LEVEL), () -> queueToOpen(follow));
+    } else {
+      follow.end(TandemException.ofFailure(error));
+      update(follow);
+    }
+  }
+
+  private void queueToOpen(BufferedFollow follow) {
+    if (!follow.isQueuedToOpen && follow.needsSubscription()) {
+      follow.isQueuedToOpen = true;
+      openQueue.add(follow);
+      deferSend();
+    }
+  }
+
+  private void sendPending() {
+    isSendDeferred = false;
+    // A client without follows grants nothing.
+    if (!openQueue.isEmpty() || !followsById.isEmpty()) {
+      budget.grantCredit();
+    }
+    for (int count = 0; !openQueue.isEmpty() && gateway.isWritable(); count++) {
+      lowestFreeId = usedIds.nextClearBit(lowestFreeId);
+      if (lowestFreeId >= Limits.MAX_FOLLOWS_PER_CONNECTION) {
+        return;
+      } else if (count == OPENS_PER_ITERATION) {
+        context.post(this::deferSend);
+        return;
+      }
+      BufferedFollow follow = openQueue.remove();
+      follow.isQueuedToOpen = false;
+      if (follow.needsSubscription()) {
+        subscribe(follow, lowestFreeId);
+      }
+    }
+  }
+
+  private void subscribe(BufferedFollow follow, int id) {
+    usedIds.set(id);
+    if (id == followsById.size()) {
+      followsById.add(follow);
+    } else {
+      followsById.set(id, follow);
+    }
+    follow.id = id;
+    follow.writeOpen(gateway.getOutput());
+  }
+
+  private void unsubscribe(BufferedFollow follow) {
+    if (follow.id != BufferedFollow.NO_ID) {
+      gateway.sendVarints(FrameType.FOLLOW_CLOSE, follow.id);
+      followsById.set(follow.id, null);
+      follow.id = BufferedFollow.NO_ID;
+      follow.onUnsubscribed();
+    }
+  }
+
+  private void watch(BufferedFollow follow) {
+    if (!follow.isWatched) {
+      follow.isWatched = true;
+      watched.add(follow);
+      if (!isStallCheckScheduled) {
+        isStallCheckScheduled = true;
+        context.loop.schedule(STALL_CHECK_INTERVAL_NANOS, this::checkStalls);
+      }
+    }
+  }
+
+  private void checkStalls() {
+    isStallCheckScheduled = false;
+    boolean isUnderPressure = budget.isUnderPressure();
+    List<BufferedFollow> follows = watched;
+    watched = new ArrayList<>();
+    for (BufferedFollow follow : follows) {
+      follow.isWatched = false;
+      if (follow.rewindIfStalled(isUnderPressure)) {
+        unsubscribe(follow);
+        // The consumer may have returned already, and found the follow still subscribed.
+        queueToOpen(follow);
+      } else if (follow.hasRecords()) {
+        watch(follow);
+      }
+    }
+    deferSend();
+  }
+
+  private void link(BufferedFollow follow) {
+    if (!follow.isInTable) {
+      follow.isInTable = true;
+      follow.nextInTable = firstFollow;
+      if (firstFollow != null) {
+        firstFollow.previousInTable = follow;
+      }
+      firstFollow = follow;
+      followCount++;
+    }
+  }
+
+  private void unlink(BufferedFollow follow) {
+    if (follow.isInTable) {
+      follow.isInTable = false;
+      if (follow.previousInTable == null) {
+        firstFollow = follow.nextInTable;
+      } else {
+        follow.previousInTable.nextInTable = follow.nextInTable;
+      }
+      if (follow.nextInTable != null) {
+        follow.nextInTable.previousInTable = follow.previousInTable;
+      }
+      follow.previousInTable = null;
+      follow.nextInTable = null;
+      followCount--;
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package io.tandemlog.client;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/** Chooses the next node to connect to. Runs on the loop. */
+final class GatewayAddresses {
+  private static final int MAX_LEARNED_ADDRESSES = 1024;
+
+  private final List<String> seeds;
+  private final boolean isPinned;
+  private final Set<String> learned = new LinkedHashSet<>();
+  private final Set<String> failed = new HashSet<>();
+
+  GatewayAddresses(List<String> seeds, boolean isPinned) {
+    this.seeds = seeds;
+    this.isPinned = isPinned;
+  }
+
+  /** Replaces the learned addresses, so that nodes that have left the cluster are forgotten. */
+  void learn(List<String> addresses) {
+    if (!isPinned && !addresses.isEmpty()) {
+      learned.clear();
+      addresses.stream().limit(MAX_LEARNED_ADDRESSES).forEach(learned::add);
+    }
+  }
+
+  /** Returns a random address among those that have not failed since all of them had. */
+  String choose(RandomGenerator random) {
+    List<String> candidates = getCandidates();
+    if (candidates.isEmpty()) {
+      failed.clear();
+      candidates = getCandidates();
+    }
+    return candidates.get(random.nextInt(candidates.size()));
+  }
+
+  void markFailed(String address) {
+    failed.add(address);
+  }
+
+  void clearFailures() {
+    failed.clear();
+  }
+
+  boolean hasCandidates() {
+    return !getCandidates().isEmpty();
+  }
+
+  /** Returns whether the cluster has more nodes than the application named. */
+  boolean hasMoreThanSeeds() {
+    return getCandidates().size() > seeds.size();
+  }
+
+  private List<String> getCandidates() {
+    Set<String> candidates = new LinkedHashSet<>(seeds);
+    candidates.addAll(learned);
+    candidates.removeAll(failed);
+    return new ArrayList<>(candidates);
+  }
+}

@@ -1,0 +1,396 @@
+package io.tandemlog.client;
+
+import static java.util.Objects.requireNonNull;
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.FrameType;
+import io.tandemlog.protocol.Hello;
+import io.tandemlog.protocol.Limits;
+import io.tandemlog.protocol.MalformedFrameException;
+import io.tandemlog.protocol.Welcome;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.protocol.transport.Connection;
+import io.tandemlog.protocol.transport.ConnectionHandler;
+import io.tandemlog.protocol.transport.EventLoop;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps one connection to some node: handshake, liveness, failover and output batching. */
+final class GatewayConnection {
+  private static final Logger LOG = LoggerFactory.getLogger(GatewayConnection.class);
+
+  /** Silence is counted in timer ticks, so a pause of this process counts as one tick at most. */
+  private static final int TICKS_PER_TIMEOUT = 10;
+
+  private static final int SILENT_TICKS_BEFORE_PING = 2;
+  private static final long KEEPALIVE_NANOS = 5_000_000_000L;
+  private static final long STABLE_NANOS = 5_000_000_000L;
+  private static final long CLOSE_TIMEOUT_NANOS = 50_000_000;
+  private static final int FAILURES_WITHOUT_BACKOFF = 2;
+  private static final int OUTPUT_CHUNK_BYTES = 60 << 10;
+
+  /** Receives the events of the connection that is in use, on the loop. */
+  interface Listener {
+    void onConnected(Welcome welcome);
+
+    void onDisconnected();
+
+    void onFrame(int frameType, ByteBuf body);
+
+    void onWritable();
+
+    /** Reports that every server refused the first connection for a permanent reason. */
+    void onRejected(ErrorDetail error);
+
+    boolean hasAdminRequests();
+  }
+
+  private final ClientContext context;
+  private final EventLoop loop;
+  private final Listener listener;
+  private final GatewayAddresses addresses;
+  private final String secret;
+  private final byte[] identity;
+  private final long tickNanos;
+
+  private @Nullable Attempt attempt;
+  private @Nullable ByteBuf output;
+  private volatile @Nullable String gatewayAddress;
+  private ErrorDetail lastError;
+  private long clusterId;
+  private long clusterMicrosOffset;
+  private int failureCount;
+  private int timeoutCount;
+  private boolean isReady;
+  private boolean isReading = true;
+  private boolean isFlushDeferred;
+  private boolean isClosed;
+
+  GatewayConnection(
+      ClientContext context, ClientBuilder settings, byte[] identity, Listener listener) {
+    this.context = context;
+    this.loop = context.loop;
+    this.listener = listener;
+    this.addresses = new GatewayAddresses(settings.servers, settings.isGatewayPinned);
+    this.secret = settings.secret;
+    this.identity = identity;
+    this.tickNanos = ClientContext.toNanos(settings.silenceTimeout) / TICKS_PER_TIMEOUT;
+    this.lastError =
+        ErrorDetail.of(ErrorCode.UNAVAILABLE, "no answer from " + settings.servers + " yet");
+  }
+
+  void start() {
+    connect(addresses.choose(loop.getRandom()));
+    loop.schedule(tickNanos, this::onTick);
+  }
+
+  /** Returns whether the handshake is done, perhaps with a node that serves only ADMIN. */
+  boolean isConnected() {
+    return gatewayAddress != null;
+  }
+
+  /** Returns whether the client is connected to a node of an initialized cluster. */
+  boolean isReady() {
+    return isReady;
+  }
+
+  boolean isWritable() {
+    return isReady && getTransport().isWritable();
+  }
+
+  /** Returns why the connection is not ready. */
+  ErrorDetail getLastError() {
+    return lastError;
+  }
+
+  /** May be called from any thread. */
+  @Nullable String getGatewayAddress() {
+    return gatewayAddress;
+  }
+
+  long getClusterMicros() {
+    return clusterMicrosOffset + loop.getNanos() / 1000;
+  }
+
+  /** Returns the buffer for the next frame, which leaves at the end of the loop iteration. */
+  ByteBuf getOutput() {
+    if (output != null && output.readableBytes() >= OUTPUT_CHUNK_BYTES) {
+      flush();
+    }
+    if (output == null) {
+      output = loop.getAllocator().ioBuffer(4096);
+    }
+    if (!isFlushDeferred) {
+      isFlushDeferred = true;
+      loop.deferFlush(
+          () -> {
+            isFlushDeferred = false;
+            flush();
+          });
+    }
+    return output;
+  }
+
+  /** Sends a frame whose fields are all varints. */
+  void sendVarints(int frameType, long... values) {
+    ByteBuf buffer = getOutput();
+    int startIndex = Wire.beginFrame(buffer, frameType);
+    for (long value : values) {
+      Wire.writeVarint(buffer, value);
+    }
+    Wire.endFrame(buffer, startIndex);
+  }
+
+  void setReading(boolean isReading) {
+    this.isReading = isReading;
+    if (isConnected()) {
+      getTransport().setReading(isReading);
+    }
+  }
+
+  void reconnect() {
+    if (attempt != null && isConnected()) {
+      failureCount = 0;
+      addresses.clearFailures();
+      attempt.fail(ErrorCode.UNAVAILABLE, "the application requested a reconnect");
+    }
+  }
+
+  void close() {
+    isClosed = true;
+    if (attempt != null) {
+      flush();
+      attempt.detach(() -> {});
+    }
+  }
+
+  private Connection getTransport() {
+    return requireNonNull(requireNonNull(attempt).transport);
+  }
+
+  private void flush() {
+    ByteBuf buffer = output;
+    if (buffer != null) {
+      output = null;
+      getTransport().write(buffer);
+    }
+  }
+
+  private void connect(String address) {
+    if (!isClosed) {
+      attempt = new Attempt(address);
+      loop.connect(address, attempt);
+    }
+  }
+
+  private void connectAfterFailure() {
+    int backoffLevel = ++failureCount - FAILURES_WITHOUT_BACKOFF;
+    Runnable task = () -> connect(addresses.choose(loop.getRandom()));
+    if (backoffLevel <= 0) {
+      task.run();
+    } else {
+      loop.schedule(context.getBackoffNanos(backoffLevel + 2), task);
+    }
+  }
+
+  private void onTick() {
+    if (!isClosed) {
+      loop.schedule(tickNanos, this::onTick);
+      if (attempt != null) {
+        attempt.checkLiveness();
+      }
+    }
+  }
+
+  private void setClusterMicros(long clusterMicros) {
+    clusterMicrosOffset = clusterMicros - loop.getNanos() / 1000;
+  }
+
+  /** One transport connection. It ignores all events once it is no longer the current attempt. */
+  private final class Attempt implements ConnectionHandler {
+    private final String address;
+    private final long startNanos = loop.getNanos();
+    private @Nullable Connection transport;
+    private @Nullable Runnable afterClose;
+    private long lastPingNanos = startNanos;
+    private int silentTickCount;
+
+    Attempt(String address) {
+      this.address = address;
+    }
+
+    @Override
+    public void onOpen(Connection connection) {
+      if (attempt != this) {
+        connection.close();
+        return;
+      }
+      transport = connection;
+      silentTickCount = 0;
+      Hello.ofClient(clusterId, secret, identity).writeFrame(getOutput());
+    }
+
+    @Override
+    public void onFrame(int frameType, ByteBuf body) {
+      if (attempt != this) {
+        return;
+      }
+      silentTickCount = 0;
+      if (frameType == FrameType.CONNECTION_ERROR) {
+        onConnectionError(ErrorDetail.read(body));
+      } else if (frameType == FrameType.GOAWAY) {
+        String reason = Wire.readString(body);
+        addresses.learn(Welcome.readAddresses(body));
+        fail(ErrorCode.UNAVAILABLE, reason);
+      } else if ((frameType == FrameType.WELCOME) == isConnected()) {
+        throw new MalformedFrameException("frame type " + frameType + " violates the handshake");
+      } else if (frameType == FrameType.WELCOME) {
+        onWelcome(Welcome.read(body));
+      } else if (frameType == FrameType.PONG) {
+        setClusterMicros(body.readLong());
+      } else {
+        listener.onFrame(frameType, body);
+      }
+    }
+
+    @Override
+    public void onMalformedFrame(String description) {
+      if (attempt == this) {
+        LOG.warn("{} sent a malformed frame: {}", address, description);
+        fail(ErrorCode.UNAVAILABLE, "malformed frame: " + description);
+      }
+    }
+
+    @Override
+    public void onWritable() {
+      if (attempt == this && isReady) {
+        // The gateway is reading, so a PING may only be waiting behind earlier output.
+        silentTickCount = Math.min(silentTickCount, SILENT_TICKS_BEFORE_PING);
+        listener.onWritable();
+      }
+    }
+
+    @Override
+    public void onClosed(String reason) {
+      transport = null;
+      if (attempt == this) {
+        fail(ErrorCode.UNAVAILABLE, reason);
+      } else {
+        runAfterClose();
+      }
+    }
+
+    private void onConnectionError(ErrorDetail error) {
+      addresses.markFailed(address);
+      boolean isFinal = !error.code().isRetryable() && clusterId == 0 && !addresses.hasCandidates();
+      fail(error.code(), error.message());
+      if (isFinal) {
+        listener.onRejected(lastError);
+      }
+    }
+
+    private void onWelcome(Welcome welcome) {
+      if (clusterId != 0 && welcome.clusterId() != clusterId) {
+        fail(
+            welcome.clusterId() == 0 ? ErrorCode.UNAVAILABLE : ErrorCode.WRONG_CLUSTER,
+            "its cluster id is %x, expected %x".formatted(welcome.clusterId(), clusterId));
+        return;
+      }
+      boolean isFirstWelcome = clusterId == 0 && welcome.clusterId() != 0;
+      clusterId = welcome.clusterId();
+      addresses.learn(welcome.addresses());
+      // Clients that were all given the same address would otherwise share one gateway.
+      if (isFirstWelcome && addresses.hasMoreThanSeeds()) {
+        String chosenAddress = addresses.choose(loop.getRandom());
+        if (!chosenAddress.equals(address)) {
+          detach(() -> connect(chosenAddress));
+          return;
+        }
+      }
+      getTransport().setMaxFrameBytes(Limits.MAX_FRAME_BYTES);
+      getTransport().setReading(isReading);
+      setClusterMicros(welcome.clusterMicros());
+      gatewayAddress = address;
+      isReady = clusterId != 0;
+      if (!isReady) {
+        lastError =
+            ErrorDetail.of(
+                ErrorCode.NOT_INITIALIZED,
+                address + " belongs to no cluster yet; run \"tandem cluster init\"");
+      }
+      listener.onConnected(welcome);
+    }
+
+    void checkLiveness() {
+      long now = loop.getNanos();
+      silentTickCount = isConnected() && !isReading ? 0 : silentTickCount + 1;
+      // When node after node times out, the cause is more likely a slow network or a slow client.
+      int tickLimit = TICKS_PER_TIMEOUT << Math.min(timeoutCount / 2, 3);
+      if (silentTickCount > tickLimit) {
+        timeoutCount++;
+        fail(ErrorCode.UNAVAILABLE, "no answer for " + tickLimit * tickNanos / 1_000_000 + " ms");
+      } else if (isConnected()) {
+        if (silentTickCount == SILENT_TICKS_BEFORE_PING || now - lastPingNanos > KEEPALIVE_NANOS) {
+          lastPingNanos = now;
+          sendVarints(FrameType.PING);
+        }
+        if (!isReady) {
+          leaveUninitializedNode(now);
+        } else if (silentTickCount == 1 && now - startNanos > STABLE_NANOS) {
+          failureCount = 0;
+          timeoutCount = 0;
+          addresses.clearFailures();
+        }
+      }
+    }
+
+    /** Another of the given servers may belong to a cluster. */
+    private void leaveUninitializedNode(long now) {
+      if (now - startNanos > TICKS_PER_TIMEOUT * tickNanos && !listener.hasAdminRequests()) {
+        addresses.markFailed(address);
+        if (addresses.hasCandidates()) {
+          detach(GatewayConnection.this::connectAfterFailure);
+        }
+      }
+    }
+
+    void fail(ErrorCode code, String reason) {
+      LOG.debug("leaving {}: {}", address, reason);
+      lastError = ErrorDetail.of(code, "connection to " + address + " failed: " + reason);
+      addresses.markFailed(address);
+      detach(GatewayConnection.this::connectAfterFailure);
+    }
+
+    /** Stops using this connection, and runs {@code next} once it is closed. */
+    void detach(Runnable next) {
+      boolean wasConnected = isConnected();
+      attempt = null;
+      gatewayAddress = null;
+      isReady = false;
+      if (output != null) {
+        output.release();
+        output = null;
+      }
+      if (wasConnected) {
+        listener.onDisconnected();
+      }
+      afterClose = next;
+      if (transport == null) {
+        runAfterClose();
+      } else {
+        transport.close();
+        loop.schedule(CLOSE_TIMEOUT_NANOS, this::runAfterClose);
+      }
+    }
+
+    private void runAfterClose() {
+      Runnable task = afterClose;
+      afterClose = null;
+      if (task != null) {
+        task.run();
+      }
+    }
+  }
+}

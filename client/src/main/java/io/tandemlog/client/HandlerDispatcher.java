@@ -1,0 +1,184 @@
+package io.tandemlog.client;
+
+import io.tandemlog.protocol.transport.EventLoop;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Runs application code off the event loop.
+ *
+ * <p>Normally one worker drains everything that a loop iteration produced, so a batch costs one
+ * thread wake-up. While tasks wait, a check on the loop adds workers: a few if the workers are
+ * busy, and a doubling number if they are blocked. Only the workers run on other threads.
+ */
+final class HandlerDispatcher implements Executor {
+  private static final Logger LOG = LoggerFactory.getLogger(HandlerDispatcher.class);
+  private static final long CHECK_INTERVAL_NANOS = 2_000_000;
+  private static final int MAX_BUSY_WORKERS = 4;
+  private static final int MAX_WORKERS = 16_384;
+
+  private final EventLoop loop;
+  private final Executor executor;
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final AtomicLong submittedCount = new AtomicLong();
+  private final AtomicLong startedCount = new AtomicLong();
+  private final AtomicLong completedCount = new AtomicLong();
+  private final AtomicInteger workerCount = new AtomicInteger();
+  private final AtomicInteger startingWorkerCount = new AtomicInteger();
+
+  /** Counts the workers started since the last time that workers were found blocked. */
+  private AtomicInteger responsiveWorkerCount = new AtomicInteger();
+
+  private long submittedAtLastCheck;
+  private long completedAtLastCheck;
+  private int nextIncrement = 1;
+  private boolean isFlushDeferred;
+  private boolean isCheckScheduled;
+  private @Nullable Runnable onDrained;
+
+  /** The default executor, which is created on first use. Its idle threads exit. */
+  static final class SharedPool {
+    static final Executor INSTANCE = Executors.newCachedThreadPool(SharedPool::createThread);
+
+    private SharedPool() {}
+
+    private static Thread createThread(Runnable task) {
+      Thread thread = new Thread(task, "tandem-handler");
+      thread.setDaemon(true);
+      return thread;
+    }
+  }
+
+  HandlerDispatcher(EventLoop loop, Executor executor) {
+    this.loop = loop;
+    this.executor = executor;
+  }
+
+  /** Queues {@code task}. Called on the loop. */
+  @Override
+  public void execute(Runnable task) {
+    requeue(task);
+    if (!isFlushDeferred) {
+      isFlushDeferred = true;
+      loop.deferFlush(this::flush);
+    }
+  }
+
+  /** Queues {@code task} from a running task, whose worker then finds it. */
+  void requeue(Runnable task) {
+    submittedCount.incrementAndGet();
+    tasks.add(task);
+  }
+
+  /** Runs {@code task} on the loop once every queued task has a worker. */
+  void runWhenDrained(Runnable task) {
+    onDrained = task;
+    scheduleCheck();
+  }
+
+  private void flush() {
+    isFlushDeferred = false;
+    if (responsiveWorkerCount.get() == 0) {
+      addWorkers(1);
+    }
+    if (!tasks.isEmpty()) {
+      scheduleCheck();
+    }
+  }
+
+  private void scheduleCheck() {
+    if (!isCheckScheduled) {
+      isCheckScheduled = true;
+      submittedAtLastCheck = submittedCount.get();
+      completedAtLastCheck = completedCount.get();
+      loop.schedule(CHECK_INTERVAL_NANOS, this::checkProgress);
+    }
+  }
+
+  private void checkProgress() {
+    isCheckScheduled = false;
+    long overdueCount = submittedAtLastCheck - startedCount.get();
+    if (overdueCount <= 0) {
+      nextIncrement = 1;
+    } else if (startingWorkerCount.get() == 0) {
+      if (2 * (completedCount.get() - completedAtLastCheck) < workerCount.get()) {
+        responsiveWorkerCount = new AtomicInteger();
+        addWorkers((int) Math.min(nextIncrement, overdueCount));
+        nextIncrement = Math.min(2 * nextIncrement, MAX_WORKERS);
+      } else if (responsiveWorkerCount.get() < MAX_BUSY_WORKERS) {
+        addWorkers(1);
+      }
+    }
+    if (!tasks.isEmpty()) {
+      scheduleCheck();
+    } else if (onDrained != null) {
+      Runnable task = onDrained;
+      onDrained = null;
+      task.run();
+    }
+  }
+
+  private void addWorkers(int requestedCount) {
+    int count = Math.min(requestedCount, MAX_WORKERS - workerCount.get());
+    if (count > 0) {
+      adjustCounts(responsiveWorkerCount, count);
+      startWorkers(responsiveWorkerCount, count);
+    }
+  }
+
+  private void adjustCounts(AtomicInteger group, int startingCount) {
+    workerCount.addAndGet(startingCount);
+    startingWorkerCount.addAndGet(startingCount);
+    group.addAndGet(startingCount);
+  }
+
+  /** Starts one worker, which starts the others, so that the loop creates at most one thread. */
+  private void startWorkers(AtomicInteger group, int count) {
+    if (count == 0) {
+      return;
+    }
+    try {
+      executor.execute(
+          () -> {
+            startWorkers(group, count / 2);
+            startWorkers(group, count - 1 - count / 2);
+            startingWorkerCount.decrementAndGet();
+            runWorker(group);
+          });
+    } catch (RejectedExecutionException | OutOfMemoryError e) {
+      // The tasks stay queued, and the next check tries again.
+      adjustCounts(group, -count);
+      LOG.debug("the handler executor did not accept a worker", e);
+    }
+  }
+
+  private void runWorker(AtomicInteger group) {
+    while (true) {
+      for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+        startedCount.incrementAndGet();
+        try {
+          task.run();
+        } catch (RuntimeException | Error e) {
+          LOG.error("a handler threw while it was handling the end of its follow", e);
+        }
+        completedCount.incrementAndGet();
+      }
+      // A flush that still counted this worker has queued its tasks before this second look.
+      group.decrementAndGet();
+      if (tasks.isEmpty()) {
+        workerCount.decrementAndGet();
+        return;
+      }
+      group.incrementAndGet();
+    }
+  }
+}

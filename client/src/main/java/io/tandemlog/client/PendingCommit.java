@@ -1,0 +1,75 @@
+package io.tandemlog.client;
+
+import io.tandemlog.protocol.ErrorDetail;
+import org.jspecify.annotations.Nullable;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One submission of a transaction, across all the sequences that it takes. The loop owns it; other
+ * threads read only the final and volatile fields.
+ */
+final class PendingCommit {
+  /** What is known about the current sequence. */
+  enum State {
+    /** It has no sequence, so nothing of it can commit. */
+    UNSENT,
+    IN_FLIGHT,
+    /** The outcome is unknown, and the sequence has to be sent again. */
+    UNRESOLVED,
+    /** The sequence can never commit, but successors still name it as their predecessor. */
+    ABORTED
+  }
+
+  /** A caller's future and deadline. Repeated commits of one transaction form a list. */
+  static final class Waiter {
+    final CompletableFuture<CommitResult> future = new CompletableFuture<>();
+    final long timeoutNanos;
+    long deadlineNanos;
+    @Nullable Waiter next;
+
+    Waiter(long timeoutNanos) {
+      this.timeoutNanos = timeoutNanos;
+    }
+  }
+
+  final long clientId;
+  final EncodedTransaction content;
+  volatile @Nullable CommitResult result;
+  volatile @Nullable TandemException error;
+
+  State state = State.UNSENT;
+  long sequence;
+  long submitMicros;
+  boolean isRetransmitted;
+
+  /** What the transmission in flight is charged against the commit window. */
+  int chargedBytes;
+
+  @Nullable Waiter waiters;
+  @Nullable SenderChain chain;
+  @Nullable PendingCommit previous;
+  @Nullable PendingCommit next;
+
+  PendingCommit(long clientId, EncodedTransaction content) {
+    this.clientId = clientId;
+    this.content = content;
+  }
+
+  boolean mayCommit() {
+    return state == State.IN_FLIGHT || state == State.UNRESOLVED;
+  }
+
+  boolean hasDefinitelyFailed() {
+    TandemException finalError = error;
+    return finalError != null && finalError.isOutcomeKnown();
+  }
+
+  /**
+   * Returns the error for giving up. A keyed transaction's outcome stays unknown, because only the
+   * coordinator's key check can exclude a copy from an earlier run of the application.
+   */
+  TandemException createAbandonError(ErrorDetail cause) {
+    return new TandemException(cause, !mayCommit() && !content.isKeyed, null);
+  }
+}

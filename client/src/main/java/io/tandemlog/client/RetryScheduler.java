@@ -1,0 +1,117 @@
+package io.tandemlog.client;
+
+import static java.util.Objects.requireNonNull;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a sender's chain tries again. Runs on the loop.
+ *
+ * <p>Chains that failed for a shared cause, such as one partition without a leader, wait in one
+ * queue per cause. A timer releases a few as probes, and each probe that gets past the cause
+ * releases several more. Retry traffic is thus small while the cause lasts, the queue empties in a
+ * few round trips after it ends, and no other cause waits behind it.
+ */
+final class RetryScheduler {
+  private static final int PROBE_BACKOFF_LEVEL = 5;
+  private static final int MAX_UNPACED_RESENDS = 10;
+  private static final int RELEASES_PER_SUCCESS = 4;
+  private static final int RELEASES_PER_SUCCESS_UNDER_OVERLOAD = 2;
+  private static final Cause REPEATED_RESEND = new Cause(ErrorCode.UNKNOWN, 0);
+
+  /** An error code, and the partition that the error names in its actual value. */
+  record Cause(ErrorCode code, long partition) {}
+
+  private final ClientContext context;
+  private final Consumer<SenderChain> onReady;
+  private final Map<Cause, ArrayDeque<SenderChain>> queues = new HashMap<>();
+
+  RetryScheduler(ClientContext context, Consumer<SenderChain> onReady) {
+    this.context = context;
+    this.onReady = onReady;
+  }
+
+  /** Suspends {@code chain} after {@code error}, which is null for a RESEND. */
+  void backOff(SenderChain chain, @Nullable ErrorDetail error) {
+    if (chain.isBackingOff) {
+      return;
+    }
+    Cause cause = getSharedCause(chain, error);
+    finishProbe(chain, cause);
+    chain.isBackingOff = true;
+    chain.failureCount++;
+    if (cause == null) {
+      context.loop.schedule(context.getBackoffNanos(chain.failureCount), () -> resume(chain));
+      return;
+    }
+    ArrayDeque<SenderChain> queue = queues.get(cause);
+    if (queue == null) {
+      queue = new ArrayDeque<>();
+      queues.put(cause, queue);
+      scheduleProbes(cause, Math.min(chain.failureCount, PROBE_BACKOFF_LEVEL));
+    }
+    queue.add(chain);
+  }
+
+  /** Records that a transaction of {@code chain} got a final answer. */
+  void onProgress(SenderChain chain) {
+    chain.failureCount = 0;
+    chain.lastError = null;
+    finishProbe(chain, null);
+  }
+
+  private static @Nullable Cause getSharedCause(SenderChain chain, @Nullable ErrorDetail error) {
+    if (error == null) {
+      return chain.failureCount < MAX_UNPACED_RESENDS ? null : REPEATED_RESEND;
+    }
+    return switch (error.code()) {
+      case ABORTED, CONFLICT -> null;
+      default -> new Cause(error.code(), error.actualValue());
+    };
+  }
+
+  private void finishProbe(SenderChain chain, @Nullable Cause newCause) {
+    Cause cause = chain.probedCause;
+    chain.probedCause = null;
+    if (cause != null && !cause.equals(newCause)) {
+      boolean isOverload = cause.code() == ErrorCode.OVERLOADED;
+      release(cause, isOverload ? RELEASES_PER_SUCCESS_UNDER_OVERLOAD : RELEASES_PER_SUCCESS);
+    }
+  }
+
+  private void scheduleProbes(Cause cause, int backoffLevel) {
+    context.loop.schedule(context.getBackoffNanos(backoffLevel), () -> sendProbes(cause));
+  }
+
+  private void sendProbes(Cause cause) {
+    int waitingCount = requireNonNull(queues.get(cause)).size();
+    if (waitingCount == 0) {
+      queues.remove(cause);
+    } else {
+      release(cause, 1 + (int) Math.sqrt(waitingCount) / 8);
+      scheduleProbes(cause, PROBE_BACKOFF_LEVEL);
+    }
+  }
+
+  private void release(Cause cause, int chainCount) {
+    ArrayDeque<SenderChain> queue = queues.get(cause);
+    while (queue != null && chainCount > 0 && !queue.isEmpty()) {
+      SenderChain chain = queue.remove();
+      if (chain.getHead() != null) {
+        chainCount--;
+        chain.probedCause = cause;
+        resume(chain);
+      }
+    }
+  }
+
+  private void resume(SenderChain chain) {
+    chain.isBackingOff = false;
+    onReady.accept(chain);
+  }
+}

@@ -1,0 +1,166 @@
+package io.tandemlog.client;
+
+import static java.util.Objects.requireNonNull;
+import io.tandemlog.protocol.ErrorDetail;
+import org.jspecify.annotations.Nullable;
+
+import io.tandemlog.client.PendingCommit.State;
+
+/**
+ * One sender's unfinished transactions in submission order, and the rules for what to send next.
+ *
+ * <p>Those with a sequence come first. An aborted one keeps its sequence until no other can still
+ * commit: a successor that is sent again must name it, or the successor could overtake it.
+ */
+final class SenderChain {
+  private static final int MAX_WINDOW = 1 << 30;
+
+  /** The sender's name, or the transaction itself if it is exempt from sender order. */
+  final Object key;
+
+  boolean isQueuedToSend;
+  boolean isBackingOff;
+  int failureCount;
+  @Nullable ErrorDetail lastError;
+
+  /** The cause that this chain's next answer tests, for the chains that still wait on it. */
+  RetryScheduler.@Nullable Cause probedCause;
+
+  private final SequenceTable sequences;
+  private @Nullable PendingCommit head;
+  private @Nullable PendingCommit tail;
+
+  /** Everything before this transaction is in flight or aborted. */
+  private @Nullable PendingCommit sendCursor;
+
+  private int inFlightCount;
+  private int unresolvedCount;
+  private int abortedCount;
+  private int window = MAX_WINDOW;
+
+  SenderChain(Object key, SequenceTable sequences) {
+    this.key = key;
+    this.sequences = sequences;
+  }
+
+  @Nullable PendingCommit getHead() {
+    return head;
+  }
+
+  boolean hasAborted() {
+    return abortedCount > 0;
+  }
+
+  void append(PendingCommit commit) {
+    commit.chain = this;
+    commit.previous = tail;
+    if (tail == null) {
+      head = commit;
+    } else {
+      tail.next = commit;
+    }
+    tail = commit;
+    if (sendCursor == null) {
+      sendCursor = commit;
+    }
+  }
+
+  /** Returns the next transaction that may be sent now, marked as in flight, or null. */
+  @Nullable PendingCommit pollSendable() {
+    PendingCommit commit = sendCursor;
+    while (commit != null && (commit.state == State.IN_FLIGHT || commit.state == State.ABORTED)) {
+      commit = commit.next;
+    }
+    sendCursor = commit;
+    // The head ignores the window, because the transactions that fill it may be waiting for it.
+    if (commit == null || isBackingOff || (inFlightCount >= window && commit != head)) {
+      return null;
+    }
+    if (commit.state == State.UNSENT) {
+      if (abortedCount > 0 || (commit.content.isConditional && commit != head)) {
+        return null;
+      }
+      sequences.assign(commit);
+    } else {
+      commit.isRetransmitted = true;
+    }
+    setState(commit, State.IN_FLIGHT);
+    return commit;
+  }
+
+  void markUnresolved(PendingCommit commit) {
+    setState(commit, State.UNRESOLVED);
+    if (sendCursor == null
+        || sendCursor.state == State.UNSENT
+        || commit.sequence < sendCursor.sequence) {
+      sendCursor = commit;
+    }
+  }
+
+  void markAborted(PendingCommit commit) {
+    setState(commit, State.ABORTED);
+    renumberIfResolved();
+  }
+
+  void remove(PendingCommit commit) {
+    releaseSequence(commit);
+    if (sendCursor == commit) {
+      sendCursor = commit.next;
+    }
+    if (commit.previous == null) {
+      head = commit.next;
+    } else {
+      commit.previous.next = commit.next;
+    }
+    if (commit.next == null) {
+      tail = commit.previous;
+    } else {
+      commit.next.previous = commit.previous;
+    }
+    commit.previous = null;
+    commit.next = null;
+    commit.chain = null;
+    renumberIfResolved();
+  }
+
+  /** One more per answer doubles the window in each round trip. */
+  void growWindow() {
+    window = Math.min(MAX_WINDOW, window + 1);
+  }
+
+  void resetWindow() {
+    window = 1;
+  }
+
+  private void renumberIfResolved() {
+    if (abortedCount > 0 && inFlightCount + unresolvedCount == 0) {
+      for (PendingCommit commit = head; abortedCount > 0; commit = commit.next) {
+        releaseSequence(requireNonNull(commit));
+      }
+      sendCursor = head;
+      resetWindow();
+    }
+  }
+
+  private void releaseSequence(PendingCommit commit) {
+    if (commit.state != State.UNSENT) {
+      sequences.finish(commit);
+      setState(commit, State.UNSENT);
+    }
+  }
+
+  private void setState(PendingCommit commit, State state) {
+    addToCount(commit.state, -1);
+    commit.state = state;
+    addToCount(state, 1);
+  }
+
+  private void addToCount(State state, int delta) {
+    switch (state) {
+      case IN_FLIGHT -> inFlightCount += delta;
+      case UNRESOLVED -> unresolvedCount += delta;
+      case ABORTED -> abortedCount += delta;
+      case UNSENT -> {}
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package io.tandemlog.client;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.FrameType;
+import io.tandemlog.protocol.Limits;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.protocol.transport.EventLoop;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Assigns sequences, and tells the cluster which of them it may forget. Runs on the loop. */
+final class SequenceTable {
+  private static final long REPORT_INTERVAL_NANOS = 1_000_000_000;
+
+  private final EventLoop loop;
+  private final GatewayConnection gateway;
+
+  /** Insertion order is ascending order. */
+  private final Map<Long, PendingCommit> unfinished = new LinkedHashMap<>();
+
+  private long nextSequence = 1;
+  private long lastSubmitMicros;
+  private long watermarkAtLastCheck;
+  private boolean isReportScheduled;
+  private boolean hasUnreportedProgress;
+
+  SequenceTable(EventLoop loop, GatewayConnection gateway) {
+    this.loop = loop;
+    this.gateway = gateway;
+  }
+
+  void assign(PendingCommit commit) {
+    lastSubmitMicros = Math.max(lastSubmitMicros, gateway.getClusterMicros());
+    commit.sequence = nextSequence++;
+    commit.submitMicros = lastSubmitMicros;
+    commit.isRetransmitted = false;
+    unfinished.put(commit.sequence, commit);
+  }
+
+  void finish(PendingCommit commit) {
+    unfinished.remove(commit.sequence);
+    scheduleReport();
+  }
+
+  @Nullable PendingCommit get(long sequence) {
+    return unfinished.get(sequence);
+  }
+
+  Collection<PendingCommit> getUnfinished() {
+    return unfinished.values();
+  }
+
+  long getWatermark() {
+    return unfinished.isEmpty() ? nextSequence : unfinished.keySet().iterator().next();
+  }
+
+  /** Schedules FINISHED. It is also needed after a reconnect, which may have lost the last one. */
+  void scheduleReport() {
+    hasUnreportedProgress = nextSequence > 1;
+    if (hasUnreportedProgress && !isReportScheduled) {
+      isReportScheduled = true;
+      watermarkAtLastCheck = getWatermark();
+      loop.schedule(REPORT_INTERVAL_NANOS, this::checkReport);
+    }
+  }
+
+  /** Sends FINISHED, if a sequence has finished since the last one. */
+  void sendReport() {
+    if (!hasUnreportedProgress || !gateway.isReady()) {
+      return;
+    }
+    hasUnreportedProgress = false;
+    long[] lowest =
+        unfinished.keySet().stream()
+            .limit(Limits.MAX_FINISHED_EXCEPTIONS + 1)
+            .mapToLong(Long::longValue)
+            .toArray();
+    int exceptionCount = Math.min(lowest.length, Limits.MAX_FINISHED_EXCEPTIONS);
+    ByteBuf output = gateway.getOutput();
+    int startIndex = Wire.beginFrame(output, FrameType.FINISHED);
+    Wire.writeVarint(
+        output, exceptionCount < lowest.length ? lowest[exceptionCount] : nextSequence);
+    output.writeLong(lastSubmitMicros);
+    Wire.writeVarints(output, Arrays.copyOf(lowest, exceptionCount));
+    Wire.endFrame(output, startIndex);
+  }
+
+  private void checkReport() {
+    isReportScheduled = false;
+    // While the watermark moves, the COMMIT frames carry it.
+    if (unfinished.isEmpty() || getWatermark() == watermarkAtLastCheck) {
+      sendReport();
+    } else {
+      scheduleReport();
+    }
+  }
+}

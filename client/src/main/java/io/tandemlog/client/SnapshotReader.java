@@ -1,0 +1,173 @@
+package io.tandemlog.client;
+
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.StreamState;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Streams the records of a snapshot, through follows with demand for exactly those records. The
+ * follows of later streams open ahead, within the client's delivery budget. Runs on the handler
+ * executor, one thread at a time.
+ */
+final class SnapshotReader implements Runnable {
+  private static final int MAX_PREFETCH_RECORDS = 4096;
+
+  /** What a follow counts as at most, which is all that it receives before its turn. */
+  private static final int PREFETCH_RECORDS_PER_STREAM = 64;
+
+  private final FollowTable table;
+  private final Consumer<StreamRecord> consumer;
+  private final CompletableFuture<Snapshot> future;
+  private final ArrayDeque<Range> unopened = new ArrayDeque<>();
+  private final ArrayDeque<Range> opened = new ArrayDeque<>();
+
+  /** Wake-ups that are not handled yet. It starts at 1, for the run of {@link #start}. */
+  private final AtomicInteger wakeCount = new AtomicInteger(1);
+
+  private final Snapshot result;
+  private volatile @Nullable Range current;
+  private volatile boolean hasProgressed;
+  private int prefetchRecordCount;
+
+  private final class Range extends BufferedFollow {
+    final long endOffset;
+    final int prefetchCost;
+
+    Range(String stream, long startOffset, long recordCount) {
+      super(
+          SnapshotReader.this.table,
+          stream,
+          FollowOptions.from(Position.offset(startOffset)).withManualDemand(recordCount));
+      endOffset = startOffset + recordCount;
+      prefetchCost = (int) Math.min(recordCount, PREFETCH_RECORDS_PER_STREAM);
+    }
+
+    @Override
+    void wakeConsumer(Executor executor) {
+      if (this == current && wakeCount.getAndIncrement() == 0) {
+        executor.execute(SnapshotReader.this);
+      }
+    }
+  }
+
+  /**
+   * Plans the read of {@code snapshot}, whose record count is ignored.
+   *
+   * @throws TandemException if a start offset is trimmed
+   */
+  SnapshotReader(
+      FollowTable table,
+      Snapshot snapshot,
+      Position start,
+      long limitPerStream,
+      Consumer<StreamRecord> consumer,
+      CompletableFuture<Snapshot> future) {
+    this.table = table;
+    this.consumer = consumer;
+    this.future = future;
+    long totalCount = 0;
+    for (Map.Entry<String, StreamState> entry : snapshot.states().entrySet()) {
+      StreamState state = entry.getValue();
+      long offset = state.resolveStart(start.kind, start.value, start.cursorName);
+      if (offset < state.firstOffset()) {
+        throw TandemException.ofFailure(
+            ErrorDetail.ofTrimmed(entry.getKey(), offset, state.firstOffset()));
+      }
+      long recordCount = Math.min(limitPerStream, state.nextOffset() - offset);
+      if (recordCount > 0) {
+        unopened.add(new Range(entry.getKey(), offset, recordCount));
+        totalCount += recordCount;
+      }
+    }
+    result = new Snapshot(snapshot.timestamp(), snapshot.states(), totalCount);
+  }
+
+  /** Starts the read, which fails if it waits for the cluster for {@code timeoutNanos}. */
+  void start(long timeoutNanos) {
+    run();
+    if (!future.isDone()) {
+      table.context.post(() -> scheduleTimeout(timeoutNanos));
+    }
+  }
+
+  @Override
+  public void run() {
+    int handledCount = wakeCount.get();
+    do {
+      try {
+        drain();
+      } catch (Throwable e) {
+        future.completeExceptionally(e);
+      }
+      if (future.isDone()) {
+        opened.forEach(Range::close);
+        opened.clear();
+        unopened.clear();
+        current = null;
+      }
+      handledCount = wakeCount.addAndGet(-handledCount);
+    } while (handledCount != 0);
+  }
+
+  private void drain() {
+    while (!future.isDone()) {
+      openAhead();
+      Range range = opened.peek();
+      if (range == null) {
+        future.complete(result);
+        return;
+      }
+      current = range;
+      Object item = range.take();
+      if (item == null) {
+        return;
+      } else if (item instanceof TandemException error) {
+        throw error;
+      } else if (item instanceof StreamRecord record) {
+        consumer.accept(record);
+        hasProgressed = true;
+        if (record.getOffset() + 1 == range.endOffset) {
+          opened.remove().close();
+          prefetchRecordCount -= range.prefetchCost;
+        }
+      }
+    }
+  }
+
+  private void openAhead() {
+    while (!unopened.isEmpty() && prefetchRecordCount < MAX_PREFETCH_RECORDS) {
+      Range range = unopened.remove();
+      prefetchRecordCount += range.prefetchCost;
+      opened.add(range);
+      range.start();
+    }
+  }
+
+  private void scheduleTimeout(long timeoutNanos) {
+    hasProgressed = false;
+    table.context.loop.schedule(
+        timeoutNanos,
+        () -> {
+          Range range = current;
+          if (range == null) {
+            return;
+          }
+          if (!hasProgressed && wakeCount.get() == 0) {
+            range.abort(
+                TandemException.ofFailure(
+                    ErrorCode.TIMEOUT,
+                    "the read received no record of stream \"%s\" for %d ms"
+                        .formatted(range.getStream(), timeoutNanos / 1_000_000)));
+          }
+          scheduleTimeout(timeoutNanos);
+        });
+  }
+}

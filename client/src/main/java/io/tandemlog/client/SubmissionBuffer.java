@@ -1,0 +1,74 @@
+package io.tandemlog.client;
+
+import static java.util.Objects.requireNonNull;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+import org.jspecify.annotations.Nullable;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** Bounds the bytes of unfinished transactions. Any thread reserves; the loop releases. */
+final class SubmissionBuffer {
+  private final ClientContext context;
+  private final long limitBytes;
+  private final AtomicLong usedBytes = new AtomicLong();
+  private final AtomicReference<@Nullable CompletableFuture<Void>> writable =
+      new AtomicReference<>();
+
+  SubmissionBuffer(ClientContext context, long limitBytes) {
+    this.context = context;
+    this.limitBytes = limitBytes;
+  }
+
+  boolean isWritable() {
+    return usedBytes.get() < limitBytes;
+  }
+
+  /** Succeeds whenever the buffer is below its limit, so that any valid transaction fits. */
+  boolean tryReserve(int byteCount) {
+    for (long used = usedBytes.get(); used < limitBytes; used = usedBytes.get()) {
+      if (usedBytes.compareAndSet(used, used + byteCount)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void release(int byteCount) {
+    if (usedBytes.addAndGet(-byteCount) < limitBytes && writable.get() != null) {
+      CompletableFuture<Void> future = writable.getAndSet(null);
+      if (future != null) {
+        context.dispatcher.execute(() -> future.complete(null));
+      }
+    }
+  }
+
+  /** Returns a reservation that never reached the loop, because the client is closed. */
+  void releaseAfterClose(int byteCount) {
+    usedBytes.addAndGet(-byteCount);
+    CompletableFuture<Void> future = writable.getAndSet(null);
+    if (future != null) {
+      future.complete(null);
+    }
+  }
+
+  CompletableFuture<Void> whenWritable() {
+    if (!isWritable()) {
+      CompletableFuture<Void> future =
+          writable.updateAndGet(current -> current != null ? current : new CompletableFuture<>());
+      // A release between the two checks may have missed the future.
+      if (!isWritable()) {
+        return requireNonNull(future).copy();
+      }
+    }
+    return CompletableFuture.completedFuture(null);
+  }
+
+  ErrorDetail createFullError() {
+    return ErrorDetail.of(
+        ErrorCode.OVERLOADED,
+        "the client's submission buffer is full (submissionBufferBytes is " + limitBytes + ")");
+  }
+}
