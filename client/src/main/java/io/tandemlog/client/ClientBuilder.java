@@ -1,6 +1,7 @@
 package io.tandemlog.client;
 
 import io.tandemlog.protocol.transport.EventLoop;
+import io.tandemlog.protocol.transport.netty.Addresses;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -128,12 +129,8 @@ public final class ClientBuilder {
 
   private static String checkAddress(String text) {
     String address = text.strip();
-    int colonIndex = address.lastIndexOf(':');
-    String portText = address.substring(colonIndex + 1);
-    int port = colonIndex > 0 && portText.matches("[0-9]{1,5}") ? Integer.parseInt(portText) : 0;
-    if (port < 1 || port > 65_535) {
-      throw new IllegalArgumentException(
-          "server address \"" + address + "\" is not HOST:PORT with a port from 1 to 65535");
+    if (Addresses.parse(address).getPort() == 0) {
+      throw new IllegalArgumentException("server address \"" + address + "\" has port 0");
     }
     return address;
   }

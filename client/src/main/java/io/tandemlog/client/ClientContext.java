@@ -1,15 +1,15 @@
 package io.tandemlog.client;
 
 import static java.util.Objects.requireNonNull;
+
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.transport.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** What a client's components share: the loop, the way onto it, and the way off it. */
 final class ClientContext {
@@ -103,7 +103,7 @@ final class ClientContext {
     return true;
   }
 
-  private void drainInbox() {
+  void drainInbox() {
     List<Runnable> batch;
     synchronized (this) {
       batch = inbox;

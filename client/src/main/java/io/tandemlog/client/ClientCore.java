@@ -8,7 +8,6 @@ import io.tandemlog.protocol.Welcome;
 import io.tandemlog.protocol.Wire;
 import java.util.LinkedHashSet;
 import java.util.Set;
-
 import java.util.concurrent.CompletableFuture;
 
 /** Wires a client's state machines to its connection. Runs on the loop. */

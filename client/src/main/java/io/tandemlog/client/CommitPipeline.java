@@ -1,7 +1,10 @@
 package io.tandemlog.client;
 
 import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
+import io.tandemlog.client.PendingCommit.State;
+import io.tandemlog.client.PendingCommit.Waiter;
 import io.tandemlog.protocol.CommitStatus;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
@@ -16,9 +19,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-
-import io.tandemlog.client.PendingCommit.State;
-import io.tandemlog.client.PendingCommit.Waiter;
 
 /** Sends transactions, interprets their results and enforces deadlines. Runs on the loop. */
 final class CommitPipeline {

@@ -1,11 +1,10 @@
 package io.tandemlog.client;
 
+import io.tandemlog.client.PendingCommit.Waiter;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
-import org.jspecify.annotations.Nullable;
-
-import io.tandemlog.client.PendingCommit.Waiter;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The application threads' side of a commit: recognizes retries and reserves buffer space. */
 final class CommitSubmitter {

@@ -5,22 +5,21 @@ import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.protocol.transport.EventLoop;
+import io.tandemlog.protocol.transport.netty.NettyEventLoop;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-
-import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Flow;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import io.tandemlog.protocol.transport.netty.NettyEventLoop;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Implements the public interface on application threads, by posting to {@link ClientCore}. */
 final class DefaultClient implements TandemClient {
@@ -234,5 +233,12 @@ final class DefaultClient implements TandemClient {
   private void onLoopFailure(Throwable failure) {
     LOG.error("the client's event loop failed", failure);
     core.close(ErrorDetail.of(ErrorCode.CLIENT_CLOSED, "the client failed: " + failure));
+    // The loop runs nothing more, so the shutdown runs here, or callers would wait forever.
+    try {
+      context.drainInbox();
+    } finally {
+      context.dispatcher.flush();
+      closed.countDown();
+    }
   }
 }

@@ -1,7 +1,6 @@
 package io.tandemlog.client;
 
 import io.tandemlog.protocol.FrameType;
-
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -49,7 +48,9 @@ final class DeliveryBudget {
 
   void release(int recordCount, long frameBytes) {
     long held = heldBytes.addAndGet(-frameBytes - (long) recordCount * RECORD_OVERHEAD_BYTES);
-    if (held <= limitBytes / 2 && isWaitingForRelease.get() && isWaitingForRelease.getAndSet(false)) {
+    if (held <= limitBytes / 2
+        && isWaitingForRelease.get()
+        && isWaitingForRelease.getAndSet(false)) {
       context.post(this::grantCredit);
     }
   }

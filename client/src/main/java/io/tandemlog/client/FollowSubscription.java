@@ -1,11 +1,11 @@
 package io.tandemlog.client;
 
 import static java.util.Objects.requireNonNull;
+
 import io.tandemlog.protocol.ErrorCode;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-
 import java.util.concurrent.Flow;
+import org.jspecify.annotations.Nullable;
 
 /** Adapts one follow to one {@link Flow.Subscriber}, whose demand becomes the follow's credit. */
 final class FollowSubscription implements Flow.Subscription, FollowHandler {

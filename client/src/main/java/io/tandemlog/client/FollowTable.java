@@ -208,8 +208,6 @@ final class FollowTable {
       follow.isWatched = false;
       if (follow.rewindIfStalled(isUnderPressure)) {
         unsubscribe(follow);
-        // The consumer may have returned already, and found the follow still subscribed.
-        queueToOpen(follow);
       } else if (follow.hasRecords()) {
         watch(follow);
       }

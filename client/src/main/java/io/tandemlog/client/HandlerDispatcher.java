@@ -1,10 +1,6 @@
 package io.tandemlog.client;
 
 import io.tandemlog.protocol.transport.EventLoop;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -12,6 +8,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs application code off the event loop.
@@ -85,7 +84,7 @@ final class HandlerDispatcher implements Executor {
     scheduleCheck();
   }
 
-  private void flush() {
+  void flush() {
     isFlushDeferred = false;
     if (responsiveWorkerCount.get() == 0) {
       addWorkers(1);

@@ -1,14 +1,14 @@
 package io.tandemlog.client;
 
 import static java.util.Objects.requireNonNull;
+
 import io.tandemlog.protocol.ErrorCode;
 import java.time.Duration;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
-
 import java.util.NoSuchElementException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** A follow whose consumer is the application's own thread, with no handler thread between. */
 final class IteratorFollow extends BufferedFollow implements RecordIterator {

@@ -1,9 +1,8 @@
 package io.tandemlog.client;
 
 import io.tandemlog.protocol.ErrorDetail;
-import org.jspecify.annotations.Nullable;
-
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One submission of a transaction, across all the sequences that it takes. The loop owns it; other

@@ -10,14 +10,13 @@ import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.protocol.Wire;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
-
-import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** The application threads' side of requests: checks arguments, and defines the frames' fields. */
 final class RequestSubmitter {

@@ -1,10 +1,10 @@
 package io.tandemlog.client;
 
 import static java.util.Objects.requireNonNull;
-import io.tandemlog.protocol.ErrorDetail;
-import org.jspecify.annotations.Nullable;
 
 import io.tandemlog.client.PendingCommit.State;
+import io.tandemlog.protocol.ErrorDetail;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One sender's unfinished transactions in submission order, and the rules for what to send next.

@@ -5,12 +5,11 @@ import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.StreamState;
 import java.util.ArrayDeque;
 import java.util.Map;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Streams the records of a snapshot, through follows with demand for exactly those records. The

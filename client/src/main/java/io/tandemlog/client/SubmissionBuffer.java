@@ -1,13 +1,13 @@
 package io.tandemlog.client;
 
 import static java.util.Objects.requireNonNull;
+
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
-import org.jspecify.annotations.Nullable;
-
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** Bounds the bytes of unfinished transactions. Any thread reserves; the loop releases. */
 final class SubmissionBuffer {

@@ -23,7 +23,10 @@ public final class TandemException extends RuntimeException {
   }
 
   private TandemException(
-      ErrorDetail detail, boolean isOutcomeKnown, @Nullable CommitResult originalResult, @Nullable Throwable cause) {
+      ErrorDetail detail,
+      boolean isOutcomeKnown,
+      @Nullable CommitResult originalResult,
+      @Nullable Throwable cause) {
     // The stack of the event loop says nothing about the caller, and overload creates many errors.
     super(detail.message(), cause, false, false);
     this.code = detail.code();
@@ -48,7 +51,8 @@ public final class TandemException extends RuntimeException {
 
   static TandemException ofHandlerFailure(String stream, Throwable cause) {
     String message = "the handler of stream \"" + stream + "\" threw " + cause;
-    return new TandemException(new ErrorDetail(ErrorCode.UNKNOWN, message, stream, "", 0), true, null, cause);
+    return new TandemException(
+        new ErrorDetail(ErrorCode.UNKNOWN, message, stream, "", 0), true, null, cause);
   }
 
   /**
@@ -61,7 +65,8 @@ public final class TandemException extends RuntimeException {
         return typed;
       }
     }
-    return new TandemException(ErrorDetail.of(ErrorCode.UNKNOWN, error.toString()), false, null, error);
+    return new TandemException(
+        ErrorDetail.of(ErrorCode.UNKNOWN, error.toString()), false, null, error);
   }
 
   public ErrorCode getCode() {
