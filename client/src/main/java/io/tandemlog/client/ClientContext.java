@@ -19,6 +19,7 @@ final class ClientContext {
   final EventLoop loop;
   final Executor handlerExecutor;
   final HandlerDispatcher dispatcher;
+  final ClientStatistics statistics = new ClientStatistics();
 
   /** The highest commit timestamp seen. Owned by the loop. */
   long seenTimestamp;

@@ -6,8 +6,7 @@ import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.Welcome;
 import io.tandemlog.protocol.Wire;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 
 /** Wires a client's state machines to its connection. Runs on the loop. */
@@ -19,7 +18,7 @@ final class ClientCore implements GatewayConnection.Listener {
   private final ClientContext context;
   private final long connectTimeoutNanos;
   private final Runnable onClosed;
-  private final Set<CompletableFuture<Void>> connectWaiters = new LinkedHashSet<>();
+  private final ArrayDeque<CompletableFuture<Void>> connectWaiters = new ArrayDeque<>();
 
   /** {@code onClosed} runs on the loop once the client no longer needs the loop. */
   ClientCore(
@@ -43,7 +42,9 @@ final class ClientCore implements GatewayConnection.Listener {
     context.loop.schedule(
         connectTimeoutNanos,
         () -> {
-          if (connectWaiters.remove(future)) {
+          // All waiters have the same timeout, so they expire in order.
+          if (connectWaiters.peek() == future) {
+            connectWaiters.remove();
             ErrorDetail cause = gateway.getLastError();
             String message = "not connected after " + connectTimeoutNanos / 1_000_000 + " ms: ";
             context.fail(
@@ -53,7 +54,7 @@ final class ClientCore implements GatewayConnection.Listener {
   }
 
   /** May be called from any thread, any number of times. */
-  void close(ErrorDetail reason) {
+  void close(ErrorDetail reason, boolean isGraceful) {
     context.postShutdown(
         reason,
         () -> {
@@ -63,7 +64,7 @@ final class ClientCore implements GatewayConnection.Listener {
           commits.close(reason);
           requests.close(reason);
           follows.close(error);
-          gateway.close();
+          gateway.close(isGraceful);
           context.dispatcher.runWhenDrained(onClosed);
         });
   }
@@ -107,7 +108,7 @@ final class ClientCore implements GatewayConnection.Listener {
 
   @Override
   public void onRejected(ErrorDetail error) {
-    close(error);
+    close(error, false);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.tandemlog.client;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.tandemlog.client.ClientStatistics.Counter;
 import io.tandemlog.client.PendingCommit.State;
 import io.tandemlog.client.PendingCommit.Waiter;
 import io.tandemlog.protocol.CommitStatus;
@@ -108,7 +109,10 @@ final class CommitPipeline {
     switch (status) {
       case CommitStatus.COMMITTED, CommitStatus.DUPLICATE, CommitStatus.KEY_MISMATCH ->
           onOffsets(commit, status, body.readLong(), Wire.readVarints(body));
-      case CommitStatus.ABORTED -> onAborted(chain, commit, ErrorDetail.read(body));
+      case CommitStatus.ABORTED -> {
+        context.statistics.increment(Counter.ABORTS);
+        onAborted(chain, commit, ErrorDetail.read(body));
+      }
       case CommitStatus.REFUSED -> onRefused(chain, commit, ErrorDetail.read(body));
       case CommitStatus.RESEND -> resend(chain, commit, null);
       case CommitStatus.EXPIRED ->
@@ -130,7 +134,7 @@ final class CommitPipeline {
     }
   }
 
-  /** Abandons everything. No sequence is sent again, so the last FINISHED covers them all. */
+  /** Abandons everything. No sequence is sent again, so a last FINISHED covers them all. */
   void close(ErrorDetail reason) {
     for (PendingCommit commit : getAllCommits()) {
       finish(commit, commit.createAbandonError(reason));
@@ -159,6 +163,7 @@ final class CommitPipeline {
   }
 
   private void onRefused(SenderChain chain, PendingCommit commit, ErrorDetail error) {
+    context.statistics.increment(Counter.REFUSALS);
     if (!commit.isRetransmitted) {
       // No partition has seen the sequence, so it can be retired and need not hold the watermark.
       onAborted(chain, commit, error);
@@ -273,6 +278,9 @@ final class CommitPipeline {
     output.writeBytes(commit.content.body);
     commit.chargedBytes = Wire.endFrame(output, startIndex) - 1 + Limits.COMMIT_OVERHEAD_BYTES;
     chargedBytes += commit.chargedBytes;
+    if (commit.isRetransmitted) {
+      context.statistics.increment(Counter.RESENDS);
+    }
   }
 
   private List<PendingCommit> getAllCommits() {

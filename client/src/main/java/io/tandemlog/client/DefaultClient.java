@@ -203,10 +203,24 @@ final class DefaultClient implements TandemClient {
     context.post(core.gateway::reconnect);
   }
 
-  /** Waits briefly for its own loop, so that the last frames leave before the process exits. */
+  @Override
+  public ClientStatistics getStatistics() {
+    return context.statistics;
+  }
+
+  @Override
+  public void abort() {
+    shutDown(false);
+  }
+
   @Override
   public void close() {
-    core.close(ErrorDetail.of(ErrorCode.CLIENT_CLOSED, "the client is closed"));
+    shutDown(true);
+  }
+
+  /** Waits briefly for its own loop, so that the last frames leave before the process exits. */
+  private void shutDown(boolean isGraceful) {
+    core.close(ErrorDetail.of(ErrorCode.CLIENT_CLOSED, "the client is closed"), isGraceful);
     if (ownedLoop != null && !ownedLoop.inEventLoop()) {
       try {
         if (!closed.await(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
@@ -232,7 +246,7 @@ final class DefaultClient implements TandemClient {
 
   private void onLoopFailure(Throwable failure) {
     LOG.error("the client's event loop failed", failure);
-    core.close(ErrorDetail.of(ErrorCode.CLIENT_CLOSED, "the client failed: " + failure));
+    core.close(ErrorDetail.of(ErrorCode.CLIENT_CLOSED, "the client failed: " + failure), false);
     // The loop runs nothing more, so the shutdown runs here, or callers would wait forever.
     try {
       context.drainInbox();

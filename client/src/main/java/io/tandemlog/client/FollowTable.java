@@ -1,6 +1,7 @@
 package io.tandemlog.client;
 
 import io.netty.buffer.ByteBuf;
+import io.tandemlog.client.ClientStatistics.Counter;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.Limits;
@@ -207,6 +208,7 @@ final class FollowTable {
     for (BufferedFollow follow : follows) {
       follow.isWatched = false;
       if (follow.rewindIfStalled(isUnderPressure)) {
+        context.statistics.increment(Counter.REWINDS);
         unsubscribe(follow);
       } else if (follow.hasRecords()) {
         watch(follow);

@@ -3,6 +3,7 @@ package io.tandemlog.client;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.tandemlog.client.ClientStatistics.Counter;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.FrameType;
@@ -159,10 +160,13 @@ final class GatewayConnection {
     }
   }
 
-  void close() {
+  /** Closes for good. Output of this loop iteration is dropped unless {@code isGraceful}. */
+  void close(boolean isGraceful) {
     isClosed = true;
     if (attempt != null) {
-      flush();
+      if (isGraceful) {
+        flush();
+      }
       attempt.detach(() -> {});
     }
   }
@@ -375,6 +379,9 @@ final class GatewayConnection {
         output = null;
       }
       if (wasConnected) {
+        if (!isClosed) {
+          context.statistics.increment(Counter.RECONNECTS);
+        }
         listener.onDisconnected();
       }
       afterClose = next;

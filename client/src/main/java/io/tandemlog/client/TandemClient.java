@@ -132,6 +132,12 @@ public interface TandemClient extends AutoCloseable {
   /** Closes the connection and opens one to another node. Commits and follows resume there. */
   void reconnect();
 
+  /** Returns counts of this client's retries and recoveries. */
+  ClientStatistics getStatistics();
+
+  /** Like {@link #close}, but sends nothing more, so that the cluster sees a crashed client. */
+  void abort();
+
   /** Ends all follows, and fails what is unfinished with {@code CLIENT_CLOSED}. */
   @Override
   void close();
