@@ -1,13 +1,38 @@
 package io.tandemlog.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tandemlog.cli.admin.ClusterCommand;
+import io.tandemlog.cli.admin.NodeCommand;
+import io.tandemlog.cli.admin.RetentionCommand;
+import io.tandemlog.cli.admin.StatusCommand;
+import io.tandemlog.cli.commit.AppendCommand;
+import io.tandemlog.cli.commit.CommitCommand;
+import io.tandemlog.cli.io.BadInputException;
+import io.tandemlog.cli.io.Console;
+import io.tandemlog.cli.io.OutputClosedException;
+import io.tandemlog.cli.io.TerminalText;
+import io.tandemlog.cli.stream.DeleteCommand;
+import io.tandemlog.cli.stream.ExplainCommand;
+import io.tandemlog.cli.stream.FollowCommand;
+import io.tandemlog.cli.stream.ReadCommand;
+import io.tandemlog.cli.stream.StatCommand;
+import io.tandemlog.cli.stream.StreamsCommand;
+import io.tandemlog.cli.stream.TrimCommand;
+import io.tandemlog.client.TandemException;
+import io.tandemlog.protocol.ErrorCode;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Constructor;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.IFactory;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
@@ -30,6 +55,21 @@ public final class TandemCommand {
   private static final List<Class<?>> SUBCOMMANDS =
       List.of(
           // Data
+          AppendCommand.class,
+          CommitCommand.class,
+          ReadCommand.class,
+          FollowCommand.class,
+          StatCommand.class,
+          StreamsCommand.class,
+          ExplainCommand.class,
+          TrimCommand.class,
+          DeleteCommand.class,
+          RetentionCommand.class,
+
+          // Administration
+          StatusCommand.class,
+          ClusterCommand.class,
+          NodeCommand.class,
 
           // Servers
 
@@ -41,16 +81,20 @@ public final class TandemCommand {
   private TandemCommand() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine(arguments).execute(arguments));
+    System.exit(execute(Console.ofProcess(), arguments));
   }
 
-  static CommandLine createCommandLine(String... arguments) {
-    CommandLine commandLine = new CommandLine(new TandemCommand());
+  /** Runs a command on {@code console}, and returns its exit code. */
+  static int execute(Console console, String... arguments) {
+    CommandLine commandLine = new CommandLine(new TandemCommand(), new ConsoleInjector(console));
     selectSubcommands(arguments).forEach(commandLine::addSubcommand);
     return commandLine
         .setExpandAtFiles(false)
+        .setOut(new PrintWriter(console.output(), true, UTF_8))
+        .setErr(console.error())
         .setParameterExceptionHandler((exception, _) -> reportUsageError(exception))
-        .setExecutionExceptionHandler((exception, command, _) -> reportFailure(exception, command));
+        .setExecutionExceptionHandler((exception, _, _) -> reportFailure(exception, console))
+        .execute(arguments);
   }
 
   /** Returns only the invoked subcommand if there is one, because modeling all takes 100 ms. */
@@ -68,19 +112,54 @@ public final class TandemCommand {
 
   private static int reportUsageError(ParameterException exception) {
     CommandLine command = exception.getCommandLine();
-    command.getErr().println("tandem: " + exception.getMessage());
+    command
+        .getErr()
+        .println("tandem: " + TerminalText.escapeMessage(String.valueOf(exception.getMessage())));
     UnmatchedArgumentException.printSuggestions(exception, command.getErr());
+    if (!command.getSubcommands().isEmpty()) {
+      command.getErr().println("Commands: " + String.join(", ", command.getSubcommands().keySet()));
+    }
     command.getErr().printf("See '%s --help'.%n", command.getCommandSpec().qualifiedName());
     return ExitCode.USAGE;
   }
 
-  private static int reportFailure(Exception exception, CommandLine command) {
-    if (exception instanceof IOException || exception instanceof UncheckedIOException) {
-      command.getErr().println("tandem: " + exception.getMessage());
-    } else {
-      exception.printStackTrace(command.getErr());
+  private static int reportFailure(Throwable failure, Console console) {
+    switch (failure) {
+      case OutputClosedException _ -> {
+        return ExitCode.OK;
+      }
+      case BadInputException e -> {
+        console.printNotice(e.getMessage());
+        return ExitCode.USAGE;
+      }
+      case TandemException e -> {
+        console.printNotice(e.getLocalizedMessage());
+        boolean isBadInput =
+            e.getCode() == ErrorCode.INVALID_REQUEST || e.getCode() == ErrorCode.LIMIT_EXCEEDED;
+        return isBadInput ? ExitCode.USAGE : ExitCode.SOFTWARE;
+      }
+      case CompletionException e when e.getCause() != null -> {
+        return reportFailure(e.getCause(), console);
+      }
+      case UncheckedIOException e -> console.printNotice(Console.describeFailure(e.getCause()));
+      case IOException e -> console.printNotice(Console.describeFailure(e));
+      default -> failure.printStackTrace(console.error());
     }
     return ExitCode.SOFTWARE;
+  }
+
+  /** Passes the console to the commands whose constructor takes one. */
+  private record ConsoleInjector(Console console) implements IFactory {
+    @Override
+    public <T> T create(Class<T> type) throws Exception {
+      for (Constructor<?> constructor : type.getDeclaredConstructors()) {
+        if (List.of(constructor.getParameterTypes()).equals(List.of(Console.class))) {
+          constructor.setAccessible(true);
+          return type.cast(constructor.newInstance(console));
+        }
+      }
+      return CommandLine.defaultFactory().create(type);
+    }
   }
 
   static final class VersionProvider implements IVersionProvider {

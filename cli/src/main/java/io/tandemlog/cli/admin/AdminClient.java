@@ -1,0 +1,47 @@
+package io.tandemlog.cli.admin;
+
+import io.tandemlog.cli.io.ClientOptions;
+import io.tandemlog.client.TandemClient;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Sends administrative commands, also to a node that belongs to no cluster yet. */
+final class AdminClient implements AutoCloseable {
+  private final TandemClient client;
+
+  AdminClient(ClientOptions options) {
+    client = options.createBuilder().build();
+  }
+
+  static ObjectNode createArguments() {
+    return JsonMapper.shared().createObjectNode();
+  }
+
+  /** Returns the result of one command, sent on a connection of its own. */
+  static JsonNode executeOnce(ClientOptions options, String command, ObjectNode arguments) {
+    try (AdminClient admin = new AdminClient(options)) {
+      return admin.execute(command, arguments);
+    }
+  }
+
+  JsonNode execute(String command, ObjectNode arguments) {
+    CompletableFuture<String> response = client.admin(command, arguments.toString());
+    try {
+      CompletableFuture.anyOf(response, client.whenConnected()).join();
+    } catch (CompletionException e) {
+      // Without any connection, the shorter connect timeout applies instead of the request's.
+      if (!response.isDone() && client.getGatewayAddress() == null) {
+        throw e;
+      }
+    }
+    return JsonMapper.shared().readTree(response.join());
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+}

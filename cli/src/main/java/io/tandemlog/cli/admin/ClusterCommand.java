@@ -1,0 +1,121 @@
+package io.tandemlog.cli.admin;
+
+import io.tandemlog.bench.cluster.LocalCluster;
+import io.tandemlog.cli.io.BadInputException;
+import io.tandemlog.cli.io.ClientOptions;
+import io.tandemlog.cli.io.Console;
+import io.tandemlog.cli.io.TerminalText;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The {@code cluster} commands. */
+@Command(
+    name = "cluster",
+    description = "Initialize a cluster, or start and stop one on this machine.",
+    subcommands = {
+      ClusterCommand.InitCommand.class,
+      ClusterStartCommand.class,
+      ClusterCommand.StopCommand.class
+    })
+public final class ClusterCommand {
+  private ClusterCommand() {}
+
+  @Command(
+      name = "init",
+      description = "Form a new cluster from the joined nodes. A repeat changes nothing.")
+  static final class InitCommand implements Callable<Integer> {
+    private final Console console;
+
+    @Option(
+        names = "--partitions",
+        paramLabel = "P",
+        description =
+            "Fixed for the cluster's lifetime. Default: 48, or 4 per node if that is more.")
+    private @Nullable Integer partitionCount;
+
+    @Option(names = "--replicas", paramLabel = "R", description = "Per partition. Default: 3.")
+    private @Nullable Integer replicaCount;
+
+    @Option(
+        names = "--expected-nodes",
+        paramLabel = "N",
+        description = "Wait, for up to --timeout, until this many nodes have joined.")
+    private @Nullable Integer expectedNodeCount;
+
+    @Option(names = "--json", description = "Print the result as one JSON object.")
+    private boolean isJson;
+
+    @Mixin private final ClientOptions clientOptions = new ClientOptions();
+
+    InitCommand(Console console) {
+      this.console = console;
+    }
+
+    @Override
+    public Integer call() {
+      ObjectNode arguments = AdminClient.createArguments();
+      putCount(arguments, "partitions", partitionCount);
+      putCount(arguments, "replicas", replicaCount);
+      putCount(arguments, "expected_nodes", expectedNodeCount);
+      JsonNode result = AdminClient.executeOnce(clientOptions, "init", arguments);
+      String summary =
+          "Cluster %s %s: %s nodes, %s partitions, %s replicas"
+              .formatted(
+                  result.path("cluster_id").asString(),
+                  result.path("created").asBoolean(false) ? "is created" : "already exists",
+                  result.path("nodes"),
+                  result.path("partitions"),
+                  result.path("replicas"));
+      console.printResult(isJson ? result.toString() : TerminalText.escape(summary));
+      return ExitCode.OK;
+    }
+
+    private static void putCount(ObjectNode arguments, String name, @Nullable Integer count) {
+      if (count != null) {
+        arguments.put(name, checkCount("--" + name.replace('_', '-'), count));
+      }
+    }
+  }
+
+  /** Returns {@code count} if it is null or positive. */
+  static @Nullable Integer checkCount(String option, @Nullable Integer count) {
+    if (count != null && count < 1) {
+      throw new BadInputException(option + " is " + count + "; expected at least 1");
+    }
+    return count;
+  }
+
+  @Command(name = "stop", description = "Stop the nodes of a local cluster. Their data stays.")
+  static final class StopCommand implements Callable<Integer> {
+    private final Console console;
+
+    @Option(
+        names = "--dir",
+        paramLabel = "DIR",
+        required = true,
+        description = "The directory given to cluster start.")
+    private Path directory = Path.of("");
+
+    StopCommand(Console console) {
+      this.console = console;
+    }
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      if (!Files.isDirectory(directory.resolve("node-0"))) {
+        throw new BadInputException("--dir " + directory + " has no local cluster");
+      }
+      console.printNotice("stopped " + LocalCluster.stopAll(directory) + " nodes");
+      return ExitCode.OK;
+    }
+  }
+}

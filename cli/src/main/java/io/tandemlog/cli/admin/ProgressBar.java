@@ -1,0 +1,43 @@
+package io.tandemlog.cli.admin;
+
+import io.tandemlog.cli.io.Console;
+import java.io.PrintWriter;
+
+/** Shows progress on standard error: redrawn on a terminal, and one line per change elsewhere. */
+final class ProgressBar implements AutoCloseable {
+  private static final int BAR_WIDTH = 30;
+
+  private final PrintWriter error;
+  private final boolean isTerminal;
+  private long totalCount;
+  private String lastLine = "";
+
+  ProgressBar(Console console) {
+    error = console.error();
+    isTerminal = console.isProcessOutput() && System.console() != null;
+  }
+
+  /** Shows {@code remainingCount} as a share of the highest count so far. */
+  void showProgress(long remainingCount, String description) {
+    totalCount = Math.max(totalCount, remainingCount);
+    int filledWidth =
+        totalCount == 0
+            ? BAR_WIDTH
+            : (int) ((totalCount - remainingCount) * BAR_WIDTH / totalCount);
+    String line =
+        "[" + "#".repeat(filledWidth) + "-".repeat(BAR_WIDTH - filledWidth) + "] " + description;
+    if (!line.equals(lastLine)) {
+      String padding = " ".repeat(Math.max(0, lastLine.length() - line.length()));
+      error.print(isTerminal ? "\r" + line + padding : line + "\n");
+      error.flush();
+      lastLine = line;
+    }
+  }
+
+  @Override
+  public void close() {
+    if (isTerminal && !lastLine.isEmpty()) {
+      error.println();
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package io.tandemlog.cli.commit;
+
+import io.tandemlog.cli.io.ClientOptions;
+import io.tandemlog.cli.io.Console;
+import io.tandemlog.cli.io.OutputClosedException;
+import io.tandemlog.cli.io.OutputLoop;
+import io.tandemlog.cli.io.ResultWriter;
+import io.tandemlog.client.ClientBuilder;
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.TandemException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** The {@code commit} command. */
+@Command(
+    name = "commit",
+    description = {
+      "Commit one transaction per JSON line.",
+      "Prints one JSON result per line as soon as it is known, and exits 1 if any line is not"
+          + " committed."
+    },
+    footer = {
+      "%nInput:",
+      "  {\"appends\":[{\"stream\":\"a\",\"data\":\"x\"},{\"stream\":\"b\",\"data\":\"y\"}],"
+          + "\"idempotency_key\":\"k1\"}",
+      "  transaction  appends, cursors, idempotency_key, sender, ordered",
+      "  append       stream, data or data_base64, expected_offset, headers",
+      "  cursor       stream, name, expect, set"
+    })
+public final class CommitCommand implements Callable<Integer> {
+  private final Console console;
+
+  @Parameters(arity = "0..1", paramLabel = "FILE", description = "Default: standard input.")
+  private Path file = Path.of("-");
+
+  @Mixin private final ClientOptions clientOptions = new ClientOptions();
+
+  CommitCommand(Console console) {
+    this.console = console;
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ClientBuilder builder = clientOptions.createBuilder().connectTimeout(Duration.ofSeconds(3));
+    // Completions only enqueue their result, so they can run on the client's event loop.
+    try (InputStream input = console.openInput(file);
+        ResultWriter writer = new ResultWriter(console);
+        TandemClient client = builder.handlerExecutor(Runnable::run).build()) {
+      OutputLoop loop = new OutputLoop(writer);
+      var _ =
+          client
+              .whenConnected()
+              .whenCompleteAsync(
+                  (_, error) -> {
+                    if (error != null) {
+                      console.printNotice(TandemException.unwrap(error).getLocalizedMessage());
+                    }
+                  },
+                  loop);
+      CommitPipeline pipeline = new CommitPipeline(client, loop, writer);
+      pipeline.commitLines(input);
+      writer.flush();
+      if (pipeline.getErrorCount() == 0) {
+        return ExitCode.OK;
+      }
+      console.printNotice(
+          "%d of %d transactions failed or have an unknown outcome"
+              .formatted(pipeline.getErrorCount(), pipeline.getResultCount()));
+    } catch (OutputClosedException e) {
+      console.printNotice("standard output is closed; lines without a result may be committed");
+    }
+    return ExitCode.SOFTWARE;
+  }
+}

@@ -1,0 +1,51 @@
+package io.tandemlog.cli.commit;
+
+import io.tandemlog.client.CommitResult;
+import io.tandemlog.client.TandemException;
+import io.tandemlog.protocol.ErrorCode;
+import tools.jackson.core.JsonGenerator;
+
+/** Writes the JSON fields of a transaction's outcome. */
+final class CommitResultFormat {
+  private CommitResultFormat() {}
+
+  static void writeCommitted(JsonGenerator json, CommitResult result) {
+    json.writeStringProperty("status", "committed");
+    json.writeBooleanProperty("duplicate", result.isDuplicate());
+    writePosition(json, result);
+  }
+
+  static void writeFailure(JsonGenerator json, TandemException error) {
+    writeError(json, error.isOutcomeKnown(), error.getCode(), error.getMessage());
+    if (!error.getStream().isEmpty()) {
+      json.writeStringProperty("stream", error.getStream());
+    }
+    if (!error.getCondition().isEmpty()) {
+      json.writeStringProperty("condition", error.getCondition());
+    }
+    if (error.getCode() == ErrorCode.CONDITION_FAILED) {
+      json.writeNumberProperty("actual", error.getActualValue());
+    }
+    CommitResult original = error.getOriginalResult();
+    if (original != null) {
+      json.writeObjectPropertyStart("original");
+      writePosition(json, original);
+      json.writeEndObject();
+    }
+  }
+
+  static void writeError(
+      JsonGenerator json, boolean isOutcomeKnown, ErrorCode code, String message) {
+    json.writeStringProperty("status", isOutcomeKnown ? "failed" : "unknown");
+    json.writeStringProperty("error", code.name());
+    json.writeBooleanProperty("retryable", code.isRetryable());
+    json.writeStringProperty("message", message);
+  }
+
+  private static void writePosition(JsonGenerator json, CommitResult result) {
+    json.writeStringProperty("timestamp", Long.toString(result.getTimestamp()));
+    long[] offsets = result.getOffsets();
+    json.writeName("offsets");
+    json.writeArray(offsets, 0, offsets.length);
+  }
+}

@@ -1,0 +1,285 @@
+package io.tandemlog.cli.commit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tandemlog.cli.io.LineReader;
+import io.tandemlog.client.Transaction;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.Limits;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.TokenStreamFactory;
+import tools.jackson.core.exc.UnexpectedEndOfInputException;
+import tools.jackson.core.json.JsonFactory;
+
+/**
+ * Parses one line of {@code commit} input. It is strict, because a misspelled condition or key that
+ * was ignored would write a wrong record. A null optional field counts as absent.
+ */
+final class TransactionParser {
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder()
+          .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .build();
+  private static final int MAX_QUOTED_CHARACTERS = 200;
+
+  private final JsonParser json;
+  private final Transaction.Builder builder = Transaction.builder();
+
+  /** The array and the element being parsed, for error messages. */
+  private String arrayName = "";
+
+  private int elementIndex;
+
+  private TransactionParser(JsonParser json) {
+    this.json = json;
+  }
+
+  /** Parses the current line of {@code lines}. */
+  static Transaction parseLine(LineReader lines) throws MalformedLineException {
+    String problem = lines.findProblem();
+    if (problem != null) {
+      throw new MalformedLineException(
+          lines.isLineTooLong() ? ErrorCode.LIMIT_EXCEEDED : ErrorCode.INVALID_REQUEST, problem);
+    }
+    try (JsonParser json =
+        FACTORY.createParser(
+            ObjectReadContext.empty(), lines.getBuffer(), lines.getOffset(), lines.getLength())) {
+      return new TransactionParser(json).parseTransaction();
+    } catch (UnexpectedEndOfInputException e) {
+      throw new MalformedLineException(
+          "invalid JSON: the line ends inside a value; expected one whole object per line");
+    } catch (JacksonException e) {
+      String location =
+          e.getLocation() == null ? "" : " at column " + e.getLocation().getColumnNr();
+      throw new MalformedLineException(
+          "invalid JSON" + location + ": " + abbreviate(e.getOriginalMessage()));
+    }
+  }
+
+  private Transaction parseTransaction() throws MalformedLineException {
+    json.nextToken();
+    checkToken(JsonToken.START_OBJECT, "the line", "a JSON object");
+    int operationCount = 0;
+    for (String field = nextField(); field != null; field = nextField()) {
+      switch (field) {
+        case "appends" -> operationCount += parseArray(field, Limits.MAX_TRANSACTION_RECORDS);
+        case "cursors" -> operationCount += parseArray(field, Limits.MAX_TRANSACTION_CURSORS);
+        case "idempotency_key" -> readName(field).ifPresent(builder::idempotencyKey);
+        case "sender" -> readName(field).ifPresent(builder::sender);
+        case "ordered" -> {
+          if (json.currentToken() == JsonToken.VALUE_FALSE) {
+            builder.ordered(false);
+          } else if (!isNull()) {
+            checkToken(JsonToken.VALUE_TRUE, field, "true or false");
+          }
+        }
+        default -> throw rejectField(field, "appends, cursors, idempotency_key, sender or ordered");
+      }
+    }
+    if (json.nextToken() != null) {
+      throw new MalformedLineException("the line has more than one JSON value");
+    } else if (operationCount == 0) {
+      throw new MalformedLineException("the transaction has no appends and no cursors");
+    }
+    return builder.build();
+  }
+
+  private int parseArray(String field, int maxLength) throws MalformedLineException {
+    if (isNull()) {
+      return 0;
+    }
+    checkToken(JsonToken.START_ARRAY, field, "an array");
+    arrayName = field;
+    for (elementIndex = 0; json.nextToken() != JsonToken.END_ARRAY; elementIndex++) {
+      if (elementIndex == maxLength) {
+        throw new MalformedLineException(
+            ErrorCode.LIMIT_EXCEEDED,
+            "the number of " + field + " exceeds the limit of " + maxLength);
+      }
+      checkToken(JsonToken.START_OBJECT, "", "an object");
+      if (field.equals("appends")) {
+        parseAppend();
+      } else {
+        parseCursor();
+      }
+    }
+    arrayName = "";
+    return elementIndex;
+  }
+
+  private void parseAppend() throws MalformedLineException {
+    String stream = null;
+    byte[] data = null;
+    Long expectedOffset = null;
+    Map<String, String> headers = Map.of();
+    for (String field = nextField(); field != null; field = nextField()) {
+      switch (field) {
+        case "stream" -> stream = readName(field).orElse(null);
+        case "data", "data_base64" -> {
+          if (!isNull()) {
+            if (data != null) {
+              throw rejectValue("", "has both data and data_base64");
+            }
+            data = field.equals("data") ? readString(field).getBytes(UTF_8) : readBase64(field);
+          }
+        }
+        case "expected_offset" -> expectedOffset = readInteger(field);
+        case "headers" -> headers = readHeaders();
+        default ->
+            throw rejectField(field, "stream, data, data_base64, expected_offset or headers");
+      }
+    }
+    if (stream == null) {
+      throw rejectValue("stream", "is missing");
+    } else if (data == null) {
+      throw rejectValue("", "has neither data nor data_base64");
+    } else if (expectedOffset != null && expectedOffset < 0) {
+      throw rejectValue("expected_offset", "is " + expectedOffset + "; expected at least 0");
+    }
+    builder.append(stream, data, headers);
+    if (expectedOffset != null) {
+      builder.expectOffset(expectedOffset);
+    }
+  }
+
+  private void parseCursor() throws MalformedLineException {
+    String stream = null;
+    String name = null;
+    Long expectedValue = null;
+    Long newValue = null;
+    for (String field = nextField(); field != null; field = nextField()) {
+      switch (field) {
+        case "stream" -> stream = readName(field).orElse(null);
+        case "name" -> name = readName(field).orElse(null);
+        case "expect" -> expectedValue = readInteger(field);
+        case "set" -> newValue = readInteger(field);
+        default -> throw rejectField(field, "stream, name, expect or set");
+      }
+    }
+    if (stream == null || name == null) {
+      throw rejectValue(stream == null ? "stream" : "name", "is missing");
+    } else if (expectedValue == null && newValue == null) {
+      throw rejectValue("", "has neither expect nor set");
+    }
+    if (expectedValue != null) {
+      builder.expectCursor(stream, name, expectedValue);
+    }
+    if (newValue != null) {
+      builder.setCursor(stream, name, newValue);
+    }
+  }
+
+  private Map<String, String> readHeaders() throws MalformedLineException {
+    Map<String, String> headers = new HashMap<>();
+    if (!isNull()) {
+      checkToken(JsonToken.START_OBJECT, "headers", "an object");
+      for (String name = nextField(); name != null; name = nextField()) {
+        if (headers.size() == Limits.MAX_RECORD_HEADER_BYTES) {
+          throw new MalformedLineException(
+              ErrorCode.LIMIT_EXCEEDED,
+              "the headers exceed the limit of " + Limits.MAX_RECORD_HEADER_BYTES + " bytes");
+        }
+        headers.put(name, readString("headers." + abbreviate(name)));
+      }
+    }
+    return headers;
+  }
+
+  /** Moves to the value of the object's next field and returns its name, or null at the end. */
+  private @Nullable String nextField() {
+    String name = json.nextName();
+    if (name != null) {
+      json.nextToken();
+    }
+    return name;
+  }
+
+  private boolean isNull() {
+    return json.currentToken() == JsonToken.VALUE_NULL;
+  }
+
+  private Optional<String> readName(String field) throws MalformedLineException {
+    if (isNull()) {
+      return Optional.empty();
+    }
+    String name = readString(field);
+    if (name.isEmpty()) {
+      throw rejectValue(field, "is empty");
+    }
+    return Optional.of(name);
+  }
+
+  private String readString(String field) throws MalformedLineException {
+    checkToken(JsonToken.VALUE_STRING, field, "a string");
+    String text = json.getString();
+    for (int index = 0; index < text.length(); index++) {
+      if (Character.isSurrogate(text.charAt(index))) {
+        if (!Character.isSupplementaryCodePoint(text.codePointAt(index))) {
+          throw rejectValue(field, "has an unpaired surrogate at index " + index);
+        }
+        index++;
+      }
+    }
+    return text;
+  }
+
+  private byte[] readBase64(String field) throws MalformedLineException {
+    try {
+      return Base64.getDecoder().decode(readString(field).replace("\n", "").replace("\r", ""));
+    } catch (IllegalArgumentException e) {
+      throw rejectValue(field, "is not base64: " + e.getMessage());
+    }
+  }
+
+  private @Nullable Long readInteger(String field) throws MalformedLineException {
+    if (isNull()) {
+      return null;
+    }
+    checkToken(JsonToken.VALUE_NUMBER_INT, field, "an integer");
+    if (json.getNumberType() == JsonParser.NumberType.BIG_INTEGER) {
+      throw rejectValue(field, "is outside the range of a signed 64-bit integer");
+    }
+    return json.getLongValue();
+  }
+
+  private void checkToken(JsonToken expectedToken, String field, String expectedType)
+      throws MalformedLineException {
+    if (json.currentToken() != expectedToken) {
+      String actualType =
+          switch (json.currentToken()) {
+            case null -> "empty";
+            case START_OBJECT -> "an object";
+            case START_ARRAY -> "an array";
+            case VALUE_STRING -> "a string";
+            default -> abbreviate(json.getString());
+          };
+      throw rejectValue(field, "is " + actualType + "; expected " + expectedType);
+    }
+  }
+
+  private MalformedLineException rejectField(String field, String knownFields) {
+    return rejectValue(abbreviate(field), "is an unknown field; expected " + knownFields);
+  }
+
+  private MalformedLineException rejectValue(String field, String problem) {
+    String element = arrayName.isEmpty() ? "" : arrayName + "[" + elementIndex + "]";
+    String separator = element.isEmpty() || field.isEmpty() ? "" : ".";
+    return new MalformedLineException(element + separator + field + " " + problem);
+  }
+
+  private static String abbreviate(String text) {
+    return text.codePointCount(0, text.length()) <= MAX_QUOTED_CHARACTERS
+        ? text
+        : text.substring(0, text.offsetByCodePoints(0, MAX_QUOTED_CHARACTERS)) + "...";
+  }
+}

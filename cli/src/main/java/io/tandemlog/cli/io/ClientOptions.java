@@ -1,0 +1,45 @@
+package io.tandemlog.cli.io;
+
+import io.tandemlog.client.ClientBuilder;
+import io.tandemlog.client.TandemClient;
+import java.time.Duration;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options of every command that connects to a cluster. */
+public final class ClientOptions {
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
+
+  @Option(
+      names = "--servers",
+      paramLabel = "HOST:PORT[,...]",
+      defaultValue = "${env:TANDEM_SERVERS:-127.0.0.1:7400}",
+      description =
+          "Nodes to connect to; one is enough. Default: TANDEM_SERVERS, or 127.0.0.1:7400.")
+  private String servers = "";
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description = "How long to retry a request, such as 5, 500ms or 2m. Default: 60 seconds.")
+  private Duration timeout = Duration.ofSeconds(60);
+
+  @Mixin private final SecretOption secretOption = new SecretOption();
+
+  public ClientBuilder createBuilder() {
+    return BadInputException.checkInput(
+        () ->
+            TandemClient.builder()
+                .servers(servers)
+                .secret(secretOption.readSecret())
+                .connectTimeout(timeout.compareTo(CONNECT_TIMEOUT) < 0 ? timeout : CONNECT_TIMEOUT)
+                .commitTimeout(timeout)
+                .requestTimeout(timeout));
+  }
+
+  /** Returns a client that is connected to an initialized cluster. */
+  public TandemClient connect() {
+    return createBuilder().connect();
+  }
+}

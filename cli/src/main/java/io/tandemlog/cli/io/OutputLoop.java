@@ -1,0 +1,40 @@
+package io.tandemlog.cli.io;
+
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+
+/**
+ * Runs a client's handlers on the command's thread, and flushes the output whenever none is ready.
+ *
+ * <p>Output therefore needs no lock, and a slow reader holds back the client's credit. The queue is
+ * bounded by the client's delivery budget, or by the command's limit on unprinted results.
+ */
+public final class OutputLoop implements Executor {
+  private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+  private final ResultWriter writer;
+
+  public OutputLoop(ResultWriter writer) {
+    this.writer = writer;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    tasks.add(task);
+  }
+
+  /** Runs tasks until {@code completion} is done, and returns its result as {@code join} does. */
+  public <T> T runUntilDone(CompletableFuture<T> completion) throws InterruptedException {
+    var _ = completion.whenComplete((_, _) -> execute(() -> {}));
+    while (!completion.isDone()) {
+      Runnable task = tasks.poll();
+      if (task == null) {
+        writer.flush();
+        task = tasks.take();
+      }
+      task.run();
+    }
+    return completion.join();
+  }
+}

@@ -1,0 +1,104 @@
+package io.tandemlog.cli.io;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+
+/** Escapes untrusted text, so that it cannot control a terminal or forge a line or a column. */
+public final class TerminalText {
+  private TerminalText() {}
+
+  /** Escapes backslashes, control characters, line separators and bidirectional overrides. */
+  public static String escape(String text) {
+    return escapeCharacters(text, "");
+  }
+
+  /** Like {@link #escape}, but keeps line feeds and backslashes. */
+  public static String escapeMessage(String text) {
+    return escapeCharacters(text, "\n\\");
+  }
+
+  /** Returns {@code data} escaped. If it is not UTF-8, all non-ASCII bytes become {@code \xNN}. */
+  public static byte[] escapeData(byte[] data) {
+    if (isPlainAscii(data)) {
+      return data;
+    } else if (isUtf8(data, 0, data.length)) {
+      return escape(new String(data, UTF_8)).getBytes(UTF_8);
+    }
+    StringBuilder escaped = new StringBuilder(data.length * 3);
+    for (byte next : data) {
+      if (next < 0) {
+        appendHexDigits(escaped.append("\\x"), next);
+      } else if (needsEscape((char) next)) {
+        appendEscape(escaped, (char) next);
+      } else {
+        escaped.append((char) next);
+      }
+    }
+    return escaped.toString().getBytes(UTF_8);
+  }
+
+  public static boolean isUtf8(byte[] bytes, int offset, int length) {
+    int signBits = 0;
+    for (int index = offset; index < offset + length; index++) {
+      signBits |= bytes[index];
+    }
+    return signBits >= 0
+        || ByteBufUtil.isText(Unpooled.wrappedBuffer(bytes), offset, length, UTF_8);
+  }
+
+  private static boolean isPlainAscii(byte[] data) {
+    for (byte next : data) {
+      if (next < 0x20 || next == 0x7F || next == '\\') {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static String escapeCharacters(String text, String keptCharacters) {
+    StringBuilder escaped = null;
+    for (int index = 0; index < text.length(); index++) {
+      char next = text.charAt(index);
+      if (needsEscape(next) && keptCharacters.indexOf(next) < 0) {
+        if (escaped == null) {
+          escaped = new StringBuilder(text.length() + 16).append(text, 0, index);
+        }
+        appendEscape(escaped, next);
+      } else if (escaped != null) {
+        escaped.append(next);
+      }
+    }
+    return escaped == null ? text : escaped.toString();
+  }
+
+  private static boolean needsEscape(char character) {
+    return character == '\\'
+        || Character.isISOControl(character)
+        || (character >= 0x2028 && character <= 0x202E)
+        || (character >= 0x2066 && character <= 0x2069);
+  }
+
+  private static void appendEscape(StringBuilder escaped, char character) {
+    switch (character) {
+      case '\\' -> escaped.append("\\\\");
+      case '\n' -> escaped.append("\\n");
+      case '\r' -> escaped.append("\\r");
+      case '\t' -> escaped.append("\\t");
+      default -> {
+        if (character < 0x80) {
+          escaped.append("\\x");
+        } else {
+          appendHexDigits(escaped.append("\\u"), character >> 8);
+        }
+        appendHexDigits(escaped, character);
+      }
+    }
+  }
+
+  private static void appendHexDigits(StringBuilder escaped, int value) {
+    escaped.append(Character.forDigit((value >> 4) & 15, 16));
+    escaped.append(Character.forDigit(value & 15, 16));
+  }
+}

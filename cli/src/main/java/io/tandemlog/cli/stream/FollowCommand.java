@@ -1,0 +1,113 @@
+package io.tandemlog.cli.stream;
+
+import io.tandemlog.cli.io.BadInputException;
+import io.tandemlog.cli.io.ClientOptions;
+import io.tandemlog.cli.io.ClosedPipeWatcher;
+import io.tandemlog.cli.io.Console;
+import io.tandemlog.cli.io.OutputLoop;
+import io.tandemlog.cli.io.ResultWriter;
+import io.tandemlog.cli.io.StreamNames;
+import io.tandemlog.client.FollowHandler;
+import io.tandemlog.client.FollowOptions;
+import io.tandemlog.client.Position;
+import io.tandemlog.client.StreamRecord;
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.TandemException;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The {@code follow} command. */
+@Command(
+    name = "follow",
+    description = {
+      "Print records as they commit.",
+      "Resumes after a node failure with no gap or duplicate. Runs until it is interrupted, its"
+          + " output is closed or all its streams are deleted."
+    })
+public final class FollowCommand implements Callable<Integer> {
+  private final Console console;
+
+  @Mixin private final StreamNames streamNames = new StreamNames();
+  @Mixin private final RecordOptions recordOptions = new RecordOptions();
+
+  @Option(
+      names = "--max-records",
+      paramLabel = "N",
+      description = "Exit after this many records of all streams together.")
+  private long maxRecordCount = Long.MAX_VALUE;
+
+  @Mixin private final ClientOptions clientOptions = new ClientOptions();
+
+  FollowCommand(Console console) {
+    this.console = console;
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (maxRecordCount < 1) {
+      throw new BadInputException("--max-records is " + maxRecordCount + "; expected at least 1");
+    }
+    Position start = recordOptions.parsePosition();
+    List<String> streams = streamNames.readNames(console);
+    if (streams.isEmpty()) {
+      throw new BadInputException("--streams-file names no stream");
+    }
+    try (ResultWriter writer = new ResultWriter(console)) {
+      OutputLoop loop = new OutputLoop(writer);
+      try (TandemClient client = clientOptions.createBuilder().handlerExecutor(loop).build()) {
+        loop.runUntilDone(client.whenConnected());
+        RecordPrinter printer = new RecordPrinter(recordOptions, writer, maxRecordCount);
+        client
+            .createFollowSet(new PrintingHandler(printer, streams.size()))
+            .add(streams, FollowOptions.from(start));
+        ClosedPipeWatcher.startWatching(console, () -> printer.finishPrinting(null));
+        loop.runUntilDone(printer.getCompletion());
+      }
+    }
+    return ExitCode.OK;
+  }
+
+  private final class PrintingHandler implements FollowHandler {
+    private final RecordPrinter printer;
+    private final int streamCount;
+    private int openedCount;
+    private int deletedCount;
+
+    PrintingHandler(RecordPrinter printer, int streamCount) {
+      this.printer = printer;
+      this.streamCount = streamCount;
+    }
+
+    @Override
+    public void onRecord(StreamRecord record) {
+      printer.printRecord(record);
+    }
+
+    @Override
+    public void onOpened(String stream, long offset) {
+      // A script that follows from the tail can wait for this line before it writes.
+      if (++openedCount == streamCount) {
+        console.printNotice(
+            "following " + streamCount + (streamCount == 1 ? " stream" : " streams"));
+      }
+    }
+
+    @Override
+    public void onDeleted(String stream, TandemException error) {
+      console.printNotice(error.getMessage());
+      if (++deletedCount == streamCount) {
+        printer.finishPrinting(null);
+      }
+    }
+
+    @Override
+    public void onError(String stream, TandemException error) {
+      printer.finishPrinting(error);
+    }
+  }
+}
