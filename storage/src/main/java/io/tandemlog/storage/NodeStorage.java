@@ -13,6 +13,14 @@ public interface NodeStorage extends AutoCloseable {
   /** The size limit of the metadata blob. */
   int MAX_METADATA_BYTES = 60 << 10;
 
+  /** Throws {@link IllegalArgumentException} unless the blob has 1 to the maximum of bytes. */
+  static void checkMetadataSize(byte[] metadata) {
+    if (metadata.length == 0 || metadata.length > MAX_METADATA_BYTES) {
+      throw new IllegalArgumentException(
+          "metadata has " + metadata.length + " bytes, expected 1 to " + MAX_METADATA_BYTES);
+    }
+  }
+
   /** Returns the log, on which the caller runs {@link SharedLog#recover} once. */
   SharedLog getLog();
 

@@ -1,0 +1,220 @@
+package io.tandemlog.storage.disk;
+
+import io.tandemlog.storage.CorruptionException;
+import io.tandemlog.storage.DiskUsage;
+import io.tandemlog.storage.KeyValueStore;
+import io.tandemlog.storage.NodeStorage;
+import io.tandemlog.storage.SharedLog;
+import io.tandemlog.storage.StorageSettings;
+import io.tandemlog.storage.file.RedundantFile;
+import io.tandemlog.storage.log.SegmentedLog;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's storage in a directory. The contents live in one subdirectory that appears and
+ * disappears by an atomic rename, so whenever it exists, a missing part of it is corruption.
+ */
+public final class DataDirectory implements NodeStorage {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
+  private static final String CURRENT = "tandem";
+  private static final String INCOMPLETE = "tandem.new";
+  private static final String QUARANTINED = "tandem.quarantined";
+  private static final String LOG = "log";
+  private static final String STORE = "store";
+  private static final String METADATA = "metadata";
+
+  private final Path path;
+  private final StorageSettings settings;
+  private final Consumer<Throwable> failureHandler;
+  private final DirectoryLock lock;
+
+  /** Null until first use, and again after a quarantine. */
+  private volatile @Nullable Contents contents;
+
+  private volatile long storeBytes;
+  private boolean isClosed;
+
+  private record Contents(RedundantFile metadata, RocksStore store, LogDriver driver) {}
+
+  private DataDirectory(
+      Path path, StorageSettings settings, Consumer<Throwable> failureHandler, DirectoryLock lock) {
+    this.path = path;
+    this.settings = settings;
+    this.failureHandler = failureHandler;
+    this.lock = lock;
+  }
+
+  /**
+   * Locks the directory, creating it if needed.
+   *
+   * @param failureHandler gets a failed write or fsync of the log, on one of the log's threads. The
+   *     log syncs nothing after that, and the handler must stop the node without waiting for it.
+   * @throws IOException if the directory is in use, has a newer format or is inaccessible
+   */
+  public static DataDirectory open(
+      Path path, StorageSettings settings, Consumer<Throwable> failureHandler) throws IOException {
+    try {
+      FileTrees.createDirectories(path.toAbsolutePath().normalize());
+    } catch (IOException e) {
+      throw new IOException("cannot create data directory " + path + ": " + e, e);
+    }
+    Path realPath = path.toRealPath();
+    DirectoryLock lock = DirectoryLock.acquire(realPath);
+    try {
+      int version = FormatFile.readVersion(realPath.resolve(CURRENT));
+      if (version > FormatFile.VERSION) {
+        throw new IOException(
+            "data directory %s has format version %d, but this build supports versions up to %d"
+                .formatted(path, version, FormatFile.VERSION));
+      }
+      RocksLibrary.load(realPath.resolve("native"));
+    } catch (IOException | RuntimeException e) {
+      lock.close();
+      throw e;
+    }
+    return new DataDirectory(realPath, settings, failureHandler, lock);
+  }
+
+  @Override
+  public SharedLog getLog() {
+    return getContents().driver().getLog();
+  }
+
+  @Override
+  public KeyValueStore getStore() {
+    return getContents().store();
+  }
+
+  @Override
+  public synchronized byte @Nullable [] readMetadata() {
+    byte[] metadata = getContents().metadata().getValue();
+    return metadata.length == 0 ? null : metadata;
+  }
+
+  @Override
+  public synchronized void writeMetadata(byte[] metadata) {
+    NodeStorage.checkMetadataSize(metadata);
+    getContents().metadata().writeValue(metadata);
+  }
+
+  @Override
+  public synchronized void quarantine() {
+    checkOpen();
+    closeContents();
+    try {
+      if (Files.exists(path.resolve(CURRENT))) {
+        FileTrees.deleteTree(path.resolve(QUARANTINED));
+        FileTrees.renameDurably(path.resolve(CURRENT), QUARANTINED);
+        LOGGER.warn(
+            "Moved the node's data to {}; delete it to free its space", path.resolve(QUARANTINED));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot quarantine the data in " + path + ": " + e, e);
+    }
+  }
+
+  @Override
+  public DiskUsage getDiskUsage() {
+    Contents current = contents;
+    return current == null
+        ? DiskUsage.UNKNOWN
+        : current.driver().getLog().getDiskUsage().addUsedBytes(storeBytes);
+  }
+
+  @Override
+  public long getSyncDelayNanos(long nowNanos) {
+    Contents current = contents;
+    return current == null ? 0 : current.driver().getLog().getSyncDelayNanos(nowNanos);
+  }
+
+  @Override
+  public synchronized void close() {
+    isClosed = true;
+    try (lock) {
+      closeContents();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot unlock data directory " + path + ": " + e, e);
+    }
+  }
+
+  private Contents getContents() {
+    Contents current = contents;
+    return current != null ? current : openContents();
+  }
+
+  private synchronized Contents openContents() {
+    checkOpen();
+    Contents opened = contents;
+    if (opened != null) {
+      return opened;
+    }
+    Path root = path.resolve(CURRENT);
+    try {
+      if (Files.notExists(root)) {
+        createContents();
+      }
+      // A killed process may have left the rename of the contents unsynced.
+      FileTrees.syncPath(path);
+      if (FormatFile.readVersion(root) == 0) {
+        throw new CorruptionException("the format file in " + root + " is missing or damaged");
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot open data directory " + path + ": " + e, e);
+    }
+    RedundantFile metadata =
+        RedundantFile.open(new LocalDirectory(root, false), METADATA, MAX_METADATA_BYTES);
+    RocksStore store = new RocksStore(root.resolve(STORE), settings.storeMemoryBytes(), false);
+    try {
+      LocalDirectory logDirectory = new LocalDirectory(root.resolve(LOG), true);
+      Runnable sampleStore = () -> storeBytes = store.getFileBytes();
+      opened =
+          new Contents(
+              metadata, store, new LogDriver(logDirectory, settings, sampleStore, failureHandler));
+    } catch (RuntimeException e) {
+      store.close();
+      throw e;
+    }
+    contents = opened;
+    return opened;
+  }
+
+  private void createContents() throws IOException {
+    Path root = path.resolve(INCOMPLETE);
+    FileTrees.deleteTree(root);
+    Files.createDirectories(root.resolve(LOG));
+    FormatFile.writeVersion(root, FormatFile.VERSION);
+    new RocksStore(root.resolve(STORE), settings.storeMemoryBytes(), true).close();
+    SegmentedLog.create(
+        new LocalDirectory(root.resolve(LOG), true), settings, new SecureRandom().nextLong());
+    // Last, because it also syncs the entries of the root.
+    RedundantFile.create(
+        new LocalDirectory(root, false), METADATA, MAX_METADATA_BYTES, new byte[0]);
+    FileTrees.renameDurably(root, CURRENT);
+  }
+
+  private void closeContents() {
+    Contents current = contents;
+    contents = null;
+    if (current != null) {
+      try {
+        current.driver().close();
+      } finally {
+        current.store().close();
+      }
+    }
+  }
+
+  private void checkOpen() {
+    if (isClosed) {
+      throw new IllegalStateException("data directory " + path + " is closed");
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package io.tandemlog.storage.disk;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.stream.Stream;
+
+/** Durable operations on directories. */
+final class FileTrees {
+  private FileTrees() {}
+
+  /** Syncs a file, or the entries of a directory. */
+  static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+
+  /** Creates the absolute path {@code directory} and its missing ancestors durably. */
+  static void createDirectories(Path directory) throws IOException {
+    Path parent = directory.getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      createDirectories(parent);
+      Files.createDirectories(directory);
+      syncPath(parent);
+    }
+  }
+
+  /** Renames {@code source} to {@code newName} in the same directory, atomically and durably. */
+  static void renameDurably(Path source, String newName) throws IOException {
+    Files.move(source, source.resolveSibling(newName), StandardCopyOption.ATOMIC_MOVE);
+    syncPath(requireNonNull(source.getParent()));
+  }
+
+  static void deleteTree(Path root) throws IOException {
+    if (Files.exists(root, LinkOption.NOFOLLOW_LINKS)) {
+      try (Stream<Path> paths = Files.walk(root)) {
+        for (Path path : paths.toList().reversed()) {
+          Files.delete(path);
+        }
+      }
+    }
+  }
+}

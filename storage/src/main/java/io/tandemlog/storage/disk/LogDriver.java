@@ -1,0 +1,201 @@
+package io.tandemlog.storage.disk;
+
+import io.tandemlog.storage.StorageSettings;
+import io.tandemlog.storage.file.BlockDirectory;
+import io.tandemlog.storage.log.SegmentedLog;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a {@link SegmentedLog} on real threads. Writer threads take turns to wait for a request and
+ * write a batch, and each then syncs its own batch while the next one writes. A maintenance thread
+ * allocates segments ahead and samples the free space.
+ */
+public final class LogDriver implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogDriver.class);
+
+  /** How long the last batch of an idle log stays without a mark. */
+  private static final long MARK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private static final long MAINTENANCE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Smaller rings belong to small nodes, where an idle node's resident memory matters more. */
+  private static final int MIN_POPULATED_RING_BYTES = 128 << 20;
+
+  private static final int WRITER_COUNT = Integer.getInteger("writers", 1);
+
+  private final SegmentedLog log;
+  private final SyncPacer pacer;
+  private final Consumer<Throwable> failureHandler;
+  private final Runnable periodicTask;
+  private final ReentrantLock turnLock = new ReentrantLock();
+  private final List<Thread> threads = new ArrayList<>();
+  private final Thread maintenanceThread;
+
+  /** The thread to wake on a sync request. Null while no writer would react to one. */
+  private volatile @Nullable Thread idleWriter;
+
+  private volatile boolean isStopped;
+
+  /**
+   * Opens the log in {@code directory} and starts the threads.
+   *
+   * @param periodicTask runs about once a second on the maintenance thread
+   * @param failureHandler gets the error after which the log syncs nothing more
+   */
+  public LogDriver(
+      BlockDirectory directory,
+      StorageSettings settings,
+      Runnable periodicTask,
+      Consumer<Throwable> failureHandler) {
+    ByteBuffer ringMemory = directory.allocateBuffer(settings.ringBytes());
+    this.log =
+        new SegmentedLog(directory, settings, ringMemory, () -> LockSupport.unpark(idleWriter));
+    this.pacer = new SyncPacer(settings.syncIntervalNanos(), System.nanoTime());
+    this.periodicTask = periodicTask;
+    this.failureHandler = failureHandler;
+    this.maintenanceThread = addThread("log-maintenance", () -> runMaintenance(ringMemory));
+    for (int index = 0; index < WRITER_COUNT; index++) {
+      addThread("log-writer-" + index, this::runWriter);
+    }
+    threads.forEach(Thread::start);
+  }
+
+  public SegmentedLog getLog() {
+    return log;
+  }
+
+  /** Stops the threads, marks the last synced batch and closes the log. */
+  @Override
+  public void close() {
+    boolean hasFailed = !stopThreads();
+    for (Thread thread : threads) {
+      joinUninterruptibly(thread);
+    }
+    try (log) {
+      if (!hasFailed && log.writeMark()) {
+        log.syncBatches();
+      }
+    }
+  }
+
+  private void runWriter() {
+    while (!isStopped) {
+      boolean hasWritten;
+      turnLock.lock();
+      try {
+        hasWritten = writeNextBatch();
+      } finally {
+        turnLock.unlock();
+      }
+      if (hasWritten) {
+        if (log.needsSegment()) {
+          LockSupport.unpark(maintenanceThread);
+        }
+        log.syncBatches();
+      }
+    }
+  }
+
+  private boolean writeNextBatch() {
+    if (!awaitRequest(MARK_DELAY_NANOS)) {
+      if (isStopped || log.writeMark()) {
+        return !isStopped;
+      }
+      // While a batch is unsynced or unrequested, the mark is only postponed.
+      if (log.getSyncedPosition() != log.getEndPosition() || !awaitRequest(Long.MAX_VALUE)) {
+        return false;
+      }
+    }
+    long startNanos = System.nanoTime();
+    long delayNanos = pacer.reserveSync(startNanos);
+    for (long remaining = delayNanos; remaining > 0 && !isStopped; ) {
+      LockSupport.parkNanos(remaining);
+      remaining = delayNanos - (System.nanoTime() - startNanos);
+    }
+    return log.writeBatch();
+  }
+
+  /** Returns whether a sync was requested before the timeout. */
+  private boolean awaitRequest(long timeoutNanos) {
+    long startNanos = System.nanoTime();
+    // Published before the check: a requester sets its flag first and reads this field second.
+    idleWriter = Thread.currentThread();
+    for (long remaining = timeoutNanos; remaining > 0 && !log.isSyncRequested() && !isStopped; ) {
+      LockSupport.parkNanos(remaining);
+      remaining = timeoutNanos - (System.nanoTime() - startNanos);
+    }
+    idleWriter = null;
+    return log.isSyncRequested() && !isStopped;
+  }
+
+  private void runMaintenance(ByteBuffer ringMemory) {
+    if (ringMemory.capacity() >= MIN_POPULATED_RING_BYTES) {
+      Libc.populateMemory(ringMemory);
+    }
+    while (!isStopped) {
+      log.refreshFreeSpace();
+      periodicTask.run();
+      try {
+        log.prepareSegment();
+      } catch (UncheckedIOException e) {
+        if (!log.isNearlyFull()) {
+          throw e;
+        }
+        // Retention may free space before the writer needs the segment.
+        LOGGER.debug("Cannot allocate the next log segment", e);
+      }
+      LockSupport.parkNanos(MAINTENANCE_INTERVAL_NANOS);
+    }
+  }
+
+  private Thread addThread(String name, Runnable task) {
+    Thread thread =
+        Thread.ofPlatform()
+            .name(name)
+            .daemon()
+            .uncaughtExceptionHandler(
+                (_, failure) -> {
+                  if (stopThreads()) {
+                    failureHandler.accept(failure);
+                  } else {
+                    LOGGER.warn("Thread {} failed while the log was stopping", name, failure);
+                  }
+                })
+            .unstarted(task);
+    threads.add(thread);
+    return thread;
+  }
+
+  /** Returns false if the threads had already been told to stop. */
+  private synchronized boolean stopThreads() {
+    boolean wasRunning = !isStopped;
+    isStopped = true;
+    threads.forEach(LockSupport::unpark);
+    return wasRunning;
+  }
+
+  private static void joinUninterruptibly(Thread thread) {
+    boolean isInterrupted = false;
+    // The failure handler may close the log from one of these threads.
+    while (thread.isAlive() && !thread.equals(Thread.currentThread())) {
+      try {
+        thread.join();
+      } catch (InterruptedException e) {
+        isInterrupted = true;
+      }
+    }
+    if (isInterrupted) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package io.tandemlog.storage.disk;
+
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.CompactionStyle;
+import org.rocksdb.CompressionType;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+
+/** RocksDB's configuration for a memory budget. See journal/store-tuning.md. */
+final class RocksOptions implements AutoCloseable {
+  private static final int WRITE_BUFFER_COUNT = 3;
+  private static final int BLOOM_BITS_PER_KEY = 10;
+
+  private final LRUCache cache;
+  private final BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
+  private final Options options = new Options();
+
+  RocksOptions(long memoryBytes, boolean createsStore) {
+    long writeBufferBytes = memoryBytes / 8;
+    cache = new LRUCache(memoryBytes - WRITE_BUFFER_COUNT * writeBufferBytes, -1, false, 0.8);
+    // Filters and indexes live in the cache in 4 KiB partitions, so the budget bounds them too.
+    BlockBasedTableConfig table =
+        new BlockBasedTableConfig()
+            .setBlockCache(cache)
+            .setBlockSize(8 << 10)
+            .setFilterPolicy(filter)
+            .setPartitionFilters(true)
+            .setIndexType(IndexType.kTwoLevelIndexSearch)
+            .setCacheIndexAndFilterBlocks(true)
+            .setCacheIndexAndFilterBlocksWithHighPriority(true)
+            .setPinTopLevelIndexAndFilter(true);
+    options
+        .setCreateIfMissing(createsStore)
+        .setTableFormatConfig(table)
+        .setWriteBufferSize(writeBufferBytes)
+        .setMaxWriteBufferNumber(WRITE_BUFFER_COUNT)
+        .setMemtablePrefixBloomSizeRatio(0.02)
+        .setMemtableWholeKeyFiltering(true)
+        .setCompactionStyle(CompactionStyle.UNIVERSAL)
+        .setLevel0FileNumCompactionTrigger(8)
+        .setLevel0SlowdownWritesTrigger(40)
+        .setLevel0StopWritesTrigger(60)
+        .setCompressionType(CompressionType.LZ4_COMPRESSION)
+        .setMaxBackgroundJobs(3)
+        .setMaxFileOpeningThreads(1)
+        .setMaxOpenFiles(512)
+        // Spreads writeback, so that one large flush does not delay the log's fsync.
+        .setBytesPerSync(1 << 20)
+        .setAllowFAllocate(false)
+        .setAvoidFlushDuringShutdown(true)
+        .setMaxManifestFileSize(16 << 20)
+        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+        .setMaxLogFileSize(1 << 20)
+        .setKeepLogFileNum(2)
+        .setStatsDumpPeriodSec(0)
+        .setStatsPersistPeriodSec(0);
+  }
+
+  Options getOptions() {
+    return options;
+  }
+
+  @Override
+  public void close() {
+    options.close();
+    filter.close();
+    cache.close();
+  }
+}

@@ -1,0 +1,35 @@
+package io.tandemlog.storage.file;
+
+import java.nio.ByteBuffer;
+import java.util.NavigableMap;
+
+/**
+ * A flat directory of fixed-size files that are read and written in whole blocks. A creation,
+ * rename or deletion is durable only after {@link #sync}. I/O errors are thrown as {@link
+ * java.io.UncheckedIOException}.
+ */
+public interface BlockDirectory {
+  /** Returns the alignment of every offset, length and buffer address: a power of two. */
+  int getBlockBytes();
+
+  /** Returns an aligned buffer that suits this directory's files. */
+  ByteBuffer allocateBuffer(int bytes);
+
+  /** Returns each file's size by name. */
+  NavigableMap<String, Long> listFiles();
+
+  /** Creates or replaces a file that reads as zeros. Its size is durable after a sync of it. */
+  BlockFile createFile(String name, long bytes);
+
+  /** Opens a file, or throws {@link io.tandemlog.storage.CorruptionException} if it is missing. */
+  BlockFile openFile(String name);
+
+  /** Renames a file atomically, replacing {@code newName}. */
+  void renameFile(String oldName, String newName);
+
+  void deleteFile(String name);
+
+  void sync();
+
+  long getFreeBytes();
+}

@@ -1,0 +1,164 @@
+package io.tandemlog.storage.log;
+
+import io.tandemlog.storage.CorruptionException;
+import io.tandemlog.storage.StorageSettings;
+import io.tandemlog.storage.file.BlockDirectory;
+import io.tandemlog.storage.file.BlockFile;
+import io.tandemlog.storage.file.RedundantFile;
+import java.util.ArrayDeque;
+import java.util.HexFormat;
+import java.util.NavigableMap;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The life cycle of the segment files, and the manifest that lists them. Segment {@code i} holds
+ * the positions from {@code i * segmentBytes}. A file is durable before the manifest lists it, and
+ * unlisted before it is recycled, so a listed file that is missing is always corruption.
+ */
+final class SegmentFiles {
+  private static final String SUFFIX = ".segment";
+  private static final int MAX_POOLED_SEGMENTS = 16;
+
+  private final BlockDirectory directory;
+  private final StorageSettings settings;
+  private final RedundantFile manifestFile;
+
+  /** Released files, which keep their old names until they are reused. */
+  private final ArrayDeque<String> pool = new ArrayDeque<>();
+
+  private volatile Manifest manifest;
+  private volatile long unallocatedBytes;
+
+  SegmentFiles(BlockDirectory directory, StorageSettings settings) {
+    this.directory = directory;
+    this.settings = settings;
+    // A killed process may have left a rename unsynced.
+    directory.sync();
+    this.manifestFile = RedundantFile.open(directory, Manifest.FILE_NAME, Manifest.ENCODED_BYTES);
+    this.manifest = Manifest.decode(manifestFile.getValue());
+    checkFiles();
+  }
+
+  static void createManifest(BlockDirectory directory, int segmentBytes, long salt) {
+    // The first block stays unused, so that 0 is never a record's position.
+    long start = directory.getBlockBytes();
+    Manifest manifest = new Manifest(salt, segmentBytes, start, 0, 0, start);
+    RedundantFile.create(directory, Manifest.FILE_NAME, Manifest.ENCODED_BYTES, manifest.encode());
+  }
+
+  Manifest getManifest() {
+    return manifest;
+  }
+
+  BlockFile openSegment(long segment) {
+    return directory.openFile(getFileName(segment));
+  }
+
+  /** Returns the space that new segments can take, as of the last refresh. */
+  long getUnallocatedBytes() {
+    return unallocatedBytes;
+  }
+
+  long getAllocatedBytes() {
+    Manifest current = manifest;
+    return (current.endSegment() - current.getStartSegment()) * current.segmentBytes();
+  }
+
+  /** Makes sure that the segments below {@code position} exist durably. */
+  void allocateUpTo(long position) {
+    while (manifest.getAllocatedEnd() < position) {
+      addSegment(position);
+    }
+  }
+
+  synchronized void startGeneration(long position) {
+    updateManifest(current -> current.withNextGeneration(position));
+  }
+
+  /** Moves the start to the batch boundary {@code position}, and pools the segments below it. */
+  synchronized void releaseBefore(long position) {
+    long firstReleased = manifest.getStartSegment();
+    updateManifest(current -> current.withStartPosition(position));
+    for (long segment = firstReleased; segment < manifest.getStartSegment(); segment++) {
+      pool.add(getFileName(segment));
+    }
+  }
+
+  /** Deletes surplus pooled files and samples the free space. */
+  void refreshFreeSpace() {
+    // Deleting a large file is slow, so it must not hold the lock that the writer may need.
+    for (String name = pollSurplusFile(); name != null; name = pollSurplusFile()) {
+      directory.deleteFile(name);
+    }
+    sampleFreeSpace();
+  }
+
+  private synchronized void sampleFreeSpace() {
+    long pooledBytes = (long) pool.size() * manifest.segmentBytes();
+    long quotaBytes = Math.max(0, settings.maxLogBytes() - getAllocatedBytes());
+    unallocatedBytes = Math.min(quotaBytes, directory.getFreeBytes() + pooledBytes);
+  }
+
+  /** The store cannot use pooled space, so none is kept while the disk is short of the reserve. */
+  private synchronized @Nullable String pollSurplusFile() {
+    boolean hasSurplus =
+        pool.size() > MAX_POOLED_SEGMENTS || directory.getFreeBytes() < settings.reserveBytes();
+    return hasSurplus ? pool.poll() : null;
+  }
+
+  private synchronized void addSegment(long position) {
+    if (manifest.getAllocatedEnd() >= position) {
+      return;
+    }
+    String name = getFileName(manifest.endSegment());
+    String pooledName = pool.poll();
+    if (pooledName != null) {
+      directory.renameFile(pooledName, name);
+    } else {
+      try (BlockFile file = directory.createFile(name, manifest.segmentBytes())) {
+        file.sync();
+      }
+    }
+    directory.sync();
+    updateManifest(Manifest::withNextSegment);
+    sampleFreeSpace();
+  }
+
+  private void updateManifest(UnaryOperator<Manifest> change) {
+    Manifest changed = change.apply(manifest);
+    manifestFile.writeValue(changed.encode());
+    manifest = changed;
+  }
+
+  private void checkFiles() {
+    NavigableMap<String, Long> sizes = directory.listFiles();
+    for (long segment = manifest.getStartSegment(); segment < manifest.endSegment(); segment++) {
+      String name = getFileName(segment);
+      Long size = sizes.remove(name);
+      if (size == null) {
+        throw new CorruptionException("log segment " + name + " is missing");
+      }
+      if (size != manifest.segmentBytes()) {
+        throw new CorruptionException(
+            "log segment " + name + " has " + size + " bytes, expected " + manifest.segmentBytes());
+      }
+    }
+    String startName = getFileName(manifest.getStartSegment());
+    sizes.forEach(
+        (name, size) -> {
+          if (!name.endsWith(SUFFIX)) {
+            return;
+          }
+          if (name.compareTo(startName) < 0 && size == manifest.segmentBytes()) {
+            pool.add(name);
+          } else {
+            directory.deleteFile(name);
+          }
+        });
+  }
+
+  private static String getFileName(long segment) {
+    return HexFormat.of().toHexDigits(segment) + SUFFIX;
+  }
+}

@@ -1,0 +1,381 @@
+package io.tandemlog.storage.log;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.storage.CorruptionException;
+import io.tandemlog.storage.DiskUsage;
+import io.tandemlog.storage.SharedLog;
+import io.tandemlog.storage.StorageSettings;
+import io.tandemlog.storage.file.BlockDirectory;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link SharedLog} over a {@link BlockDirectory}. A driver runs the group commit: after a sync
+ * request it calls {@link #writeBatch} and then {@link #syncBatches}, and when the log is idle,
+ * {@link #writeMark}. A write may overlap a sync. A step that throws disables the log for good,
+ * because a repeated fsync can report success for data that the kernel has dropped.
+ *
+ * <p>A record's position is the address of its header, so payload position {@code p} is stored at
+ * address {@code p + HEADER_BYTES}. Record, end and synced positions are thus all frame boundaries.
+ */
+public final class SegmentedLog implements SharedLog, AutoCloseable {
+  private static final int RECOVERY_WINDOW_BYTES = 32 << 20;
+
+  private final StorageSettings settings;
+  private final SegmentFiles files;
+  private final FrameFormat format;
+  private final SegmentReader reader;
+  private final SegmentWriter writer;
+  private final ByteBuffer ringMemory;
+  private final Runnable syncRequestListener;
+  private final List<Runnable> syncListeners = new CopyOnWriteArrayList<>();
+  private final AtomicBoolean isSyncRequested = new AtomicBoolean();
+  private final Object writeLock = new Object();
+  private final Object syncLock = new Object();
+  private final Object releaseLock = new Object();
+  private final Object delayLock = new Object();
+
+  /** Null until recovery ends. */
+  private volatile @Nullable AppendRing ring;
+
+  private volatile @Nullable Throwable failure;
+  private volatile long writtenPosition;
+  private volatile long syncedPosition;
+  private volatile long syncCount;
+
+  /** Whether the last batch written has records, which no mark can cover yet. */
+  private volatile boolean hasUnmarkedRecords;
+
+  private long watchedPosition;
+  private long watchedSinceNanos;
+
+  /**
+   * Opens the log in {@code directory}.
+   *
+   * @param ringMemory an aligned buffer of {@code settings.ringBytes()}
+   * @param syncRequestListener runs on the requesting thread, once per {@link #writeBatch} needed
+   * @throws CorruptionException if the manifest or a segment is missing
+   */
+  public SegmentedLog(
+      BlockDirectory directory,
+      StorageSettings settings,
+      ByteBuffer ringMemory,
+      Runnable syncRequestListener) {
+    this.settings = settings;
+    this.ringMemory = ringMemory;
+    this.syncRequestListener = syncRequestListener;
+    this.files = new SegmentFiles(directory, settings);
+    this.format = new FrameFormat(files.getManifest().salt(), directory.getBlockBytes());
+    this.reader = new SegmentReader(directory, files, format);
+    this.writer = new SegmentWriter(files);
+    files.refreshFreeSpace();
+  }
+
+  /** Creates an empty log durably. {@code salt} must be random. */
+  public static void create(BlockDirectory directory, StorageSettings settings, long salt) {
+    SegmentFiles.createManifest(directory, settings.segmentBytes(), salt);
+  }
+
+  @Override
+  public void recover(long fromPosition, RecordVisitor visitor) {
+    Manifest manifest = files.getManifest();
+    if (ring != null) {
+      throw new IllegalStateException("the log has already been recovered");
+    }
+    if (fromPosition != 0 && fromPosition < manifest.startPosition()) {
+      throw new CorruptionException(
+          "fromPosition " + fromPosition + " is below the log's start " + manifest.startPosition());
+    }
+    ByteBuffer window = ringMemory.slice(0, Math.min(ringMemory.capacity(), RECOVERY_WINDOW_BYTES));
+    LogScanner scanner = new LogScanner(reader, format, manifest, window);
+    long end = scanner.scan(Math.max(fromPosition, manifest.startPosition()), visitor);
+    if (scanner.getHighestMark() < end) {
+      writer.syncRange(scanner.getHighestMark(), end);
+    }
+    files.startGeneration(end);
+    writtenPosition = end;
+    syncedPosition = end;
+    ring = new AppendRing(ringMemory, format, files.getManifest().generation(), end);
+  }
+
+  @Override
+  public long append(ByteBuf... parts) {
+    long length = 0;
+    for (ByteBuf part : parts) {
+      length += part.readableBytes();
+    }
+    if (length > settings.getMaxRecordBytes()) {
+      throw new IllegalArgumentException(
+          "a record of " + length + " bytes exceeds the limit of " + settings.getMaxRecordBytes());
+    }
+    long position = getRing().append(parts, (int) length, syncedPosition);
+    if (position == BUFFER_FULL) {
+      requestSync();
+    }
+    return position;
+  }
+
+  @Override
+  public void requestSync() {
+    if (!isSyncRequested.get() && getUnsealedBytes() > 0 && !isSyncRequested.getAndSet(true)) {
+      syncRequestListener.run();
+    }
+  }
+
+  /** Returns whether a sync was requested since the last {@link #writeBatch} began. */
+  public boolean isSyncRequested() {
+    return isSyncRequested.get();
+  }
+
+  /** Returns the size of the open batch. */
+  public long getUnsealedBytes() {
+    AppendRing current = ring;
+    if (current == null) {
+      return 0;
+    }
+    long sealedPosition = current.getSealedPosition();
+    return current.getEndPosition() - sealedPosition;
+  }
+
+  /** Seals and writes everything appended so far. Returns false if there was nothing. */
+  public boolean writeBatch() {
+    synchronized (writeLock) {
+      // Cleared first: a request made after this point may be for a record after the seal.
+      isSyncRequested.set(false);
+      if (getUnsealedBytes() == 0) {
+        return false;
+      }
+      sealAndWrite();
+      return true;
+    }
+  }
+
+  /** Returns whether the log is idle and no mark on disk covers its last records. */
+  public boolean needsMark() {
+    return hasUnmarkedRecords && syncedPosition == getEndPosition();
+  }
+
+  /** Writes a batch that holds only a mark, if {@link #needsMark}. Returns whether it did. */
+  public boolean writeMark() {
+    synchronized (writeLock) {
+      if (!needsMark()) {
+        return false;
+      }
+      sealAndWrite();
+      return true;
+    }
+  }
+
+  /** Syncs the batches written so far, if any, and then runs the sync listeners. */
+  public void syncBatches() {
+    // Concurrent fsyncs of one descriptor would report an error to only one of the callers.
+    synchronized (syncLock) {
+      long end = writtenPosition;
+      if (end == syncedPosition) {
+        return;
+      }
+      runStep(() -> writer.syncRange(syncedPosition, end));
+      syncedPosition = end;
+      syncCount = syncCount + 1;
+      syncListeners.forEach(Runnable::run);
+    }
+  }
+
+  /** Returns whether less than one whole segment is allocated beyond the written position. */
+  public boolean needsSegment() {
+    Manifest manifest = files.getManifest();
+    return ring != null && manifest.getAllocatedEnd() < writtenPosition + manifest.segmentBytes();
+  }
+
+  /** Allocates a segment ahead of the writer, which otherwise has to do that itself. */
+  public void prepareSegment() {
+    if (needsSegment()) {
+      files.allocateUpTo(writtenPosition + files.getManifest().segmentBytes());
+    }
+  }
+
+  /** Samples the free space, which other files on the disk also change. */
+  public void refreshFreeSpace() {
+    files.refreshFreeSpace();
+  }
+
+  @Override
+  public long getSyncedPosition() {
+    return syncedPosition;
+  }
+
+  @Override
+  public long getEndPosition() {
+    AppendRing current = ring;
+    return current == null ? 0 : current.getEndPosition();
+  }
+
+  @Override
+  public long getStartPosition() {
+    return files.getManifest().startPosition();
+  }
+
+  @Override
+  public void addSyncListener(Runnable listener) {
+    syncListeners.add(listener);
+  }
+
+  @Override
+  public boolean readCached(long position, int length, ByteBuf output) {
+    AppendRing current = ring;
+    int writerIndex = output.writerIndex();
+    if (current != null
+        && current.copyRange(position + FrameFormat.HEADER_BYTES, length, output::writeBytes)) {
+      return true;
+    }
+    output.writerIndex(writerIndex);
+    return false;
+  }
+
+  @Override
+  public boolean read(long position, int length, ByteBuf output) {
+    return readFrame(position, ByteBuffer.allocate(0), length, output);
+  }
+
+  @Override
+  public boolean readRecord(long position, int length, ByteBuf output) {
+    int start = output.writerIndex();
+    ByteBuffer header = ByteBuffer.allocate(FrameFormat.HEADER_BYTES);
+    if (!readFrame(position, header, length, output)) {
+      return false;
+    }
+    if (!format.isIntactRecord(position, header, output.nioBuffers(start, length))) {
+      output.writerIndex(start);
+      throw new CorruptionException(
+          "the record of " + length + " bytes at position " + position + " fails its checksum");
+    }
+    return true;
+  }
+
+  @Override
+  public void releaseBefore(long position) {
+    synchronized (releaseLock) {
+      Manifest manifest = files.getManifest();
+      // The log starts on a batch boundary, where a recovery from position 0 can begin to parse.
+      long nextSegmentStart = (manifest.getStartSegment() + 1) * manifest.segmentBytes();
+      long start = reader.findBatchBoundary(nextSegmentStart, Math.min(position, syncedPosition));
+      if (start > 0) {
+        files.releaseBefore(start);
+        reader.closeReleasedFiles();
+        files.refreshFreeSpace();
+      }
+    }
+  }
+
+  @Override
+  public boolean isNearlyFull() {
+    return files.getUnallocatedBytes() < settings.reserveBytes();
+  }
+
+  public DiskUsage getDiskUsage() {
+    long writtenBytes = Math.max(0, writtenPosition - files.getManifest().generationStart());
+    return new DiskUsage(
+        files.getAllocatedBytes(), files.getUnallocatedBytes(), writtenBytes, syncCount);
+  }
+
+  /** See {@link NodeStorage#getSyncDelayNanos}. */
+  public long getSyncDelayNanos(long nowNanos) {
+    AppendRing current = ring;
+    if (current == null) {
+      return 0;
+    }
+    synchronized (delayLock) {
+      if (syncedPosition >= watchedPosition) {
+        boolean isWaiting = isSyncRequested.get();
+        watchedPosition = isWaiting ? current.getEndPosition() : current.getSealedPosition();
+        watchedSinceNanos = nowNanos;
+      }
+      return nowNanos - watchedSinceNanos;
+    }
+  }
+
+  /** Closes the files without syncing. The driver must have stopped. */
+  @Override
+  public void close() {
+    failure = new IllegalStateException("the log is closed");
+    writer.close();
+    reader.close();
+  }
+
+  private void sealAndWrite() {
+    AppendRing current = getRing();
+    runStep(
+        () -> {
+          long start = writtenPosition;
+          long end = current.sealBatch(syncedPosition);
+          writer.writeRange(current, start, end);
+          hasUnmarkedRecords = !current.isSealedBatchEmpty();
+          writtenPosition = end;
+        });
+  }
+
+  private void runStep(Runnable step) {
+    if (failure != null) {
+      throw new IllegalStateException("the log has stopped", failure);
+    }
+    try {
+      step.run();
+    } catch (RuntimeException | Error e) {
+      failure = e;
+      throw e;
+    }
+  }
+
+  /** Reads the payload range into {@code output}, and the bytes before it into {@code header}. */
+  private boolean readFrame(long position, ByteBuffer header, int length, ByteBuf output) {
+    if (position < getStartPosition()) {
+      return false;
+    }
+    long end = position + FrameFormat.HEADER_BYTES + length;
+    int totalBytes = header.capacity() + length;
+    int writerIndex = output.writerIndex();
+    Consumer<ByteBuffer> sink =
+        piece -> {
+          while (header.hasRemaining() && piece.hasRemaining()) {
+            header.put(piece.get());
+          }
+          output.writeBytes(piece);
+        };
+    AppendRing current = ring;
+    if (current != null && current.copyRange(end - totalBytes, totalBytes, sink)) {
+      return true;
+    }
+    header.clear();
+    output.writerIndex(writerIndex);
+    if (current != null && end > syncedPosition) {
+      throw new IllegalArgumentException(
+          length + " bytes at position " + position + " are not within one appended record");
+    }
+    try {
+      reader.readRange(end - totalBytes, totalBytes, sink);
+    } catch (CorruptionException e) {
+      if (position >= getStartPosition()) {
+        output.writerIndex(writerIndex);
+        throw e;
+      }
+    }
+    // The segment may have been released and overwritten during the read.
+    if (position < getStartPosition()) {
+      output.writerIndex(writerIndex);
+      return false;
+    }
+    return true;
+  }
+
+  private AppendRing getRing() {
+    AppendRing current = ring;
+    if (current == null) {
+      throw new IllegalStateException("the log has not been recovered");
+    }
+    return current;
+  }
+}

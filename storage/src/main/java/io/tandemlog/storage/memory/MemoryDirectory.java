@@ -1,0 +1,223 @@
+package io.tandemlog.storage.memory;
+
+import io.tandemlog.storage.CorruptionException;
+import io.tandemlog.storage.file.BlockDirectory;
+import io.tandemlog.storage.file.BlockFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link BlockDirectory} in memory, with the weakest crash behavior that the interface allows:
+ * each unsynced block is kept, lost or torn, and each unsynced directory change is kept or lost,
+ * independently of the others.
+ */
+public final class MemoryDirectory implements BlockDirectory {
+  /** Smaller than a real block, so that a simulated sync copies little padding. */
+  static final int BLOCK_BYTES = 256;
+
+  /** A creation (no old name), a deletion (no new name) or a rename. */
+  private record Change(@Nullable String oldName, @Nullable String newName, MemoryFile file) {
+    void applyTo(Map<String, MemoryFile> entries) {
+      if (oldName != null) {
+        entries.remove(oldName, file);
+      }
+      if (newName != null) {
+        entries.values().remove(file);
+        entries.put(newName, file);
+      }
+    }
+  }
+
+  private final TreeMap<String, MemoryFile> files = new TreeMap<>();
+  private final TreeMap<String, MemoryFile> durableFiles = new TreeMap<>();
+  private final List<Change> unsyncedChanges = new ArrayList<>();
+  private long capacityBytes = 1L << 40;
+  private long operationsUntilFailure = Long.MAX_VALUE;
+  private boolean failsNextSync;
+
+  /** Loses power. Every open file must be abandoned. */
+  public synchronized void crash(SplittableRandom random) {
+    for (Change change : unsyncedChanges) {
+      if (random.nextBoolean()) {
+        change.applyTo(durableFiles);
+      }
+    }
+    unsyncedChanges.clear();
+    files.clear();
+    files.putAll(durableFiles);
+    files.values().forEach(file -> file.crash(random));
+    clearFailures();
+  }
+
+  /** Flips one bit of a random block that has been written. Returns false if there is none. */
+  public synchronized boolean flipBit(SplittableRandom random) {
+    int blockCount = files.values().stream().mapToInt(MemoryFile::countWrittenBlocks).sum();
+    int remaining = blockCount == 0 ? 0 : random.nextInt(blockCount);
+    for (MemoryFile file : files.values()) {
+      if (remaining < file.countWrittenBlocks()) {
+        file.flipBit(remaining, random.nextInt(BLOCK_BYTES * 8));
+        return true;
+      }
+      remaining -= file.countWrittenBlocks();
+    }
+    return false;
+  }
+
+  /** Returns an independent directory in which the current contents are all synced. */
+  public synchronized MemoryDirectory copy() {
+    MemoryDirectory copy = new MemoryDirectory();
+    files.forEach((name, file) -> copy.files.put(name, file.copy()));
+    copy.durableFiles.putAll(copy.files);
+    copy.capacityBytes = capacityBytes;
+    return copy;
+  }
+
+  /** Sets the size of the disk. Creating a file beyond it fails. */
+  public synchronized void setCapacityBytes(long bytes) {
+    capacityBytes = bytes;
+  }
+
+  /** Makes the next sync of a file fail, and drop the file's unsynced writes as Linux may. */
+  public synchronized void failNextSync() {
+    failsNextSync = true;
+  }
+
+  /** Lets {@code operationCount} more changes or syncs succeed, and fails all later ones. */
+  public synchronized void failAfter(long operationCount) {
+    operationsUntilFailure = operationCount;
+  }
+
+  /** Cancels {@link #failNextSync} and {@link #failAfter}. */
+  public synchronized void clearFailures() {
+    operationsUntilFailure = Long.MAX_VALUE;
+    failsNextSync = false;
+  }
+
+  @Override
+  public int getBlockBytes() {
+    return BLOCK_BYTES;
+  }
+
+  @Override
+  public ByteBuffer allocateBuffer(int bytes) {
+    return ByteBuffer.allocate(bytes);
+  }
+
+  @Override
+  public synchronized NavigableMap<String, Long> listFiles() {
+    NavigableMap<String, Long> sizes = new TreeMap<>();
+    files.forEach((name, file) -> sizes.put(name, file.getSize()));
+    return sizes;
+  }
+
+  @Override
+  public synchronized BlockFile createFile(String name, long bytes) {
+    if (bytes > getFreeBytes()) {
+      throw createFailure("no space left on the device for file " + name);
+    }
+    applyChange(new Change(null, name, new MemoryFile((int) (bytes / BLOCK_BYTES))));
+    return openFile(name);
+  }
+
+  @Override
+  public synchronized BlockFile openFile(String name) {
+    return new OpenFile(getFile(name));
+  }
+
+  @Override
+  public synchronized void renameFile(String oldName, String newName) {
+    applyChange(new Change(oldName, newName, getFile(oldName)));
+  }
+
+  @Override
+  public synchronized void deleteFile(String name) {
+    applyChange(new Change(name, null, getFile(name)));
+  }
+
+  @Override
+  public synchronized void sync() {
+    countOperation();
+    unsyncedChanges.forEach(change -> change.applyTo(durableFiles));
+    unsyncedChanges.clear();
+  }
+
+  @Override
+  public synchronized long getFreeBytes() {
+    long freeBytes = capacityBytes;
+    for (MemoryFile file : files.values()) {
+      freeBytes -= file.getSize();
+    }
+    return Math.max(0, freeBytes);
+  }
+
+  private MemoryFile getFile(String name) {
+    MemoryFile file = files.get(name);
+    if (file == null) {
+      throw new CorruptionException("file " + name + " is missing");
+    }
+    return file;
+  }
+
+  private void applyChange(Change change) {
+    countOperation();
+    change.applyTo(files);
+    unsyncedChanges.add(change);
+  }
+
+  private void countOperation() {
+    if (--operationsUntilFailure < 0) {
+      throw createFailure("injected I/O error");
+    }
+  }
+
+  private static UncheckedIOException createFailure(String message) {
+    return new UncheckedIOException(new IOException(message));
+  }
+
+  private final class OpenFile implements BlockFile {
+    private final MemoryFile file;
+
+    OpenFile(MemoryFile file) {
+      this.file = file;
+    }
+
+    @Override
+    public void read(long offset, ByteBuffer buffer) {
+      synchronized (MemoryDirectory.this) {
+        file.read(offset, buffer);
+      }
+    }
+
+    @Override
+    public void write(long offset, ByteBuffer buffer) {
+      synchronized (MemoryDirectory.this) {
+        countOperation();
+        file.write(offset, buffer);
+      }
+    }
+
+    @Override
+    public void sync() {
+      synchronized (MemoryDirectory.this) {
+        countOperation();
+        if (failsNextSync) {
+          failsNextSync = false;
+          file.dropUnsyncedWrites();
+          throw createFailure("injected fsync error");
+        }
+        file.sync();
+      }
+    }
+
+    @Override
+    public void close() {}
+  }
+}

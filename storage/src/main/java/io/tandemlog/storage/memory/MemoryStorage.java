@@ -1,0 +1,184 @@
+package io.tandemlog.storage.memory;
+
+import io.tandemlog.storage.DiskUsage;
+import io.tandemlog.storage.KeyValueStore;
+import io.tandemlog.storage.NodeStorage;
+import io.tandemlog.storage.SharedLog;
+import io.tandemlog.storage.StorageSettings;
+import io.tandemlog.storage.log.SegmentedLog;
+import java.nio.ByteBuffer;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A simulated node's disk, for one thread. It outlives the node's processes: after a crash or
+ * {@link #close}, the getters open a new log on the same contents. The caller drives the group
+ * commit and injects the faults, whose details the seed determines.
+ */
+public final class MemoryStorage implements NodeStorage {
+  private final StorageSettings settings;
+  private final SplittableRandom random;
+
+  private MemoryDirectory directory = new MemoryDirectory();
+  private MemoryStore store = new MemoryStore();
+  private byte @Nullable [] metadata;
+  private boolean isLogCreated;
+  private long capacityBytes = 1L << 40;
+
+  private @Nullable SegmentedLog log;
+  private Runnable syncRequestListener = () -> {};
+
+  public MemoryStorage(StorageSettings settings, long seed) {
+    this.settings = settings;
+    this.random = new SplittableRandom(seed);
+  }
+
+  /** Sets what runs, inside {@link SharedLog#requestSync}, when a {@link #writeBatch} is needed. */
+  public void setSyncRequestListener(Runnable listener) {
+    syncRequestListener = listener;
+  }
+
+  /** See {@link SegmentedLog#writeBatch}. */
+  public boolean writeBatch() {
+    return log != null && log.writeBatch();
+  }
+
+  /** See {@link SegmentedLog#syncBatches}. */
+  public void syncBatches() {
+    if (log != null) {
+      log.syncBatches();
+    }
+  }
+
+  /** See {@link SegmentedLog#needsMark}. */
+  public boolean needsMark() {
+    return log != null && log.needsMark();
+  }
+
+  /** See {@link SegmentedLog#writeMark}. */
+  public boolean writeMark() {
+    return log != null && log.writeMark();
+  }
+
+  /** Writes, syncs and marks everything that has been appended. */
+  public void commitAll() {
+    writeBatch();
+    syncBatches();
+    writeMark();
+    syncBatches();
+  }
+
+  /** Loses power: unsynced writes are lost or torn. */
+  public void crash() {
+    crashProcess();
+    directory.crash(random);
+  }
+
+  /** Kills the process: written batches stay, still unsynced, and unflushed writes may be lost. */
+  public void crashProcess() {
+    if (log != null) {
+      log.close();
+      log = null;
+    }
+    directory.clearFailures();
+    store.crash(random);
+  }
+
+  /**
+   * Flips one bit in the log's files, possibly in padding or released data. Damage to the last
+   * batch while {@link #needsMark} is true looks like a torn write, and loses that batch.
+   */
+  public boolean flipBit() {
+    return directory.flipBit(random);
+  }
+
+  /** Makes every read of the store throw {@link CorruptionException}. */
+  public void corruptStore() {
+    store.corrupt();
+  }
+
+  /** Returns a backup of the whole disk for {@link #restore}. */
+  public MemoryStorage copy() {
+    MemoryStorage backup = new MemoryStorage(settings, random.nextLong());
+    backup.restore(this);
+    return backup;
+  }
+
+  /** Kills the process and replaces the contents by those of {@code backup}. */
+  public void restore(MemoryStorage backup) {
+    crashProcess();
+    directory = backup.directory.copy();
+    directory.setCapacityBytes(capacityBytes);
+    store = backup.store.copy();
+    metadata = backup.metadata;
+    isLogCreated = backup.isLogCreated;
+  }
+
+  /** Kills the process and empties the disk. */
+  public void wipe() {
+    restore(new MemoryStorage(settings, 0));
+  }
+
+  /** Sets the size of the disk. A write that needs a segment beyond it fails. */
+  public void setCapacityBytes(long bytes) {
+    capacityBytes = bytes;
+    directory.setCapacityBytes(bytes);
+    if (log != null) {
+      log.refreshFreeSpace();
+    }
+  }
+
+  /** Makes the next fsync throw {@link java.io.UncheckedIOException}. */
+  public void failNextSync() {
+    directory.failNextSync();
+  }
+
+  @Override
+  public SharedLog getLog() {
+    if (!isLogCreated) {
+      SegmentedLog.create(directory, settings, random.nextLong());
+      isLogCreated = true;
+    }
+    if (log == null) {
+      ByteBuffer ringMemory = directory.allocateBuffer(settings.ringBytes());
+      log = new SegmentedLog(directory, settings, ringMemory, () -> syncRequestListener.run());
+    }
+    return log;
+  }
+
+  @Override
+  public KeyValueStore getStore() {
+    return store;
+  }
+
+  @Override
+  public byte @Nullable [] readMetadata() {
+    return metadata == null ? null : metadata.clone();
+  }
+
+  @Override
+  public void writeMetadata(byte[] newMetadata) {
+    NodeStorage.checkMetadataSize(newMetadata);
+    metadata = newMetadata.clone();
+  }
+
+  @Override
+  public void quarantine() {
+    wipe();
+  }
+
+  @Override
+  public DiskUsage getDiskUsage() {
+    return log == null ? DiskUsage.UNKNOWN : log.getDiskUsage();
+  }
+
+  @Override
+  public long getSyncDelayNanos(long nowNanos) {
+    return log == null ? 0 : log.getSyncDelayNanos(nowNanos);
+  }
+
+  @Override
+  public void close() {
+    crashProcess();
+  }
+}

@@ -1,0 +1,193 @@
+package io.tandemlog.storage.memory;
+
+import io.tandemlog.storage.CorruptionException;
+import io.tandemlog.storage.KeyValueStore;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link KeyValueStore} in memory. A crash keeps a random prefix of the unflushed writes. */
+public final class MemoryStore implements KeyValueStore {
+  /** Restores one key to its value before a write; null means absent. */
+  private static final class Undo {
+    final byte[] key;
+    final byte @Nullable [] value;
+
+    Undo(byte[] key, byte @Nullable [] value) {
+      this.key = key;
+      this.value = value;
+    }
+  }
+
+  private TreeMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
+
+  /** The open snapshots that refer to {@link #entries}. A write clones the map if there are any. */
+  private int sharerCount;
+
+  private final List<List<Undo>> unflushedWrites = new ArrayList<>();
+  private volatile boolean isCorrupt;
+
+  /** Loses a random number of the latest unflushed writes. */
+  public synchronized void crash(SplittableRandom random) {
+    int keptCount = random.nextInt(unflushedWrites.size() + 1);
+    while (unflushedWrites.size() > keptCount) {
+      unflushedWrites.removeLast().reversed().forEach(undo -> setValue(undo.key, undo.value));
+    }
+    unflushedWrites.clear();
+  }
+
+  /** Makes every later read throw {@link CorruptionException}. */
+  public void corrupt() {
+    isCorrupt = true;
+  }
+
+  /** Returns an independent store in which the current contents are all flushed. */
+  public synchronized MemoryStore copy() {
+    MemoryStore copy = new MemoryStore();
+    copy.entries = new TreeMap<>(entries);
+    copy.isCorrupt = isCorrupt;
+    return copy;
+  }
+
+  @Override
+  public void write(Consumer<Batch> writer) {
+    // Changes are collected first, so that a writer that throws changes nothing.
+    PendingBatch batch = new PendingBatch();
+    writer.accept(batch);
+    synchronized (this) {
+      batch.changes.forEach(Runnable::run);
+      unflushedWrites.add(batch.undoLog);
+    }
+  }
+
+  @Override
+  public synchronized void flush() {
+    unflushedWrites.clear();
+  }
+
+  @Override
+  public synchronized Snapshot openSnapshot() {
+    sharerCount++;
+    return new MemorySnapshot(entries);
+  }
+
+  @Override
+  public synchronized byte @Nullable [] get(byte[] key) {
+    return readValue(entries, key);
+  }
+
+  @Override
+  public void scan(byte[] startKey, byte[] endKey, BiPredicate<byte[], byte[]> visitor) {
+    try (Snapshot snapshot = openSnapshot()) {
+      snapshot.scan(startKey, endKey, visitor);
+    }
+  }
+
+  private byte @Nullable [] setValue(byte[] key, byte @Nullable [] value) {
+    if (sharerCount > 0) {
+      entries = new TreeMap<>(entries);
+      sharerCount = 0;
+    }
+    return value == null ? entries.remove(key) : entries.put(key, value);
+  }
+
+  private byte @Nullable [] readValue(TreeMap<byte[], byte[]> source, byte[] key) {
+    checkIntact();
+    byte[] value = source.get(key);
+    return value == null ? null : value.clone();
+  }
+
+  private void checkIntact() {
+    if (isCorrupt) {
+      throw new CorruptionException("injected damage in the store");
+    }
+  }
+
+  private static Map<byte[], byte[]> selectRange(
+      TreeMap<byte[], byte[]> source, byte[] startKey, byte[] endKey) {
+    return source.subMap(
+        startKey, Arrays.compareUnsigned(startKey, endKey) < 0 ? endKey : startKey);
+  }
+
+  private final class PendingBatch implements Batch {
+    final List<Runnable> changes = new ArrayList<>();
+    final List<Undo> undoLog = new ArrayList<>();
+
+    @Override
+    public void put(byte[] key, byte[] value) {
+      addChange(key.clone(), value.clone());
+    }
+
+    @Override
+    public void delete(byte[] key) {
+      addChange(key.clone(), null);
+    }
+
+    @Override
+    public void deleteRange(byte[] startKey, byte[] endKey) {
+      byte[] start = startKey.clone();
+      byte[] end = endKey.clone();
+      changes.add(
+          () ->
+              List.copyOf(selectRange(entries, start, end).keySet())
+                  .forEach(key -> applyChange(key, null)));
+    }
+
+    private void addChange(byte[] key, byte @Nullable [] value) {
+      changes.add(() -> applyChange(key, value));
+    }
+
+    private void applyChange(byte[] key, byte @Nullable [] value) {
+      undoLog.add(new Undo(key, setValue(key, value)));
+    }
+  }
+
+  private final class MemorySnapshot implements Snapshot {
+    private final TreeMap<byte[], byte[]> view;
+    private boolean isClosed;
+
+    MemorySnapshot(TreeMap<byte[], byte[]> view) {
+      this.view = view;
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      checkOpen();
+      return readValue(view, key);
+    }
+
+    @Override
+    public void scan(byte[] startKey, byte[] endKey, BiPredicate<byte[], byte[]> visitor) {
+      checkOpen();
+      checkIntact();
+      for (Map.Entry<byte[], byte[]> entry : selectRange(view, startKey, endKey).entrySet()) {
+        if (!visitor.test(entry.getKey().clone(), entry.getValue().clone())) {
+          return;
+        }
+      }
+    }
+
+    @Override
+    @SuppressWarnings("ReferenceEquality") // A write replaces the map that it shares.
+    public void close() {
+      synchronized (MemoryStore.this) {
+        if (!isClosed && view == entries) {
+          sharerCount--;
+        }
+        isClosed = true;
+      }
+    }
+
+    private void checkOpen() {
+      if (isClosed) {
+        throw new IllegalStateException("the snapshot is closed");
+      }
+    }
+  }
+}

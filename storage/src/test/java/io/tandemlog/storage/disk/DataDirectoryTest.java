@@ -1,0 +1,147 @@
+package io.tandemlog.storage.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tandemlog.storage.CorruptionException;
+import io.tandemlog.storage.KeyValueStore;
+import io.tandemlog.storage.NodeStorage;
+import io.tandemlog.storage.SharedLog;
+import io.tandemlog.storage.StorageContract;
+import io.tandemlog.storage.StorageSettings;
+import io.tandemlog.storage.TestRecords;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class DataDirectoryTest extends StorageContract {
+  @TempDir Path path;
+  private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+
+  @Override
+  protected NodeStorage openStorage(StorageSettings settings) throws IOException {
+    return DataDirectory.open(path, settings, failures::add);
+  }
+
+  @Override
+  protected void syncLog() {
+    SharedLog log = storage.getLog();
+    log.requestSync();
+    while (log.getSyncedPosition() < log.getEndPosition() && failures.isEmpty()) {
+      LockSupport.parkNanos(100_000);
+    }
+  }
+
+  @AfterEach
+  void checkNoFailure() {
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void secondOpenIsRefused() {
+    assertThatThrownBy(() -> openStorage(SETTINGS)).hasMessageContaining("is in use");
+  }
+
+  @Test
+  void newerFormatIsRefused() throws IOException {
+    storage.close();
+    FormatFile.writeVersion(path.resolve("tandem"), FormatFile.VERSION + 1);
+    assertThatThrownBy(() -> openStorage(SETTINGS))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("has format version 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "format",
+        "metadata",
+        "store",
+        "store/CURRENT",
+        "log",
+        "log/manifest",
+        "log/0000000000000001.segment"
+      })
+  void missingPartIsCorruptionThatQuarantineClears(String part) throws IOException {
+    appendSynced(40_000);
+    storage.close();
+    FileTrees.deleteTree(path.resolve("tandem").resolve(part));
+
+    assertThatThrownBy(() -> restart(0)).isInstanceOf(CorruptionException.class);
+    storage.quarantine();
+    assertThat(TestRecords.recover(storage.getLog(), 0)).isEmpty();
+    assertThat(path.resolve("tandem.quarantined")).isNotEmptyDirectory();
+  }
+
+  @Test
+  void damageToTheLastRecordAfterACleanStopIsCorruption() throws IOException {
+    long position = appendSynced(1000);
+    storage.close();
+    flipBit(findFile("log", "0.segment"), (int) position + 500);
+    assertThatThrownBy(() -> restart(0)).isInstanceOf(CorruptionException.class);
+  }
+
+  @Test
+  void idleLogWritesAMarkByItself() {
+    long position = appendSynced(10);
+    while (storage.getDiskUsage().syncCount() < 2) {
+      LockSupport.parkNanos(1_000_000);
+    }
+    assertThat(storage.getLog().getSyncedPosition()).isEqualTo(position + 2 * 4096);
+  }
+
+  @Test
+  void damagedOrMissingTableIsCorruption() throws IOException {
+    putKeys(1, 2, 3);
+    storage.getStore().flush();
+    storage.close();
+    Path table = findFile("store", ".sst");
+    flipBit(table, 5);
+    assertStoreIsCorrupt();
+    Files.delete(table);
+    assertStoreIsCorrupt();
+  }
+
+  @Test
+  void closedStoreThrowsInsteadOfUsingNativeHandles() {
+    KeyValueStore store = storage.getStore();
+    KeyValueStore.Snapshot snapshot = store.openSnapshot();
+    storage.close();
+    assertThatThrownBy(() -> store.get(new byte[1])).hasMessageContaining("is closed");
+    assertThatThrownBy(() -> snapshot.get(new byte[1])).hasMessageContaining("is closed");
+    snapshot.close();
+  }
+
+  private void assertStoreIsCorrupt() {
+    assertThatThrownBy(
+            () -> {
+              restart(0);
+              scanKeys(storage.getStore(), 0, 9);
+            })
+        .isInstanceOf(CorruptionException.class);
+    storage.close();
+  }
+
+  private Path findFile(String directoryName, String suffix) throws IOException {
+    try (Stream<Path> files = Files.list(path.resolve("tandem").resolve(directoryName))) {
+      return files.filter(file -> file.toString().endsWith(suffix)).findFirst().orElseThrow();
+    }
+  }
+
+  private static void flipBit(Path file, int offset) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[offset] ^= 1;
+    Files.write(file, bytes);
+  }
+}
