@@ -1,29 +1,209 @@
 package io.tandemlog.server.session;
 
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.ClientIds;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.FrameType;
+import io.tandemlog.protocol.Hello;
+import io.tandemlog.protocol.Limits;
+import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.server.core.Counters;
 import io.tandemlog.server.core.NodeLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** Validates the first frame of accepted connections. */
-@SuppressWarnings("UnusedVariable")
+/** Validates the first frame of accepted connections, and passes them to a session or a gateway. */
 public final class ConnectionAcceptor {
+  /** A client on a busy machine may take longer to send HELLO than a peer waits for an answer. */
+  private static final int FIRST_FRAME_TIMEOUT_FACTOR = 5;
+
+  private final List<? extends NodeLoop> loops;
+  private final List<Counters> counters;
+  private final SessionSettings settings;
+  private final Authenticator authenticator;
+  private final ClientHandler clientHandler;
+  private final List<ConnectionCount> connectionCounts = new ArrayList<>();
+  private volatile @Nullable SessionLayer sessions;
+
+  /** {@code counters} has one element for each loop. */
   public ConnectionAcceptor(
       List<? extends NodeLoop> loops,
       List<Counters> counters,
       SessionSettings settings,
       Authenticator authenticator,
-      ClientHandler clientHandler) {}
+      ClientHandler clientHandler) {
+    this.loops = loops;
+    this.counters = counters;
+    this.settings = settings;
+    this.authenticator = authenticator;
+    this.clientHandler = clientHandler;
+    loops.forEach(_ -> connectionCounts.add(new ConnectionCount()));
+  }
 
-  public void attachSessions(SessionLayer sessions) {}
+  /** Starts to accept peers, and to check cluster ids. May be called on any thread. */
+  public void attachSessions(SessionLayer sessions) {
+    this.sessions = sessions;
+  }
 
+  /** Returns the handler for one connection that is accepted on the loop {@code loopIndex}. */
   public ConnectionHandler createHandler(int loopIndex) {
-    throw new UnsupportedOperationException("not implemented");
+    return new FirstFrameHandler(loops.get(loopIndex));
   }
 
   /** Takes over a client's connection, on the loop that owns it. */
   public interface ClientHandler {
     void acceptClient(int loopIndex, Connection connection, byte[] identity);
+  }
+
+  /** One loop's share of the connection limit. */
+  private static final class ConnectionCount {
+    int clientCount;
+
+    /** The connections that have not sent HELLO, oldest first. */
+    final Set<FirstFrameHandler> pendingHandlers = new LinkedHashSet<>();
+  }
+
+  private final class FirstFrameHandler implements ConnectionHandler {
+    private final NodeLoop loop;
+    private final ConnectionCount count;
+    private final int maxCountPerLoop = Math.ceilDiv(settings.maxConnectionCount(), loops.size());
+    private @Nullable Connection connection;
+
+    FirstFrameHandler(NodeLoop loop) {
+      this.loop = loop;
+      this.count = connectionCounts.get(loop.getIndex());
+    }
+
+    @Override
+    public void onOpen(Connection opened) {
+      connection = opened;
+      // Evicting the oldest keeps silent connections from locking out peers and clients.
+      if (count.pendingHandlers.size() >= maxCountPerLoop) {
+        count
+            .pendingHandlers
+            .iterator()
+            .next()
+            .refuse(ErrorCode.OVERLOADED, "too many connections have not sent HELLO");
+      }
+      count.pendingHandlers.add(this);
+      Duration timeout = settings.handshakeTimeout().multipliedBy(FIRST_FRAME_TIMEOUT_FACTOR);
+      loop.schedule(
+          timeout.toNanos(),
+          () -> {
+            if (count.pendingHandlers.contains(this)) {
+              refuse(ErrorCode.TIMEOUT, "no HELLO within " + timeout.toMillis() + " ms");
+            }
+          });
+    }
+
+    @Override
+    public void onFrame(int frameType, ByteBuf body) {
+      if (frameType != FrameType.HELLO) {
+        throw new MalformedFrameException("first frame has type " + frameType + ", expected HELLO");
+      }
+      Hello hello = Hello.read(body);
+      SessionLayer layer = sessions;
+      if (hello.minVersion() > Hello.VERSION || hello.maxVersion() < Hello.VERSION) {
+        refuse(
+            ErrorCode.UNSUPPORTED_VERSION,
+            "protocol versions "
+                + hello.minVersion()
+                + " to "
+                + hello.maxVersion()
+                + " do not include version "
+                + Hello.VERSION);
+      } else if (!authenticator.isAuthorized(hello)) {
+        refuse(ErrorCode.UNAUTHENTICATED, "the credential is missing or wrong");
+      } else if (layer != null && isForeignCluster(hello, layer.identity.clusterId())) {
+        refuse(
+            ErrorCode.WRONG_CLUSTER,
+            String.format(
+                "this node belongs to cluster %016x, not to %016x",
+                layer.identity.clusterId(), hello.clusterId()));
+      } else if (hello.role() == Hello.ROLE_CLIENT) {
+        admitClient(hello.identity());
+      } else if (hello.role() == Hello.ROLE_PEER) {
+        admitPeer(layer, PeerHandshake.readFrom(hello));
+      } else {
+        throw new MalformedFrameException("HELLO has role " + hello.role() + ", expected 0 or 1");
+      }
+    }
+
+    @Override
+    public void onMalformedFrame(String description) {
+      refuse(ErrorCode.MALFORMED_FRAME, description);
+    }
+
+    @Override
+    public void onWritable() {}
+
+    @Override
+    public void onClosed(String reason) {
+      count.pendingHandlers.remove(this);
+      connection = null;
+    }
+
+    private static boolean isForeignCluster(Hello hello, long clusterId) {
+      return hello.clusterId() != clusterId
+          && (hello.clusterId() != 0 || hello.role() == Hello.ROLE_PEER);
+    }
+
+    private void admitClient(byte[] identity) {
+      if (identity.length != ClientIds.IDENTITY_BYTES) {
+        throw new MalformedFrameException(
+            "client identity has "
+                + identity.length
+                + " bytes, expected "
+                + ClientIds.IDENTITY_BYTES);
+      }
+      if (count.clientCount >= maxCountPerLoop) {
+        refuse(
+            ErrorCode.OVERLOADED,
+            "the node is at its limit of " + settings.maxConnectionCount() + " client connections");
+        return;
+      }
+      count.clientCount++;
+      Connection client = new ObservedConnection(takeConnection(), () -> count.clientCount--);
+      client.setMaxFrameBytes(Limits.MAX_FRAME_BYTES);
+      clientHandler.acceptClient(loop.getIndex(), client, identity);
+    }
+
+    private void admitPeer(@Nullable SessionLayer layer, PeerHandshake handshake) {
+      if (layer == null) {
+        refuse(ErrorCode.NOT_INITIALIZED, "the node does not accept peers yet");
+      } else if (handshake.targetNodeId() != layer.identity.nodeId()) {
+        refuse(
+            ErrorCode.INVALID_REQUEST,
+            "this address belongs to node "
+                + layer.identity.nodeId()
+                + ", not to node "
+                + handshake.targetNodeId());
+      } else {
+        SessionShard owner = layer.getOwningShard(handshake.sourceNodeId());
+        takeConnection().moveTo(owner.loop, new PeerArrival(owner, handshake));
+      }
+    }
+
+    private void refuse(ErrorCode code, String message) {
+      counters.get(loop.getIndex()).increment("connection.refused");
+      PeerFrames.refuse(takeConnection(), loop.getAllocator(), ErrorDetail.of(code, message));
+    }
+
+    /** Ends the handshake. The timeout keeps this handler alive, so it drops the connection. */
+    private Connection takeConnection() {
+      Connection taken = requireNonNull(connection);
+      connection = null;
+      count.pendingHandlers.remove(this);
+      return taken;
+    }
   }
 }

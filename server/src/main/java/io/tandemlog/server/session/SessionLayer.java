@@ -3,38 +3,107 @@ package io.tandemlog.server.session;
 import io.tandemlog.server.core.Counters;
 import io.tandemlog.server.core.Messenger;
 import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.server.core.Targets;
+import java.util.ArrayList;
 import java.util.List;
 
-/** The node-pair sessions of one node. */
-@SuppressWarnings("UnusedVariable")
+/**
+ * The node-pair sessions of one node. Each session belongs to one loop, chosen by the peer's id.
+ * Methods may be called on any thread, except where they name a loop.
+ */
 public final class SessionLayer {
-  /** {@code counters} has one element for each loop. May be called on any thread. */
+  final NodeIdentity identity;
+  final SessionSettings settings;
+  final Authenticator authenticator;
+  final LinkTable links = new LinkTable();
+
+  private final List<SessionShard> shards = new ArrayList<>();
+
+  /** {@code counters} has one element for each loop. */
   public SessionLayer(
       List<? extends NodeLoop> loops,
       List<Counters> counters,
       NodeIdentity identity,
       SessionSettings settings,
-      Authenticator authenticator) {}
+      Authenticator authenticator) {
+    this.identity = identity;
+    this.settings = settings;
+    this.authenticator = authenticator;
+    for (int loopIndex = 0; loopIndex < loops.size(); loopIndex++) {
+      shards.add(new SessionShard(this, loops, loopIndex, counters.get(loopIndex)));
+    }
+  }
 
   public Messenger getMessenger(int loopIndex) {
-    throw new UnsupportedOperationException("not implemented");
+    return getShard(loopIndex).messenger;
   }
 
-  public void setAddress(int nodeId, String address) {}
+  /** Sets where the node is dialed. A handshake sets it too, to the address that it advertises. */
+  public void setAddress(int nodeId, String address) {
+    SessionShard shard = getOwningShard(nodeId);
+    shard.loop.execute(() -> shard.setAddress(nodeId, address));
+  }
 
-  public void addLinkListener(LinkListener listener) {}
+  /** Called on loop 0. */
+  public void addLinkListener(LinkListener listener) {
+    links.addListener(listener);
+  }
 
+  /** Returns whether the session is established, directly or not. Called on loop 0. */
   public boolean isConnected(int nodeId) {
-    return false;
+    return links.isConnected(nodeId);
   }
 
+  /** Returns whether the session is established through a third node. Called on loop 0. */
+  public boolean isRelayed(int nodeId) {
+    return links.isRelayed(nodeId);
+  }
+
+  /** Returns when a frame last arrived from the node, or {@code Long.MIN_VALUE}. On loop 0. */
   public long getLastHeardNanos(int nodeId) {
-    return Long.MIN_VALUE;
+    return links.getLastHeardNanos(nodeId);
   }
 
-  public void closeSession(int nodeId, String reason) {}
+  /** Resets the session, which then opens again by itself. */
+  public void closeSession(int nodeId, String reason) {
+    SessionShard shard = getOwningShard(nodeId);
+    shard.loop.execute(
+        () -> {
+          PeerSession session = shard.findSession(nodeId);
+          if (session != null) {
+            session.reset(LinkListener.Cause.RESET_LOCALLY, reason);
+          }
+        });
+  }
 
-  public void forgetNode(int nodeId) {}
+  /** Closes the session with a removed node, stops dialing it, and frees its state. */
+  public void forgetNode(int nodeId) {
+    SessionShard owner = getOwningShard(nodeId);
+    owner.loop.execute(
+        () -> {
+          owner.forgetNode(nodeId);
+          owner.mailboxes.post(0, () -> links.forgetNode(nodeId));
+          for (SessionShard shard : shards) {
+            owner.mailboxes.post(shard.loop.getIndex(), () -> shard.messenger.forgetNode(nodeId));
+          }
+        });
+  }
 
-  public void close() {}
+  /** Closes all sessions permanently. Later messages to other nodes are dropped. */
+  public void close() {
+    shards.forEach(shard -> shard.loop.execute(shard::close));
+  }
+
+  SessionShard getShard(int loopIndex) {
+    return shards.get(loopIndex);
+  }
+
+  SessionShard getOwningShard(int nodeId) {
+    return shards.get(Targets.getLoopIndex(getSessionTarget(nodeId), shards.size()));
+  }
+
+  /** Returns the target that addresses, on any node, the loop of the session with the node. */
+  static int getSessionTarget(int nodeId) {
+    return nodeId;
+  }
 }

@@ -1,0 +1,112 @@
+package io.tandemlog.server.session;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.FrameType;
+import io.tandemlog.protocol.MalformedFrameException;
+import io.tandemlog.protocol.transport.Connection;
+import io.tandemlog.protocol.transport.ConnectionHandler;
+import io.tandemlog.server.session.LinkListener.Cause;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt to reach a peer, from connect to the answer to its HELLO. It has one outcome. */
+final class Dial implements ConnectionHandler {
+  private final SessionShard shard;
+  private final PeerHandshake handshake;
+  private final Outcome outcome;
+  private @Nullable Connection connection;
+  private boolean isFinished;
+
+  /** Creates the dial and starts its timeout. The caller opens a connection with it as handler. */
+  Dial(SessionShard shard, PeerHandshake handshake, Outcome outcome) {
+    this.shard = shard;
+    this.handshake = handshake;
+    this.outcome = outcome;
+    Duration timeout = shard.layer.settings.handshakeTimeout();
+    shard.loop.schedule(
+        timeout.toNanos(),
+        () -> fail(Cause.TIMED_OUT, "no handshake within " + timeout.toMillis() + " ms"));
+  }
+
+  boolean hasSentHello() {
+    return connection != null;
+  }
+
+  /** Ends the dial without an outcome. */
+  void cancel() {
+    isFinished = true;
+    if (connection != null) {
+      connection.close();
+    }
+  }
+
+  @Override
+  public void onOpen(Connection opened) {
+    if (isFinished) {
+      opened.close();
+      return;
+    }
+    connection = opened;
+    ByteBuf output = shard.loop.getAllocator().buffer();
+    handshake
+        .toHello(shard.layer.identity.clusterId(), shard.layer.authenticator.getOwnCredential())
+        .writeFrame(output);
+    opened.write(output);
+  }
+
+  @Override
+  public void onFrame(int frameType, ByteBuf body) {
+    switch (frameType) {
+      case PeerFrames.ACCEPT -> {
+        PeerHandshake answer = PeerHandshake.read(body);
+        if (answer.sourceNodeId() != handshake.targetNodeId()
+            || answer.targetNodeId() != handshake.sourceNodeId()) {
+          fail(Cause.REFUSED, "node " + answer.sourceNodeId() + " answered");
+        } else {
+          isFinished = true;
+          outcome.onAccepted(requireNonNull(connection), answer);
+        }
+      }
+      case PeerFrames.DECLINE -> {
+        cancel();
+        outcome.onDeclined();
+      }
+      case FrameType.CONNECTION_ERROR -> fail(Cause.REFUSED, ErrorDetail.read(body).message());
+      default ->
+          throw new MalformedFrameException("frame type " + frameType + " does not answer HELLO");
+    }
+  }
+
+  @Override
+  public void onMalformedFrame(String description) {
+    fail(Cause.REFUSED, description);
+  }
+
+  @Override
+  public void onWritable() {}
+
+  @Override
+  public void onClosed(String reason) {
+    fail(Cause.REFUSED, reason);
+  }
+
+  private void fail(Cause cause, String reason) {
+    if (!isFinished) {
+      cancel();
+      outcome.onFailed(cause, reason);
+    }
+  }
+
+  /** Receives the result of a dial. */
+  interface Outcome {
+    void onAccepted(Connection connection, PeerHandshake answer);
+
+    /** The intended node answered, and prefers another connection. */
+    void onDeclined();
+
+    void onFailed(Cause cause, String reason);
+  }
+}

@@ -1,0 +1,56 @@
+package io.tandemlog.server.session;
+
+import io.tandemlog.protocol.transport.Connection;
+import io.tandemlog.server.session.LinkListener.Cause;
+import java.util.concurrent.TimeUnit;
+
+/** Tests the direct link of a relayed session, until it works in both directions. */
+final class DirectLinkProbe implements Dial.Outcome {
+  private static final long MEAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final SessionShard shard;
+  private final PeerHandshake handshake;
+  private final Runnable onHealed;
+  private boolean isStopped;
+
+  DirectLinkProbe(SessionShard shard, PeerHandshake handshake, Runnable onHealed) {
+    this.shard = shard;
+    this.handshake = handshake;
+    this.onHealed = onHealed;
+  }
+
+  void scheduleProbe() {
+    shard.loop.schedule(
+        MEAN_INTERVAL_NANOS / 2 + shard.loop.getRandom().nextLong(MEAN_INTERVAL_NANOS),
+        this::probe);
+  }
+
+  void stop() {
+    isStopped = true;
+  }
+
+  @Override
+  public void onAccepted(Connection connection, PeerHandshake answer) {
+    connection.close();
+    onDeclined();
+  }
+
+  @Override
+  public void onDeclined() {
+    if (!isStopped) {
+      onHealed.run();
+    }
+  }
+
+  @Override
+  public void onFailed(Cause cause, String reason) {
+    scheduleProbe();
+  }
+
+  private void probe() {
+    String address = shard.findAddress(handshake.targetNodeId());
+    if (!isStopped && address != null) {
+      shard.loop.connect(address, new Dial(shard, handshake, this));
+    }
+  }
+}

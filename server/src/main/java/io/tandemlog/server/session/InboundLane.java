@@ -1,0 +1,156 @@
+package io.tandemlog.server.session;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.MalformedFrameException;
+import io.tandemlog.protocol.transport.Reassembly;
+import io.tandemlog.server.core.Lane;
+import io.tandemlog.server.core.Messenger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One lane of one link, at the receiver. It validates frames, posts their messages to the target
+ * loops, and computes the credit that those loops have freed.
+ */
+final class InboundLane {
+  private final SessionShard shard;
+  private final int nodeId;
+  private final int windowBytes;
+  private final Runnable creditListener;
+
+  /** The bytes that each loop has handled and not reported. Each loop owns its own element. */
+  private final int[] unreportedBytesByLoop;
+
+  /** The credit that the sender still has, counting the frames that have arrived. */
+  private long senderCreditBytes;
+
+  /** The posted bytes that no loop has reported as handled, counted once for each target loop. */
+  private long unhandledBytes;
+
+  private @Nullable ByteBuf partialMessage;
+
+  /** {@code creditListener} is called when {@link #takeCredit} has something to return. */
+  InboundLane(SessionShard shard, int nodeId, Lane lane, Runnable creditListener) {
+    this.shard = shard;
+    this.nodeId = nodeId;
+    this.windowBytes = PeerFrames.getWindowBytes(lane, shard.layer.settings.laneWindowBytes());
+    this.creditListener = creditListener;
+    this.unreportedBytesByLoop = new int[shard.loopCount];
+    this.senderCreditBytes = windowBytes;
+  }
+
+  void receiveMessages(ByteBuf body) {
+    if (partialMessage != null) {
+      throw new MalformedFrameException("MESSAGES frame interrupts a fragmented message");
+    }
+    chargeCredit(body);
+    postMessages(body);
+    announceCredit();
+  }
+
+  /** A fragment's credit is returned at once, because a message may exceed the window. */
+  void receiveFragment(ByteBuf body) {
+    chargeCredit(body);
+    ByteBuf firstFragment = partialMessage == null ? body : partialMessage;
+    int messageBytes = readMessageBytes(firstFragment, firstFragment.readerIndex());
+    ByteBuf message =
+        Reassembly.append(shard.loop.getAllocator(), partialMessage, body, messageBytes);
+    partialMessage = message;
+    if (body.isReadable()) {
+      throw new MalformedFrameException(
+          "FRAGMENT frame extends " + body.readableBytes() + " bytes past its message");
+    }
+    if (message.readableBytes() == messageBytes) {
+      postMessages(message);
+      releasePartialMessage();
+    }
+    announceCredit();
+  }
+
+  /** Returns the credit to send now, or 0. */
+  int takeCredit() {
+    int creditBytes = computeReturnableCredit();
+    senderCreditBytes += creditBytes;
+    return creditBytes;
+  }
+
+  void releasePartialMessage() {
+    if (partialMessage != null) {
+      partialMessage.release();
+      partialMessage = null;
+    }
+  }
+
+  private void chargeCredit(ByteBuf body) {
+    if (body.readableBytes() > senderCreditBytes) {
+      throw new MalformedFrameException(
+          "frame of "
+              + body.readableBytes()
+              + " bytes exceeds the lane's credit of "
+              + senderCreditBytes);
+    }
+    senderCreditBytes -= body.readableBytes();
+  }
+
+  private int computeReturnableCredit() {
+    long creditBytes = windowBytes - unhandledBytes - senderCreditBytes;
+    return creditBytes >= windowBytes / 4 ? (int) creditBytes : 0;
+  }
+
+  private void announceCredit() {
+    if (computeReturnableCredit() > 0) {
+      creditListener.run();
+    }
+  }
+
+  private void postMessages(ByteBuf messages) {
+    int frameLoopMask = 0;
+    for (int index = messages.readerIndex(); index < messages.writerIndex(); ) {
+      int messageBytes = readMessageBytes(messages, index);
+      if (messageBytes > messages.writerIndex() - index) {
+        throw new MalformedFrameException(
+            "message of " + messageBytes + " bytes extends past its frame");
+      }
+      int loopMask =
+          PeerFrames.getLoopMask(
+              messages.getInt(index + PeerFrames.MESSAGE_TARGET_OFFSET), shard.loopCount);
+      unhandledBytes += (long) messageBytes * Integer.bitCount(loopMask);
+      frameLoopMask |= loopMask;
+      index += messageBytes;
+    }
+    for (int mask = frameLoopMask; mask != 0; mask &= mask - 1) {
+      int loopIndex = Integer.numberOfTrailingZeros(mask);
+      ByteBuf slice = messages.retainedSlice();
+      shard.mailboxes.post(loopIndex, () -> handleOnTargetLoop(loopIndex, slice));
+    }
+  }
+
+  private static int readMessageBytes(ByteBuf messages, int index) {
+    if (messages.writerIndex() - index < PeerFrames.MESSAGE_HEADER_BYTES) {
+      throw new MalformedFrameException("frame ends inside a message header");
+    }
+    long bodyBytes = messages.getUnsignedInt(index);
+    if (bodyBytes > Messenger.MAX_MESSAGE_BYTES) {
+      throw new MalformedFrameException(
+          "message body has " + bodyBytes + " bytes, the limit is " + Messenger.MAX_MESSAGE_BYTES);
+    }
+    return PeerFrames.getMessageBytes(messages, index);
+  }
+
+  private void handleOnTargetLoop(int loopIndex, ByteBuf messages) {
+    SessionShard target = shard.layer.getShard(loopIndex);
+    int handledBytes =
+        unreportedBytesByLoop[loopIndex] + target.messenger.dispatch(nodeId, messages);
+    // All loops together withhold under a quarter of the window, so the sender cannot deadlock.
+    if (handledBytes < windowBytes / (4 * shard.loopCount)) {
+      unreportedBytesByLoop[loopIndex] = handledBytes;
+      return;
+    }
+    unreportedBytesByLoop[loopIndex] = 0;
+    target.mailboxes.post(
+        shard.loop.getIndex(),
+        () -> {
+          unhandledBytes -= handledBytes;
+          announceCredit();
+        });
+  }
+}

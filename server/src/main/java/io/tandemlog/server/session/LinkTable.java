@@ -1,0 +1,68 @@
+package io.tandemlog.server.session;
+
+import io.tandemlog.server.core.ClusterView;
+import io.tandemlog.server.session.LinkListener.Cause;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** The state of all of a node's sessions, as known to loop 0, which owns it. */
+final class LinkTable {
+  private final Int2ObjectOpenHashMap<LinkState> statesByNode = new Int2ObjectOpenHashMap<>();
+  private final IntArrayList directNodeIds = new IntArrayList();
+  private final List<LinkListener> listeners = new ArrayList<>();
+
+  void addListener(LinkListener listener) {
+    listeners.add(listener);
+  }
+
+  boolean isConnected(int nodeId) {
+    LinkState state = statesByNode.get(nodeId);
+    return state != null && state.isConnected;
+  }
+
+  boolean isRelayed(int nodeId) {
+    return isConnected(nodeId) && !directNodeIds.contains(nodeId);
+  }
+
+  long getLastHeardNanos(int nodeId) {
+    LinkState state = statesByNode.get(nodeId);
+    return state == null ? Long.MIN_VALUE : state.detector.getLastHeardNanos();
+  }
+
+  /** Returns a directly connected node other than {@code targetNodeId}, or {@code NO_NODE}. */
+  int selectRelay(int targetNodeId, RandomGenerator random) {
+    if (directNodeIds.isEmpty()) {
+      return ClusterView.NO_NODE;
+    }
+    int index = random.nextInt(directNodeIds.size());
+    int nodeId = directNodeIds.getInt(index);
+    return nodeId == targetNodeId ? ClusterView.NO_NODE : nodeId;
+  }
+
+  void markConnected(int nodeId, String address, boolean isRelayed, SilenceDetector detector) {
+    statesByNode.put(nodeId, new LinkState(true, detector));
+    if (!isRelayed) {
+      directNodeIds.add(nodeId);
+    }
+    listeners.forEach(listener -> listener.onConnected(nodeId, address));
+  }
+
+  void markDisconnected(int nodeId, Cause cause) {
+    LinkState state = statesByNode.get(nodeId);
+    if (state != null && state.isConnected) {
+      statesByNode.put(nodeId, new LinkState(false, state.detector));
+      directNodeIds.rem(nodeId);
+    }
+    listeners.forEach(listener -> listener.onDisconnected(nodeId, cause));
+  }
+
+  void forgetNode(int nodeId) {
+    statesByNode.remove(nodeId);
+    directNodeIds.rem(nodeId);
+  }
+
+  private record LinkState(boolean isConnected, SilenceDetector detector) {}
+}

@@ -1,0 +1,211 @@
+package io.tandemlog.server.session;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.server.core.Lane;
+import io.tandemlog.server.core.Messenger;
+import io.tandemlog.server.session.Outbox.Batch;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link Messenger} of one loop: it batches outgoing messages and dispatches incoming ones. */
+final class LoopMessenger implements Messenger {
+  private static final int MESSAGE_TYPE_COUNT = 256;
+
+  private final SessionShard shard;
+  private final Int2ObjectOpenHashMap<@Nullable Outbox[]> outboxesByNode =
+      new Int2ObjectOpenHashMap<>();
+  private final @Nullable Handler[] handlers = new Handler[MESSAGE_TYPE_COUNT];
+  private final List<Listener> listeners = new ArrayList<>();
+  private final List<Batch> batches = new ArrayList<>();
+  private final Runnable flushTask = this::flush;
+  private final int localNodeId;
+  private final int softLimitBytes;
+  private @Nullable Batch startedBatch;
+  private int startedIndex;
+
+  LoopMessenger(SessionShard shard) {
+    this.shard = shard;
+    this.localNodeId = shard.layer.identity.nodeId();
+    this.softLimitBytes = shard.layer.settings.softLimitBytes();
+  }
+
+  @Override
+  public ByteBuf begin(int nodeId, Lane lane, int messageType, int target) {
+    if (startedBatch != null || nodeId <= 0) {
+      throw new IllegalStateException(
+          "cannot begin a message of type "
+              + messageType
+              + " to node "
+              + nodeId
+              + (nodeId <= 0 ? "" : ": the previous message has not ended"));
+    }
+    Outbox outbox = getOutbox(nodeId, lane);
+    Batch batch = outbox.openBatch;
+    if (batch == null || !outbox.hasRoom(batch)) {
+      batch = new Batch(outbox, shard.loop.getAllocator().buffer(outbox.estimateBatchBytes()));
+      outbox.openBatch = batch;
+      if (batches.isEmpty()) {
+        shard.loop.deferFlush(flushTask);
+      }
+      batches.add(batch);
+    }
+    if (nodeId == localNodeId) {
+      batch.localLoopMask |= PeerFrames.getLoopMask(target, shard.loopCount);
+    }
+    startedBatch = batch;
+    startedIndex = batch.messages.writerIndex();
+    return batch.messages.writeInt(0).writeByte(messageType).writeInt(target);
+  }
+
+  @Override
+  public void end() {
+    Batch batch = takeStartedBatch();
+    int messageBytes = batch.messages.writerIndex() - startedIndex;
+    int bodyBytes = messageBytes - PeerFrames.MESSAGE_HEADER_BYTES;
+    if (bodyBytes < 0 || bodyBytes > MAX_MESSAGE_BYTES) {
+      throw new IllegalStateException(
+          "message body has " + bodyBytes + " bytes, expected 0 to " + MAX_MESSAGE_BYTES);
+    }
+    batch.messages.setInt(startedIndex, bodyBytes);
+    batch.outbox.recordMessage(messageBytes);
+    if (batch.outbox.nodeId != localNodeId) {
+      batch.outbox.unsentBytes += messageBytes;
+    }
+  }
+
+  @Override
+  public void cancel() {
+    takeStartedBatch().messages.writerIndex(startedIndex);
+  }
+
+  @Override
+  public boolean isCongested(int nodeId, Lane lane) {
+    Outbox outbox = getOutbox(nodeId, lane);
+    outbox.isAwaitingDrain |= outbox.unsentBytes > softLimitBytes;
+    return outbox.isAwaitingDrain;
+  }
+
+  @Override
+  public void register(int messageType, Handler handler) {
+    if (handlers[messageType] != null) {
+      throw new IllegalStateException("message type " + messageType + " already has a handler");
+    }
+    handlers[messageType] = handler;
+  }
+
+  @Override
+  public void addListener(Listener listener) {
+    listeners.add(listener);
+  }
+
+  /** Handles this loop's messages among {@code messages}, releases it, and returns their size. */
+  int dispatch(int sourceNodeId, ByteBuf messages) {
+    int ownLoopBit = 1 << shard.loop.getIndex();
+    int handledBytes = 0;
+    int endIndex = messages.writerIndex();
+    for (int index = messages.readerIndex(); index < endIndex; ) {
+      int messageBytes = PeerFrames.getMessageBytes(messages, index);
+      int target = messages.getInt(index + PeerFrames.MESSAGE_TARGET_OFFSET);
+      if ((PeerFrames.getLoopMask(target, shard.loopCount) & ownLoopBit) != 0) {
+        handledBytes += messageBytes;
+        Handler handler =
+            handlers[messages.getUnsignedByte(index + PeerFrames.MESSAGE_TYPE_OFFSET)];
+        if (handler == null) {
+          shard.counters.increment("session.message_without_handler");
+        } else {
+          messages.setIndex(index + PeerFrames.MESSAGE_HEADER_BYTES, index + messageBytes);
+          handler.onMessage(sourceNodeId, target, messages);
+        }
+      }
+      index += messageBytes;
+    }
+    messages.release();
+    return handledBytes;
+  }
+
+  void notifyReset(int nodeId) {
+    for (int i = 0; i < listeners.size(); i++) {
+      listeners.get(i).onPeerReset(nodeId);
+    }
+  }
+
+  /** Takes bytes that the session has sent or dropped off the outbox's count. */
+  void releaseUnsent(Outbox outbox, long bytes) {
+    outbox.unsentBytes -= bytes;
+    if (outbox.isAwaitingDrain && outbox.unsentBytes <= softLimitBytes / 2) {
+      outbox.isAwaitingDrain = false;
+      for (int i = 0; i < listeners.size(); i++) {
+        listeners.get(i).onDrained(outbox.nodeId, outbox.lane);
+      }
+    }
+  }
+
+  void forgetNode(int nodeId) {
+    outboxesByNode.remove(nodeId);
+  }
+
+  private Outbox getOutbox(int nodeId, Lane lane) {
+    @Nullable Outbox[] outboxes = outboxesByNode.get(nodeId);
+    if (outboxes == null) {
+      outboxes = new Outbox[PeerFrames.LANE_COUNT];
+      outboxesByNode.put(nodeId, outboxes);
+    }
+    int laneIndex = PeerFrames.getIndex(lane);
+    Outbox outbox = outboxes[laneIndex];
+    if (outbox == null) {
+      outbox = new Outbox(shard.loop.getIndex(), nodeId, lane);
+      outboxes[laneIndex] = outbox;
+    }
+    return outbox;
+  }
+
+  private Batch takeStartedBatch() {
+    Batch batch = startedBatch;
+    if (batch == null) {
+      throw new IllegalStateException("no message was begun");
+    }
+    startedBatch = null;
+    return batch;
+  }
+
+  private void flush() {
+    if (startedBatch != null) {
+      throw new IllegalStateException(
+          "a message to node " + startedBatch.outbox.nodeId + " was begun and not ended");
+    }
+    // Handing a batch to a session can send relay messages, which extend the list.
+    for (int i = 0; i < batches.size(); i++) {
+      Batch batch = batches.get(i);
+      batch.outbox.endIteration();
+      if (!batch.messages.isReadable()) {
+        batch.messages.release();
+      } else if (batch.outbox.nodeId == localNodeId) {
+        deliverLocally(batch);
+      } else {
+        handToSession(batch);
+      }
+    }
+    batches.clear();
+  }
+
+  private void deliverLocally(Batch batch) {
+    for (int mask = batch.localLoopMask; mask != 0; mask &= mask - 1) {
+      int loopIndex = Integer.numberOfTrailingZeros(mask);
+      LoopMessenger receiver = shard.layer.getShard(loopIndex).messenger;
+      ByteBuf messages = batch.messages.retainedSlice();
+      shard.mailboxes.post(loopIndex, () -> receiver.dispatch(localNodeId, messages));
+    }
+    batch.messages.release();
+  }
+
+  private void handToSession(Batch batch) {
+    SessionShard owner = shard.layer.getOwningShard(batch.outbox.nodeId);
+    if (owner.loop.getIndex() == shard.loop.getIndex()) {
+      owner.enqueue(batch);
+    } else {
+      shard.mailboxes.post(owner.loop.getIndex(), () -> owner.enqueue(batch));
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package io.tandemlog.server.session;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.Hello;
+import io.tandemlog.protocol.MalformedFrameException;
+import io.tandemlog.protocol.Wire;
+
+/**
+ * What each side states when a session opens: the {@code identity} of a peer's HELLO, and the body
+ * of ACCEPT.
+ *
+ * @param incarnation a random number that scopes {@code dialSequence}
+ * @param dialSequence the number of the sender's latest dial; {@link #PROBE} only tests the link
+ * @param hasLostMessages whether the sender may have lost messages since its last handshake
+ */
+record PeerHandshake(
+    int sourceNodeId,
+    int targetNodeId,
+    long incarnation,
+    long dialSequence,
+    boolean hasLostMessages,
+    int laneWindowBytes,
+    String advertisedAddress) {
+
+  static final long PROBE = 0;
+
+  static PeerHandshake read(ByteBuf input) {
+    PeerHandshake handshake =
+        new PeerHandshake(
+            Wire.readVarintAsInt(input),
+            Wire.readVarintAsInt(input),
+            input.readLong(),
+            Wire.readVarint(input),
+            input.readBoolean(),
+            Wire.readVarintAsInt(input),
+            Wire.readString(input));
+    if (handshake.sourceNodeId == 0 || handshake.sourceNodeId == handshake.targetNodeId) {
+      throw new MalformedFrameException(
+          "peer handshake has the invalid source node id "
+              + handshake.sourceNodeId
+              + " for target node id "
+              + handshake.targetNodeId);
+    }
+    return handshake;
+  }
+
+  static PeerHandshake readFrom(Hello hello) {
+    return read(Unpooled.wrappedBuffer(hello.identity()));
+  }
+
+  void write(ByteBuf output) {
+    Wire.writeVarint(output, sourceNodeId);
+    Wire.writeVarint(output, targetNodeId);
+    output.writeLong(incarnation);
+    Wire.writeVarint(output, dialSequence);
+    output.writeBoolean(hasLostMessages);
+    Wire.writeVarint(output, laneWindowBytes);
+    Wire.writeString(output, advertisedAddress);
+  }
+
+  Hello toHello(long clusterId, String credential) {
+    ByteBuf identity = Unpooled.buffer();
+    write(identity);
+    return Hello.ofPeer(clusterId, credential, ByteBufUtil.getBytes(identity));
+  }
+}

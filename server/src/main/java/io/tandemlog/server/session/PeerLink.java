@@ -1,0 +1,200 @@
+package io.tandemlog.server.session;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.MalformedFrameException;
+import io.tandemlog.protocol.transport.Connection;
+import io.tandemlog.protocol.transport.ConnectionHandler;
+import io.tandemlog.server.core.Lane;
+import io.tandemlog.server.session.LinkListener.Cause;
+import java.util.Arrays;
+
+/** The established connection of a session, direct or relayed: its frames and its keepalive. */
+final class PeerLink implements ConnectionHandler {
+  /** Bytes in the connection can no longer be overtaken by a higher lane, so it holds few. */
+  private static final int MAX_OUTPUT_BYTES = 512 << 10;
+
+  /** From this size on, a write's cost is in its bytes, so holding it back gains nothing. */
+  private static final int MAX_HELD_BYTES = 32 << 10;
+
+  private final SessionShard shard;
+  private final PeerSession session;
+  private final OutboundLanes outbound;
+  private final Connection connection;
+  private final FrameOutput output;
+  private final InboundLane[] inbound = new InboundLane[PeerFrames.LANE_COUNT];
+  private final SilenceDetector silenceDetector;
+  private final Runnable flushTask = this::flush;
+  private boolean isFlushDeferred;
+  private boolean isHeld;
+  private boolean isPingDue;
+  private boolean isPongDue;
+  private boolean isClosed;
+
+  PeerLink(SessionShard shard, PeerSession session, Connection connection) {
+    this.shard = shard;
+    this.session = session;
+    this.outbound = session.outbound;
+    this.connection = connection;
+    this.output = new FrameOutput(connection, shard.loop.getAllocator());
+    this.silenceDetector =
+        new SilenceDetector(
+            shard.loop,
+            shard.layer.settings,
+            this::sendPing,
+            () ->
+                fail(
+                    Cause.TIMED_OUT,
+                    "no answer within "
+                        + shard.layer.settings.silenceTimeout().toMillis()
+                        + " ms"));
+    Runnable creditListener = this::requestFlush;
+    Arrays.setAll(
+        inbound,
+        index ->
+            new InboundLane(shard, session.nodeId, PeerFrames.LANES.get(index), creditListener));
+  }
+
+  void start() {
+    connection.setHandler(this);
+    connection.setMaxOutputBytes(MAX_OUTPUT_BYTES);
+    silenceDetector.start();
+    requestFlush();
+  }
+
+  boolean isRelayed() {
+    return connection instanceof Tunnel;
+  }
+
+  SilenceDetector getSilenceDetector() {
+    return silenceDetector;
+  }
+
+  void onEnqueued(Lane lane) {
+    silenceDetector.recordSend();
+    if (isFlushDeferred) {
+      return;
+    }
+    if (lane != Lane.CONTROL && outbound.getQueuedBytes() < MAX_HELD_BYTES) {
+      isHeld = isHeld || shard.coalescer.tryHold(this);
+      if (isHeld) {
+        return;
+      }
+    }
+    requestFlush();
+  }
+
+  void endHold() {
+    isHeld = false;
+    requestFlush();
+  }
+
+  void close() {
+    isClosed = true;
+    silenceDetector.stop();
+    for (InboundLane lane : inbound) {
+      lane.releasePartialMessage();
+    }
+    connection.close();
+  }
+
+  @Override
+  public void onOpen(Connection opened) {
+    throw new IllegalStateException("a link's connection is open before the link exists");
+  }
+
+  @Override
+  public void onFrame(int frameType, ByteBuf body) {
+    silenceDetector.recordReceive();
+    if (frameType >= PeerFrames.MESSAGES && frameType < PeerFrames.FRAGMENT) {
+      inbound[frameType - PeerFrames.MESSAGES].receiveMessages(body);
+    } else if (frameType >= PeerFrames.FRAGMENT && frameType < PeerFrames.CREDIT) {
+      inbound[frameType - PeerFrames.FRAGMENT].receiveFragment(body);
+    } else if (frameType == PeerFrames.CREDIT) {
+      receiveCredit(body.readUnsignedByte(), body.readInt());
+    } else if (frameType == PeerFrames.PING) {
+      isPongDue = true;
+      requestFlush();
+    } else if (frameType != PeerFrames.PONG) {
+      throw new MalformedFrameException("frame type " + frameType + " is not valid in a session");
+    }
+  }
+
+  @Override
+  public void onMalformedFrame(String description) {
+    shard.counters.increment("session.malformed_frame");
+    fail(Cause.RESET_LOCALLY, description);
+  }
+
+  @Override
+  public void onWritable() {
+    requestFlush();
+  }
+
+  @Override
+  public void onClosed(String reason) {
+    fail(connection instanceof Tunnel tunnel ? tunnel.getCloseCause() : Cause.CLOSED, reason);
+  }
+
+  private void fail(Cause cause, String reason) {
+    if (!isClosed) {
+      session.reset(cause, reason);
+    }
+  }
+
+  private void receiveCredit(int laneIndex, int bytes) {
+    if (laneIndex >= PeerFrames.LANE_COUNT || bytes < 0) {
+      throw new MalformedFrameException(
+          "CREDIT has lane " + laneIndex + " and " + bytes + " bytes");
+    }
+    outbound.addCredit(laneIndex, bytes);
+    requestFlush();
+  }
+
+  private void sendPing() {
+    isPingDue = true;
+    requestFlush();
+  }
+
+  private void requestFlush() {
+    if (!isFlushDeferred) {
+      isFlushDeferred = true;
+      shard.loop.deferFlush(flushTask);
+    }
+  }
+
+  private void flush() {
+    isFlushDeferred = false;
+    if (isClosed || !connection.isWritable()) {
+      return;
+    }
+    writeControlFrames();
+    if (outbound.writeNextFrame(output)) {
+      shard.coalescer.recordWrite();
+      boolean hasWritten = true;
+      while (hasWritten && connection.isWritable()) {
+        hasWritten = outbound.writeNextFrame(output);
+      }
+    }
+    output.finish();
+  }
+
+  private void writeControlFrames() {
+    if (isPingDue) {
+      isPingDue = false;
+      output.writeHeader(PeerFrames.PING, 0);
+    }
+    if (isPongDue) {
+      isPongDue = false;
+      output.writeHeader(PeerFrames.PONG, 0);
+    }
+    for (int laneIndex = 0; laneIndex < inbound.length; laneIndex++) {
+      int creditBytes = inbound[laneIndex].takeCredit();
+      if (creditBytes > 0) {
+        output
+            .writeHeader(PeerFrames.CREDIT, 1 + Integer.BYTES)
+            .writeByte(laneIndex)
+            .writeInt(creditBytes);
+      }
+    }
+  }
+}

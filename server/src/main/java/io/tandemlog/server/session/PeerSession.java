@@ -1,0 +1,250 @@
+package io.tandemlog.server.session;
+
+import io.tandemlog.protocol.transport.Connection;
+import io.tandemlog.server.core.Lane;
+import io.tandemlog.server.session.LinkListener.Cause;
+import io.tandemlog.server.session.Outbox.Batch;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The life cycle of the session with one node. It has a link, a dial, or neither.
+ *
+ * <p>Messages are lost only in {@link #reset}, or in a link that then ends with a reset on both
+ * sides. A reset is posted to this node's loops at once. It is also stated in the next handshake,
+ * and both sides post another before they read the new link.
+ */
+final class PeerSession implements Dial.Outcome {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PeerSession.class);
+
+  /** A link that ends sooner counts as a failed dial, so that a flapping peer causes no storm. */
+  private static final long STABLE_LINK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  final int nodeId;
+  final OutboundLanes outbound;
+
+  private final SessionShard shard;
+  private final RedialTimer redialTimer;
+  private final long incarnation;
+  private long dialSequence;
+  private long peerIncarnation;
+  private long peerDialSequence;
+  private @Nullable Dial dial;
+  private @Nullable PeerLink link;
+  private @Nullable DirectLinkProbe directLinkProbe;
+  private long linkStartNanos;
+  private boolean hasLostMessages;
+  private boolean isRelayPreferred;
+  private String loggedDialFailure = "";
+
+  PeerSession(SessionShard shard, int nodeId) {
+    this.shard = shard;
+    this.nodeId = nodeId;
+    this.outbound = new OutboundLanes(shard);
+    this.redialTimer = new RedialTimer(shard.loop, this::startDial);
+    this.incarnation = shard.loop.getRandom().nextLong();
+  }
+
+  /** Returns whether the direct link is up, or has not failed yet. */
+  boolean isDirectlyReachable() {
+    return link == null ? !hasLostMessages : !link.isRelayed();
+  }
+
+  void enqueue(Batch batch) {
+    Lane lane = batch.outbox.lane;
+    if (!outbound.add(batch)) {
+      shard.counters.increment("session.hard_limit");
+      reset(
+          Cause.RESET_LOCALLY,
+          "lane " + lane + " exceeds " + shard.layer.settings.hardLimitBytes() + " unsent bytes");
+    } else if (link != null) {
+      link.onEnqueued(lane);
+    } else {
+      scheduleDial();
+    }
+  }
+
+  void onAddressChanged() {
+    redialTimer.resetBackoff();
+    isRelayPreferred = false;
+    scheduleDial();
+  }
+
+  /** Answers the peer's HELLO, which arrived on {@code connection}. */
+  void accept(Connection connection, PeerHandshake hello) {
+    boolean isStale =
+        hello.incarnation() == peerIncarnation && hello.dialSequence() <= peerDialSequence;
+    // When both sides have sent HELLO, the lower node id's connection is kept.
+    boolean isOwnDialPreferred =
+        dial != null && dial.hasSentHello() && shard.layer.identity.nodeId() < nodeId;
+    if (hello.dialSequence() == PeerHandshake.PROBE || isStale || isOwnDialPreferred) {
+      shard.counters.increment("session.dial_declined");
+      PeerFrames.send(connection, shard.loop.getAllocator(), PeerFrames.DECLINE, _ -> {});
+      connection.close();
+      return;
+    }
+    if (link != null) {
+      shard.counters.increment("session.link_replaced");
+      reset(Cause.CLOSED, "the peer opened a new connection");
+    }
+    cancelDial();
+    PeerFrames.send(
+        connection,
+        shard.loop.getAllocator(),
+        PeerFrames.ACCEPT,
+        createHandshake(dialSequence)::write);
+    establishLink(connection, hello);
+  }
+
+  /** Drops every unsent message, ends the link or the dial, and dials again after a backoff. */
+  void reset(Cause cause, String reason) {
+    // A HELLO that was sent before this loss does not state it, so its dial must not succeed.
+    cancelDial();
+    if (link != null) {
+      LOGGER.info("session with node {} ended: {}", nodeId, reason);
+      closeLink(link, cause);
+    }
+    outbound.dropAll();
+    hasLostMessages = true;
+    shard.postReset(nodeId);
+    redialTimer.recordFailure();
+    scheduleDial();
+  }
+
+  void dispose() {
+    reset(Cause.RESET_LOCALLY, "the node was removed, or this node is stopping");
+    redialTimer.cancel();
+  }
+
+  @Override
+  public void onAccepted(Connection connection, PeerHandshake answer) {
+    dial = null;
+    establishLink(connection, answer);
+  }
+
+  @Override
+  public void onDeclined() {
+    dial = null;
+    redialTimer.recordFailure();
+    scheduleDial();
+  }
+
+  @Override
+  public void onFailed(Cause cause, String reason) {
+    dial = null;
+    if (isRelayPreferred) {
+      shard.counters.increment("session.relayed_dial_failed");
+    } else {
+      shard.counters.increment("session.dial_failed");
+      shard.mailboxes.post(0, () -> shard.layer.links.markDisconnected(nodeId, cause));
+      if (!reason.equals(loggedDialFailure)) {
+        loggedDialFailure = reason;
+        LOGGER.info("dial to node {} failed: {}", nodeId, reason);
+      }
+    }
+    isRelayPreferred = !isRelayPreferred && shard.layer.settings.isRelayEnabled();
+    if (outbound.getQueuedBytes() > 0) {
+      reset(cause, reason);
+    } else {
+      redialTimer.recordFailure();
+      scheduleDial();
+    }
+  }
+
+  private void scheduleDial() {
+    boolean hasWaitingMessages = outbound.getQueuedBytes() > 0;
+    boolean mustReportLoss = hasLostMessages && shard.findAddress(nodeId) != null;
+    if (link == null && dial == null && (hasWaitingMessages || mustReportLoss)) {
+      redialTimer.schedule(hasWaitingMessages);
+    }
+  }
+
+  private void startDial() {
+    String address = shard.findAddress(nodeId);
+    if (address == null) {
+      shard.counters.increment("session.unknown_address");
+      reset(Cause.REFUSED, "its address is unknown");
+      return;
+    }
+    dial = new Dial(shard, createHandshake(++dialSequence), this);
+    if (isRelayPreferred) {
+      shard.relay.connect(nodeId, dial);
+    } else {
+      shard.loop.connect(address, dial);
+    }
+  }
+
+  private void cancelDial() {
+    redialTimer.cancel();
+    if (dial != null) {
+      dial.cancel();
+      dial = null;
+    }
+  }
+
+  private PeerHandshake createHandshake(long sequence) {
+    NodeIdentity identity = shard.layer.identity;
+    return new PeerHandshake(
+        identity.nodeId(),
+        nodeId,
+        incarnation,
+        sequence,
+        hasLostMessages,
+        shard.layer.settings.laneWindowBytes(),
+        identity.advertisedAddress());
+  }
+
+  private void establishLink(Connection connection, PeerHandshake peer) {
+    PeerLink newLink = new PeerLink(shard, this, connection);
+    link = newLink;
+    linkStartNanos = shard.loop.getNanos();
+    peerIncarnation = peer.incarnation();
+    peerDialSequence = peer.dialSequence();
+    loggedDialFailure = "";
+    shard.setAddress(nodeId, peer.advertisedAddress());
+    outbound.resetCredit(peer.laneWindowBytes());
+    newLink.start();
+    shard.mailboxes.post(
+        0,
+        () ->
+            shard.layer.links.markConnected(
+                nodeId,
+                peer.advertisedAddress(),
+                newLink.isRelayed(),
+                newLink.getSilenceDetector()));
+    if (hasLostMessages || peer.hasLostMessages()) {
+      hasLostMessages = false;
+      LOGGER.info("session with node {} resumed with {}", nodeId, connection.getRemoteAddress());
+      shard.postReset(nodeId);
+    }
+    if (newLink.isRelayed()) {
+      shard.counters.increment("session.relayed");
+      directLinkProbe =
+          new DirectLinkProbe(
+              shard, createHandshake(PeerHandshake.PROBE), this::returnToDirectLink);
+      directLinkProbe.scheduleProbe();
+    }
+  }
+
+  private void returnToDirectLink() {
+    shard.counters.increment("session.direct_link_healed");
+    reset(Cause.RESET_LOCALLY, "the direct link works again");
+  }
+
+  private void closeLink(PeerLink oldLink, Cause cause) {
+    link = null;
+    oldLink.close();
+    if (directLinkProbe != null) {
+      directLinkProbe.stop();
+      directLinkProbe = null;
+    }
+    if (shard.loop.getNanos() - linkStartNanos >= STABLE_LINK_NANOS) {
+      redialTimer.resetBackoff();
+    }
+    // After a close the direct dial goes first: its refusal is the evidence of a dead process.
+    isRelayPreferred = cause == Cause.TIMED_OUT && shard.layer.settings.isRelayEnabled();
+    shard.mailboxes.post(0, () -> shard.layer.links.markDisconnected(nodeId, cause));
+  }
+}

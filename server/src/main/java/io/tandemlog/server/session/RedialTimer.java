@@ -1,0 +1,60 @@
+package io.tandemlog.server.session;
+
+import io.tandemlog.protocol.transport.EventLoop;
+import java.util.concurrent.TimeUnit;
+
+/** Spaces a session's dials: exponential backoff with jitter, capped lower while messages wait. */
+final class RedialTimer {
+  private static final long FIRST_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+  private static final long MAX_DELAY_WITH_MESSAGES_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_DELAY_NANOS = TimeUnit.SECONDS.toNanos(20);
+  private static final long NOT_SCHEDULED = Long.MAX_VALUE;
+
+  private final EventLoop loop;
+  private final Runnable dial;
+  private long delayNanos;
+  private long lastFailureNanos;
+  private long deadlineNanos = NOT_SCHEDULED;
+  private double jitterFactor = 1;
+
+  RedialTimer(EventLoop loop, Runnable dial) {
+    this.loop = loop;
+    this.dial = dial;
+  }
+
+  void recordFailure() {
+    delayNanos = Math.clamp(delayNanos + delayNanos / 2, FIRST_DELAY_NANOS, MAX_DELAY_NANOS);
+    jitterFactor = loop.getRandom().nextDouble(0.5, 1);
+    lastFailureNanos = loop.getNanos();
+  }
+
+  void resetBackoff() {
+    delayNanos = 0;
+  }
+
+  /** Schedules a dial, unless an earlier one is scheduled. */
+  void schedule(boolean hasWaitingMessages) {
+    long cappedNanos =
+        hasWaitingMessages ? Math.min(delayNanos, MAX_DELAY_WITH_MESSAGES_NANOS) : delayNanos;
+    long nowNanos = loop.getNanos();
+    long dialNanos =
+        delayNanos == 0
+            ? nowNanos
+            : Math.max(nowNanos, lastFailureNanos + (long) (cappedNanos * jitterFactor));
+    if (dialNanos < deadlineNanos) {
+      deadlineNanos = dialNanos;
+      loop.schedule(
+          dialNanos - nowNanos,
+          () -> {
+            if (deadlineNanos == dialNanos) {
+              cancel();
+              dial.run();
+            }
+          });
+    }
+  }
+
+  void cancel() {
+    deadlineNanos = NOT_SCHEDULED;
+  }
+}

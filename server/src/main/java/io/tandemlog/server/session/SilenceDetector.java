@@ -1,0 +1,98 @@
+package io.tandemlog.server.session;
+
+import io.tandemlog.protocol.transport.EventLoop;
+
+/**
+ * Detects a link that has gone silent. A link in use is probed along with a message, which costs no
+ * packet. A quiet link is probed after the keepalive interval.
+ */
+final class SilenceDetector {
+  private static final long NEVER = Long.MIN_VALUE;
+
+  /** A link in use is probed after it has left messages unanswered for this part of the timeout. */
+  private static final int PROBE_DELAY_DIVISOR = 8;
+
+  private final EventLoop loop;
+  private final SessionSettings settings;
+  private final Runnable sendPing;
+  private final Runnable onTimeout;
+
+  /** Written on the link's loop, and also read by the control plane on loop 0. */
+  private volatile long lastHeardNanos;
+
+  private long firstUnansweredSendNanos = NEVER;
+  private long unansweredPingNanos = NEVER;
+  private boolean isStopped;
+
+  SilenceDetector(EventLoop loop, SessionSettings settings, Runnable sendPing, Runnable onTimeout) {
+    this.loop = loop;
+    this.settings = settings;
+    this.sendPing = sendPing;
+    this.onTimeout = onTimeout;
+  }
+
+  void start() {
+    recordReceive();
+    checkKeepalive();
+  }
+
+  void stop() {
+    isStopped = true;
+  }
+
+  long getLastHeardNanos() {
+    return lastHeardNanos;
+  }
+
+  void recordReceive() {
+    lastHeardNanos = loop.getNanos();
+    firstUnansweredSendNanos = NEVER;
+    unansweredPingNanos = NEVER;
+  }
+
+  void recordSend() {
+    if (firstUnansweredSendNanos == NEVER) {
+      firstUnansweredSendNanos = loop.getNanos();
+    } else if (loop.getNanos() - firstUnansweredSendNanos
+        > settings.silenceTimeout().toNanos() / PROBE_DELAY_DIVISOR) {
+      probe();
+    }
+  }
+
+  private void checkKeepalive() {
+    if (isStopped) {
+      return;
+    }
+    long intervalNanos = settings.keepaliveInterval().toNanos();
+    long remainingNanos = lastHeardNanos + intervalNanos - loop.getNanos();
+    if (remainingNanos <= 0) {
+      probe();
+      remainingNanos = intervalNanos;
+    }
+    // With jitter one side's PING usually arrives before the other side's is due.
+    loop.schedule(
+        remainingNanos + loop.getRandom().nextLong(intervalNanos / 8 + 1), this::checkKeepalive);
+  }
+
+  private void probe() {
+    if (unansweredPingNanos == NEVER) {
+      unansweredPingNanos = loop.getNanos();
+      sendPing.run();
+      awaitAnswer(unansweredPingNanos, 2);
+    }
+  }
+
+  /** Waits in steps, so that one long pause of this process cannot use up the whole timeout. */
+  private void awaitAnswer(long pingNanos, int remainingStepCount) {
+    if (isStopped || unansweredPingNanos != pingNanos) {
+      return;
+    }
+    if (remainingStepCount == 0) {
+      onTimeout.run();
+    } else {
+      loop.schedule(
+          settings.silenceTimeout().toNanos() / 2,
+          () -> awaitAnswer(pingNanos, remainingStepCount - 1));
+    }
+  }
+}
