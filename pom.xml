@@ -19,6 +19,7 @@
     <module>simulator</module>
     <module>bench</module>
     <module>cli</module>
+    <module>examples</module>
   </modules>
 
   <properties>

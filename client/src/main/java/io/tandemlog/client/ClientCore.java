@@ -43,7 +43,7 @@ final class ClientCore implements GatewayConnection.Listener {
         connectTimeoutNanos,
         () -> {
           // All waiters have the same timeout, so they expire in order.
-          if (connectWaiters.peek() == future) {
+          if (future.equals(connectWaiters.peek())) {
             connectWaiters.remove();
             ErrorDetail cause = gateway.getLastError();
             String message = "not connected after " + connectTimeoutNanos / 1_000_000 + " ms: ";

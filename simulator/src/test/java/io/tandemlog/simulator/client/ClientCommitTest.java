@@ -1,0 +1,264 @@
+package io.tandemlog.simulator.client;
+
+import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.tandemlog.client.CommitResult;
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.TandemException;
+import io.tandemlog.client.Transaction;
+import io.tandemlog.protocol.CommitStatus;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Transmissions are written "data:sequence<previous". */
+@SuppressWarnings("FutureReturnValueIgnored")
+class ClientCommitTest extends ScriptedClientFixture {
+  private static final Duration SHORT_TIMEOUT = Duration.ofMillis(500);
+
+  private final TandemClient client = connect(createBuilder());
+
+  private List<CompletableFuture<CommitResult>> commitAll(String... data) {
+    return Arrays.stream(data).map(text -> client.commit(createAppend("s", text).build())).toList();
+  }
+
+  @Test
+  void chainsOnlyTheOrderedTransactionsOfOneSender() {
+    commitAll("a", "b");
+    client.commit(createAppend("other", "c").build());
+    client.commit(createAppend("s", "d").ordered(false).build());
+    List<ReceivedCommit> sent = expectCommits("a:1<0", "b:2<1", "c:3<0", "d:4<0");
+    sent.get(0).answerCommitted(7);
+    runUntilQuiet();
+
+    commitAll("e");
+    ReceivedCommit last = expectCommits("e:5<2").getFirst();
+    assertThat(last.watermark()).isEqualTo(2);
+    assertThat(last.seenTimestamp()).isEqualTo(1007);
+    assertThat(last.submitMicros()).isGreaterThan(sent.get(3).submitMicros());
+  }
+
+  @Test
+  void resendsTheSameIdsInOrderAfterAReconnect() {
+    commitAll("a", "b", "c");
+    List<ReceivedCommit> sent = expectCommits("a:1<0", "b:2<1", "c:3<2");
+    cluster.getGateway().close();
+    assertThat(expectCommits("a:1<0", "b:2<1", "c:3<2"))
+        .map(ReceivedCommit::submitMicros)
+        .isEqualTo(sent.stream().map(ReceivedCommit::submitMicros).toList());
+  }
+
+  @Test
+  void renumbersAnAbortedChainInOrderWithADoublingWindow() {
+    commitAll("a", "b", "c", "d");
+    List<ReceivedCommit> sent = expectCommits("a:1<0", "b:2<1", "c:3<2", "d:4<3");
+    sent.subList(0, 3).forEach(commit -> commit.answerAborted(ErrorCode.ABORTED));
+    runUntilQuiet();
+    commitAll("e");
+    expectCommits();
+
+    sent.get(3).answerAborted(ErrorCode.ABORTED);
+    expectCommits("a:5<0").getFirst().answerCommitted(0);
+    expectCommits("b:6<0", "c:7<6").forEach(commit -> commit.answerCommitted(1));
+    expectCommits("d:8<0", "e:9<8");
+  }
+
+  @Test
+  void keepsOrderAroundAFinishedDuplicateInTheMiddleOfAChain() {
+    List<CompletableFuture<CommitResult>> results = commitAll("a", "b", "c");
+    List<ReceivedCommit> sent = expectCommits("a:1<0", "b:2<1", "c:3<2");
+    sent.get(0).answerAborted(ErrorCode.ABORTED);
+    sent.get(1).answerOffset(CommitStatus.DUPLICATE, 4);
+    sent.get(2).answer(CommitStatus.RESEND);
+
+    ReceivedCommit resent = expectCommits("c:3<1").getFirst();
+    assertThat(resent.watermark()).isEqualTo(1);
+    assertThat(await(results.get(1)).isDuplicate()).isTrue();
+    resent.answerAborted(ErrorCode.ABORTED);
+    expectCommits("a:4<0").getFirst().answerCommitted(5);
+    expectCommits("c:5<0");
+  }
+
+  @Test
+  void keepsATimedOutIdInItsChainAndBelowTheWatermark() {
+    Transaction first = createAppend("s", "a").build();
+    CompletableFuture<CommitResult> timedOut = client.commit(first, SHORT_TIMEOUT);
+    ReceivedCommit sent = expectCommits("a:1<0").getFirst();
+    assertThat(awaitError(timedOut).getCode()).isEqualTo(ErrorCode.TIMEOUT);
+    assertThat(awaitError(timedOut).isOutcomeKnown()).isFalse();
+
+    commitAll("b");
+    assertThat(expectCommits("b:2<1").getFirst().watermark()).isEqualTo(1);
+    CompletableFuture<CommitResult> retry = client.commit(first);
+    expectCommits();
+    sent.answerCommitted(3);
+    assertThat(await(retry).getOffsets()).containsExactly(3);
+    assertThat(await(client.commit(first)).getOffsets()).containsExactly(3);
+    expectCommits();
+  }
+
+  @Test
+  void retiresARefusedSequenceButNotBeforeItsSuccessorIsResolved() {
+    commitAll("a", "b");
+    List<ReceivedCommit> sent = expectCommits("a:1<0", "b:2<1");
+    sent.get(0).answerRefused(0);
+    sent.get(1).answer(CommitStatus.RESEND);
+    expectCommits("b:2<1").getFirst().answerRefused(0);
+    expectCommits("b:2<1").getFirst().answerAborted(ErrorCode.ABORTED);
+    assertThat(expectCommits("a:3<0").getFirst().watermark()).isEqualTo(3);
+  }
+
+  @Test
+  void reportsFailedAtTheDeadlineOnlyIfNoTransmissionWasForwarded() {
+    Set<String> forwarded = new HashSet<>();
+    cluster.commitHandler =
+        commit -> {
+          if (commit.data().equals("forwarded") && forwarded.add(commit.data())) {
+            commit.answer(CommitStatus.RESEND);
+          } else {
+            commit.answerRefused(0);
+          }
+        };
+    Transaction refused = createAppend("s1", "refused").build();
+    TandemException failure = awaitError(client.commit(refused, Duration.ofMillis(503)));
+    assertThat(failure.getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(failure.isOutcomeKnown()).isTrue();
+    assertThat(failure.isRetryable()).isTrue();
+    for (Transaction.Builder builder :
+        List.of(createAppend("s2", "forwarded"), createAppend("s3", "x").idempotencyKey("k"))) {
+      assertThat(awaitError(client.commit(builder.build(), SHORT_TIMEOUT)).isOutcomeKnown())
+          .isFalse();
+    }
+
+    cluster.commitHandler = commit -> commit.answerCommitted(9);
+    assertThat(await(client.commit(refused)).getOffset(0)).isEqualTo(9);
+  }
+
+  @Test
+  void sendsAConditionOnlyAfterItsPredecessorHasFinished() {
+    commitAll("a");
+    CompletableFuture<CommitResult> conditional =
+        client.commit(createAppend("s", "b").expectOffset(5).build());
+    commitAll("c");
+    expectCommits("a:1<0").getFirst().answerCommitted(0);
+
+    List<ReceivedCommit> sent = expectCommits("b:2<0", "c:3<2");
+    ErrorDetail detail =
+        new ErrorDetail(ErrorCode.CONDITION_FAILED, "is 1", "s", "expected_offset", 1);
+    sent.get(0).answer(CommitStatus.ABORTED, detail::write);
+    sent.get(1).answerAborted(ErrorCode.ABORTED);
+    expectCommits("c:4<0");
+    assertThat(awaitError(conditional))
+        .returns("s", TandemException::getStream)
+        .returns("expected_offset", TandemException::getCondition)
+        .returns(1L, TandemException::getActualValue)
+        .returns(true, TandemException::isOutcomeKnown)
+        .returns(false, TandemException::isRetryable);
+  }
+
+  @Test
+  void reportsTheOriginalResultOfAMismatchedKey() {
+    var result = client.commit(createAppend("s", "a").idempotencyKey("k").build());
+    expectCommits("a:1<0").getFirst().answerOffset(CommitStatus.KEY_MISMATCH, 4);
+    assertThat(awaitError(result).getCode()).isEqualTo(ErrorCode.KEY_MISMATCH);
+    assertThat(awaitError(result).getOriginalResult().getOffsets()).containsExactly(4);
+  }
+
+  @Test
+  void neverSendsAnExpiredTransactionAgain() {
+    Transaction transaction = createAppend("s", "a").build();
+    client.commit(transaction);
+    expectCommits("a:1<0").getFirst().answer(CommitStatus.EXPIRED);
+    runUntilQuiet();
+    TandemException error = awaitError(client.commit(transaction));
+    assertThat(error.getCode()).isEqualTo(ErrorCode.EXPIRED);
+    assertThat(error.isOutcomeKnown()).isFalse();
+    expectCommits();
+  }
+
+  @Test
+  void reportsFinishedSequencesAroundAStuckOne() {
+    List.of("a", "b", "c").forEach(name -> client.commit(createAppend(name, name).build()));
+    List<ReceivedCommit> sent = expectCommits("a:1<0", "b:2<0", "c:3<0");
+    sent.get(0).answerCommitted(0);
+    sent.get(2).answerCommitted(0);
+    scheduler.runFor(3 * SECOND);
+    sent.get(1).answerCommitted(0);
+    scheduler.runFor(3 * SECOND);
+    assertThat(cluster.finishedReports).containsExactly(new long[] {4, 2}, new long[] {4});
+  }
+
+  @Test
+  void staysWithinTheCommitWindowAndTheSubmissionBuffer() {
+    cluster.commitWindowBytes = 1000;
+    TandemClient small = connect(createBuilder().submissionBufferBytes(1500));
+    List.of("a", "b", "c").forEach(data -> small.commit(createAppend("s", data).build()));
+    Transaction extra = createAppend("s", "d").build();
+    assertThat(awaitError(small.commit(extra)).getCode()).isEqualTo(ErrorCode.OVERLOADED);
+    CompletableFuture<Void> writable = small.whenWritable();
+    List<ReceivedCommit> sent = expectCommits("a:1<0", "b:2<1");
+    assertThat(writable).isNotDone();
+
+    sent.getFirst().answerCommitted(0);
+    await(writable);
+    assertThat(small.commit(extra)).isNotDone();
+    expectCommits("c:3<2");
+  }
+
+  @Test
+  void distinguishesSentFromUnsentTransactionsOnClose() {
+    Transaction transaction = createAppend("s", "a").build();
+    var sent = client.commit(transaction);
+    var unsent = client.commit(createAppend("s", "b").expectOffset(1).build());
+    expectCommits("a:1<0");
+    client.close();
+    assertThat(awaitError(sent).isOutcomeKnown()).isFalse();
+    assertThat(awaitError(unsent).isOutcomeKnown()).isTrue();
+    assertThat(awaitError(commitAll("c").getFirst()).getCode()).isEqualTo(ErrorCode.CLIENT_CLOSED);
+    assertThat(awaitError(connect(createBuilder()).commit(transaction)).isOutcomeKnown()).isFalse();
+    expectCommits();
+    assertThat(clientProcess.getAllocator().getLiveBufferCount()).isZero();
+  }
+
+  @Test
+  void probesADeadPartitionWithoutAStormOrADelayToOthers() {
+    int waitingCount = 100_000;
+    Set<String> deadPrefixes = new HashSet<>(Set.of("1", "2"));
+    AtomicLong transmissionCount = new AtomicLong();
+    cluster.commitHandler =
+        commit -> {
+          transmissionCount.incrementAndGet();
+          if (deadPrefixes.contains(commit.data())) {
+            commit.answerRefused(Long.parseLong(commit.data()));
+          } else {
+            commit.answerCommitted(0);
+          }
+        };
+    CompletableFuture<Void> waiting =
+        CompletableFuture.allOf(
+            IntStream.range(0, waitingCount)
+                .mapToObj(i -> client.commit(createAppend("s" + i, "1").build()))
+                .toArray(CompletableFuture[]::new));
+    scheduler.runFor(SECOND);
+    transmissionCount.set(0);
+    var failingOver = client.commit(createAppend("other", "2").build());
+    scheduler.runFor(SECOND);
+    assertThat(transmissionCount.get()).isBetween(10L, 2500L);
+
+    deadPrefixes.remove("2");
+    assertThat(scheduler.runUntil(failingOver::isDone, 100 * MILLISECOND)).isTrue();
+    deadPrefixes.clear();
+    assertThat(scheduler.runUntil(waiting::isDone, 200 * MILLISECOND)).isTrue();
+    assertThat(waiting).isCompleted();
+  }
+}

@@ -1,0 +1,134 @@
+package io.tandemlog.simulator.client;
+
+import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.tandemlog.client.ClientStatistics;
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.TandemException;
+import io.tandemlog.protocol.CommitStatus;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.FrameType;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+
+class ClientConnectionTest extends ScriptedClientFixture {
+  private TandemClient connectToThreeNodes() {
+    if (nodes.size() == 1) {
+      startNode("n2", cluster);
+      startNode("n3", cluster);
+      cluster.addresses = List.copyOf(nodes.keySet());
+    }
+    return connect(createBuilder());
+  }
+
+  private void assertMovesWithin(TandemClient client, long timeoutNanos) {
+    String oldAddress = client.getGatewayAddress();
+    BooleanSupplier hasMoved =
+        () -> client.getGatewayAddress() != null && !client.getGatewayAddress().equals(oldAddress);
+    assertThat(scheduler.runUntil(hasMoved, timeoutNanos)).isTrue();
+    assertThat(network.getConnectedHosts(clientProcess.getHost())).hasSize(1);
+  }
+
+  @Test
+  void spreadsClientsThatKnowOneAddress() {
+    Map<String, Integer> counts = new TreeMap<>();
+    for (int i = 0; i < 90; i++) {
+      counts.merge(connectToThreeNodes().getGatewayAddress(), 1, Integer::sum);
+    }
+    assertThat(counts.values()).hasSize(3).allMatch(count -> count >= 15);
+    assertThat(network.getConnectedHosts(clientProcess.getHost())).hasSize(90);
+  }
+
+  @Test
+  void movesAtOnceWhenTheGatewayDies() {
+    TandemClient client = connectToThreeNodes();
+    nodes.get(client.getGatewayAddress()).crash();
+    assertMovesWithin(client, 30 * MILLISECOND);
+  }
+
+  @Test
+  void movesAtOnceOnGoAwayAndOnRequest() {
+    TandemClient client = connectToThreeNodes();
+    runUntilQuiet();
+    cluster.getGateway().send(FrameType.GOAWAY, body -> body.writeByte(0).writeByte(0));
+    assertMovesWithin(client, 30 * MILLISECOND);
+    client.reconnect();
+    assertMovesWithin(client, 30 * MILLISECOND);
+  }
+
+  @Test
+  void leavesASilentGatewayAfterAboutASecond() {
+    TandemClient client = connectToThreeNodes();
+    nodes.get(client.getGatewayAddress()).pause();
+    scheduler.runFor(700 * MILLISECOND);
+    assertThat(client.getStatistics().getCount(ClientStatistics.Counter.RECONNECTS)).isZero();
+    assertMovesWithin(client, 450 * MILLISECOND);
+  }
+
+  @Test
+  void doesNotCountItsOwnPausesAsSilence() {
+    TandemClient client = connectToThreeNodes();
+    clientProcess.pause();
+    scheduler.runFor(5 * SECOND);
+    clientProcess.resume();
+    client.setReading(false);
+    scheduler.runFor(20 * SECOND);
+    client.setReading(true);
+    scheduler.runFor(20 * SECOND);
+    assertThat(client.getStatistics().getCount(ClientStatistics.Counter.RECONNECTS)).isZero();
+  }
+
+  @Test
+  void refusesANodeOfAnotherCluster() {
+    TandemClient client = connect(createBuilder());
+    cluster.clusterId = FakeCluster.CLUSTER_ID + 1;
+    client.reconnect();
+    assertThat(awaitError(client.whenConnected()).getCode()).isEqualTo(ErrorCode.WRONG_CLUSTER);
+  }
+
+  @Test
+  void namesTheAddressWhenNoServerIsReachable() {
+    nodes.get("n1:7400").crash();
+    TandemClient client = createBuilder().build();
+    var commit = client.commit(createAppend("s", "a").build());
+    assertThat(awaitError(client.whenConnected())).hasMessageContaining("n1:7400");
+    assertThat(awaitError(client.stat("s"))).hasMessageContaining("n1:7400");
+    assertThat(awaitError(commit))
+        .hasMessageContaining("n1:7400")
+        .returns(true, TandemException::isOutcomeKnown);
+  }
+
+  @Test
+  void failsAtOnceWithAWrongSecret() {
+    cluster.secret = "expected";
+    TandemClient client = createBuilder().secret("other").build();
+    assertThat(awaitError(client.admin("status", "{}")).getCode())
+        .isEqualTo(ErrorCode.UNAUTHENTICATED);
+    assertThat(scheduler.getNanos()).isLessThan(100 * MILLISECOND);
+  }
+
+  @Test
+  void sendsOnlyAdminToAnUninitializedNode() {
+    cluster.clusterId = 0;
+    TandemClient client = createBuilder().build();
+    var unused = client.commit(createAppend("s", "a").build());
+    assertThat(await(client.admin("status", "{}"))).isEqualTo("{}");
+    assertThat(awaitError(client.whenConnected()).getCode()).isEqualTo(ErrorCode.NOT_INITIALIZED);
+    expectCommits();
+
+    cluster.clusterId = FakeCluster.CLUSTER_ID;
+    cluster.getGateway().send(FrameType.GOAWAY, body -> body.writeByte(0).writeByte(0));
+    expectCommits("a:1<0");
+  }
+
+  @Test
+  void reconnectsAndResendsAfterAMalformedResult() {
+    var unused = connect(createBuilder()).commit(createAppend("s", "a").build());
+    expectCommits("a:1<0").getFirst().answer(CommitStatus.COMMITTED);
+    expectCommits("a:1<0");
+  }
+}

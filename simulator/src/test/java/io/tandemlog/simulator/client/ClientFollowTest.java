@@ -1,0 +1,224 @@
+package io.tandemlog.simulator.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import io.tandemlog.client.Follow;
+import io.tandemlog.client.FollowHandler;
+import io.tandemlog.client.FollowOptions;
+import io.tandemlog.client.FollowSet;
+import io.tandemlog.client.Position;
+import io.tandemlog.client.StreamRecord;
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.TandemException;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.Limits;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Flow;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+@SuppressWarnings("FutureReturnValueIgnored")
+class ClientFollowTest extends ScriptedClientFixture {
+  private static final FollowOptions FROM_EARLIEST = FollowOptions.from(Position.earliest());
+
+  private final TandemClient client = connect(createBuilder().deliveryBudgetBytes(1 << 20));
+  private final List<String> events = new ArrayList<>();
+  private final FollowHandler recorder =
+      new FollowHandler() {
+        @Override
+        public void onRecord(StreamRecord record) {
+          events.add(record.getStream() + record.getOffset());
+        }
+
+        @Override
+        public void onOpened(String stream, long offset) {
+          events.add("opened " + offset);
+        }
+
+        @Override
+        public void onCaughtUp(String stream) {
+          events.add("caught up");
+        }
+
+        @Override
+        public void onError(String stream, TandemException error) {
+          events.add(error.getCode() + " " + error.getActualValue());
+        }
+      };
+
+  private void expectEvents(String... expected) {
+    runUntilQuiet();
+    assertThat(events).containsExactly(expected);
+    events.clear();
+  }
+
+  @Test
+  void reportsEachEventOnceAcrossReconnects() {
+    cluster.append("s", 3, 10);
+    client.follow("s", FollowOptions.from(Position.last(2)), recorder);
+    expectEvents("opened 1", "s1", "s2", "caught up");
+    cluster.getGateway().close();
+    cluster.append("s", 1, 10);
+    expectEvents("s3");
+    cluster.getGateway().endFollows("s", ErrorDetail.of(ErrorCode.UNAVAILABLE, "try again"));
+    cluster.append("s", 1, 10);
+    expectEvents("s4");
+    cluster.getGateway().endFollows("s", ErrorDetail.ofDeleted("s"));
+    expectEvents("STREAM_DELETED 0");
+    assertThat(cluster.getGateway().subscriptions).isEmpty();
+
+    client.commit(createAppend("s", "a").build());
+    assertThat(expectCommits("a:1<0").getFirst().seenTimestamp()).isEqualTo(2004);
+  }
+
+  @Test
+  void keepsTheResolvedOffsetOfATailFollow() {
+    cluster.append("s", 2, 10);
+    client.follow("s", FollowOptions.from(Position.tail()), recorder);
+    expectEvents("opened 2", "caught up");
+    cluster.getGateway().close();
+    cluster.append("s", 1, 10);
+    expectEvents("s2");
+  }
+
+  @Test
+  void endsAFollowOnATrimmedOffsetAGapOrAnInvalidName() {
+    cluster.append("s", 5, 10);
+    cluster.firstOffsets.put("s", 3L);
+    client.follow("s", 1, recorder);
+    expectEvents("OFFSET_TRIMMED 3");
+    client.follow("$reserved", 0, recorder);
+    expectEvents("INVALID_REQUEST 0");
+
+    client.follow("s", 5, recorder);
+    expectEvents("opened 5", "caught up");
+    cluster.getGateway().subscriptions.values().forEach(subscription -> subscription.offset++);
+    cluster.append("s", 2, 10);
+    expectEvents("MALFORMED_FRAME 0");
+  }
+
+  @Test
+  void fetchesNoMoreThanTheManualDemand() {
+    cluster.append("s", 100, 10);
+    Follow follow = client.follow("s", FROM_EARLIEST.withManualDemand(2), recorder);
+    expectEvents("opened 0", "s0", "s1");
+    client.reconnect();
+    expectEvents();
+    follow.request(1);
+    expectEvents("s2");
+    assertThat(cluster.sentRecordCount).isEqualTo(3);
+    assertThat(follow.getNextOffset()).isEqualTo(3);
+  }
+
+  @Test
+  void grantsAutomaticCreditInFewFrames() {
+    cluster.append("s", 100_000, 10);
+    Follow follow = client.follow("s", 0, _ -> {});
+    runUntil(() -> follow.getNextOffset() == 100_000);
+    assertThat(cluster.creditFrameCount).isLessThan(200);
+  }
+
+  @Test
+  void deliversRecordsThatExceedTheBudget() {
+    cluster.append("s", 3, Limits.MAX_RECORD_DATA_BYTES);
+    List<Integer> sizes = new ArrayList<>();
+    client.follow("s", 0, record -> sizes.add(record.getData().length));
+    runUntil(() -> sizes.size() == 3);
+    assertThat(sizes).containsOnly(Limits.MAX_RECORD_DATA_BYTES);
+  }
+
+  @Test
+  void endsOnlyTheFollowWhoseHandlerThrew() {
+    cluster.append("bad", 3, 10);
+    cluster.append("good", 3, 10);
+    FollowSet follows =
+        client.createFollowSet(
+            record -> {
+              recorder.onRecord(record);
+              if (record.getStream().equals("bad")) {
+                throw new IllegalStateException("scripted handler failure");
+              }
+            });
+    follows.add(List.of("bad", "good", "good"), FROM_EARLIEST);
+    runUntilQuiet();
+    assertThat(events).containsExactlyInAnyOrder("bad0", "good0", "good1", "good2");
+    assertThat(follows.getFollow("bad")).isNull();
+    follows.remove(List.of("good"));
+    runUntilQuiet();
+    assertThat(follows.size()).isZero();
+    assertThat(cluster.getGateway().subscriptions).isEmpty();
+  }
+
+  @Test
+  void turnsASubscribersDemandIntoCredit() {
+    cluster.append("s", 10, 10);
+    List<Flow.Subscription> subscriptions = new ArrayList<>();
+    Flow.Subscriber<StreamRecord> subscriber =
+        new Flow.Subscriber<>() {
+          @Override
+          public void onSubscribe(Flow.Subscription subscription) {
+            subscriptions.add(subscription);
+            subscription.request(2);
+          }
+
+          @Override
+          public void onNext(StreamRecord record) {
+            events.add(record.getData().length + " of " + record.getDataLength());
+          }
+
+          @Override
+          public void onError(Throwable error) {
+            events.add(error.getClass().getSimpleName());
+          }
+
+          @Override
+          public void onComplete() {
+            events.add("complete");
+          }
+        };
+    var publisher = client.createPublisher("s", FROM_EARLIEST.withHeadersOnly());
+    publisher.subscribe(subscriber);
+    expectEvents("0 of 10", "0 of 10");
+    subscriptions.getFirst().request(0);
+    expectEvents("IllegalArgumentException");
+    publisher.subscribe(subscriber);
+    expectEvents("0 of 10", "0 of 10");
+    cluster.getGateway().endFollows("s", ErrorDetail.ofDeleted("s"));
+    expectEvents("complete");
+  }
+
+  @Test
+  void readsExactlyTheSnapshotThroughAReconnect() {
+    List<String> streams = IntStream.range(0, 200).mapToObj(i -> "s" + i + "-").toList();
+    List<String> expected = new ArrayList<>();
+    for (int i = 0; i < streams.size(); i++) {
+      cluster.append(streams.get(i), i, 1000);
+      for (int offset = 2; offset < Math.min(i, 152); offset++) {
+        expected.add(streams.get(i) + offset);
+      }
+    }
+    var read = client.read(streams, Position.offset(2), 150, recorder::onRecord);
+    runUntil(() -> events.size() > 100);
+    streams.forEach(stream -> cluster.append(stream, 1, 10));
+    client.reconnect();
+
+    assertThat(await(read).recordCount()).isEqualTo(expected.size());
+    assertThat(events).isEqualTo(expected);
+    runUntilQuiet();
+    assertThat(cluster.getGateway().subscriptions).isEmpty();
+  }
+
+  @Test
+  void failsAReadOfATrimmedOffsetOrFromALostCluster() {
+    cluster.append("s", 100_000, 10);
+    cluster.firstOffsets.put("s", 3L);
+    assertThat(awaitError(client.readAll(List.of("s"), Position.offset(1))))
+        .hasMessageContaining("the first offset is 3");
+
+    var read = client.read(List.of("s"), Position.earliest(), Long.MAX_VALUE, recorder::onRecord);
+    runUntil(() -> !events.isEmpty());
+    nodes.get("n1:7400").crash();
+    assertThat(awaitError(read).getCode()).isEqualTo(ErrorCode.TIMEOUT);
+  }
+}

@@ -1,0 +1,159 @@
+package io.tandemlog.simulator.client;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.tandemlog.client.ClientStatistics;
+import io.tandemlog.client.CommitResult;
+import io.tandemlog.client.FollowOptions;
+import io.tandemlog.client.FollowSet;
+import io.tandemlog.client.Position;
+import io.tandemlog.client.RecordIterator;
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.Transaction;
+import io.tandemlog.protocol.ErrorDetail;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+import io.tandemlog.protocol.transport.netty.NettyEventLoop;
+import io.tandemlog.protocol.transport.netty.NettyListener;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+
+/** The client with its own threads and a real socket, against a fake gateway. */
+@Timeout(120)
+class ClientThreadingTest {
+  private static final FollowOptions FROM_EARLIEST = FollowOptions.from(Position.earliest());
+
+  private final FakeCluster cluster = new FakeCluster();
+  private final NettyEventLoop serverLoop =
+      NettyEventLoop.start("fake-gateway", Throwable::printStackTrace);
+  private final CompletableFuture<Void> unblocked = new CompletableFuture<>();
+  private TandemClient client;
+
+  @BeforeEach
+  void connect() throws IOException {
+    NettyListener listener =
+        NettyListener.bind(
+            List.of(serverLoop), new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    listener.startAccepting(_ -> cluster.accept(serverLoop));
+    client =
+        TandemClient.builder()
+            .servers("127.0.0.1:" + listener.getPort())
+            .deliveryBudgetBytes(1 << 20)
+            .submissionBufferBytes(1 << 20)
+            .connect();
+  }
+
+  @AfterEach
+  void close() {
+    unblocked.complete(null);
+    client.close();
+    serverLoop.close();
+  }
+
+  private void runOnServer(Runnable task) {
+    CompletableFuture.runAsync(task, serverLoop::execute).join();
+  }
+
+  private static List<String> createNames(int streamCount) {
+    return IntStream.range(0, streamCount).mapToObj(i -> "agent-" + i).toList();
+  }
+
+  @Test
+  void blockedHandlersHoldNoBudgetAndMissNoRecord() throws InterruptedException {
+    int blockedCount = 2000;
+    int recordsPerStream = 20;
+    List<String> streams = createNames(blockedCount);
+    runOnServer(() -> streams.forEach(stream -> cluster.append(stream, recordsPerStream, 1000)));
+    CountDownLatch blocked = new CountDownLatch(blockedCount);
+    CountDownLatch healthyRecords = new CountDownLatch(10_000);
+    CountDownLatch recordsInOrder = new CountDownLatch(blockedCount * recordsPerStream);
+    Map<String, AtomicLong> expectedOffsets = new ConcurrentHashMap<>();
+    FollowSet follows =
+        client.createFollowSet(
+            record -> {
+              if (record.getStream().equals("healthy")) {
+                healthyRecords.countDown();
+                return;
+              }
+              blocked.countDown();
+              unblocked.join();
+              if (expectedOffsets
+                  .computeIfAbsent(record.getStream(), _ -> new AtomicLong())
+                  .compareAndSet(record.getOffset(), record.getOffset() + 1)) {
+                recordsInOrder.countDown();
+              }
+            });
+    follows.add(streams, FROM_EARLIEST);
+    follows.add(List.of("healthy"), FROM_EARLIEST);
+    blocked.await();
+
+    runOnServer(() -> cluster.append("healthy", 10_000, 1000));
+    healthyRecords.await();
+    assertThat(client.getStatistics().getCount(ClientStatistics.Counter.REWINDS)).isPositive();
+    unblocked.complete(null);
+    recordsInOrder.await();
+  }
+
+  @Test
+  void aBlockedCompletionDelaysNoOtherCommit() throws InterruptedException {
+    CompletableFuture<String> threadName = new CompletableFuture<>();
+    var blockedCompletion =
+        client
+            .commit(Transaction.builder().append("s", "first").build())
+            .thenRun(
+                () -> {
+                  threadName.complete(Thread.currentThread().getName());
+                  unblocked.join();
+                });
+    runOnServer(
+        () -> {
+          cluster.commitHandler = commit -> commit.answerCommitted(commit.sequence());
+          cluster.commits.forEach(cluster.commitHandler);
+        });
+    assertThat(threadName.join()).isEqualTo("tandem-handler");
+
+    List<CompletableFuture<CommitResult>> results = new ArrayList<>();
+    for (int i = 0; i < 50_000; i++) {
+      results.add(client.commitWhenWritable(Transaction.builder().append("s", "next").build()));
+    }
+    assertThat(results.stream().map(result -> result.join().getOffset(0)).toList()).isSorted();
+    assertThat(blockedCompletion).isNotDone();
+  }
+
+  @Test
+  void anIteratorResumesAfterItStalledAndEndsOnDelete() throws InterruptedException {
+    runOnServer(() -> cluster.append("s", 5000, 1000));
+    RecordIterator records = client.createIterator("s", FROM_EARLIEST);
+    assertThat(records.next().getOffset()).isZero();
+    while (client.getStatistics().getCount(ClientStatistics.Counter.REWINDS) == 0) {
+      Thread.sleep(20);
+    }
+    for (int offset = 1; offset < 5000; offset++) {
+      assertThat(records.next().getOffset()).isEqualTo(offset);
+    }
+    assertThat(records.poll(Duration.ofMillis(10))).isNull();
+    runOnServer(() -> cluster.getGateway().endFollows("s", ErrorDetail.ofDeleted("s")));
+    assertThat(records.hasNext()).isFalse();
+  }
+
+  @Test
+  void closeWakesABlockedIterator() {
+    RecordIterator records = client.createIterator("s", FROM_EARLIEST);
+    var hasNext = CompletableFuture.supplyAsync(records::hasNext, Thread::startVirtualThread);
+    client.close();
+    assertThatThrownBy(hasNext::join).hasMessageContaining("CLIENT_CLOSED");
+  }
+}
