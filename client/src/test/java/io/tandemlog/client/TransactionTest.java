@@ -1,6 +1,7 @@
 package io.tandemlog.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.netty.buffer.ByteBufUtil;
 import io.tandemlog.protocol.Limits;
 import java.util.List;

@@ -1,6 +1,7 @@
 package io.tandemlog.examples;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tandemlog.client.CommitResult;
 import io.tandemlog.client.Follow;
 import io.tandemlog.client.FollowHandler;
@@ -13,7 +14,6 @@ import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ErrorCode;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-
 import java.util.function.UnaryOperator;
 
 /**

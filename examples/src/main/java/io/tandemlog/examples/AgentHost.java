@@ -3,9 +3,8 @@ package io.tandemlog.examples;
 import io.tandemlog.client.TandemClient;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
 
 /** Runs agents that reply with their input in upper case, until a successor has fenced them all. */
 public final class AgentHost {

@@ -1,6 +1,7 @@
 package io.tandemlog.examples;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tandemlog.bench.cluster.LocalCluster;
 import io.tandemlog.bench.cluster.LocalClusterOptions;
 import io.tandemlog.client.FollowOptions;
@@ -9,6 +10,7 @@ import io.tandemlog.client.RecordIterator;
 import io.tandemlog.client.StreamRecord;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,8 +23,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-
-import java.io.BufferedReader;
 
 /** Runs the example as real processes against a real cluster. */
 @Timeout(180)

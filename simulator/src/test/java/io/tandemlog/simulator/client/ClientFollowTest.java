@@ -1,6 +1,7 @@
 package io.tandemlog.simulator.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tandemlog.client.Follow;
 import io.tandemlog.client.FollowHandler;
 import io.tandemlog.client.FollowOptions;

@@ -1,7 +1,8 @@
 package io.tandemlog.simulator.client;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.tandemlog.client.ClientStatistics;
 import io.tandemlog.client.CommitResult;
 import io.tandemlog.client.FollowOptions;
@@ -11,7 +12,11 @@ import io.tandemlog.client.RecordIterator;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.transport.netty.NettyEventLoop;
+import io.tandemlog.protocol.transport.netty.NettyListener;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,11 +30,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-
-import io.tandemlog.protocol.transport.netty.NettyEventLoop;
-import io.tandemlog.protocol.transport.netty.NettyListener;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 
 /** The client with its own threads and a real socket, against a fake gateway. */
 @Timeout(120)

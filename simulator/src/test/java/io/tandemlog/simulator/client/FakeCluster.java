@@ -1,6 +1,7 @@
 package io.tandemlog.simulator.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.protocol.transport.EventLoop;
 import java.util.ArrayList;

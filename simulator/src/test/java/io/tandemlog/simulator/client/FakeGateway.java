@@ -1,6 +1,7 @@
 package io.tandemlog.simulator.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
@@ -152,7 +153,13 @@ final class FakeGateway implements ConnectionHandler {
   private void onHello(Hello hello) {
     if (hello.credential().equals(cluster.secret)) {
       new Welcome(
-              1, 0, cluster.clusterId, 1, getClusterMicros(), cluster.commitWindowBytes, cluster.addresses)
+              1,
+              0,
+              cluster.clusterId,
+              1,
+              getClusterMicros(),
+              cluster.commitWindowBytes,
+              cluster.addresses)
           .writeFrame(getOutput());
     } else {
       send(

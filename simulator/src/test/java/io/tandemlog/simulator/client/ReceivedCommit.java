@@ -1,6 +1,7 @@
 package io.tandemlog.simulator.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.CommitStatus;
 import io.tandemlog.protocol.ErrorCode;
@@ -55,7 +56,8 @@ record ReceivedCommit(
 
   /** Answers with the timestamp {@code 1000 + offset}. */
   void answerOffset(int status, long offset) {
-    answer(status, output -> Wire.writeVarints(output.writeLong(1000 + offset), new long[] {offset}));
+    answer(
+        status, output -> Wire.writeVarints(output.writeLong(1000 + offset), new long[] {offset}));
   }
 
   void answerAborted(ErrorCode code) {
