@@ -31,7 +31,10 @@ public interface ClusterView {
    */
   boolean isPeerAlive(int nodeId);
 
-  /** Tells {@code nodeId}, which sent a message for a partition not led here, what is known. */
+  /** Returns whether the node, a live replica peer, reports that its disk is nearly full. */
+default boolean isPeerDiskNearlyFull(int nodeId) { return false; }
+
+/** Tells {@code nodeId}, which sent a message for a partition not led here, what is known. */
   void reportMisrouted(int nodeId, int partitionId);
 
   void addListener(Listener listener);

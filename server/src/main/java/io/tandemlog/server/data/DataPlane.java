@@ -1,44 +1,82 @@
 package io.tandemlog.server.data;
 
+import io.tandemlog.protocol.Names;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.server.core.AdminService;
 import io.tandemlog.server.core.LoopContext;
 import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.server.gateway.Gateway;
+import io.tandemlog.server.partition.PartitionState;
+import io.tandemlog.server.partition.StateCodec;
+import io.tandemlog.server.partition.Transaction;
+import io.tandemlog.server.relay.UpstreamRequests;
 import io.tandemlog.server.replication.StateMachine;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The partitions and the gateway of one loop. Every method is called on that loop. */
-@SuppressWarnings("UnusedVariable")
 public final class DataPlane {
-  public DataPlane(NodeLoop loop, int loopCount, AdminService admin, DataSettings settings) {}
+  private final int loopCount;
+  private final DataSettings settings;
+  private final Gateway gateway;
+  private @Nullable PartitionHost partitions;
+
+  public DataPlane(NodeLoop loop, int loopCount, AdminService admin, DataSettings settings) {
+    this.loopCount = loopCount;
+    this.settings = settings;
+    gateway = new Gateway(loop, admin, settings.admissionBytes() / loopCount);
+  }
 
   /**
    * Starts to serve data, once the node belongs to a cluster and before any replica is opened.
    * Returns the factory for the state machines of this loop's partitions.
    */
   public StateMachine.Factory start(LoopContext context) {
-    throw new UnsupportedOperationException("not implemented");
+    gateway.start(context, new UpstreamRequests(context));
+    partitions = new PartitionHost(context, loopCount, settings);
+    partitions.start();
+    return partitions;
   }
 
   /** Takes over a client's connection after its HELLO was validated, and sends WELCOME. */
   public void acceptClient(Connection connection, byte[] identity) {
-    throw new UnsupportedOperationException("not implemented");
+    gateway.acceptClient(connection, identity);
   }
 
   /** Sends GOAWAY to every client. */
-  public void dismissClients(String reason) {}
+  public void dismissClients(String reason) {
+    gateway.dismissClients(reason);
+  }
 
   /** Returns the number of undecided transactions in a partition that has a replica here. */
   public int getInDoubtCount(int partitionId) {
-    return 0;
+    return (int) streamUnfinished(partitionId).filter(transaction -> !transaction.isDecided()).count();
+  }
+
+  /** Returns the number of transactions that are neither aborted nor settled in a partition. */
+  public int getUnfinishedCount(int partitionId) {
+    return (int) streamUnfinished(partitionId).count();
   }
 
   /** Returns how many records a partition has published since its replica here was opened. */
   public long getPublishedCount(int partitionId) {
-    return 0;
+    PartitionState state = findState(partitionId);
+    return state == null ? 0 : state.getPublishedCount();
   }
 
   /** Returns a hash of a partition's replicated state, equal on replicas at one applied index. */
   public long computeStateHash(int partitionId) {
-    return 0;
+    PartitionState state = findState(partitionId);
+    return state == null ? 0 : Names.hashName(StateCodec.encode(state));
+  }
+
+  private java.util.stream.Stream<Transaction> streamUnfinished(int partitionId) {
+    PartitionState state = findState(partitionId);
+    return (state == null ? List.<Transaction>of() : state.getTransactions().getUnfinished()).stream();
+  }
+
+  private @Nullable PartitionState findState(int partitionId) {
+    PartitionMachine machine = partitions == null ? null : partitions.find(partitionId);
+    return machine == null ? null : machine.state;
   }
 }

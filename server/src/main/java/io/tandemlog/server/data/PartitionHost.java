@@ -1,0 +1,170 @@
+package io.tandemlog.server.data;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.server.core.ClusterView;
+import io.tandemlog.server.core.DataMessages;
+import io.tandemlog.server.core.Lane;
+import io.tandemlog.server.core.LoopContext;
+import io.tandemlog.server.core.Messenger;
+import io.tandemlog.server.leader.FetchServer;
+import io.tandemlog.server.leader.PartitionLeader;
+import io.tandemlog.server.leader.Responder;
+import io.tandemlog.server.partition.PartitionState;
+import io.tandemlog.server.partition.StateCodec;
+import io.tandemlog.server.partition.StreamCache;
+import io.tandemlog.server.replication.Replica;
+import io.tandemlog.server.replication.StateMachine;
+import io.tandemlog.server.snapshot.PartitionExporter;
+import io.tandemlog.server.snapshot.PartitionImporter;
+import io.tandemlog.server.stream.StreamName;
+import io.tandemlog.server.transaction.LeaderSettings;
+import io.tandemlog.storage.KeyValueReader;
+import io.tandemlog.storage.SharedLog;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The partition replicas of one loop: creates them, and routes messages and events to them. */
+final class PartitionHost implements StateMachine.Factory, Messenger.Listener, ClusterView.Listener {
+  private static final int[] LEADER_MESSAGE_TYPES = {
+    DataMessages.PREPARE,
+    DataMessages.VOTE,
+    DataMessages.QUERY,
+    DataMessages.PUBLISHED,
+    DataMessages.SETTLED,
+    DataMessages.FINISH,
+    DataMessages.UNSUBSCRIBE,
+    DataMessages.SUBSCRIBE,
+    DataMessages.STAT,
+    DataMessages.STAT_AT,
+    DataMessages.TRIM,
+    DataMessages.DELETE,
+    DataMessages.LIST,
+    DataMessages.EXPLAIN,
+    DataMessages.RETENTION
+  };
+
+  final LoopContext context;
+  final LeaderSettings leaderSettings;
+  private final DataSettings settings;
+  private final int loopCount;
+  private final Int2ObjectLinkedOpenHashMap<PartitionMachine> machines = new Int2ObjectLinkedOpenHashMap<>();
+  private final FetchServer fetches;
+
+  PartitionHost(LoopContext context, int loopCount, DataSettings settings) {
+    this.context = context;
+    this.settings = settings;
+    this.loopCount = loopCount;
+    leaderSettings =
+        new LeaderSettings(
+            TimeUnit.MICROSECONDS.convert(settings.retryWindow()),
+            TimeUnit.MICROSECONDS.convert(settings.keyWindow()),
+            (int) Math.min(256 << 10, settings.admissionBytes() / 16),
+            settings.admissionBytes());
+    fetches = new FetchServer(context, this::onDamagedRecord);
+  }
+
+  void start() {
+    Messenger messenger = context.messenger();
+    for (int type : LEADER_MESSAGE_TYPES) {
+      messenger.register(type, (source, target, body) -> onLeaderMessage(type, source, target, body));
+    }
+    messenger.register(DataMessages.FETCH, this::onFetch);
+    messenger.addListener(this);
+    context.cluster().addListener(this);
+  }
+
+  @Nullable PartitionMachine find(int partitionId) {
+    return machines.get(partitionId);
+  }
+
+  void remove(PartitionMachine machine) {
+    machines.remove(machine.state.getPartitionId(), machine);
+  }
+
+  /** A partition may use twice its share, since load is uneven and a checkpoint covers them all. */
+  int getUnstoredEntryLimit() {
+    return 2 * getShare(settings.recentRecordCount());
+  }
+
+  @Override
+  public Function<Replica, StateMachine> load(int groupId, KeyValueReader store) {
+    StreamCache streams =
+        new StreamCache(groupId, context.loop(), context.store(), () -> getShare(settings.cachedStreamCount()));
+    PartitionState state = new PartitionState(groupId, streams);
+    StateCodec.restore(state, store);
+    return replica -> {
+      PartitionMachine machine = new PartitionMachine(this, replica, state);
+      machines.put(groupId, machine);
+      return machine;
+    };
+  }
+
+  @Override
+  public StateMachine.SnapshotExporter openExporter(int groupId, KeyValueReader store, SharedLog log) {
+    return new PartitionExporter(
+        groupId,
+        store,
+        log,
+        (partitionId, name, offset) -> context.loop().execute(() -> onDamagedRecord(partitionId, name, offset)));
+  }
+
+  @Override
+  public StateMachine.SnapshotImporter openImporter(int groupId) {
+    return new PartitionImporter(groupId);
+  }
+
+  @Override
+  public void onPeerReset(int nodeId) {
+    forEachLeader(leader -> leader.onPeerReset(nodeId));
+  }
+
+  @Override
+  public void onDrained(int nodeId, Lane lane) {
+    if (lane == Lane.DELIVERY) {
+      forEachLeader(leader -> leader.onDeliveryLaneDrained(nodeId));
+    }
+  }
+
+  @Override
+  public void onRouteReset(int partitionId) {
+    forEachLeader(leader -> leader.onRouteReset(partitionId));
+  }
+
+  private int getShare(int nodeBudget) {
+    return nodeBudget / (loopCount * Math.max(1, machines.size()));
+  }
+
+  private void forEachLeader(Consumer<PartitionLeader> action) {
+    for (PartitionMachine machine : machines.values()) {
+      if (machine.leader != null) {
+        action.accept(machine.leader);
+      }
+    }
+  }
+
+  private void onLeaderMessage(int messageType, int sourceNodeId, int partitionId, ByteBuf body) {
+    PartitionMachine machine = machines.get(partitionId);
+    if (machine != null && machine.leader != null) {
+      machine.leader.onMessage(messageType, sourceNodeId, body);
+    } else {
+      context.cluster().reportMisrouted(sourceNodeId, partitionId);
+    }
+  }
+
+  private void onFetch(int sourceNodeId, int partitionId, ByteBuf body) {
+    PartitionMachine machine = machines.get(partitionId);
+    if (machine != null) {
+      Responder responder = Responder.read(context.messenger(), sourceNodeId, partitionId, body);
+      fetches.onFetch(machine.state, responder, body);
+    } else {
+      context.cluster().reportMisrouted(sourceNodeId, partitionId);
+    }
+  }
+
+  private void onDamagedRecord(int partitionId, StreamName name, long offset) {
+    context.counters().increment("record.damaged");
+  }
+}

@@ -1,0 +1,233 @@
+package io.tandemlog.server.follow;
+
+import static java.util.Objects.requireNonNull;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.FrameType;
+import io.tandemlog.protocol.Limits;
+import io.tandemlog.protocol.MalformedFrameException;
+import io.tandemlog.protocol.Names;
+import io.tandemlog.protocol.StartKind;
+import io.tandemlog.protocol.StreamState;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.core.DataMessages;
+import io.tandemlog.server.relay.ClientOutput;
+import io.tandemlog.server.relay.UpstreamRequest;
+import io.tandemlog.server.stream.StoredRecord;
+import io.tandemlog.server.stream.StreamName;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The follows of one client connection, and the frames that concern them. */
+public final class ConnectionFollows {
+  private static final int HEADERS_ONLY_FLAG = 1;
+
+  private final FollowService service;
+  private final ClientOutput output;
+  private final Int2ObjectOpenHashMap<Follow> follows = new Int2ObjectOpenHashMap<>(2);
+
+  /** The request that resolves a follow's start, or fetches for it. */
+  private final Int2ObjectOpenHashMap<UpstreamRequest> requests = new Int2ObjectOpenHashMap<>(2);
+
+  final CatchUpScheduler.Queue catchUpQueue = new CatchUpScheduler.Queue(this);
+  private int deliveryCredit;
+
+  ConnectionFollows(FollowService service, ClientOutput output) {
+    this.service = service;
+    this.output = output;
+    output.setRoomListener(() -> service.catchUp.activate(catchUpQueue));
+  }
+
+  public void onOpen(ByteBuf body) {
+    int followId = Wire.readVarintAsInt(body);
+    StreamName name = StreamName.read(body);
+    Follow follow = new Follow(this, followId, (body.readByte() & HEADERS_ONLY_FLAG) != 0);
+    int startKind = body.readUnsignedByte();
+    long startValue = Wire.readVarint(body);
+    byte[] cursorName = Wire.readBytes(body);
+    follow.addCredit(Wire.readVarint(body), Wire.readVarint(body));
+    if (follows.containsKey(followId)) {
+      throw new MalformedFrameException("follow_id " + followId + " is in use");
+    }
+    ErrorDetail error = checkOpen(name, startKind, startValue, cursorName);
+    if (error != null) {
+      sendEnded(followId, error);
+      return;
+    }
+    follows.put(followId, follow);
+    service.attach(follow, name);
+    if (startKind == StartKind.OFFSET) {
+      follow.nextOffset = startValue;
+      advance(follow);
+    } else {
+      resolveStart(follow, startKind, startValue, new String(cursorName, UTF_8));
+    }
+  }
+
+  public void onCredit(ByteBuf body) {
+    Follow follow = follows.get(Wire.readVarintAsInt(body));
+    long records = Wire.readVarint(body);
+    long bytes = Wire.readVarint(body);
+    if (follow != null) {
+      follow.addCredit(records, bytes);
+      advance(follow);
+    }
+  }
+
+  public void onDeliveryCredit(ByteBuf body) {
+    deliveryCredit = Follow.addSaturating(deliveryCredit, Wire.readVarint(body));
+    service.catchUp.activate(catchUpQueue);
+  }
+
+  public void onClose(ByteBuf body) {
+    int followId = Wire.readVarintAsInt(body);
+    Follow follow = follows.remove(followId);
+    if (follow != null) {
+      release(follow);
+    }
+    sendEvent(FrameType.FOLLOW_CLOSED, followId);
+  }
+
+  public void closeAll() {
+    follows.values().forEach(this::release);
+    follows.clear();
+  }
+
+  /** Returns how many more record bytes the connection takes now. */
+  int getRoomBytes() {
+    return output.hasRoom() ? Math.max(deliveryCredit, 0) : 0;
+  }
+
+  boolean canDeliver(Follow follow) {
+    return follow.hasCredit() && getRoomBytes() > 0;
+  }
+
+  /** Delivers the stored record at {@code source}'s reader index, if the follow can take it now. */
+  void offerRecord(Follow follow, long offset, long timestamp, ByteBuf source, int length) {
+    if (offset != follow.nextOffset || follow.getPhase() == Follow.Phase.OPENING || !canDeliver(follow)) {
+      return;
+    }
+    int index = source.readerIndex();
+    int sentLength = length - (follow.isHeadersOnly ? StoredRecord.getDataLength(source, index) : 0);
+    ByteBuf frame = output.beginFrame(FrameType.RECORD);
+    Wire.writeVarint(frame, follow.id);
+    Wire.writeVarint(frame, offset);
+    frame.writeLong(timestamp);
+    frame.writeBytes(source, index + StoredRecord.CHECKSUM_BYTES, sentLength - StoredRecord.CHECKSUM_BYTES);
+    int cost = output.endFrame();
+    follow.nextOffset++;
+    follow.recordCredit--;
+    follow.byteCredit -= cost;
+    deliveryCredit -= cost;
+  }
+
+  /** Takes the next step that the follow's position, credit and stream call for. */
+  void advance(Follow follow) {
+    Subscription subscription = follow.subscription;
+    if (subscription == null
+        || subscription.tailOffset == Subscription.UNKNOWN_TAIL
+        || follow.nextOffset == Follow.UNRESOLVED) {
+      return;
+    }
+    if (follow.getPhase() == Follow.Phase.OPENING) {
+      follow.setPhase(Follow.Phase.IDLE);
+      ByteBuf frame = output.beginFrame(FrameType.FOLLOW_OPENED);
+      Wire.writeVarint(frame, follow.id);
+      Wire.writeVarint(frame, follow.nextOffset);
+      output.endFrame();
+    }
+    if (subscription.isDeleted) {
+      end(follow, ErrorDetail.ofDeleted(subscription.toString()));
+    } else if (follow.nextOffset < subscription.tailOffset) {
+      if (follow.getPhase() == Follow.Phase.IDLE && follow.hasCredit()) {
+        service.catchUp.enqueue(follow);
+      }
+    } else if (!follow.hasCaughtUp) {
+      follow.hasCaughtUp = true;
+      sendEvent(FrameType.FOLLOW_CAUGHT_UP, follow.id);
+    }
+  }
+
+  void end(Follow follow, ErrorDetail error) {
+    release(follow);
+    sendEnded(follow.id, error);
+  }
+
+  void submitRequest(Follow follow, UpstreamRequest request) {
+    requests.put(follow.id, request);
+    service.upstream.submit(request);
+  }
+
+  void completeRequest(Follow follow) {
+    requests.remove(follow.id);
+  }
+
+  private @Nullable ErrorDetail checkOpen(
+      StreamName name, int startKind, long startValue, byte[] cursorName) {
+    if (follows.size() >= Limits.MAX_FOLLOWS_PER_CONNECTION) {
+      int limit = Limits.MAX_FOLLOWS_PER_CONNECTION;
+      return ErrorDetail.ofLimit("the connection's follow count", follows.size() + 1L, limit);
+    }
+    if (startKind > StartKind.CURSOR || startValue < 0) {
+      String message = "invalid start_kind " + startKind + " or start_value " + startValue;
+      return ErrorDetail.of(ErrorCode.INVALID_REQUEST, message);
+    }
+    ErrorDetail error = Names.checkStreamName(name.getBytes());
+    return error == null && startKind == StartKind.CURSOR
+        ? Names.checkName("cursor name", cursorName)
+        : error;
+  }
+
+  private void resolveStart(Follow follow, int startKind, long startValue, String cursorName) {
+    Subscription subscription = requireNonNull(follow.subscription);
+    submitRequest(
+        follow,
+        new UpstreamRequest(subscription.partitionId, DataMessages.STAT) {
+          @Override
+          protected void writeBody(ByteBuf body) {
+            subscription.writeName(body);
+          }
+
+          @Override
+          protected void onResult(ByteBuf result) {
+            completeRequest(follow);
+            StreamState state = StreamState.read(result.skipBytes(Long.BYTES));
+            long offset = state.resolveStart(startKind, startValue, cursorName);
+            if (offset < 0) {
+              String message = "cursor \"" + cursorName + "\" is " + offset + ", which is no offset";
+              end(follow, ErrorDetail.of(ErrorCode.INVALID_REQUEST, message));
+              return;
+            }
+            follow.nextOffset = offset;
+            subscription.updateTail(state.nextOffset(), state.isDeleted());
+            advance(follow);
+          }
+        });
+  }
+
+  private void release(Follow follow) {
+    if (follow.getPhase() == Follow.Phase.ENDED) {
+      return;
+    }
+    UpstreamRequest request = requests.remove(follow.id);
+    if (request != null) {
+      service.upstream.cancel(request);
+    }
+    service.catchUp.cancel(follow, request);
+    service.detach(follow);
+  }
+
+  private void sendEnded(int followId, ErrorDetail error) {
+    ByteBuf frame = output.beginFrame(FrameType.FOLLOW_ENDED);
+    Wire.writeVarint(frame, followId);
+    error.write(frame);
+    output.endFrame();
+  }
+
+  private void sendEvent(int frameType, int followId) {
+    Wire.writeVarint(output.beginFrame(frameType), followId);
+    output.endFrame();
+  }
+}

@@ -1,0 +1,174 @@
+package io.tandemlog.server.follow;
+
+import static java.util.Objects.requireNonNull;
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.core.ClusterView;
+import io.tandemlog.server.core.DataMessages;
+import io.tandemlog.server.core.Lane;
+import io.tandemlog.server.core.LoopContext;
+import io.tandemlog.server.core.Messenger;
+import io.tandemlog.server.core.Targets;
+import io.tandemlog.server.relay.ClientOutput;
+import io.tandemlog.server.relay.UpstreamRequest;
+import io.tandemlog.server.relay.UpstreamRequests;
+import io.tandemlog.server.stream.StreamName;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One loop's subscriptions at partition leaders. A leader pushes every new record of a subscribed
+ * stream; a follow takes it if it is the next one and there is credit, and otherwise falls behind.
+ */
+public final class FollowService {
+  final LoopContext context;
+  final UpstreamRequests upstream;
+  final CatchUpScheduler catchUp;
+  private final Int2ObjectOpenHashMap<ObjectOpenHashSet<Subscription>> subscriptionsByPartition =
+      new Int2ObjectOpenHashMap<>();
+
+  public FollowService(LoopContext context, UpstreamRequests upstream) {
+    this.context = context;
+    this.upstream = upstream;
+    catchUp = new CatchUpScheduler(context);
+    Messenger messenger = context.messenger();
+    messenger.register(DataMessages.LIVE_RECORD, (source, _, body) -> onLiveRecord(source, body));
+    messenger.register(DataMessages.TAIL, (source, _, body) -> onTail(source, body));
+    messenger.register(DataMessages.FOLLOW_LAG_QUERY, (source, _, body) -> onLagQuery(source, body));
+  }
+
+  public ConnectionFollows createConnectionFollows(ClientOutput output) {
+    return new ConnectionFollows(this, output);
+  }
+
+  /** Subscribes again to all streams of a partition whose leader may have forgotten them. */
+  public void onRouteReset(int partitionId) {
+    Set<Subscription> subscriptions = subscriptionsByPartition.get(partitionId);
+    if (subscriptions != null) {
+      context.counters().increment("follow.resubscribed");
+      subscriptions.forEach(this::subscribe);
+    }
+  }
+
+  void attach(Follow follow, StreamName name) {
+    int partitionId = name.getPartition(context.cluster().getPartitionCount());
+    Subscription subscription = find(partitionId, name);
+    if (subscription == null) {
+      subscription = new Subscription(name, partitionId);
+      subscriptionsByPartition
+          .computeIfAbsent(partitionId, _ -> new ObjectOpenHashSet<>(2))
+          .add(subscription);
+      subscribe(subscription);
+    }
+    subscription.link(follow);
+  }
+
+  void detach(Follow follow) {
+    Subscription subscription = requireNonNull(follow.subscription);
+    subscription.unlink(follow);
+    if (subscription.firstFollow != null) {
+      return;
+    }
+    int partitionId = subscription.partitionId;
+    Set<Subscription> subscriptions = requireNonNull(subscriptionsByPartition.get(partitionId));
+    subscriptions.remove(subscription);
+    if (subscriptions.isEmpty()) {
+      subscriptionsByPartition.remove(partitionId);
+    }
+    if (subscription.subscribeRequest != null) {
+      upstream.cancel(subscription.subscribeRequest);
+    }
+    unsubscribe(context.cluster().getLeader(partitionId), partitionId, subscription);
+  }
+
+  private @Nullable Subscription find(int partitionId, StreamName name) {
+    ObjectOpenHashSet<Subscription> subscriptions = subscriptionsByPartition.get(partitionId);
+    return subscriptions == null ? null : subscriptions.get(name);
+  }
+
+  private void subscribe(Subscription subscription) {
+    if (subscription.subscribeRequest != null) {
+      return;
+    }
+    subscription.subscribeRequest =
+        new UpstreamRequest(subscription.partitionId, DataMessages.SUBSCRIBE) {
+          @Override
+          protected void writeBody(ByteBuf output) {
+            subscription.writeName(output);
+          }
+
+          @Override
+          protected void onResult(ByteBuf result) {
+            subscription.subscribeRequest = null;
+            subscription.updateTail(Wire.readVarint(result), result.readBoolean());
+            // Follows that were behind while the partition had no leader can fetch again.
+            subscription.advanceFollows();
+          }
+        };
+    upstream.submit(subscription.subscribeRequest);
+  }
+
+  private void unsubscribe(int nodeId, int partitionId, StreamName name) {
+    if (nodeId != ClusterView.NO_NODE) {
+      Messenger messenger = context.messenger();
+      ByteBuf output = messenger.begin(nodeId, Lane.DELIVERY, DataMessages.UNSUBSCRIBE, partitionId);
+      name.writeName(output.writeByte(context.loop().getIndex()));
+      messenger.end();
+    }
+  }
+
+  /** Reads a push's stream, and cancels the subscription at its source if it has ended here. */
+  private @Nullable Subscription readSubscription(int sourceNodeId, ByteBuf body) {
+    int partitionId = Wire.readVarintAsInt(body);
+    StreamName name = StreamName.read(body);
+    Subscription subscription = find(partitionId, name);
+    if (subscription == null) {
+      unsubscribe(sourceNodeId, partitionId, name);
+    }
+    return subscription;
+  }
+
+  private void onLiveRecord(int sourceNodeId, ByteBuf body) {
+    Subscription subscription = readSubscription(sourceNodeId, body);
+    if (subscription == null) {
+      return;
+    }
+    long offset = Wire.readVarint(body);
+    long timestamp = body.readLong();
+    for (Follow follow = subscription.firstFollow; follow != null; follow = follow.next) {
+      follow.owner.offerRecord(follow, offset, timestamp, body, body.readableBytes());
+    }
+    subscription.updateTail(offset + 1, false);
+  }
+
+  private void onTail(int sourceNodeId, ByteBuf body) {
+    Subscription subscription = readSubscription(sourceNodeId, body);
+    if (subscription != null) {
+      subscription.updateTail(Wire.readVarint(body), body.readBoolean());
+    }
+  }
+
+  private void onLagQuery(int sourceNodeId, ByteBuf body) {
+    Subscription subscription = find(Wire.readVarintAsInt(body), StreamName.read(body));
+    int followCount = 0;
+    int stalledCount = 0;
+    long lowestOffset = Long.MAX_VALUE;
+    Follow follow = subscription == null ? null : subscription.firstFollow;
+    for (; follow != null; follow = follow.next) {
+      followCount++;
+      stalledCount += follow.owner.canDeliver(follow) ? 0 : 1;
+      if (follow.nextOffset != Follow.UNRESOLVED) {
+        lowestOffset = Math.min(lowestOffset, follow.nextOffset);
+      }
+    }
+    int target = Targets.ofLoop(body.readByte());
+    Messenger messenger = context.messenger();
+    ByteBuf output = messenger.begin(sourceNodeId, Lane.DELIVERY, DataMessages.FOLLOW_LAG_REPORT, target);
+    Wire.writeVarint(output.writeLong(body.readLong()), followCount);
+    Wire.writeVarint(output, stalledCount);
+    Wire.writeVarint(output, lowestOffset);
+    messenger.end();
+  }
+}

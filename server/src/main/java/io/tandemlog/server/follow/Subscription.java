@@ -1,0 +1,62 @@
+package io.tandemlog.server.follow;
+
+import io.tandemlog.server.relay.UpstreamRequest;
+import io.tandemlog.server.stream.StreamName;
+import org.jspecify.annotations.Nullable;
+
+/** One loop's interest in a stream, shared by all its follows of that stream. */
+final class Subscription extends StreamName {
+  static final long UNKNOWN_TAIL = -1;
+
+  final int partitionId;
+  long tailOffset = UNKNOWN_TAIL;
+  boolean isDeleted;
+  @Nullable Follow firstFollow;
+  @Nullable UpstreamRequest subscribeRequest;
+
+  Subscription(StreamName name, int partitionId) {
+    super(name);
+    this.partitionId = partitionId;
+  }
+
+  void link(Follow follow) {
+    follow.subscription = this;
+    follow.next = firstFollow;
+    if (firstFollow != null) {
+      firstFollow.previous = follow;
+    }
+    firstFollow = follow;
+  }
+
+  void unlink(Follow follow) {
+    if (follow.previous == null) {
+      firstFollow = follow.next;
+    } else {
+      follow.previous.next = follow.next;
+    }
+    if (follow.next != null) {
+      follow.next.previous = follow.previous;
+    }
+    follow.subscription = null;
+    follow.previous = null;
+    follow.next = null;
+  }
+
+  /** Records what a replica reported, and lets every follow act on a change. */
+  void updateTail(long nextOffset, boolean isNowDeleted) {
+    if (nextOffset > tailOffset || (isNowDeleted && !isDeleted)) {
+      tailOffset = Math.max(tailOffset, nextOffset);
+      isDeleted |= isNowDeleted;
+      advanceFollows();
+    }
+  }
+
+  void advanceFollows() {
+    Follow follow = firstFollow;
+    while (follow != null) {
+      Follow next = follow.next; // A follow that ends unlinks itself.
+      follow.owner.advance(follow);
+      follow = next;
+    }
+  }
+}

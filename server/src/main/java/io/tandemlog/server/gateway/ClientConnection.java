@@ -1,0 +1,137 @@
+package io.tandemlog.server.gateway;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.FrameType;
+import io.tandemlog.protocol.MalformedFrameException;
+import io.tandemlog.protocol.Welcome;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.protocol.transport.Connection;
+import io.tandemlog.protocol.transport.ConnectionHandler;
+import io.tandemlog.server.follow.ConnectionFollows;
+import io.tandemlog.server.relay.ClientOutput;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One client's connection: dispatches its frames to its commits, follows and requests. */
+final class ClientConnection implements ConnectionHandler {
+  private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  final long clientId;
+  final ClientOutput output;
+  private final Gateway gateway;
+  private final Connection connection;
+  private final ConnectionRequests requests;
+
+  // Both are null if the node belonged to no cluster when the client connected.
+  final @Nullable ConnectionCommits commits;
+  private final @Nullable ConnectionFollows follows;
+
+  private long lastHeardNanos;
+  private boolean isClosed;
+
+  ClientConnection(Gateway gateway, Connection connection, long clientId) {
+    this.gateway = gateway;
+    this.connection = connection;
+    this.clientId = clientId;
+    GatewayServices services = gateway.services;
+    output = new ClientOutput(gateway.loop, connection);
+    requests = new ConnectionRequests(gateway.loop, output, gateway.admin, services);
+    commits =
+        services == null ? null : new ConnectionCommits(services.context(), output, gateway.budget, clientId);
+    follows = services == null ? null : services.follows().createConnectionFollows(output);
+    lastHeardNanos = gateway.loop.getNanos();
+  }
+
+  @Override
+  public void onOpen(Connection opened) {}
+
+  @Override
+  public void onFrame(int frameType, ByteBuf body) {
+    lastHeardNanos = gateway.loop.getNanos();
+    if (frameType == FrameType.PING) {
+      output.beginFrame(FrameType.PONG).writeLong(gateway.getClusterMicros());
+      output.endFrame();
+    } else if (frameType >= FrameType.STAT) {
+      requests.onRequest(frameType, body);
+    } else if (commits == null || follows == null) {
+      onFrameWithoutCluster(frameType);
+    } else {
+      switch (frameType) {
+        case FrameType.COMMIT -> commits.onCommit(body);
+        case FrameType.FINISHED -> commits.onFinished(body);
+        case FrameType.FOLLOW_OPEN -> follows.onOpen(body);
+        case FrameType.FOLLOW_CREDIT -> follows.onCredit(body);
+        case FrameType.FOLLOW_CLOSE -> follows.onClose(body);
+        case FrameType.DELIVERY_CREDIT -> follows.onDeliveryCredit(body);
+        default -> throw new MalformedFrameException("unknown frame type " + frameType);
+      }
+    }
+  }
+
+  @Override
+  public void onMalformedFrame(String description) {
+    closeWithError(ErrorDetail.of(ErrorCode.MALFORMED_FRAME, description));
+  }
+
+  @Override
+  public void onWritable() {
+    output.onWritable();
+  }
+
+  @Override
+  public void onClosed(String reason) {
+    releaseState();
+  }
+
+  void onTick(long nowNanos) {
+    if (nowNanos - lastHeardNanos > IDLE_TIMEOUT_NANOS) {
+      close();
+      return;
+    }
+    requests.onTick(nowNanos);
+    if (commits != null) {
+      commits.onTick(nowNanos);
+    }
+  }
+
+  void sendGoAway(String reason, List<String> addresses) {
+    ByteBuf frame = output.beginFrame(FrameType.GOAWAY);
+    Wire.writeString(frame, reason);
+    Welcome.writeAddresses(frame, addresses);
+    output.endFrame();
+  }
+
+  void closeWithError(ErrorDetail error) {
+    error.write(output.beginFrame(FrameType.CONNECTION_ERROR));
+    output.endFrame();
+    close();
+  }
+
+  private void onFrameWithoutCluster(int frameType) {
+    if (frameType != FrameType.DELIVERY_CREDIT && frameType != FrameType.FINISHED) {
+      closeWithError(Gateway.NOT_INITIALIZED);
+    }
+  }
+
+  private void close() {
+    output.flush();
+    connection.close();
+    releaseState();
+  }
+
+  private void releaseState() {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    gateway.remove(this);
+    requests.close();
+    if (commits != null && follows != null) {
+      commits.close();
+      follows.closeAll();
+    }
+  }
+}

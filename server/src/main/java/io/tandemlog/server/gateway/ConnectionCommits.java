@@ -1,0 +1,219 @@
+package io.tandemlog.server.gateway;
+
+import static java.util.Objects.requireNonNull;
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.CommitStatus;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.FrameType;
+import io.tandemlog.protocol.Limits;
+import io.tandemlog.protocol.MalformedFrameException;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.core.ClusterView;
+import io.tandemlog.server.core.DataMessages;
+import io.tandemlog.server.core.Lane;
+import io.tandemlog.server.core.LoopContext;
+import io.tandemlog.server.core.Messenger;
+import io.tandemlog.server.operation.Operation;
+import io.tandemlog.server.operation.TransactionId;
+import io.tandemlog.server.relay.ClientOutput;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Scatters one connection's transactions to their partitions, and relays the results. It keeps no
+ * payload: when a message may have been lost, it asks the client to send the transaction again.
+ */
+final class ConnectionCommits {
+  /** A safety net behind route resets. It also frees the window from transactions in doubt. */
+  private static final long RESEND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private static final long FINISH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long ACTIVE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final LoopContext context;
+  private final ClientOutput output;
+  private final CommitBudget budget;
+  private final long clientId;
+  private final Long2ObjectLinkedOpenHashMap<InFlight> inFlight = new Long2ObjectLinkedOpenHashMap<>(2);
+  private final BitSet touchedPartitions = new BitSet();
+  private Operation.@Nullable Finish unforwardedFinish;
+  private long highestSequence;
+  private long inFlightBytes;
+  private long grantedWindowBytes;
+  private long activeUntilNanos;
+  private long nextFinishNanos;
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record InFlight(long sequence, int chargedBytes, int[] partitions, long startNanos) {}
+
+  ConnectionCommits(LoopContext context, ClientOutput output, CommitBudget budget, long clientId) {
+    this.context = context;
+    this.output = output;
+    this.budget = budget;
+    this.clientId = clientId;
+    grantedWindowBytes = budget.getWindowBytes();
+    activeUntilNanos = context.loop().getNanos();
+    nextFinishNanos = activeUntilNanos;
+  }
+
+  void onCommit(ByteBuf body) {
+    int chargedBytes = body.readableBytes() + Limits.COMMIT_OVERHEAD_BYTES;
+    long sequence = Wire.readVarint(body);
+    if (inFlight.containsKey(sequence)) {
+      throw new MalformedFrameException("sequence " + sequence + " has an unanswered transmission");
+    }
+    long nowNanos = context.loop().getNanos();
+    activeUntilNanos = nowNanos + ACTIVE_NANOS;
+    try {
+      TransactionId id = new TransactionId(clientId, sequence);
+      CommitFrame frame = new CommitFrame(id, body, context.cluster().getPartitionCount());
+      int[] partitions = frame.listPartitions();
+      InvalidRequestException.throwIfPresent(findRefusal(partitions));
+      inFlight.put(sequence, new InFlight(sequence, chargedBytes, partitions, nowNanos));
+      charge(chargedBytes);
+      highestSequence = Math.max(highestSequence, sequence);
+      scatter(frame, partitions);
+    } catch (InvalidRequestException e) {
+      context.counters().increment("commit.refused_by_gateway." + e.getError().code());
+      e.getError().write(beginResult(sequence).writeByte(CommitStatus.REFUSED));
+      output.endFrame();
+    }
+  }
+
+  /** Relays a coordinator's result, whose {@code body} starts at the sequence. */
+  void onResult(ByteBuf body) {
+    long sequence = Wire.readVarint(body);
+    InFlight transaction = inFlight.remove(sequence);
+    if (transaction != null) {
+      charge(-transaction.chargedBytes);
+      beginResult(sequence).writeBytes(body);
+      output.endFrame();
+    }
+  }
+
+  void onFinished(ByteBuf body) {
+    Operation.Finish finish = Operation.Finish.read(clientId, body);
+    if (finish.exceptions().length > Limits.MAX_FINISHED_EXCEPTIONS) {
+      throw new MalformedFrameException(
+          finish.exceptions().length + " exceptions exceed the limit of " + Limits.MAX_FINISHED_EXCEPTIONS);
+    }
+    unforwardedFinish = finish;
+  }
+
+  void onRouteReset(int partitionId) {
+    List<InFlight> affected = new ArrayList<>();
+    for (InFlight transaction : inFlight.values()) {
+      for (int touched : transaction.partitions) {
+        if (touched == partitionId) {
+          affected.add(transaction);
+        }
+      }
+    }
+    affected.forEach(transaction -> requestResend(transaction, "commit.resend_after_route_reset"));
+  }
+
+  boolean isActive(long nowNanos) {
+    return !inFlight.isEmpty() || nowNanos - activeUntilNanos < 0;
+  }
+
+  /** Runs timeouts, and tells the client of a new window. */
+  void onTick(long nowNanos) {
+    while (!inFlight.isEmpty()) {
+      InFlight oldest = requireNonNull(inFlight.get(inFlight.firstLongKey()));
+      if (nowNanos - oldest.startNanos < RESEND_TIMEOUT_NANOS) {
+        break;
+      }
+      requestResend(oldest, "commit.resend_after_timeout");
+    }
+    if (nowNanos - nextFinishNanos >= 0) {
+      forwardFinish();
+    }
+    long windowBytes = budget.getWindowBytes();
+    if (isActive(nowNanos) && Math.abs(windowBytes - grantedWindowBytes) > grantedWindowBytes / 8) {
+      grantedWindowBytes = windowBytes;
+      Wire.writeVarint(output.beginFrame(FrameType.COMMIT_WINDOW), windowBytes);
+      output.endFrame();
+    }
+  }
+
+  void close() {
+    charge(-inFlightBytes);
+    inFlight.clear();
+    forwardFinish();
+  }
+
+  private @Nullable ErrorDetail findRefusal(int[] partitions) {
+    ClusterView cluster = context.cluster();
+    if (!cluster.isAcceptingWrites()) {
+      String message = "node " + cluster.getLocalNodeId() + " is cut off from the cluster or stopping";
+      return new ErrorDetail(ErrorCode.UNAVAILABLE, message, "", "", -1);
+    }
+    for (int partitionId : partitions) {
+      if (cluster.getLeader(partitionId) == ClusterView.NO_NODE) {
+        String message = "partition " + partitionId + " has no reachable leader";
+        return new ErrorDetail(ErrorCode.UNAVAILABLE, message, "", "", partitionId);
+      }
+    }
+    if (!budget.admits(inFlightBytes)) {
+      String message = "node " + cluster.getLocalNodeId() + " has too many transactions in flight";
+      return new ErrorDetail(ErrorCode.OVERLOADED, message, "", "", -1);
+    }
+    return null;
+  }
+
+  private void scatter(CommitFrame frame, int[] partitions) {
+    Messenger messenger = context.messenger();
+    for (int partitionId : partitions) {
+      int nodeId = context.cluster().getLeader(partitionId);
+      ByteBuf message = messenger.begin(nodeId, Lane.COMMIT, DataMessages.PREPARE, partitionId);
+      frame.writePrepare(message.writeByte(context.loop().getIndex()), partitionId, partitions);
+      messenger.end();
+      touchedPartitions.set(partitionId);
+    }
+  }
+
+  /** Lets the touched partitions forget. If this is lost, their horizon does so later. */
+  private void forwardFinish() {
+    Operation.Finish finish = unforwardedFinish;
+    if (finish == null) {
+      return;
+    }
+    unforwardedFinish = null;
+    nextFinishNanos = context.loop().getNanos() + FINISH_INTERVAL_NANOS;
+    Messenger messenger = context.messenger();
+    for (int partitionId : touchedPartitions.stream().toArray()) {
+      int nodeId = context.cluster().getLeader(partitionId);
+      if (nodeId != ClusterView.NO_NODE) {
+        finish.write(messenger.begin(nodeId, Lane.COMMIT, DataMessages.FINISH, partitionId), 0);
+        messenger.end();
+      }
+    }
+    if (finish.exceptions().length == 0 && finish.bound() > highestSequence) {
+      touchedPartitions.clear();
+    }
+  }
+
+  private void requestResend(InFlight transaction, String counterName) {
+    context.counters().increment(counterName);
+    inFlight.remove(transaction.sequence);
+    charge(-transaction.chargedBytes);
+    beginResult(transaction.sequence).writeByte(CommitStatus.RESEND);
+    output.endFrame();
+  }
+
+  private void charge(long bytes) {
+    inFlightBytes += bytes;
+    budget.add(bytes);
+  }
+
+  private ByteBuf beginResult(long sequence) {
+    ByteBuf frame = output.beginFrame(FrameType.COMMIT_RESULT);
+    Wire.writeVarint(frame, sequence);
+    return frame;
+  }
+}

@@ -1,0 +1,152 @@
+package io.tandemlog.server.gateway;
+
+import static java.util.Objects.requireNonNull;
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.FrameType;
+import io.tandemlog.protocol.Limits;
+import io.tandemlog.protocol.MalformedFrameException;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.core.AdminService;
+import io.tandemlog.server.core.DataMessages;
+import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.server.relay.ClientOutput;
+import io.tandemlog.server.stream.StreamName;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+import static io.tandemlog.server.gateway.InvalidRequestException.readStreamName;
+
+/** The requests of one connection: the frames that a RESPONSE answers. */
+final class ConnectionRequests {
+  /** A request that no partition has answered for this long fails, and the client may repeat it. */
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private static final int MAX_STREAMS_IN_REQUESTS = 4 * Limits.MAX_STAT_STREAMS;
+
+  private final NodeLoop loop;
+  private final ClientOutput output;
+  private final AdminService admin;
+  private final @Nullable GatewayServices services;
+  private final ObjectLinkedOpenHashSet<ClientRequest> requests = new ObjectLinkedOpenHashSet<>(2);
+  private int streamCount;
+
+  /** {@code services} is null on a node that belongs to no cluster, which serves only ADMIN. */
+  ConnectionRequests(
+      NodeLoop loop, ClientOutput output, AdminService admin, @Nullable GatewayServices services) {
+    this.loop = loop;
+    this.output = output;
+    this.admin = admin;
+    this.services = services;
+  }
+
+  void onRequest(int frameType, ByteBuf body) {
+    ClientRequest request = new ClientRequest(this, Wire.readVarint(body), loop.getNanos());
+    requests.add(request);
+    try {
+      if (requests.size() > Limits.MAX_REQUESTS_PER_CONNECTION || streamCount > MAX_STREAMS_IN_REQUESTS) {
+        String message = "the connection has too many unanswered requests";
+        request.fail(ErrorDetail.of(ErrorCode.OVERLOADED, message));
+      } else if (frameType == FrameType.ADMIN) {
+        executeAdmin(request, Wire.readString(body), Wire.readString(body));
+      } else {
+        execute(request, frameType, body, requireServices());
+      }
+    } catch (InvalidRequestException e) {
+      request.fail(e.getError());
+    }
+    streamCount += request.getWeight();
+  }
+
+  void onTick(long nowNanos) {
+    for (ClientRequest request : requests.isEmpty() ? List.<ClientRequest>of() : List.copyOf(requests)) {
+      int partitionId = request.findUnansweredPartition();
+      if (partitionId >= 0 && nowNanos - request.getProgressNanos() > TIMEOUT_NANOS) {
+        String message =
+            "partition " + partitionId + " has no leader, or a transaction on the stream is in doubt";
+        request.fail(new ErrorDetail(ErrorCode.UNAVAILABLE, message, "", "", partitionId));
+      }
+    }
+  }
+
+  void close() {
+    List.copyOf(requests).forEach(ClientRequest::cancel);
+  }
+
+  GatewayServices getServices() {
+    return requireNonNull(services);
+  }
+
+  void remove(ClientRequest request) {
+    requests.remove(request);
+    streamCount -= request.getWeight();
+  }
+
+  void sendResponse(long requestId, boolean isError, Consumer<ByteBuf> writer) {
+    ByteBuf frame = output.beginFrame(FrameType.RESPONSE);
+    Wire.writeVarint(frame, requestId);
+    writer.accept(frame.writeBoolean(isError));
+    output.endFrame();
+  }
+
+  private GatewayServices requireServices() throws InvalidRequestException {
+    if (services == null) {
+      throw new InvalidRequestException(Gateway.NOT_INITIALIZED);
+    }
+    return services;
+  }
+
+  private static void execute(ClientRequest request, int frameType, ByteBuf body, GatewayServices services)
+      throws InvalidRequestException {
+    Consumer<ByteBuf> relayResult = result -> request.succeed(frame -> frame.writeBytes(result));
+    switch (frameType) {
+      case FrameType.STAT -> new StatRequest(request, services, body).start();
+      case FrameType.LIST_STREAMS -> new ListRequest(request, services, body).start();
+      case FrameType.EXPLAIN -> services.explains().explain(request, readStreamName(body));
+      case FrameType.DELETE -> {
+        StreamName name = readStreamName(body);
+        request.ask(services.getPartition(name), DataMessages.DELETE, name::writeName, relayResult);
+      }
+      case FrameType.TRIM -> {
+        StreamName name = readStreamName(body);
+        long offset = Wire.readVarint(body);
+        if (offset < 0) {
+          throw new InvalidRequestException("the offset to trim to is negative: " + offset);
+        }
+        Consumer<ByteBuf> bodyWriter =
+            message -> {
+              name.writeName(message);
+              Wire.writeVarint(message, offset);
+            };
+        request.ask(services.getPartition(name), DataMessages.TRIM, bodyWriter, relayResult);
+      }
+      default -> throw new MalformedFrameException("unknown frame type " + frameType);
+    }
+  }
+
+  private void executeAdmin(ClientRequest request, String command, String argumentsJson)
+      throws InvalidRequestException {
+    if (command.equals("retention")) {
+      RetentionCommand.execute(request, argumentsJson, requireServices());
+      return;
+    }
+    admin.execute(
+        command,
+        argumentsJson,
+        new AdminService.Reply() {
+          @Override
+          public void succeed(String resultJson) {
+            loop.execute(() -> request.succeedWithJson(resultJson));
+          }
+
+          @Override
+          public void fail(ErrorCode code, String message) {
+            loop.execute(() -> request.fail(ErrorDetail.of(code, message)));
+          }
+        });
+  }
+}

@@ -1,0 +1,133 @@
+package io.tandemlog.server.gateway;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.ClientIds;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.Hello;
+import io.tandemlog.protocol.Limits;
+import io.tandemlog.protocol.Welcome;
+import io.tandemlog.protocol.transport.Connection;
+import io.tandemlog.server.core.AdminService;
+import io.tandemlog.server.core.ClusterView;
+import io.tandemlog.server.core.DataMessages;
+import io.tandemlog.server.core.LoopContext;
+import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.server.follow.FollowService;
+import io.tandemlog.server.relay.UpstreamRequests;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The client connections of one loop. */
+public final class Gateway {
+  static final ErrorDetail NOT_INITIALIZED =
+      ErrorDetail.of(
+          ErrorCode.NOT_INITIALIZED,
+          "this node is starting, or belongs to no cluster yet (see \"tandem cluster init\")");
+
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  final NodeLoop loop;
+  final AdminService admin;
+  final CommitBudget budget;
+  @Nullable GatewayServices services;
+  private final Long2ObjectLinkedOpenHashMap<ClientConnection> clients = new Long2ObjectLinkedOpenHashMap<>();
+  private boolean isTickScheduled;
+
+  public Gateway(NodeLoop loop, AdminService admin, long budgetBytes) {
+    this.loop = loop;
+    this.admin = admin;
+    budget = new CommitBudget(budgetBytes);
+  }
+
+  /** Starts to serve data. Clients that connected earlier are asked to connect again. */
+  public void start(LoopContext context, UpstreamRequests upstream) {
+    FollowService follows = new FollowService(context, upstream);
+    services = new GatewayServices(context, upstream, follows, new ExplainRequests(context));
+    context.messenger().register(DataMessages.RESULT, (_, _, body) -> onResult(body));
+    context
+        .cluster()
+        .addListener(
+            new ClusterView.Listener() {
+              @Override
+              public void onRouteReset(int partitionId) {
+                follows.onRouteReset(partitionId);
+                for (ClientConnection client : clients.values()) {
+                  if (client.commits != null) {
+                    client.commits.onRouteReset(partitionId);
+                  }
+                }
+              }
+
+              @Override
+              public void onWritesRefused() {
+                dismissClients("the node is cut off from most of the cluster, or is stopping");
+              }
+            });
+    dismissClients("the node has joined its cluster");
+  }
+
+  public void acceptClient(Connection connection, byte[] identity) {
+    ClientConnection client = new ClientConnection(this, connection, ClientIds.deriveClientId(identity));
+    ClientConnection replaced = clients.get(client.clientId);
+    if (replaced != null) {
+      replaced.closeWithError(ErrorDetail.of(ErrorCode.UNAVAILABLE, "the client has connected again"));
+    }
+    clients.put(client.clientId, client);
+    connection.setHandler(client);
+    connection.setMaxFrameBytes(Limits.MAX_FRAME_BYTES);
+    ClusterView cluster = services == null ? null : services.context().cluster();
+    new Welcome(
+            Hello.VERSION,
+            0,
+            cluster == null ? 0 : cluster.getClusterId(),
+            cluster == null ? 0 : cluster.getLocalNodeId(),
+            getClusterMicros(),
+            Math.toIntExact(budget.getWindowBytes()),
+            getGatewayAddresses())
+        .writeFrame(client.output.getBuffer());
+    scheduleTick();
+  }
+
+  public void dismissClients(String reason) {
+    clients.values().forEach(client -> client.sendGoAway(reason, getGatewayAddresses()));
+  }
+
+  long getClusterMicros() {
+    return services == null ? loop.getWallMicros() : services.context().cluster().getClusterMicros();
+  }
+
+  void remove(ClientConnection client) {
+    clients.remove(client.clientId, client);
+  }
+
+  private List<String> getGatewayAddresses() {
+    return services == null ? List.of() : services.context().cluster().getGatewayAddresses();
+  }
+
+  private void onResult(ByteBuf body) {
+    ClientConnection client = clients.get(body.readLong());
+    if (client != null && client.commits != null) {
+      client.commits.onResult(body);
+    }
+  }
+
+  private void scheduleTick() {
+    if (!isTickScheduled && !clients.isEmpty()) {
+      isTickScheduled = true;
+      loop.schedule(TICK_NANOS, this::onTick);
+    }
+  }
+
+  private void onTick() {
+    isTickScheduled = false;
+    long nowNanos = loop.getNanos();
+    List<ClientConnection> current = List.copyOf(clients.values());
+    budget.setActiveConnectionCount(
+        (int) current.stream().filter(client -> client.commits != null && client.commits.isActive(nowNanos)).count());
+    current.forEach(client -> client.onTick(nowNanos));
+    scheduleTick();
+  }
+}

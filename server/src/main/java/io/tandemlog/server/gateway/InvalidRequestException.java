@@ -1,0 +1,46 @@
+package io.tandemlog.server.gateway;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.Names;
+import io.tandemlog.server.stream.StreamName;
+import org.jspecify.annotations.Nullable;
+
+/** A well-formed request that is invalid or past a limit. It fails that request alone. */
+final class InvalidRequestException extends Exception {
+  private static final long serialVersionUID = 1;
+
+  private final transient ErrorDetail error;
+
+  InvalidRequestException(ErrorDetail error) {
+    super(error.message(), null, false, false);
+    this.error = error;
+  }
+
+  InvalidRequestException(String message) {
+    this(ErrorDetail.of(ErrorCode.INVALID_REQUEST, message));
+  }
+
+  static void throwIfPresent(@Nullable ErrorDetail error) throws InvalidRequestException {
+    if (error != null) {
+      throw new InvalidRequestException(error);
+    }
+  }
+
+  static void checkLimit(String quantity, long actualValue, long limit) throws InvalidRequestException {
+    if (actualValue > limit) {
+      throw new InvalidRequestException(ErrorDetail.ofLimit(quantity, actualValue, limit));
+    }
+  }
+
+  static StreamName readStreamName(ByteBuf body) throws InvalidRequestException {
+    StreamName name = StreamName.read(body);
+    throwIfPresent(Names.checkStreamName(name.getBytes()));
+    return name;
+  }
+
+  ErrorDetail getError() {
+    return error;
+  }
+}

@@ -1,0 +1,82 @@
+package io.tandemlog.server.gateway;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Limits;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.core.DataMessages;
+import io.tandemlog.server.stream.PartitionKeys;
+import java.util.Arrays;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** Merges one page of stream names from all partitions, asking a few of them at a time. */
+final class ListRequest {
+  private static final int MAX_OUTSTANDING_PARTITIONS = 8;
+
+  private final ClientRequest request;
+  private final int partitionCount;
+  private final byte[] startName;
+  private final byte[] endName;
+  private final int limit;
+  private final NavigableMap<byte[], Offsets> page = new TreeMap<>(Arrays::compareUnsigned);
+  private int nextPartition;
+  private int answerCount;
+
+  private record Offsets(long firstOffset, long nextOffset) {}
+
+  ListRequest(ClientRequest request, GatewayServices services, ByteBuf body)
+      throws InvalidRequestException {
+    this.request = request;
+    partitionCount = services.context().cluster().getPartitionCount();
+    byte[] prefix = Wire.readBytes(body);
+    byte[] after = Wire.readBytes(body);
+    limit = Wire.readVarintAsInt(body);
+    InvalidRequestException.checkLimit("the page size", limit, Limits.MAX_LIST_PAGE_STREAMS);
+    int nameBytes = Math.max(prefix.length, after.length);
+    InvalidRequestException.checkLimit("the name's length in bytes", nameBytes, Limits.MAX_NAME_BYTES);
+    if (limit == 0) {
+      throw new InvalidRequestException("the page size is 0");
+    }
+    startName = Arrays.compareUnsigned(after, prefix) < 0 ? prefix : PartitionKeys.getSuccessor(after);
+    // UTF-8 has no byte 0xFF, so this is above every name with the prefix.
+    endName = Arrays.copyOf(prefix, prefix.length + 1);
+    endName[prefix.length] = (byte) 0xFF;
+    request.setWeight(limit);
+  }
+
+  void start() {
+    while (nextPartition < Math.min(partitionCount, answerCount + MAX_OUTSTANDING_PARTITIONS)) {
+      request.ask(nextPartition++, DataMessages.LIST, this::writeRange, this::mergeEntries);
+    }
+  }
+
+  private void writeRange(ByteBuf output) {
+    Wire.writeBytes(output, startName);
+    Wire.writeBytes(output, page.size() < limit ? endName : page.lastKey());
+    Wire.writeVarint(output, limit);
+  }
+
+  private void mergeEntries(ByteBuf result) {
+    for (int remaining = Wire.readLength(result); remaining > 0; remaining--) {
+      page.put(Wire.readBytes(result), new Offsets(Wire.readVarint(result), Wire.readVarint(result)));
+      if (page.size() > limit) {
+        page.pollLastEntry();
+      }
+    }
+    if (++answerCount == partitionCount) {
+      request.succeed(this::writePage);
+    } else {
+      start();
+    }
+  }
+
+  private void writePage(ByteBuf output) {
+    Wire.writeVarint(output, page.size());
+    page.forEach(
+        (name, offsets) -> {
+          Wire.writeBytes(output, name);
+          Wire.writeVarint(output, offsets.firstOffset);
+          Wire.writeVarint(output, offsets.nextOffset);
+        });
+  }
+}

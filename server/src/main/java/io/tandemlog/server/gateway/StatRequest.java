@@ -1,0 +1,105 @@
+package io.tandemlog.server.gateway;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.Limits;
+import io.tandemlog.protocol.StreamState;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.core.DataMessages;
+import io.tandemlog.server.stream.StreamName;
+import java.util.Arrays;
+
+/**
+ * Collects the states of several streams, each linearizably or all as one snapshot.
+ *
+ * <p>A snapshot needs two phases. The first waits for each stream's unpublished transactions and
+ * reads its partition's clock. The second has every partition pass the highest of those clocks, and
+ * wait for the proposals at or below it. With either wait alone a read can see half a transaction.
+ */
+final class StatRequest {
+  private static final int MAX_RESULT_BYTES = Limits.MAX_FRAME_BYTES - 1024;
+
+  private final ClientRequest request;
+  private final GatewayServices services;
+  private final boolean isSnapshot;
+  private final StreamName[] names;
+  private final byte[][] encodedStates;
+  private long timestamp;
+  private long resultBytes;
+  private int remainingCount;
+
+  StatRequest(ClientRequest request, GatewayServices services, ByteBuf body)
+      throws InvalidRequestException {
+    this.request = request;
+    this.services = services;
+    isSnapshot = body.readBoolean();
+    int count = Wire.readLength(body);
+    InvalidRequestException.checkLimit("the request's stream count", count, Limits.MAX_STAT_STREAMS);
+    names = new StreamName[count];
+    for (int i = 0; i < count; i++) {
+      names[i] = InvalidRequestException.readStreamName(body);
+    }
+    encodedStates = new byte[count][];
+    request.setWeight(count);
+  }
+
+  void start() {
+    startPhase();
+    Runnable next = isSnapshot ? this::startSecondPhase : this::sendResult;
+    for (int i = 0; i < names.length; i++) {
+      int index = i;
+      request.ask(
+          services.getPartition(names[i]),
+          DataMessages.STAT,
+          names[i]::writeName,
+          result -> {
+            timestamp = Math.max(timestamp, result.readLong());
+            collectState(index, result, next);
+          });
+    }
+    if (names.length == 0) {
+      sendResult();
+    }
+  }
+
+  private void startSecondPhase() {
+    startPhase();
+    for (int i = 0; i < names.length; i++) {
+      int index = i;
+      long knownNextOffset = StreamState.read(Unpooled.wrappedBuffer(encodedStates[i])).nextOffset();
+      request.ask(
+          services.getPartition(names[i]),
+          DataMessages.STAT_AT,
+          output -> {
+            names[index].writeName(output);
+            Wire.writeVarint(output.writeLong(timestamp), knownNextOffset);
+          },
+          result -> collectState(index, result, this::sendResult));
+    }
+  }
+
+  private void startPhase() {
+    remainingCount = names.length;
+    resultBytes = 0;
+  }
+
+  private void collectState(int index, ByteBuf state, Runnable next) {
+    encodedStates[index] = ByteBufUtil.getBytes(state);
+    resultBytes += encodedStates[index].length;
+    if (resultBytes > MAX_RESULT_BYTES) {
+      request.fail(ErrorDetail.ofLimit("the size of the streams' cursors", resultBytes, MAX_RESULT_BYTES));
+    } else if (--remainingCount == 0) {
+      next.run();
+    }
+  }
+
+  private void sendResult() {
+    request.succeed(
+        output -> {
+          Wire.writeVarint(output.writeLong(timestamp), encodedStates.length);
+          Arrays.stream(encodedStates).forEach(output::writeBytes);
+        });
+  }
+}

@@ -1,0 +1,220 @@
+package io.tandemlog.server.leader;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.StreamState;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.core.Lane;
+import io.tandemlog.server.core.LoopContext;
+import io.tandemlog.server.core.Messenger;
+import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.server.partition.PartitionState;
+import io.tandemlog.server.partition.Stream;
+import io.tandemlog.server.partition.StreamCache;
+import io.tandemlog.server.stream.IndexChunk;
+import io.tandemlog.server.stream.PartitionKeys;
+import io.tandemlog.server.stream.StoredRecord;
+import io.tandemlog.server.stream.StreamName;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Serves one loop's catch-up reads. Published records never change, so any replica may answer.
+ *
+ * <p>Recent records are copied from the log's memory at once. Older ones are read by a bounded
+ * number of jobs, in order of arrival; each gateway bounds the requests that it has outstanding.
+ */
+public final class FetchServer {
+  private static final int MAX_JOB_COUNT = 8;
+  private static final int MAX_FETCHES_PER_JOB = 16;
+  private static final int MAX_JOB_BYTES = 256 << 10;
+
+  private final LoopContext context;
+  private final DamageListener damageListener;
+  private final ArrayDeque<Fetch> diskFetches = new ArrayDeque<>();
+  private int jobCount;
+  private boolean isStartScheduled;
+
+  /** Learns of records whose bytes in this node's log fail their checksum. */
+  public interface DamageListener {
+    void onDamagedRecord(int partitionId, StreamName name, long offset);
+  }
+
+  private static final class Fetch {
+    final Responder responder;
+    final StreamName name;
+    final long offset;
+    final int maxRecords;
+    final int maxBytes;
+    StreamState state = new StreamState(0, 0, false, Map.of());
+    IndexChunk recent = new IndexChunk(0, 0);
+
+    // A worker fills these.
+    ByteBuf records = Unpooled.EMPTY_BUFFER;
+    long nextOffset;
+    boolean isDamaged;
+
+    Fetch(Responder responder, ByteBuf request) {
+      this.responder = responder;
+      name = StreamName.read(request);
+      offset = Wire.readVarint(request);
+      maxRecords = Wire.readVarintAsInt(request);
+      maxBytes = Wire.readVarintAsInt(request);
+      nextOffset = offset;
+    }
+
+    long getEndOffset() {
+      return Math.min(state.nextOffset(), offset + maxRecords);
+    }
+
+    void writeHeader(ByteBuf output) {
+      Wire.writeVarint(output, state.firstOffset());
+      Wire.writeVarint(output, state.nextOffset());
+      output.writeBoolean(state.isDeleted());
+    }
+  }
+
+  public FetchServer(LoopContext context, DamageListener damageListener) {
+    this.context = context;
+    this.damageListener = damageListener;
+  }
+
+  public void onFetch(PartitionState partition, Responder responder, ByteBuf body) {
+    Fetch fetch = new Fetch(responder, body);
+    StreamCache streams = partition.getStreams();
+    Stream stream = streams.pin(fetch.name);
+    streams.whenLoaded(
+        stream,
+        () -> {
+          serve(fetch, partition, stream);
+          streams.unpin(stream);
+        });
+  }
+
+  private void serve(Fetch fetch, PartitionState partition, Stream stream) {
+    fetch.state = stream.getState();
+    if (fetch.offset < stream.getFirstOffset()) {
+      fetch.responder.sendResult(Lane.DELIVERY, fetch::writeHeader);
+    } else if (fetch.offset >= stream.getNextOffset()) {
+      fetch.responder.sendError(ErrorCode.UNAVAILABLE, "this replica has not applied that offset");
+    } else if (!fetch.responder.refuseIfCongested(Lane.BULK)) {
+      fetch.recent = partition.findRecent(stream, fetch.offset, fetch.getEndOffset());
+      if (fetch.recent.getFirstOffset() > fetch.offset || !sendCached(fetch)) {
+        diskFetches.add(fetch);
+        scheduleJobs();
+      }
+    }
+  }
+
+  private boolean sendCached(Fetch fetch) {
+    IndexChunk chunk = fetch.recent;
+    long endOffset = fetch.offset;
+    for (long bytes = 0; endOffset < chunk.getEndOffset() && bytes < fetch.maxBytes; endOffset++) {
+      bytes += chunk.getLength(endOffset);
+    }
+    // An answer that reaches the tail stays in order with the live records that come after it.
+    // On the slower lane they would overtake it, and a follow of a busy stream would never go live.
+    Messenger messenger = context.messenger();
+    boolean joinsLiveRecords =
+        endOffset == fetch.state.nextOffset()
+            && !messenger.isCongested(fetch.responder.nodeId(), Lane.DELIVERY);
+    ByteBuf output = fetch.responder.beginResult(joinsLiveRecords ? Lane.DELIVERY : Lane.BULK);
+    fetch.writeHeader(output);
+    for (long offset = fetch.offset; offset < endOffset; offset++) {
+      writeRecordHeader(output, chunk, offset);
+      if (!context.log().readCached(chunk.getPosition(offset), chunk.getLength(offset), output)) {
+        messenger.cancel();
+        return false;
+      }
+    }
+    messenger.end();
+    return true;
+  }
+
+  private static void writeRecordHeader(ByteBuf output, IndexChunk chunk, long offset) {
+    Wire.writeVarint(output.writeLong(chunk.getTimestamp(offset)), chunk.getLength(offset));
+  }
+
+  private void scheduleJobs() {
+    if (!isStartScheduled) {
+      isStartScheduled = true;
+      context.loop().deferWork(this::startJobs);
+    }
+  }
+
+  private void startJobs() {
+    isStartScheduled = false;
+    while (jobCount < MAX_JOB_COUNT && !diskFetches.isEmpty()) {
+      List<Fetch> batch = new ArrayList<>();
+      for (int bytes = 0;
+          bytes < MAX_JOB_BYTES && batch.size() < MAX_FETCHES_PER_JOB && !diskFetches.isEmpty(); ) {
+        batch.add(diskFetches.remove());
+        bytes += batch.getLast().maxBytes;
+      }
+      jobCount++;
+      context.loop().runBlocking(NodeLoop.WorkClass.READ, () -> readAll(batch), this::finishJob);
+    }
+  }
+
+  private List<Fetch> readAll(List<Fetch> batch) {
+    for (Fetch fetch : batch) {
+      fetch.records = context.loop().getAllocator().buffer(Math.min(fetch.maxBytes, 16 << 10));
+      if (fetch.offset < fetch.recent.getFirstOffset()) {
+        int partitionId = fetch.responder.partitionId();
+        PartitionKeys.scanChunks(
+            context.store(), partitionId, fetch.name, fetch.offset, chunk -> readChunk(fetch, chunk));
+      }
+      readChunk(fetch, fetch.recent);
+    }
+    return batch;
+  }
+
+  /** Reads the chunk's records from the fetch's next offset on. Returns whether more are needed. */
+  private boolean readChunk(Fetch fetch, IndexChunk chunk) {
+    ByteBuf records = fetch.records;
+    for (; fetch.nextOffset < fetch.getEndOffset(); fetch.nextOffset++) {
+      long offset = fetch.nextOffset;
+      if (offset >= chunk.getEndOffset()) {
+        return true;
+      }
+      if (offset < chunk.getFirstOffset() || records.readableBytes() >= fetch.maxBytes) {
+        return false;
+      }
+      int startIndex = records.writerIndex();
+      int length = chunk.getLength(offset);
+      writeRecordHeader(records, chunk, offset);
+      boolean isStored = context.log().read(chunk.getPosition(offset), length, records);
+      fetch.isDamaged = isStored && !StoredRecord.isIntact(records, records.writerIndex() - length, length);
+      if (!isStored || fetch.isDamaged) {
+        records.writerIndex(startIndex);
+        return false;
+      }
+    }
+    return false;
+  }
+
+  private void finishJob(List<Fetch> batch) {
+    jobCount--;
+    for (Fetch fetch : batch) {
+      context.counters().increment("follow.fetch_from_disk");
+      if (fetch.isDamaged) {
+        damageListener.onDamagedRecord(fetch.responder.partitionId(), fetch.name, fetch.nextOffset);
+      }
+      if (fetch.records.isReadable()) {
+        fetch.responder.sendLargeResult(
+            Lane.BULK,
+            output -> {
+              fetch.writeHeader(output);
+              output.writeBytes(fetch.records);
+            });
+      } else {
+        fetch.responder.sendError(ErrorCode.UNAVAILABLE, "the record is being moved or repaired");
+      }
+      fetch.records.release();
+    }
+    scheduleJobs();
+  }
+}

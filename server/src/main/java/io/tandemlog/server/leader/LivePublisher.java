@@ -1,0 +1,156 @@
+package io.tandemlog.server.leader;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.core.DataMessages;
+import io.tandemlog.server.core.Lane;
+import io.tandemlog.server.core.LoopContext;
+import io.tandemlog.server.core.Messenger;
+import io.tandemlog.server.core.Targets;
+import io.tandemlog.server.partition.PartitionState;
+import io.tandemlog.server.partition.Stream;
+import io.tandemlog.server.partition.StreamCache;
+import io.tandemlog.server.stream.StreamName;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.Set;
+
+/**
+ * Sends a leader's new records to the gateways that subscribe to their streams, once per node.
+ *
+ * <p>Nothing is queued for a slow gateway. While its lane is congested only the names of the changed
+ * streams are kept; it later gets their new tails, and its follows catch up from the log.
+ */
+final class LivePublisher {
+  private final LoopContext context;
+  private final Messenger messenger;
+  private final int partitionId;
+  private final StreamCache streams;
+  private final Int2IntOpenHashMap streamCountByNode = new Int2IntOpenHashMap();
+  private final Int2ObjectOpenHashMap<ObjectLinkedOpenHashSet<Stream>> staleStreamsByNode =
+      new Int2ObjectOpenHashMap<>();
+  private boolean isClosed;
+
+  LivePublisher(LoopContext context, PartitionState state) {
+    this.context = context;
+    this.messenger = context.messenger();
+    this.partitionId = state.getPartitionId();
+    this.streams = state.getStreams();
+  }
+
+  void onSubscribe(Responder responder, ByteBuf body) {
+    Stream stream = streams.pin(StreamName.read(body));
+    int nodeId = responder.nodeId();
+    setLoopMask(stream, nodeId, stream.findLoopMask(nodeId) | 1 << responder.loopIndex());
+    streams.whenLoaded(
+        stream,
+        () -> {
+          if (!isClosed) {
+            responder.sendResult(Lane.DELIVERY, output -> writeTail(output, stream));
+          }
+          streams.unpin(stream);
+        });
+  }
+
+  void onUnsubscribe(int nodeId, ByteBuf body) {
+    int loopIndex = body.readByte();
+    Stream stream = streams.find(StreamName.read(body));
+    if (stream != null) {
+      setLoopMask(stream, nodeId, stream.findLoopMask(nodeId) & ~(1 << loopIndex));
+    }
+  }
+
+  void publishRecord(Stream stream, long offset, long timestamp, long position, int length) {
+    for (int i = 0; i < stream.getSubscriberCount(); i++) {
+      int nodeId = stream.getSubscriberNode(i);
+      if (deferIfCongested(stream, nodeId)) {
+        continue;
+      }
+      ByteBuf output = begin(nodeId, stream.getSubscriberLoopMask(i), DataMessages.LIVE_RECORD, stream);
+      Wire.writeVarint(output, offset);
+      if (context.log().readCached(position, length, output.writeLong(timestamp))) {
+        messenger.end();
+      } else {
+        context.counters().increment("follow.live_record_not_cached");
+        messenger.cancel();
+        sendTail(stream, nodeId);
+      }
+    }
+  }
+
+  void publishDeletion(Stream stream) {
+    for (int i = 0; i < stream.getSubscriberCount(); i++) {
+      if (!deferIfCongested(stream, stream.getSubscriberNode(i))) {
+        sendTail(stream, stream.getSubscriberNode(i));
+      }
+    }
+  }
+
+  void onDrained(int nodeId) {
+    ObjectLinkedOpenHashSet<Stream> staleStreams = staleStreamsByNode.get(nodeId);
+    while (staleStreams != null && !staleStreams.isEmpty()) {
+      if (messenger.isCongested(nodeId, Lane.DELIVERY)) {
+        return;
+      }
+      sendTail(staleStreams.removeFirst(), nodeId);
+    }
+    staleStreamsByNode.remove(nodeId);
+  }
+
+  /** Drops the node's subscriptions. It gets the same reset, and subscribes again. */
+  void onPeerReset(int nodeId) {
+    if (streamCountByNode.get(nodeId) > 0) {
+      streams.listSubscribed().forEach(stream -> setLoopMask(stream, nodeId, 0));
+    }
+    staleStreamsByNode.remove(nodeId);
+  }
+
+  void close() {
+    isClosed = true;
+    for (Stream stream : streams.listSubscribed()) {
+      stream.clearSubscribers();
+      streams.evictIfUnused(stream);
+    }
+  }
+
+  private void setLoopMask(Stream stream, int nodeId, int loopMask) {
+    int countBefore = stream.getSubscriberCount();
+    stream.setLoopMask(nodeId, loopMask);
+    streamCountByNode.addTo(nodeId, stream.getSubscriberCount() - countBefore);
+    if (loopMask == 0) {
+      Set<Stream> staleStreams = staleStreamsByNode.get(nodeId);
+      if (staleStreams != null) {
+        staleStreams.remove(stream);
+      }
+      streams.evictIfUnused(stream);
+    }
+  }
+
+  private boolean deferIfCongested(Stream stream, int nodeId) {
+    if (!messenger.isCongested(nodeId, Lane.DELIVERY)) {
+      return false;
+    }
+    if (staleStreamsByNode.computeIfAbsent(nodeId, _ -> new ObjectLinkedOpenHashSet<>()).add(stream)) {
+      context.counters().increment("follow.delivery_lane_congested");
+    }
+    return true;
+  }
+
+  private void sendTail(Stream stream, int nodeId) {
+    writeTail(begin(nodeId, stream.findLoopMask(nodeId), DataMessages.TAIL, stream), stream);
+    messenger.end();
+  }
+
+  static void writeTail(ByteBuf output, Stream stream) {
+    Wire.writeVarint(output, stream.getNextOffset());
+    output.writeBoolean(stream.isDeleted());
+  }
+
+  private ByteBuf begin(int nodeId, int loopMask, int messageType, Stream stream) {
+    ByteBuf output = messenger.begin(nodeId, Lane.DELIVERY, messageType, Targets.ofLoopMask(loopMask));
+    Wire.writeVarint(output, partitionId);
+    stream.writeName(output);
+    return output;
+  }
+}

@@ -1,0 +1,157 @@
+package io.tandemlog.server.leader;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.core.DataMessages;
+import io.tandemlog.server.core.Lane;
+import io.tandemlog.server.core.LoopContext;
+import io.tandemlog.server.operation.RetentionRule;
+import io.tandemlog.server.operation.TransactionId;
+import io.tandemlog.server.partition.PartitionObserver;
+import io.tandemlog.server.partition.PartitionState;
+import io.tandemlog.server.partition.Stream;
+import io.tandemlog.server.partition.Transaction;
+import io.tandemlog.server.replication.Replica;
+import io.tandemlog.server.stream.StreamName;
+import io.tandemlog.server.transaction.CommitDriver;
+import io.tandemlog.server.transaction.EntryWriter;
+import io.tandemlog.server.transaction.LeaderSettings;
+import java.util.List;
+
+/** Everything that a replica does only while it leads. One instance lives for one term. */
+public final class PartitionLeader implements PartitionObserver {
+  private final LoopContext context;
+  private final Replica replica;
+  private final PartitionState state;
+  private final EntryWriter entries;
+  private final CommitDriver commits;
+  private final LivePublisher publisher;
+  private final StreamBarriers barriers;
+  private final StreamRequests requests;
+
+  public PartitionLeader(
+      LoopContext context, Replica replica, PartitionState state, LeaderSettings settings) {
+    this.context = context;
+    this.replica = replica;
+    this.state = state;
+    entries = new EntryWriter(context, replica, settings.targetEntryBytes());
+    commits = new CommitDriver(context, replica, state, entries, settings);
+    publisher = new LivePublisher(context, state);
+    barriers = new StreamBarriers(state, context.counters());
+    requests = new StreamRequests(context, replica, state, entries, barriers);
+  }
+
+  public void start() {
+    state.setObserver(this);
+    commits.start();
+  }
+
+  public void close() {
+    state.setObserver(PartitionObserver.NONE);
+    commits.close();
+    entries.close();
+    publisher.close();
+    barriers.close();
+  }
+
+  public EntryWriter getEntries() {
+    return entries;
+  }
+
+  /** Handles a message of one of the types in {@link DataMessages} that go to a partition. */
+  public void onMessage(int messageType, int sourceNodeId, ByteBuf body) {
+    switch (messageType) {
+      case DataMessages.PREPARE -> commits.onPrepare(sourceNodeId, body);
+      case DataMessages.VOTE -> commits.onVote(body);
+      case DataMessages.PUBLISHED -> commits.onPublished(body);
+      case DataMessages.SETTLED -> commits.onSettled(body);
+      case DataMessages.QUERY -> commits.onQuery(body);
+      case DataMessages.FINISH -> commits.onFinish(body);
+      case DataMessages.UNSUBSCRIBE -> publisher.onUnsubscribe(sourceNodeId, body);
+      default ->
+          onRequest(
+              messageType,
+              Responder.read(context.messenger(), sourceNodeId, state.getPartitionId(), body),
+              body);
+    }
+  }
+
+  public void onRouteReset(int partitionId) {
+    commits.getRecovery().onRouteReset(partitionId);
+  }
+
+  public void onPeerReset(int nodeId) {
+    commits.getRecovery().onPeerReset(nodeId);
+    publisher.onPeerReset(nodeId);
+  }
+
+  public void onDeliveryLaneDrained(int nodeId) {
+    publisher.onDrained(nodeId);
+  }
+
+  @Override
+  public void onIgnored(TransactionId id) {
+    commits.onIgnored(id);
+  }
+
+  @Override
+  public void onProgress(Transaction transaction) {
+    commits.onProgress(transaction);
+  }
+
+  @Override
+  public void onRecord(Stream stream, long offset, long timestamp, long position, int length) {
+    publisher.publishRecord(stream, offset, timestamp, position, length);
+  }
+
+  @Override
+  public void onWriteResolved(Stream stream, Transaction transaction) {
+    barriers.onWriteResolved(stream, transaction);
+  }
+
+  @Override
+  public void onStreamAdvanced(Stream stream) {
+    if (stream.isDeleted()) {
+      publisher.publishDeletion(stream);
+    }
+    barriers.onStreamAdvanced(stream);
+  }
+
+  private void onRequest(int messageType, Responder responder, ByteBuf body) {
+    switch (messageType) {
+      case DataMessages.SUBSCRIBE -> publisher.onSubscribe(responder, body);
+      case DataMessages.STAT -> requests.onStat(responder, body);
+      case DataMessages.STAT_AT -> requests.onStatAt(responder, body);
+      case DataMessages.TRIM -> requests.onTrim(responder, body);
+      case DataMessages.DELETE -> requests.onDelete(responder, body);
+      case DataMessages.LIST -> {
+        StreamListing listing = new StreamListing(state.getPartitionId(), body);
+        replica.confirmLeadership(() -> listing.serve(context, state.getStreams(), responder));
+      }
+      case DataMessages.EXPLAIN ->
+          barriers.whenLoaded(
+              StreamName.read(body),
+              stream ->
+                  responder.sendResult(
+                      Lane.DELIVERY,
+                      output -> Explanation.write(output, stream, context.cluster(), commits)));
+      case DataMessages.RETENTION -> onRetention(responder, body);
+      default -> throw new IllegalStateException("unknown request type " + messageType);
+    }
+  }
+
+  private void onRetention(Responder responder, ByteBuf body) {
+    for (int remaining = Wire.readLength(body); remaining > 0; remaining--) {
+      entries.append(RetentionRule.read(body));
+    }
+    entries.whenApplied(
+        () ->
+            responder.sendResult(
+                Lane.DELIVERY,
+                output -> {
+                  List<RetentionRule> rules = state.getRetentionRules();
+                  Wire.writeVarint(output, rules.size());
+                  rules.forEach(rule -> rule.write(output, 0));
+                }));
+  }
+}

@@ -1,0 +1,33 @@
+package io.tandemlog.server.operation;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
+
+/**
+ * Limits for the streams whose longest matching prefix is {@code prefix}. A limit of 0 is off.
+ *
+ * @param maxBytes the limit for all those streams together, over all partitions, for one replica
+ * @param maxStreamBytes the limit for each of those streams
+ */
+public record RetentionRule(String prefix, long maxAgeMicros, long maxBytes, long maxStreamBytes)
+    implements Operation {
+  public static RetentionRule read(ByteBuf input) {
+    return new RetentionRule(
+        Wire.readString(input), input.readLong(), input.readLong(), input.readLong());
+  }
+
+  @Override
+  public int getType() {
+    return RETENTION_RULE;
+  }
+
+  @Override
+  public void write(ByteBuf output, long baseMicros) {
+    Wire.writeString(output, prefix);
+    output.writeLong(maxAgeMicros).writeLong(maxBytes).writeLong(maxStreamBytes);
+  }
+
+  public boolean hasLimit() {
+    return maxAgeMicros > 0 || maxBytes > 0 || maxStreamBytes > 0;
+  }
+}

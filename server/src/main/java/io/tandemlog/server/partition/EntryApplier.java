@@ -1,0 +1,94 @@
+package io.tandemlog.server.partition;
+
+import io.tandemlog.server.operation.Entry;
+import io.tandemlog.server.operation.Operation;
+import io.tandemlog.server.operation.Prepare;
+import io.tandemlog.server.operation.StreamWrite;
+import io.tandemlog.server.stream.StreamName;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Applies entries once their streams are in memory. No disk read happens on the loop: an entry with
+ * a cold stream waits, while one batch loads the cold streams of all the entries that are queued.
+ */
+public final class EntryApplier {
+  private final PartitionState state;
+  private final Runnable resumeApply;
+  private final ArrayDeque<byte[]> upcomingEntries = new ArrayDeque<>();
+  private final List<Stream> resolved = new ArrayList<>();
+  private final Set<StreamName> loadingNames = new HashSet<>();
+
+  public EntryApplier(PartitionState state, Runnable resumeApply) {
+    this.state = state;
+    this.resumeApply = resumeApply;
+  }
+
+  public void announce(byte[] operations) {
+    upcomingEntries.add(operations);
+  }
+
+  /** Applies the entry, or returns false and calls {@code resumeApply} later. */
+  public boolean apply(byte[] operations, long payloadPosition) {
+    if (!loadingNames.isEmpty()) {
+      return false;
+    }
+    dropAnnouncements(operations);
+    Entry entry = Entry.decode(operations);
+    resolveStreams(entry);
+    if (!loadingNames.isEmpty()) {
+      while (!upcomingEntries.isEmpty()) {
+        resolveStreams(Entry.decode(upcomingEntries.remove()));
+      }
+      resolved.clear();
+      return false;
+    }
+    state.apply(entry, resolved.iterator(), payloadPosition);
+    state.streams.evictExcess(2 * resolved.size());
+    resolved.clear();
+    return true;
+  }
+
+  /** Drops the announcement of this entry, and those of earlier entries that were overwritten. */
+  private void dropAnnouncements(byte[] operations) {
+    if (upcomingEntries.contains(operations)) {
+      while (upcomingEntries.element() != operations) {
+        upcomingEntries.remove();
+      }
+      upcomingEntries.remove();
+    }
+  }
+
+  private void resolveStreams(Entry entry) {
+    for (Operation operation : entry.operations()) {
+      if (operation instanceof Prepare prepare) {
+        for (StreamWrite write : prepare.writes()) {
+          resolveStream(write.name());
+        }
+      } else if (operation instanceof Operation.Trim trim) {
+        resolveStream(trim.name());
+      } else if (operation instanceof Operation.Delete delete) {
+        resolveStream(delete.name());
+      }
+    }
+  }
+
+  private void resolveStream(StreamName name) {
+    Stream stream = state.streams.findForWrite(name);
+    if (stream != null) {
+      resolved.add(stream);
+    } else if (loadingNames.add(name)) {
+      state.streams.loadForWrite(
+          name,
+          () -> {
+            loadingNames.remove(name);
+            if (loadingNames.isEmpty()) {
+              resumeApply.run();
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,27 @@
+package io.tandemlog.server.partition;
+
+import io.tandemlog.server.operation.TransactionId;
+
+/**
+ * Receives the effects of operations as they apply. A leader turns them into messages and further
+ * operations. It must not change the state during a call.
+ */
+public interface PartitionObserver {
+  /** The observer of a replica that does not lead. */
+  PartitionObserver NONE = new PartitionObserver() {};
+
+  /** A PREPARE or FENCE had no effect, because its id is known or obsolete. */
+  default void onIgnored(TransactionId id) {}
+
+  /** The transaction was prepared, stopped waiting, was decided, published or finished. */
+  default void onProgress(Transaction transaction) {}
+
+  /** A record became visible. It is {@code length} bytes at {@code position} in the log. */
+  default void onRecord(Stream stream, long offset, long timestamp, long position, int length) {}
+
+  /** The transaction's write to the stream was published or aborted. */
+  default void onWriteResolved(Stream stream, Transaction transaction) {}
+
+  /** The stream's pending writes changed, and all that could be published are. */
+  default void onStreamAdvanced(Stream stream) {}
+}

@@ -1,0 +1,226 @@
+package io.tandemlog.server.partition;
+
+import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.server.stream.PartitionKeys;
+import io.tandemlog.server.stream.StreamName;
+import io.tandemlog.storage.KeyValueReader;
+import io.tandemlog.storage.KeyValueStore;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The streams of a partition that are in memory. The store holds the others.
+ *
+ * <p>A stream stays while it is pinned, subscribed, pending or changed since the last checkpoint.
+ * Of the rest, a bounded number of written streams stay, and streams that were only read do not.
+ * Which streams are here differs between replicas, and never affects the replicated state.
+ */
+public final class StreamCache {
+  private static final int MAX_LOAD_BATCH = 512;
+  private static final int MAX_LOAD_JOBS = 2;
+
+  private final int partitionId;
+  private final NodeLoop loop;
+  private final KeyValueStore store;
+  private final IntSupplier capacity;
+  private final ObjectOpenHashSet<Stream> streams = new ObjectOpenHashSet<>();
+  private final ArrayDeque<Stream> evictionOrder = new ArrayDeque<>();
+  private final ArrayDeque<Load> writeLoads = new ArrayDeque<>();
+  private final ArrayDeque<Load> readLoads = new ArrayDeque<>();
+  private List<Stream> dirtyStreams = new ArrayList<>();
+  private List<Stream> checkpointStreams = List.of();
+  private int loadJobCount;
+  private boolean isLoadScheduled;
+  private boolean isClosed;
+
+  private record Load(Stream stream, Runnable callback) {}
+
+  /** {@code capacity} gives the number of written streams to keep after they become clean. */
+  public StreamCache(int partitionId, NodeLoop loop, KeyValueStore store, IntSupplier capacity) {
+    this.partitionId = partitionId;
+    this.loop = loop;
+    this.store = store;
+    this.capacity = capacity;
+  }
+
+  public @Nullable Stream find(StreamName name) {
+    return streams.get(name);
+  }
+
+  /** Returns the stream, which may not be loaded yet, and keeps it until {@link #unpin}. */
+  public Stream pin(StreamName name) {
+    Stream stream = getOrCreate(name);
+    stream.pinCount++;
+    return stream;
+  }
+
+  public void unpin(Stream stream) {
+    stream.pinCount--;
+    evictIfUnused(stream);
+  }
+
+  /** Runs {@code callback} once the pinned stream is loaded, at once if it is already. */
+  public void whenLoaded(Stream stream, Runnable callback) {
+    if (stream.isLoaded) {
+      callback.run();
+    } else {
+      enqueueLoad(readLoads, new Load(stream, callback));
+    }
+  }
+
+  
+
+  /** Returns the stream if it is loaded, for a write. It stays until {@link #evictExcess}. */
+  @Nullable Stream findForWrite(StreamName name) {
+    Stream stream = getOrCreate(name);
+    if (!stream.isCached) {
+      stream.isCached = true;
+      evictionOrder.add(stream);
+    }
+    return stream.isLoaded ? stream : null;
+  }
+
+  /** Loads a stream that {@link #findForWrite} did not return, ahead of the loads for reads. */
+  void loadForWrite(StreamName name, Runnable callback) {
+    Stream stream = pin(name);
+    Runnable completion =
+        () -> {
+          unpin(stream);
+          callback.run();
+        };
+    enqueueLoad(writeLoads, new Load(stream, completion));
+  }
+
+  /** Loads a stream on the calling worker, before the loop uses this cache. */
+  Stream loadBlocking(StreamName name, KeyValueReader reader) {
+    if (findForWrite(name) == null) {
+      getOrCreate(name).load(reader.get(PartitionKeys.getStreamKey(partitionId, name)));
+    }
+    return getOrCreate(name);
+  }
+
+  public void evictIfUnused(Stream stream) {
+    if (!stream.isCached && stream.pinCount == 0 && stream.getSubscriberCount() == 0) {
+      streams.remove(stream);
+    }
+  }
+
+  /** Examines up to {@code maxSteps} of the oldest streams while the cache is over capacity. */
+  void evictExcess(int maxSteps) {
+    int limit = capacity.getAsInt();
+    for (int step = 0; step < maxSteps && evictionOrder.size() > limit; step++) {
+      Stream stream = evictionOrder.remove();
+      if (stream.isDirty || stream.pending != null) {
+        evictionOrder.add(stream);
+      } else {
+        stream.isCached = false;
+        evictIfUnused(stream);
+      }
+    }
+  }
+
+  void markDirty(Stream stream) {
+    if (!stream.isDirty) {
+      stream.isDirty = true;
+      dirtyStreams.add(stream);
+    }
+  }
+
+  int getDirtyCount() {
+    return dirtyStreams.size();
+  }
+
+  /** Returns the changed streams, and keeps them in memory until {@link #finishCheckpoint}. */
+  List<Stream> startCheckpoint() {
+    checkpointStreams = dirtyStreams;
+    dirtyStreams = new ArrayList<>();
+    for (Stream stream : checkpointStreams) {
+      stream.isDirty = false;
+      stream.pinCount++;
+    }
+    return checkpointStreams;
+  }
+
+  void finishCheckpoint() {
+    checkpointStreams.forEach(this::unpin);
+    checkpointStreams = List.of();
+  }
+
+  /** Passes each stream whose state in the store may be out of date, possibly twice. */
+  public void forEachChanged(Consumer<Stream> visitor) {
+    checkpointStreams.forEach(visitor);
+    dirtyStreams.forEach(visitor);
+  }
+
+  /** Returns a copy of the set of streams that have subscribers. */
+  public List<Stream> listSubscribed() {
+    return streams.stream().filter(stream -> stream.getSubscriberCount() > 0).toList();
+  }
+
+  public void close() {
+    isClosed = true;
+  }
+
+  private Stream getOrCreate(StreamName name) {
+    Stream stream = streams.get(name);
+    if (stream == null) {
+      stream = new Stream(name);
+      streams.add(stream);
+    }
+    return stream;
+  }
+
+  private void enqueueLoad(ArrayDeque<Load> queue, Load load) {
+    queue.add(load);
+    if (!isLoadScheduled) {
+      isLoadScheduled = true;
+      loop.deferWork(
+          () -> {
+            isLoadScheduled = false;
+            startLoads();
+          });
+    }
+  }
+
+  private void startLoads() {
+    while (loadJobCount < MAX_LOAD_JOBS && !(writeLoads.isEmpty() && readLoads.isEmpty())) {
+      ArrayDeque<Load> queue = writeLoads.isEmpty() ? readLoads : writeLoads;
+      List<Load> batch = new ArrayList<>();
+      while (batch.size() < MAX_LOAD_BATCH && !queue.isEmpty()) {
+        batch.add(queue.remove());
+      }
+      loadJobCount++;
+      loop.runBlocking(
+          NodeLoop.WorkClass.LOOKUP, () -> readStates(batch), states -> finishLoads(batch, states));
+    }
+  }
+
+  private byte[] @Nullable [] readStates(List<Load> batch) {
+    byte[] @Nullable [] states = new byte[batch.size()][];
+    for (int i = 0; i < states.length; i++) {
+      states[i] = store.get(PartitionKeys.getStreamKey(partitionId, batch.get(i).stream));
+    }
+    return states;
+  }
+
+  private void finishLoads(List<Load> batch, byte[] @Nullable [] states) {
+    loadJobCount--;
+    if (isClosed) {
+      return;
+    }
+    for (int i = 0; i < states.length; i++) {
+      Load load = batch.get(i);
+      // An earlier load of the same stream wins: the stream may have changed since.
+      if (!load.stream.isLoaded) {
+        load.stream.load(states[i]);
+      }
+      load.callback.run();
+    }
+    startLoads();
+  }
+}

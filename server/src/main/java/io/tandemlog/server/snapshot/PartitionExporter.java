@@ -1,0 +1,133 @@
+package io.tandemlog.server.snapshot;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.core.StoreKeys;
+import io.tandemlog.server.leader.FetchServer;
+import io.tandemlog.server.partition.PayloadLocation;
+import io.tandemlog.server.replication.StateMachine;
+import io.tandemlog.server.stream.IndexChunk;
+import io.tandemlog.server.stream.PartitionKeys;
+import io.tandemlog.server.stream.StoredRecord;
+import io.tandemlog.server.stream.StreamName;
+import io.tandemlog.storage.CorruptionException;
+import io.tandemlog.storage.KeyValueReader;
+import io.tandemlog.storage.SharedLog;
+import java.util.ArrayDeque;
+
+/**
+ * Turns a partition's checkpoint into items that hold no position of this node's log. The last item
+ * is the partition's state, so that an unfinished import never looks like a checkpoint.
+ */
+public final class PartitionExporter implements StateMachine.SnapshotExporter {
+  /** {@code table:u8 key_suffix:bytes value:bytes}, stored as it is. */
+  static final int VALUE_ITEM = 1;
+
+  /** {@code name first_offset count:u32}, then {@code timestamp:i64 stored_record:bytes} each. */
+  static final int RECORDS_ITEM = 2;
+
+  /** {@code ordinal payload:bytes} of an unpublished transaction. */
+  static final int PAYLOAD_ITEM = 3;
+
+  private final int partitionId;
+  private final KeyValueReader store;
+  private final SharedLog log;
+  private final FetchServer.DamageListener damageListener;
+  private final ArrayDeque<PayloadLocation> payloads;
+  private final byte[] endKey;
+  private byte[] nextKey;
+
+  /** The offset to resume at, inside the index chunk that {@code nextKey} names. */
+  private long resumeOffset;
+
+  public PartitionExporter(
+      int partitionId, KeyValueReader store, SharedLog log, FetchServer.DamageListener damageListener) {
+    this.partitionId = partitionId;
+    this.store = store;
+    this.log = log;
+    this.damageListener = damageListener;
+    payloads = new ArrayDeque<>(PayloadLocation.load(store, partitionId));
+    nextKey = StoreKeys.getTableStart(partitionId, PartitionKeys.STREAM_TABLE);
+    endKey = StoreKeys.getTableStart(partitionId, PartitionKeys.KEY_TABLE + 1);
+  }
+
+  @Override
+  public boolean exportChunk(int targetBytes, ByteBuf output) {
+    int limitIndex = output.writerIndex() + targetBytes;
+    store.scan(nextKey, endKey, (key, value) -> exportEntry(key, value, output, limitIndex));
+    while (output.writerIndex() < limitIndex && !payloads.isEmpty()) {
+      exportPayload(payloads.remove(), output);
+    }
+    if (output.writerIndex() >= limitIndex) {
+      return true;
+    }
+    byte[] stateKey = StoreKeys.getTableStart(partitionId, PartitionKeys.STATE_TABLE);
+    byte[] state = store.get(stateKey);
+    if (state != null) {
+      exportValue(stateKey, state, output);
+    }
+    return false;
+  }
+
+  private boolean exportEntry(byte[] key, byte[] value, ByteBuf output, int limitIndex) {
+    boolean isComplete = true;
+    if (PartitionKeys.getTable(key) == PartitionKeys.CHUNK_TABLE) {
+      IndexChunk chunk = IndexChunk.decode(PartitionKeys.getChunkEndOffset(key), value);
+      isComplete = exportRecords(PartitionKeys.getChunkStream(key), chunk, output, limitIndex);
+    } else {
+      exportValue(key, value, output);
+    }
+    nextKey = isComplete ? PartitionKeys.getSuccessor(key) : key;
+    return output.writerIndex() < limitIndex;
+  }
+
+  private static void exportValue(byte[] key, byte[] value, ByteBuf output) {
+    Wire.writeBytes(output.writeByte(VALUE_ITEM).writeByte(PartitionKeys.getTable(key)), PartitionKeys.getSuffix(key));
+    Wire.writeBytes(output, value);
+  }
+
+  /** Exports the chunk's untrimmed records until the output is full. Returns whether all fit. */
+  private boolean exportRecords(StreamName name, IndexChunk chunk, ByteBuf output, int limitIndex) {
+    long trimmedOffset = PartitionKeys.readFirstOffset(store, partitionId, name);
+    long startOffset = Math.max(chunk.getFirstOffset(), Math.max(trimmedOffset, resumeOffset));
+    resumeOffset = 0;
+    if (startOffset >= chunk.getEndOffset()) {
+      return true;
+    }
+    name.writeName(output.writeByte(RECORDS_ITEM));
+    Wire.writeVarint(output, startOffset);
+    int countIndex = output.writerIndex();
+    output.writeInt(0);
+    long offset = startOffset;
+    do {
+      int length = chunk.getLength(offset);
+      Wire.writeVarint(output.writeLong(chunk.getTimestamp(offset)), length);
+      readRange(chunk.getPosition(offset), length, output);
+      if (!StoredRecord.isIntact(output, output.writerIndex() - length, length)) {
+        damageListener.onDamagedRecord(partitionId, name, offset);
+        throw new CorruptionException("offset " + offset + " of stream \"" + name + "\" is damaged");
+      }
+    } while (++offset < chunk.getEndOffset() && output.writerIndex() < limitIndex);
+    output.setInt(countIndex, (int) (offset - startOffset));
+    resumeOffset = offset < chunk.getEndOffset() ? offset : 0;
+    return offset == chunk.getEndOffset();
+  }
+
+  private void exportPayload(PayloadLocation payload, ByteBuf output) {
+    Wire.writeVarint(output.writeByte(PAYLOAD_ITEM), payload.ordinal());
+    Wire.writeVarint(output, payload.length());
+    int startIndex = output.writerIndex();
+    if (payload.length() > 0) {
+      readRange(payload.position(), payload.length(), output);
+    }
+    if (!StoredRecord.areIntact(output.slice(startIndex, payload.length()))) {
+      throw new CorruptionException("the payload at position " + payload.position() + " is damaged");
+    }
+  }
+
+  private void readRange(long position, int length, ByteBuf output) {
+    if (!log.read(position, length, output)) {
+      throw new CorruptionException("position " + position + " of partition " + partitionId + " is released");
+    }
+  }
+}

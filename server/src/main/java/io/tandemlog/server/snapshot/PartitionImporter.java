@@ -1,0 +1,65 @@
+package io.tandemlog.server.snapshot;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.partition.PayloadLocation;
+import io.tandemlog.server.replication.StateMachine;
+import io.tandemlog.server.stream.IndexChunk;
+import io.tandemlog.server.stream.PartitionKeys;
+import io.tandemlog.server.stream.StreamName;
+import io.tandemlog.storage.KeyValueStore;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Stores the items of a {@link PartitionExporter}, with index entries that point into the chunks. */
+public final class PartitionImporter implements StateMachine.SnapshotImporter {
+  private final int partitionId;
+  private final List<PayloadLocation> payloads = new ArrayList<>();
+
+  public PartitionImporter(int partitionId) {
+    this.partitionId = partitionId;
+  }
+
+  @Override
+  public void importChunk(ByteBuf chunk, long chunkPosition, KeyValueStore.Batch batch) {
+    ByteBuf input = chunk.slice();
+    ByteBuf scratch = Unpooled.buffer();
+    int earlierPayloadCount = payloads.size();
+    while (input.isReadable()) {
+      int itemType = input.readByte();
+      switch (itemType) {
+        case PartitionExporter.VALUE_ITEM ->
+            batch.put(
+                PartitionKeys.getKey(partitionId, input.readByte(), Wire.readBytes(input)),
+                Wire.readBytes(input));
+        case PartitionExporter.RECORDS_ITEM -> {
+          StreamName name = StreamName.read(input);
+          IndexChunk records = readRecords(input, chunkPosition);
+          records.store(batch, partitionId, name, records.getFirstOffset(), scratch);
+        }
+        case PartitionExporter.PAYLOAD_ITEM -> {
+          long ordinal = Wire.readVarint(input);
+          int length = Wire.readLength(input);
+          payloads.add(new PayloadLocation(ordinal, chunkPosition + input.readerIndex(), length));
+          input.skipBytes(length);
+        }
+        default -> throw new IllegalStateException("unknown snapshot item type " + itemType);
+      }
+    }
+    if (payloads.size() > earlierPayloadCount) {
+      PayloadLocation.store(batch, partitionId, payloads);
+    }
+  }
+
+  private static IndexChunk readRecords(ByteBuf input, long chunkPosition) {
+    IndexChunk records = new IndexChunk(Wire.readVarint(input), input.readInt());
+    for (long offset = records.getFirstOffset(); offset < records.getEndOffset(); offset++) {
+      long timestamp = input.readLong();
+      int length = Wire.readLength(input);
+      records.set(offset, chunkPosition + input.readerIndex(), length, timestamp);
+      input.skipBytes(length);
+    }
+    return records;
+  }
+}

@@ -1,0 +1,87 @@
+package io.tandemlog.server.stream;
+import io.tandemlog.protocol.StreamState;
+import io.netty.buffer.Unpooled;
+
+import io.tandemlog.server.core.StoreKeys;
+import io.tandemlog.storage.KeyValueReader;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.function.Predicate;
+
+/** The tables of a partition in the node's store, and their keys. */
+public final class PartitionKeys {
+  /** One value: clock, clients and transactions. It holds no log position. */
+  public static final int STATE_TABLE = StoreKeys.FIRST_STATE_MACHINE_TABLE;
+
+  /** One value: where the payloads of the unpublished transactions are in the log. */
+  public static final int PAYLOAD_TABLE = STATE_TABLE + 1;
+
+  /** Stream name to {@code StreamState}. */
+  public static final int STREAM_TABLE = STATE_TABLE + 2;
+
+  /** Stream name, a zero byte and end offset to {@link IndexChunk}. It sorts like the names. */
+  public static final int CHUNK_TABLE = STATE_TABLE + 3;
+
+  /** Sender, a zero byte and idempotency key to the original result. */
+  public static final int KEY_TABLE = STATE_TABLE + 4;
+
+  private static final int CHUNK_SUFFIX_BYTES = 1 + Long.BYTES;
+
+  private PartitionKeys() {}
+
+  public static byte[] getKey(int partitionId, int tableId, byte[] suffix) {
+    return StoreKeys.allocateKey(partitionId, tableId, suffix.length).put(suffix).array();
+  }
+
+  public static int getTable(byte[] key) { return key[StoreKeys.PREFIX_BYTES - 1]; }
+
+ public static byte[] getSuffix(byte[] key) {
+    return Arrays.copyOfRange(key, StoreKeys.PREFIX_BYTES, key.length);
+  }
+
+  public static byte[] getStreamKey(int partitionId, StreamName name) {
+    return getKey(partitionId, STREAM_TABLE, name.getBytes());
+  }
+
+  public static byte[] getChunkKey(int partitionId, StreamName name, long endOffset) {
+    byte[] bytes = name.getBytes();
+    return StoreKeys.allocateKey(partitionId, CHUNK_TABLE, bytes.length + CHUNK_SUFFIX_BYTES)
+        .put(bytes)
+        .put((byte) 0)
+        .putLong(endOffset)
+        .array();
+  }
+
+  public static StreamName getChunkStream(byte[] chunkKey) {
+    return new StreamName(
+        Arrays.copyOfRange(chunkKey, StoreKeys.PREFIX_BYTES, chunkKey.length - CHUNK_SUFFIX_BYTES));
+  }
+
+  public static long getChunkEndOffset(byte[] chunkKey) {
+    return ByteBuffer.wrap(chunkKey).getLong(chunkKey.length - Long.BYTES);
+  }
+
+  /** Returns the lowest key above {@code key}. */
+  public static byte[] getSuccessor(byte[] key) {
+    return Arrays.copyOf(key, key.length + 1);
+  }
+
+  /** Passes the stream's stored chunks that end above {@code offset}, until the visitor declines. */
+  public static void scanChunks(
+      KeyValueReader store,
+      int partitionId,
+      StreamName name,
+      long offset,
+      Predicate<IndexChunk> visitor) {
+    store.scan(
+        getChunkKey(partitionId, name, offset + 1),
+        getChunkKey(partitionId, name, Long.MAX_VALUE),
+        (key, value) -> visitor.test(IndexChunk.decode(getChunkEndOffset(key), value)));
+  }
+
+/** Returns the stream's first offset as of its last checkpoint. */
+public static long readFirstOffset(KeyValueReader store, int partitionId, StreamName name) {
+ byte[] value = store.get(getStreamKey(partitionId, name));
+ return value == null ? 0 : StreamState.read(Unpooled.wrappedBuffer(value)).firstOffset();
+}
+}

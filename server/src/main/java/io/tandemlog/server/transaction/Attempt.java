@@ -1,0 +1,122 @@
+package io.tandemlog.server.transaction;
+
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.server.core.ClusterView;
+import io.tandemlog.server.operation.Operation;
+import io.tandemlog.server.operation.TransactionId;
+import io.tandemlog.server.partition.KeyResult;
+import io.tandemlog.server.partition.PendingWrite;
+import io.tandemlog.server.partition.Transaction;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's volatile state for one unfinished transaction. Recovery can rebuild all of it, from the
+ * partition's state and by asking the other partitions.
+ */
+final class Attempt extends TransactionId {
+  private static final int[] NO_PEERS = {};
+
+  /** Null until the PREPARE or FENCE is applied. */
+  @Nullable Transaction transaction;
+
+  /** The partitions that need this one's vote. */
+  int[] peers = NO_PEERS;
+
+  boolean isCoordinator;
+  int gatewayNodeId = ClusterView.NO_NODE;
+  int gatewayLoopIndex;
+  long startNanos;
+  long recoveryNanos;
+
+  /** Whether a PREPARE or FENCE for the id is on its way into the log. */
+  boolean isAdmitted;
+
+  boolean isVoteSent;
+  boolean isDecideLogged;
+  boolean isPublicationReported;
+  boolean isSettleLogged;
+
+  final PartitionSet voters = new PartitionSet();
+  long highestVote;
+  @Nullable ErrorDetail remoteRefusal;
+
+  /** For the coordinator: the participants that have published, and the offsets so far. */
+  @Nullable PartitionSet publishers;
+
+  long @Nullable [] offsets;
+
+  /** Why this leader logged a FENCE instead of the PREPARE: a refusal, or the key's original. */
+  @Nullable ErrorDetail localRefusal;
+
+  @Nullable KeyResult original;
+  boolean isKeyMismatch;
+  @Nullable ByteBuffer claimedKey;
+
+  Attempt(TransactionId id, long nowNanos) {
+    super(id);
+    startNanos = nowNanos;
+  }
+
+  void addPeer(int partitionId) {
+    if (!hasPeer(partitionId)) {
+      peers = Arrays.copyOf(peers, peers.length + 1);
+      peers[peers.length - 1] = partitionId;
+    }
+  }
+
+  boolean hasPeer(int partitionId) {
+    for (int peer : peers) {
+      if (peer == partitionId) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void addVote(int partitionId, long vote, @Nullable ErrorDetail refusal) {
+    voters.add(partitionId);
+    highestVote = Math.max(highestVote, vote);
+    if (refusal != null && (remoteRefusal == null || !refusal.code().isRetryable())) {
+      remoteRefusal = refusal;
+    }
+  }
+
+  /** Returns the combined vote of all peers, or {@link Transaction#UNDECIDED}. */
+  long getRemoteVote() {
+    if (remoteRefusal != null) {
+      return Operation.ABORT;
+    }
+    return voters.size() >= peers.length ? highestVote : Transaction.UNDECIDED;
+  }
+
+  /** Returns the yes vote that the peers need, or {@link Transaction#UNDECIDED} if none is ready. */
+  long getOutgoingVote(Transaction prepared) {
+    if (prepared.isWaiting()) {
+      return Transaction.UNDECIDED;
+    }
+    if (prepared.isDecided() || peers.length == 1) {
+      return prepared.getOrderTimestamp();
+    }
+    long remoteVote = getRemoteVote();
+    return remoteVote > 0 ? Math.max(remoteVote, prepared.getOrderTimestamp()) : Transaction.UNDECIDED;
+  }
+
+  boolean hasPublished(int partitionId) {
+    return publishers != null && publishers.contains(partitionId);
+  }
+
+  boolean haveAllPeersPublished() {
+    return publishers != null && publishers.size() >= peers.length;
+  }
+
+  /** Returns the coordinator's result offsets, with those of its own streams filled in. */
+  long[] collectOffsets(Transaction prepared) {
+    offsets = offsets != null ? offsets : new long[prepared.getPrepare().streamCount()];
+    for (PendingWrite write : prepared.getWrites()) {
+      offsets[write.getStreamIndex()] = write.getOffset();
+    }
+    return offsets;
+  }
+}

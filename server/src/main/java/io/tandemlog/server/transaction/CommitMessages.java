@@ -1,0 +1,118 @@
+package io.tandemlog.server.transaction;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.CommitStatus;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.core.ClusterView;
+import io.tandemlog.server.core.DataMessages;
+import io.tandemlog.server.core.Lane;
+import io.tandemlog.server.core.LoopContext;
+import io.tandemlog.server.core.Messenger;
+import io.tandemlog.server.core.Targets;
+import io.tandemlog.server.operation.Operation;
+import io.tandemlog.server.operation.TransactionId;
+import io.tandemlog.server.partition.PendingWrite;
+import io.tandemlog.server.partition.Transaction;
+import org.jspecify.annotations.Nullable;
+
+/** Sends a leader's messages of the commit protocol. The bodies are in {@link DataMessages}. */
+final class CommitMessages {
+  private final Messenger messenger;
+  private final ClusterView cluster;
+  private final int partitionId;
+
+  CommitMessages(LoopContext context, int partitionId) {
+    this.messenger = context.messenger();
+    this.cluster = context.cluster();
+    this.partitionId = partitionId;
+  }
+
+  void sendYesVote(int peer, TransactionId id, long timestamp) {
+    ByteBuf output = beginToPartition(peer, DataMessages.VOTE, id);
+    if (output != null) {
+      output.writeLong(timestamp);
+      messenger.end();
+    }
+  }
+
+  void sendNoVote(int peer, TransactionId id, ErrorDetail reason) {
+    ByteBuf output = beginToPartition(peer, DataMessages.VOTE, id);
+    if (output != null) {
+      reason.write(output.writeLong(Operation.ABORT));
+      messenger.end();
+    }
+  }
+
+  void sendQuery(int peer, Transaction transaction) {
+    ByteBuf output = beginToPartition(peer, DataMessages.QUERY, transaction);
+    if (output != null) {
+      output.writeLong(transaction.getSubmitMicros());
+      messenger.end();
+    }
+  }
+
+  void sendPublished(int coordinator, Transaction transaction) {
+    ByteBuf output = beginToPartition(coordinator, DataMessages.PUBLISHED, transaction);
+    if (output != null) {
+      Wire.writeVarint(output.writeLong(transaction.getSubmitMicros()), transaction.getWrites().length);
+      for (PendingWrite write : transaction.getWrites()) {
+        Wire.writeVarint(output, write.getStreamIndex());
+        Wire.writeVarint(output, write.getOffset());
+      }
+      messenger.end();
+    }
+  }
+
+  void sendSettled(int peer, TransactionId id) {
+    if (beginToPartition(peer, DataMessages.SETTLED, id) != null) {
+      messenger.end();
+    }
+  }
+
+  void sendOffsets(Attempt attempt, int status, long timestamp, long[] offsets) {
+    ByteBuf output = beginResult(attempt, status);
+    if (output != null) {
+      Wire.writeVarints(output.writeLong(timestamp), offsets);
+      messenger.end();
+    }
+  }
+
+  void sendAborted(Attempt attempt, ErrorDetail reason) {
+    ByteBuf output = beginResult(attempt, CommitStatus.ABORTED);
+    if (output != null) {
+      reason.write(output);
+      messenger.end();
+    }
+  }
+
+  void sendExpired(Attempt attempt) {
+    if (beginResult(attempt, CommitStatus.EXPIRED) != null) {
+      messenger.end();
+    }
+  }
+
+  /** Returns null if the peer has no leader. The route reset that follows starts recovery. */
+  private @Nullable ByteBuf beginToPartition(int peer, int messageType, TransactionId id) {
+    int nodeId = cluster.getLeader(peer);
+    if (nodeId == ClusterView.NO_NODE) {
+      return null;
+    }
+    ByteBuf output = messenger.begin(nodeId, Lane.COMMIT, messageType, peer);
+    id.writeId(output);
+    Wire.writeVarint(output, partitionId);
+    return output;
+  }
+
+  /** Returns null unless this is the coordinator and a gateway waits for the result. */
+  private @Nullable ByteBuf beginResult(Attempt attempt, int status) {
+    if (!attempt.isCoordinator || attempt.gatewayNodeId == ClusterView.NO_NODE) {
+      return null;
+    }
+    int target = Targets.ofLoop(attempt.gatewayLoopIndex);
+    ByteBuf output = messenger.begin(attempt.gatewayNodeId, Lane.COMMIT, DataMessages.RESULT, target);
+    attempt.writeId(output);
+    attempt.gatewayNodeId = ClusterView.NO_NODE;
+    return output.writeByte(status);
+  }
+}

@@ -1,0 +1,11 @@
+package io.tandemlog.server.transaction;
+
+
+/**
+ * The settings of a partition's leader.
+ *
+ * @param targetEntryBytes the size at which an entry is sealed before its iteration ends
+ * @param maxQueuedBytes the backlog above which a leader refuses transactions
+ */
+public record LeaderSettings(
+    long retryWindowMicros, long keyWindowMicros, int targetEntryBytes, long maxQueuedBytes) {}

@@ -1,0 +1,32 @@
+package io.tandemlog.server.transaction;
+
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import org.jspecify.annotations.Nullable;
+
+/** A set of partition ids that allocates nothing for one element, the usual size. */
+final class PartitionSet {
+  private static final int NONE = -1;
+
+  private int first = NONE;
+  private @Nullable IntOpenHashSet others;
+
+  boolean add(int partitionId) {
+    if (first == NONE) {
+      first = partitionId;
+      return true;
+    }
+    if (partitionId == first) {
+      return false;
+    }
+    others = others != null ? others : new IntOpenHashSet();
+    return others.add(partitionId);
+  }
+
+  boolean contains(int partitionId) {
+    return partitionId == first || (others != null && others.contains(partitionId));
+  }
+
+  int size() {
+    return first == NONE ? 0 : 1 + (others == null ? 0 : others.size());
+  }
+}

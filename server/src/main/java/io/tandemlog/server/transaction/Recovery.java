@@ -1,0 +1,155 @@
+package io.tandemlog.server.transaction;
+
+import io.tandemlog.server.core.LoopContext;
+import io.tandemlog.server.operation.Operation;
+import io.tandemlog.server.partition.Transaction;
+import io.tandemlog.server.partition.TransactionTable;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Finishes the transactions whose messages may have been lost, by asking the other partitions, and
+ * advances the horizon. Its timeouts affect only how soon that happens, never the outcome's safety.
+ */
+public final class Recovery {
+  /** Lost sessions and elections start recovery at once. This covers a gateway that only hangs. */
+  private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** Allows for a large transaction's transfer at 10 MB/s. */
+  private static final long TIMEOUT_NANOS_PER_BYTE = 100;
+
+  private static final long SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long MAX_HORIZON_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  private final LoopContext context;
+  private final TransactionTable transactions;
+  private final Set<Attempt> attempts;
+  private final EntryWriter entries;
+  private final CommitMessages messages;
+  private final long retryWindowMicros;
+  private boolean isScanScheduled;
+  private boolean isClosed;
+
+  Recovery(
+      LoopContext context,
+      TransactionTable transactions,
+      Set<Attempt> attempts,
+      EntryWriter entries,
+      CommitMessages messages,
+      LeaderSettings settings) {
+    this.context = context;
+    this.transactions = transactions;
+    this.attempts = attempts;
+    this.entries = entries;
+    this.messages = messages;
+    this.retryWindowMicros = settings.retryWindowMicros();
+  }
+
+  void start() {
+    long intervalNanos = TimeUnit.MICROSECONDS.toNanos(retryWindowMicros / 4);
+    context.loop().schedule(Math.min(intervalNanos, MAX_HORIZON_INTERVAL_NANOS), this::advanceHorizon);
+  }
+
+  void close() {
+    isClosed = true;
+    attempts.clear();
+  }
+
+  /** Recovers the transactions that involve a partition whose messages may have been lost. */
+  public void onRouteReset(int partitionId) {
+    for (Attempt attempt : attempts) {
+      if (attempt.hasPeer(partitionId)) {
+        queryPeers(attempt);
+      }
+    }
+  }
+
+  /** Recovers the transactions whose gateway may have died before it reached every partition. */
+  public void onPeerReset(int nodeId) {
+    for (Attempt attempt : attempts) {
+      if (attempt.gatewayNodeId == nodeId) {
+        queryPeers(attempt);
+      }
+    }
+  }
+
+  void startTimer(Attempt attempt, int payloadBytes) {
+    attempt.recoveryNanos =
+        context.loop().getNanos() + TIMEOUT_NANOS + TIMEOUT_NANOS_PER_BYTE * payloadBytes;
+    if (!isScanScheduled) {
+      isScanScheduled = true;
+      context.loop().schedule(SCAN_INTERVAL_NANOS, this::scanAttempts);
+    }
+  }
+
+  /** Asks each peer for what is missing, and repeats what that peer may be missing. */
+  void queryPeers(Attempt attempt) {
+    Transaction transaction = attempt.transaction;
+    if (transaction == null) {
+      // Its PREPARE is not applied yet. The next scan after that asks.
+      attempt.recoveryNanos = attempt.isAdmitted ? context.loop().getNanos() : attempt.recoveryNanos;
+      return;
+    }
+    for (int peer : attempt.peers) {
+      boolean needsVote = !transaction.isDecided() && !attempt.voters.contains(peer);
+      boolean needsOffsets = attempt.isCoordinator && !attempt.hasPublished(peer);
+      if (needsOffsets || !attempt.isCoordinator) {
+        repeatAnswer(attempt, transaction, peer);
+      }
+      if (needsVote || needsOffsets) {
+        context.counters().increment("commit.query_sent");
+        messages.sendQuery(peer, transaction);
+      }
+    }
+  }
+
+  /** Sends this partition's vote and offsets again, as far as they are known. */
+  void repeatAnswer(Attempt attempt, Transaction transaction, int peer) {
+    long vote = attempt.getOutgoingVote(transaction);
+    if (vote != Transaction.UNDECIDED) {
+      messages.sendYesVote(peer, transaction, vote);
+    }
+    if (!attempt.isCoordinator && transaction.isPublished()) {
+      messages.sendPublished(peer, transaction);
+    }
+  }
+
+  private void scanAttempts() {
+    isScanScheduled = false;
+    long nowNanos = context.loop().getNanos();
+    attempts.removeIf(attempt -> !attempt.isAdmitted && nowNanos - attempt.recoveryNanos >= 0);
+    for (Attempt attempt : attempts) {
+      Transaction transaction = attempt.transaction;
+      if (transaction != null && nowNanos - attempt.recoveryNanos >= 0) {
+        context.counters().increment("commit.recovery_timeout");
+        attempt.recoveryNanos = nowNanos + TIMEOUT_NANOS;
+        releaseIfStuck(attempt, transaction, nowNanos);
+        queryPeers(attempt);
+      }
+    }
+    if (!attempts.isEmpty()) {
+      isScanScheduled = true;
+      context.loop().schedule(SCAN_INTERVAL_NANOS, this::scanAttempts);
+    }
+  }
+
+  /** A successor of a stuck transaction would otherwise hold up its receivers' streams. */
+  private void releaseIfStuck(Attempt attempt, Transaction transaction, long nowNanos) {
+    if (transaction.isWaiting() && nowNanos - attempt.startNanos >= TIMEOUT_NANOS) {
+      context.counters().increment("commit.successor_released");
+      entries.append(new Operation.Release(transaction.getOrdinal()));
+    }
+  }
+
+  private void advanceHorizon() {
+    if (isClosed) {
+      return;
+    }
+    long horizonMicros = context.cluster().getClusterMicros() - retryWindowMicros;
+    if (transactions.hasStateBefore(horizonMicros)) {
+      context.counters().increment("commit.horizon_advanced");
+      entries.appendLazily(new Operation.AdvanceHorizon(horizonMicros));
+    }
+    start();
+  }
+}
