@@ -1,6 +1,5 @@
 package io.tandemlog.server.core;
 
-
 /** The types of the messages between gateways and partitions, with their bodies. */
 public final class DataMessages {
   /** To a partition: {@code reply_loop:u8 seen_timestamp:i64 prepare payload}. */
@@ -30,7 +29,10 @@ public final class DataMessages {
   /** To gateways: {@code partition name offset timestamp:i64 stored_record}. */
   public static final int LIVE_RECORD = 72;
 
-  /** To gateways, for a stream that changed without a live record: {@code partition name}, then as for {@link #SUBSCRIBE}. */
+  /**
+   * To gateways, for a stream that changed without a live record: {@code partition name}, then as
+   * for {@link #SUBSCRIBE}.
+   */
   public static final int TAIL = 73;
 
   /** To a gateway: {@code partition token:i64 is_error:u8}, then an error or the result. */

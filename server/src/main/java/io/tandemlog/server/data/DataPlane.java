@@ -50,7 +50,8 @@ public final class DataPlane {
 
   /** Returns the number of undecided transactions in a partition that has a replica here. */
   public int getInDoubtCount(int partitionId) {
-    return (int) streamUnfinished(partitionId).filter(transaction -> !transaction.isDecided()).count();
+    return (int)
+        streamUnfinished(partitionId).filter(transaction -> !transaction.isDecided()).count();
   }
 
   /** Returns the number of transactions that are neither aborted nor settled in a partition. */
@@ -72,7 +73,8 @@ public final class DataPlane {
 
   private java.util.stream.Stream<Transaction> streamUnfinished(int partitionId) {
     PartitionState state = findState(partitionId);
-    return (state == null ? List.<Transaction>of() : state.getTransactions().getUnfinished()).stream();
+    return (state == null ? List.<Transaction>of() : state.getTransactions().getUnfinished())
+        .stream();
   }
 
   private @Nullable PartitionState findState(int partitionId) {

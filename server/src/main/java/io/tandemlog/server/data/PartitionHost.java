@@ -27,7 +27,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The partition replicas of one loop: creates them, and routes messages and events to them. */
-final class PartitionHost implements StateMachine.Factory, Messenger.Listener, ClusterView.Listener {
+final class PartitionHost
+    implements StateMachine.Factory, Messenger.Listener, ClusterView.Listener {
   private static final int[] LEADER_MESSAGE_TYPES = {
     DataMessages.PREPARE,
     DataMessages.VOTE,
@@ -50,7 +51,8 @@ final class PartitionHost implements StateMachine.Factory, Messenger.Listener, C
   final LeaderSettings leaderSettings;
   private final DataSettings settings;
   private final int loopCount;
-  private final Int2ObjectLinkedOpenHashMap<PartitionMachine> machines = new Int2ObjectLinkedOpenHashMap<>();
+  private final Int2ObjectLinkedOpenHashMap<PartitionMachine> machines =
+      new Int2ObjectLinkedOpenHashMap<>();
   private final FetchServer fetches;
 
   PartitionHost(LoopContext context, int loopCount, DataSettings settings) {
@@ -69,7 +71,8 @@ final class PartitionHost implements StateMachine.Factory, Messenger.Listener, C
   void start() {
     Messenger messenger = context.messenger();
     for (int type : LEADER_MESSAGE_TYPES) {
-      messenger.register(type, (source, target, body) -> onLeaderMessage(type, source, target, body));
+      messenger.register(
+          type, (source, target, body) -> onLeaderMessage(type, source, target, body));
     }
     messenger.register(DataMessages.FETCH, this::onFetch);
     messenger.addListener(this);
@@ -92,7 +95,8 @@ final class PartitionHost implements StateMachine.Factory, Messenger.Listener, C
   @Override
   public Function<Replica, StateMachine> load(int groupId, KeyValueReader store) {
     StreamCache streams =
-        new StreamCache(groupId, context.loop(), context.store(), () -> getShare(settings.cachedStreamCount()));
+        new StreamCache(
+            groupId, context.loop(), context.store(), () -> getShare(settings.cachedStreamCount()));
     PartitionState state = new PartitionState(groupId, streams);
     StateCodec.restore(state, store);
     return replica -> {
@@ -103,12 +107,14 @@ final class PartitionHost implements StateMachine.Factory, Messenger.Listener, C
   }
 
   @Override
-  public StateMachine.SnapshotExporter openExporter(int groupId, KeyValueReader store, SharedLog log) {
+  public StateMachine.SnapshotExporter openExporter(
+      int groupId, KeyValueReader store, SharedLog log) {
     return new PartitionExporter(
         groupId,
         store,
         log,
-        (partitionId, name, offset) -> context.loop().execute(() -> onDamagedRecord(partitionId, name, offset)));
+        (partitionId, name, offset) ->
+            context.loop().execute(() -> onDamagedRecord(partitionId, name, offset)));
   }
 
   @Override

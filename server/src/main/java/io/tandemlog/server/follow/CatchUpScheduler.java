@@ -113,8 +113,8 @@ final class CatchUpScheduler {
     // Without a leader the follow stays idle. The subscription's renewal advances it.
     follow.setPhase(Follow.Phase.IDLE);
     if (follow.nextOffset >= subscription.tailOffset) {
- follow.owner.advance(follow);
-} else if (follow.hasCredit()
+      follow.owner.advance(follow);
+    } else if (follow.hasCredit()
         && context.cluster().getLeader(subscription.partitionId) != ClusterView.NO_NODE) {
       Fetch fetch = new Fetch(follow, subscription);
       follow.setPhase(Follow.Phase.FETCHING);
@@ -161,8 +161,10 @@ final class CatchUpScheduler {
       maxRecords = Math.min(follow.recordCredit, MAX_FETCH_RECORDS);
       // The margin covers the records that a busy stream gains while the request travels.
       long backlog = 2 * Math.min(subscription.tailOffset - offset, maxRecords);
-      long limit = follow.isHeadersOnly ? MAX_FETCH_BYTES : Math.min(follow.byteCredit, MAX_FETCH_BYTES);
-      maxBytes = (int) Math.max(ESTIMATED_RECORD_BYTES, Math.min(limit, backlog * ESTIMATED_RECORD_BYTES));
+      long limit =
+          follow.isHeadersOnly ? MAX_FETCH_BYTES : Math.min(follow.byteCredit, MAX_FETCH_BYTES);
+      maxBytes =
+          (int) Math.max(ESTIMATED_RECORD_BYTES, Math.min(limit, backlog * ESTIMATED_RECORD_BYTES));
     }
 
     @Override
@@ -189,7 +191,8 @@ final class CatchUpScheduler {
         result.skipBytes(length);
       }
       if (!isDeleted && follow.nextOffset < firstOffset) {
-        owner.end(follow, ErrorDetail.ofTrimmed(subscription.toString(), follow.nextOffset, firstOffset));
+        owner.end(
+            follow, ErrorDetail.ofTrimmed(subscription.toString(), follow.nextOffset, firstOffset));
       }
       subscription.updateTail(nextOffset, isDeleted);
       owner.advance(follow);

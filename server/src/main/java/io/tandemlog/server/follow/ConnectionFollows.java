@@ -1,7 +1,8 @@
 package io.tandemlog.server.follow;
 
-import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
@@ -106,16 +107,20 @@ public final class ConnectionFollows {
 
   /** Delivers the stored record at {@code source}'s reader index, if the follow can take it now. */
   void offerRecord(Follow follow, long offset, long timestamp, ByteBuf source, int length) {
-    if (offset != follow.nextOffset || follow.getPhase() == Follow.Phase.OPENING || !canDeliver(follow)) {
+    if (offset != follow.nextOffset
+        || follow.getPhase() == Follow.Phase.OPENING
+        || !canDeliver(follow)) {
       return;
     }
     int index = source.readerIndex();
-    int sentLength = length - (follow.isHeadersOnly ? StoredRecord.getDataLength(source, index) : 0);
+    int sentLength =
+        length - (follow.isHeadersOnly ? StoredRecord.getDataLength(source, index) : 0);
     ByteBuf frame = output.beginFrame(FrameType.RECORD);
     Wire.writeVarint(frame, follow.id);
     Wire.writeVarint(frame, offset);
     frame.writeLong(timestamp);
-    frame.writeBytes(source, index + StoredRecord.CHECKSUM_BYTES, sentLength - StoredRecord.CHECKSUM_BYTES);
+    frame.writeBytes(
+        source, index + StoredRecord.CHECKSUM_BYTES, sentLength - StoredRecord.CHECKSUM_BYTES);
     int cost = output.endFrame();
     follow.nextOffset++;
     follow.recordCredit--;
@@ -196,7 +201,8 @@ public final class ConnectionFollows {
             StreamState state = StreamState.read(result.skipBytes(Long.BYTES));
             long offset = state.resolveStart(startKind, startValue, cursorName);
             if (offset < 0) {
-              String message = "cursor \"" + cursorName + "\" is " + offset + ", which is no offset";
+              String message =
+                  "cursor \"" + cursorName + "\" is " + offset + ", which is no offset";
               end(follow, ErrorDetail.of(ErrorCode.INVALID_REQUEST, message));
               return;
             }

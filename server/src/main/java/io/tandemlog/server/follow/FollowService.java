@@ -1,6 +1,7 @@
 package io.tandemlog.server.follow;
 
 import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.core.ClusterView;
@@ -36,7 +37,8 @@ public final class FollowService {
     Messenger messenger = context.messenger();
     messenger.register(DataMessages.LIVE_RECORD, (source, _, body) -> onLiveRecord(source, body));
     messenger.register(DataMessages.TAIL, (source, _, body) -> onTail(source, body));
-    messenger.register(DataMessages.FOLLOW_LAG_QUERY, (source, _, body) -> onLagQuery(source, body));
+    messenger.register(
+        DataMessages.FOLLOW_LAG_QUERY, (source, _, body) -> onLagQuery(source, body));
   }
 
   public ConnectionFollows createConnectionFollows(ClientOutput output) {
@@ -113,7 +115,8 @@ public final class FollowService {
   private void unsubscribe(int nodeId, int partitionId, StreamName name) {
     if (nodeId != ClusterView.NO_NODE) {
       Messenger messenger = context.messenger();
-      ByteBuf output = messenger.begin(nodeId, Lane.DELIVERY, DataMessages.UNSUBSCRIBE, partitionId);
+      ByteBuf output =
+          messenger.begin(nodeId, Lane.DELIVERY, DataMessages.UNSUBSCRIBE, partitionId);
       name.writeName(output.writeByte(context.loop().getIndex()));
       messenger.end();
     }
@@ -165,7 +168,8 @@ public final class FollowService {
     }
     int target = Targets.ofLoop(body.readByte());
     Messenger messenger = context.messenger();
-    ByteBuf output = messenger.begin(sourceNodeId, Lane.DELIVERY, DataMessages.FOLLOW_LAG_REPORT, target);
+    ByteBuf output =
+        messenger.begin(sourceNodeId, Lane.DELIVERY, DataMessages.FOLLOW_LAG_REPORT, target);
     Wire.writeVarint(output.writeLong(body.readLong()), followCount);
     Wire.writeVarint(output, stalledCount);
     Wire.writeVarint(output, lowestOffset);

@@ -40,7 +40,9 @@ final class ClientConnection implements ConnectionHandler {
     output = new ClientOutput(gateway.loop, connection);
     requests = new ConnectionRequests(gateway.loop, output, gateway.admin, services);
     commits =
-        services == null ? null : new ConnectionCommits(services.context(), output, gateway.budget, clientId);
+        services == null
+            ? null
+            : new ConnectionCommits(services.context(), output, gateway.budget, clientId);
     follows = services == null ? null : services.follows().createConnectionFollows(output);
     lastHeardNanos = gateway.loop.getNanos();
   }

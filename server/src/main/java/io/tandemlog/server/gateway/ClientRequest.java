@@ -12,7 +12,8 @@ import java.util.function.Consumer;
 final class ClientRequest {
   final long id;
   private final ConnectionRequests owner;
-  private final ObjectLinkedOpenHashSet<UpstreamRequest> outstanding = new ObjectLinkedOpenHashSet<>(2);
+  private final ObjectLinkedOpenHashSet<UpstreamRequest> outstanding =
+      new ObjectLinkedOpenHashSet<>(2);
   private long progressNanos;
   private int weight;
   private boolean isDone;
@@ -24,7 +25,8 @@ final class ClientRequest {
   }
 
   /** Sends a request to a partition. Its error fails this request, and its result may end it. */
-  void ask(int partitionId, int messageType, Consumer<ByteBuf> bodyWriter, Consumer<ByteBuf> handler) {
+  void ask(
+      int partitionId, int messageType, Consumer<ByteBuf> bodyWriter, Consumer<ByteBuf> handler) {
     UpstreamRequests upstream = owner.getServices().upstream();
     UpstreamRequest request =
         new UpstreamRequest(partitionId, messageType) {

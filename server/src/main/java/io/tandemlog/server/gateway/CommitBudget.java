@@ -3,8 +3,8 @@ package io.tandemlog.server.gateway;
 import io.tandemlog.protocol.Limits;
 
 /**
- * One loop's budget for transactions in flight, shared equally among the connections that commit.
- * A client that keeps to its window waits at home; one that does not is refused.
+ * One loop's budget for transactions in flight, shared equally among the connections that commit. A
+ * client that keeps to its window waits at home; one that does not is refused.
  */
 final class CommitBudget {
   private final long budgetBytes;
@@ -32,7 +32,8 @@ final class CommitBudget {
     return inFlightBytes < budgetBytes
         || (inFlightBytes < 4 * budgetBytes && connectionBytes < windowBytes)
         // Even the largest transactions of other connections do not shut out a light one.
-        || (inFlightBytes < 4 * budgetBytes + Limits.MAX_FRAME_BYTES && connectionBytes < minWindowBytes);
+        || (inFlightBytes < 4 * budgetBytes + Limits.MAX_FRAME_BYTES
+            && connectionBytes < minWindowBytes);
   }
 
   void add(long bytes) {

@@ -1,6 +1,10 @@
 package io.tandemlog.server.gateway;
 
+import static io.tandemlog.server.gateway.InvalidRequestException.checkLimit;
+import static io.tandemlog.server.gateway.InvalidRequestException.readStreamName;
+import static io.tandemlog.server.gateway.InvalidRequestException.throwIfPresent;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.Names;
@@ -23,10 +27,6 @@ import java.util.Set;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
-
-import static io.tandemlog.server.gateway.InvalidRequestException.checkLimit;
-import static io.tandemlog.server.gateway.InvalidRequestException.readStreamName;
-import static io.tandemlog.server.gateway.InvalidRequestException.throwIfPresent;
 
 /** A validated COMMIT frame, which it splits into one PREPARE message per partition. */
 final class CommitFrame {
@@ -78,7 +78,10 @@ final class CommitFrame {
     if (keyName.length > 0) {
       throwIfPresent(Names.checkName("idempotency key", keyName));
     }
-    key = keyName.length == 0 ? null : IdempotencyKey.of(sender, keyName, computeDigest(contentIndex));
+    key =
+        keyName.length == 0
+            ? null
+            : IdempotencyKey.of(sender, keyName, computeDigest(contentIndex));
   }
 
   /** Returns the touched partitions: the coordinator, and then the others in ascending order. */
@@ -109,7 +112,9 @@ final class CommitFrame {
             submitMicros,
             sequence - watermarkDistance,
             isCoordinator,
-            isCoordinator ? Arrays.copyOfRange(partitions, 1, partitions.length) : new int[] {coordinator},
+            isCoordinator
+                ? Arrays.copyOfRange(partitions, 1, partitions.length)
+                : new int[] {coordinator},
             isCoordinator && previousDistance != 0 ? sequence - previousDistance : 0,
             isCoordinator ? parts.length : 0,
             isCoordinator ? key : null,
@@ -118,7 +123,8 @@ final class CommitFrame {
     for (int i = start; i < end; i++) {
       body.readerIndex(parts[i].recordsIndex);
       for (int length : parts[i].write.recordLengths()) {
-        StoredRecord.write(output, id.getClientId(), sequence, sender, body, length - recordPrefixLength);
+        StoredRecord.write(
+            output, id.getClientId(), sequence, sender, body, length - recordPrefixLength);
       }
     }
   }
@@ -155,7 +161,8 @@ final class CommitFrame {
     recordCount += count;
     checkLimit("the transaction's record count", recordCount, Limits.MAX_TRANSACTION_RECORDS);
     if (expectedOffset < StreamWrite.ANY_OFFSET) {
-      throw new InvalidRequestException("the expected offset of stream \"" + name + "\" is negative");
+      throw new InvalidRequestException(
+          "the expected offset of stream \"" + name + "\" is negative");
     }
     if (count == 0 && (cursors.isEmpty() || expectedOffset != StreamWrite.ANY_OFFSET)) {
       throw new InvalidRequestException("stream \"" + name + "\" needs a record");
@@ -181,7 +188,8 @@ final class CommitFrame {
       byte[] nameBytes = Wire.readBytes(body);
       throwIfPresent(Names.checkName("cursor name", nameBytes));
       String name = new String(nameBytes, UTF_8);
-      CursorChange cursor = new CursorChange(name, body.readByte(), body.readLong(), body.readLong());
+      CursorChange cursor =
+          new CursorChange(name, body.readByte(), body.readLong(), body.readLong());
       if (!cursor.isCheck() && !cursor.isSet()) {
         throw new InvalidRequestException("cursor \"" + name + "\" is neither checked nor set");
       }

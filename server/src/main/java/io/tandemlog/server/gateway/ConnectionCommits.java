@@ -1,6 +1,7 @@
 package io.tandemlog.server.gateway;
 
 import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.CommitStatus;
 import io.tandemlog.protocol.ErrorCode;
@@ -39,7 +40,8 @@ final class ConnectionCommits {
   private final ClientOutput output;
   private final CommitBudget budget;
   private final long clientId;
-  private final Long2ObjectLinkedOpenHashMap<InFlight> inFlight = new Long2ObjectLinkedOpenHashMap<>(2);
+  private final Long2ObjectLinkedOpenHashMap<InFlight> inFlight =
+      new Long2ObjectLinkedOpenHashMap<>(2);
   private final BitSet touchedPartitions = new BitSet();
   private Operation.@Nullable Finish unforwardedFinish;
   private long highestSequence;
@@ -100,7 +102,9 @@ final class ConnectionCommits {
     Operation.Finish finish = Operation.Finish.read(clientId, body);
     if (finish.exceptions().length > Limits.MAX_FINISHED_EXCEPTIONS) {
       throw new MalformedFrameException(
-          finish.exceptions().length + " exceptions exceed the limit of " + Limits.MAX_FINISHED_EXCEPTIONS);
+          finish.exceptions().length
+              + " exceptions exceed the limit of "
+              + Limits.MAX_FINISHED_EXCEPTIONS);
     }
     unforwardedFinish = finish;
   }
@@ -150,7 +154,8 @@ final class ConnectionCommits {
   private @Nullable ErrorDetail findRefusal(int[] partitions) {
     ClusterView cluster = context.cluster();
     if (!cluster.isAcceptingWrites()) {
-      String message = "node " + cluster.getLocalNodeId() + " is cut off from the cluster or stopping";
+      String message =
+          "node " + cluster.getLocalNodeId() + " is cut off from the cluster or stopping";
       return new ErrorDetail(ErrorCode.UNAVAILABLE, message, "", "", -1);
     }
     for (int partitionId : partitions) {

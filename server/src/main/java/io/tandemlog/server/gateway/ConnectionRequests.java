@@ -1,6 +1,8 @@
 package io.tandemlog.server.gateway;
 
+import static io.tandemlog.server.gateway.InvalidRequestException.readStreamName;
 import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
@@ -18,8 +20,6 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-
-import static io.tandemlog.server.gateway.InvalidRequestException.readStreamName;
 
 /** The requests of one connection: the frames that a RESPONSE answers. */
 final class ConnectionRequests {
@@ -48,7 +48,8 @@ final class ConnectionRequests {
     ClientRequest request = new ClientRequest(this, Wire.readVarint(body), loop.getNanos());
     requests.add(request);
     try {
-      if (requests.size() > Limits.MAX_REQUESTS_PER_CONNECTION || streamCount > MAX_STREAMS_IN_REQUESTS) {
+      if (requests.size() > Limits.MAX_REQUESTS_PER_CONNECTION
+          || streamCount > MAX_STREAMS_IN_REQUESTS) {
         String message = "the connection has too many unanswered requests";
         request.fail(ErrorDetail.of(ErrorCode.OVERLOADED, message));
       } else if (frameType == FrameType.ADMIN) {
@@ -63,11 +64,14 @@ final class ConnectionRequests {
   }
 
   void onTick(long nowNanos) {
-    for (ClientRequest request : requests.isEmpty() ? List.<ClientRequest>of() : List.copyOf(requests)) {
+    for (ClientRequest request :
+        requests.isEmpty() ? List.<ClientRequest>of() : List.copyOf(requests)) {
       int partitionId = request.findUnansweredPartition();
       if (partitionId >= 0 && nowNanos - request.getProgressNanos() > TIMEOUT_NANOS) {
         String message =
-            "partition " + partitionId + " has no leader, or a transaction on the stream is in doubt";
+            "partition "
+                + partitionId
+                + " has no leader, or a transaction on the stream is in doubt";
         request.fail(new ErrorDetail(ErrorCode.UNAVAILABLE, message, "", "", partitionId));
       }
     }
@@ -100,7 +104,8 @@ final class ConnectionRequests {
     return services;
   }
 
-  private static void execute(ClientRequest request, int frameType, ByteBuf body, GatewayServices services)
+  private static void execute(
+      ClientRequest request, int frameType, ByteBuf body, GatewayServices services)
       throws InvalidRequestException {
     Consumer<ByteBuf> relayResult = result -> request.succeed(frame -> frame.writeBytes(result));
     switch (frameType) {

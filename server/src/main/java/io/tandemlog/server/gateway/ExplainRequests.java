@@ -39,7 +39,9 @@ final class ExplainRequests {
 
   ExplainRequests(LoopContext context) {
     this.context = context;
-    context.messenger().register(DataMessages.FOLLOW_LAG_REPORT, (source, _, body) -> onReport(source, body));
+    context
+        .messenger()
+        .register(DataMessages.FOLLOW_LAG_REPORT, (source, _, body) -> onReport(source, body));
   }
 
   void explain(ClientRequest request, StreamName name) {
@@ -62,7 +64,8 @@ final class ExplainRequests {
         });
   }
 
-  private void askGateways(Collector collector, int partitionId, StreamName name, ByteBuf subscribers) {
+  private void askGateways(
+      Collector collector, int partitionId, StreamName name, ByteBuf subscribers) {
     long token = context.loop().getRandom().nextLong();
     collectors.put(token, collector);
     Messenger messenger = context.messenger();
@@ -71,13 +74,16 @@ final class ExplainRequests {
       int loopMask = Wire.readVarintAsInt(subscribers);
       collector.missingCount += Integer.bitCount(loopMask);
       int target = Targets.ofLoopMask(loopMask);
-      ByteBuf output = messenger.begin(nodeId, Lane.DELIVERY, DataMessages.FOLLOW_LAG_QUERY, target);
+      ByteBuf output =
+          messenger.begin(nodeId, Lane.DELIVERY, DataMessages.FOLLOW_LAG_QUERY, target);
       Wire.writeVarint(output, partitionId);
       name.writeName(output);
       output.writeByte(context.loop().getIndex()).writeLong(token);
       messenger.end();
     }
-    context.loop().schedule(collector.missingCount == 0 ? 0 : REPORT_TIMEOUT_NANOS, () -> finish(token));
+    context
+        .loop()
+        .schedule(collector.missingCount == 0 ? 0 : REPORT_TIMEOUT_NANOS, () -> finish(token));
   }
 
   private void onReport(int nodeId, ByteBuf body) {

@@ -33,7 +33,8 @@ public final class Gateway {
   final AdminService admin;
   final CommitBudget budget;
   @Nullable GatewayServices services;
-  private final Long2ObjectLinkedOpenHashMap<ClientConnection> clients = new Long2ObjectLinkedOpenHashMap<>();
+  private final Long2ObjectLinkedOpenHashMap<ClientConnection> clients =
+      new Long2ObjectLinkedOpenHashMap<>();
   private boolean isTickScheduled;
 
   public Gateway(NodeLoop loop, AdminService admin, long budgetBytes) {
@@ -70,10 +71,12 @@ public final class Gateway {
   }
 
   public void acceptClient(Connection connection, byte[] identity) {
-    ClientConnection client = new ClientConnection(this, connection, ClientIds.deriveClientId(identity));
+    ClientConnection client =
+        new ClientConnection(this, connection, ClientIds.deriveClientId(identity));
     ClientConnection replaced = clients.get(client.clientId);
     if (replaced != null) {
-      replaced.closeWithError(ErrorDetail.of(ErrorCode.UNAVAILABLE, "the client has connected again"));
+      replaced.closeWithError(
+          ErrorDetail.of(ErrorCode.UNAVAILABLE, "the client has connected again"));
     }
     clients.put(client.clientId, client);
     connection.setHandler(client);
@@ -96,7 +99,9 @@ public final class Gateway {
   }
 
   long getClusterMicros() {
-    return services == null ? loop.getWallMicros() : services.context().cluster().getClusterMicros();
+    return services == null
+        ? loop.getWallMicros()
+        : services.context().cluster().getClusterMicros();
   }
 
   void remove(ClientConnection client) {
@@ -126,7 +131,10 @@ public final class Gateway {
     long nowNanos = loop.getNanos();
     List<ClientConnection> current = List.copyOf(clients.values());
     budget.setActiveConnectionCount(
-        (int) current.stream().filter(client -> client.commits != null && client.commits.isActive(nowNanos)).count());
+        (int)
+            current.stream()
+                .filter(client -> client.commits != null && client.commits.isActive(nowNanos))
+                .count());
     current.forEach(client -> client.onTick(nowNanos));
     scheduleTick();
   }

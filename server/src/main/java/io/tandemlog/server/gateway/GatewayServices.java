@@ -7,7 +7,10 @@ import io.tandemlog.server.stream.StreamName;
 
 /** What the connections of one loop share, once the node belongs to a cluster. */
 record GatewayServices(
-    LoopContext context, UpstreamRequests upstream, FollowService follows, ExplainRequests explains) {
+    LoopContext context,
+    UpstreamRequests upstream,
+    FollowService follows,
+    ExplainRequests explains) {
   int getPartition(StreamName name) {
     return name.getPartition(context.cluster().getPartitionCount());
   }

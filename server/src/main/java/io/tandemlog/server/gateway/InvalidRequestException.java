@@ -28,7 +28,8 @@ final class InvalidRequestException extends Exception {
     }
   }
 
-  static void checkLimit(String quantity, long actualValue, long limit) throws InvalidRequestException {
+  static void checkLimit(String quantity, long actualValue, long limit)
+      throws InvalidRequestException {
     if (actualValue > limit) {
       throw new InvalidRequestException(ErrorDetail.ofLimit(quantity, actualValue, limit));
     }

@@ -33,11 +33,13 @@ final class ListRequest {
     limit = Wire.readVarintAsInt(body);
     InvalidRequestException.checkLimit("the page size", limit, Limits.MAX_LIST_PAGE_STREAMS);
     int nameBytes = Math.max(prefix.length, after.length);
-    InvalidRequestException.checkLimit("the name's length in bytes", nameBytes, Limits.MAX_NAME_BYTES);
+    InvalidRequestException.checkLimit(
+        "the name's length in bytes", nameBytes, Limits.MAX_NAME_BYTES);
     if (limit == 0) {
       throw new InvalidRequestException("the page size is 0");
     }
-    startName = Arrays.compareUnsigned(after, prefix) < 0 ? prefix : PartitionKeys.getSuccessor(after);
+    startName =
+        Arrays.compareUnsigned(after, prefix) < 0 ? prefix : PartitionKeys.getSuccessor(after);
     // UTF-8 has no byte 0xFF, so this is above every name with the prefix.
     endName = Arrays.copyOf(prefix, prefix.length + 1);
     endName[prefix.length] = (byte) 0xFF;
@@ -58,7 +60,8 @@ final class ListRequest {
 
   private void mergeEntries(ByteBuf result) {
     for (int remaining = Wire.readLength(result); remaining > 0; remaining--) {
-      page.put(Wire.readBytes(result), new Offsets(Wire.readVarint(result), Wire.readVarint(result)));
+      page.put(
+          Wire.readBytes(result), new Offsets(Wire.readVarint(result), Wire.readVarint(result)));
       if (page.size() > limit) {
         page.pollLastEntry();
       }

@@ -1,6 +1,7 @@
 package io.tandemlog.server.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Names;
 import io.tandemlog.protocol.Wire;
@@ -9,20 +10,20 @@ import io.tandemlog.server.operation.RetentionRule;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
-import tools.jackson.core.JacksonException;
-
 /**
  * The administrative command {@code retention}. With a {@code prefix} it logs that rule in every
  * partition; without one it changes nothing. It returns the rules.
  */
 final class RetentionCommand {
-  private static final Set<String> FIELDS = Set.of("prefix", "max_age_s", "max_bytes", "max_stream_bytes");
+  private static final Set<String> FIELDS =
+      Set.of("prefix", "max_age_s", "max_bytes", "max_stream_bytes");
 
   private RetentionCommand() {}
 
@@ -49,7 +50,8 @@ final class RetentionCommand {
     }
   }
 
-  private static @Nullable RetentionRule parseRule(String argumentsJson) throws InvalidRequestException {
+  private static @Nullable RetentionRule parseRule(String argumentsJson)
+      throws InvalidRequestException {
     JsonNode arguments;
     try {
       arguments = JsonMapper.shared().readTree(argumentsJson);
@@ -65,7 +67,8 @@ final class RetentionCommand {
       return null;
     }
     if (!arguments.path("prefix").isString()) {
-      throw new InvalidRequestException("prefix must be a string; an empty one matches every stream");
+      throw new InvalidRequestException(
+          "prefix must be a string; an empty one matches every stream");
     }
     String prefix = arguments.path("prefix").asString();
     if (!prefix.isEmpty()) {

@@ -36,7 +36,8 @@ final class StatRequest {
     this.services = services;
     isSnapshot = body.readBoolean();
     int count = Wire.readLength(body);
-    InvalidRequestException.checkLimit("the request's stream count", count, Limits.MAX_STAT_STREAMS);
+    InvalidRequestException.checkLimit(
+        "the request's stream count", count, Limits.MAX_STAT_STREAMS);
     names = new StreamName[count];
     for (int i = 0; i < count; i++) {
       names[i] = InvalidRequestException.readStreamName(body);
@@ -68,7 +69,8 @@ final class StatRequest {
     startPhase();
     for (int i = 0; i < names.length; i++) {
       int index = i;
-      long knownNextOffset = StreamState.read(Unpooled.wrappedBuffer(encodedStates[i])).nextOffset();
+      long knownNextOffset =
+          StreamState.read(Unpooled.wrappedBuffer(encodedStates[i])).nextOffset();
       request.ask(
           services.getPartition(names[i]),
           DataMessages.STAT_AT,
@@ -89,7 +91,8 @@ final class StatRequest {
     encodedStates[index] = ByteBufUtil.getBytes(state);
     resultBytes += encodedStates[index].length;
     if (resultBytes > MAX_RESULT_BYTES) {
-      request.fail(ErrorDetail.ofLimit("the size of the streams' cursors", resultBytes, MAX_RESULT_BYTES));
+      request.fail(
+          ErrorDetail.ofLimit("the size of the streams' cursors", resultBytes, MAX_RESULT_BYTES));
     } else if (--remainingCount == 0) {
       next.run();
     }

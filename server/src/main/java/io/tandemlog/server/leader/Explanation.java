@@ -24,7 +24,8 @@ final class Explanation {
     if (blocker == null) {
       json.putNull("blocked_by");
     } else {
-      describeBlocker(json.putObject("blocked_by"), blocker, cluster, commits.findMissingVoters(blocker));
+      describeBlocker(
+          json.putObject("blocked_by"), blocker, cluster, commits.findMissingVoters(blocker));
     }
     Wire.writeString(output, json.toString());
     Wire.writeVarint(output, stream.getSubscriberCount());
@@ -40,7 +41,9 @@ final class Explanation {
     json.put("age_ms", Math.max(0, cluster.getClusterMicros() - blocker.getSubmitMicros()) / 1000);
     Arrays.stream(missingVoters).forEach(json.putArray("waiting_for_partitions")::add);
     int[] leaderless =
-        Arrays.stream(missingVoters).filter(peer -> cluster.getLeader(peer) == ClusterView.NO_NODE).toArray();
+        Arrays.stream(missingVoters)
+            .filter(peer -> cluster.getLeader(peer) == ClusterView.NO_NODE)
+            .toArray();
     String reason;
     if (leaderless.length > 0) {
       reason = "partitions " + Arrays.toString(leaderless) + " have no reachable leader";

@@ -165,7 +165,11 @@ public final class FetchServer {
       if (fetch.offset < fetch.recent.getFirstOffset()) {
         int partitionId = fetch.responder.partitionId();
         PartitionKeys.scanChunks(
-            context.store(), partitionId, fetch.name, fetch.offset, chunk -> readChunk(fetch, chunk));
+            context.store(),
+            partitionId,
+            fetch.name,
+            fetch.offset,
+            chunk -> readChunk(fetch, chunk));
       }
       readChunk(fetch, fetch.recent);
     }
@@ -187,7 +191,8 @@ public final class FetchServer {
       int length = chunk.getLength(offset);
       writeRecordHeader(records, chunk, offset);
       boolean isStored = context.log().read(chunk.getPosition(offset), length, records);
-      fetch.isDamaged = isStored && !StoredRecord.isIntact(records, records.writerIndex() - length, length);
+      fetch.isDamaged =
+          isStored && !StoredRecord.isIntact(records, records.writerIndex() - length, length);
       if (!isStored || fetch.isDamaged) {
         records.writerIndex(startIndex);
         return false;

@@ -19,8 +19,8 @@ import java.util.Set;
 /**
  * Sends a leader's new records to the gateways that subscribe to their streams, once per node.
  *
- * <p>Nothing is queued for a slow gateway. While its lane is congested only the names of the changed
- * streams are kept; it later gets their new tails, and its follows catch up from the log.
+ * <p>Nothing is queued for a slow gateway. While its lane is congested only the names of the
+ * changed streams are kept; it later gets their new tails, and its follows catch up from the log.
  */
 final class LivePublisher {
   private final LoopContext context;
@@ -67,7 +67,8 @@ final class LivePublisher {
       if (deferIfCongested(stream, nodeId)) {
         continue;
       }
-      ByteBuf output = begin(nodeId, stream.getSubscriberLoopMask(i), DataMessages.LIVE_RECORD, stream);
+      ByteBuf output =
+          begin(nodeId, stream.getSubscriberLoopMask(i), DataMessages.LIVE_RECORD, stream);
       Wire.writeVarint(output, offset);
       if (context.log().readCached(position, length, output.writeLong(timestamp))) {
         messenger.end();
@@ -131,7 +132,9 @@ final class LivePublisher {
     if (!messenger.isCongested(nodeId, Lane.DELIVERY)) {
       return false;
     }
-    if (staleStreamsByNode.computeIfAbsent(nodeId, _ -> new ObjectLinkedOpenHashSet<>()).add(stream)) {
+    if (staleStreamsByNode
+        .computeIfAbsent(nodeId, _ -> new ObjectLinkedOpenHashSet<>())
+        .add(stream)) {
       context.counters().increment("follow.delivery_lane_congested");
     }
     return true;
@@ -148,7 +151,8 @@ final class LivePublisher {
   }
 
   private ByteBuf begin(int nodeId, int loopMask, int messageType, Stream stream) {
-    ByteBuf output = messenger.begin(nodeId, Lane.DELIVERY, messageType, Targets.ofLoopMask(loopMask));
+    ByteBuf output =
+        messenger.begin(nodeId, Lane.DELIVERY, messageType, Targets.ofLoopMask(loopMask));
     Wire.writeVarint(output, partitionId);
     stream.writeName(output);
     return output;

@@ -11,9 +11,11 @@ import io.tandemlog.server.core.Targets;
 import java.util.function.Consumer;
 
 /** Answers one request from a gateway. */
-public record Responder(Messenger messenger, int partitionId, int nodeId, int loopIndex, long token) {
+public record Responder(
+    Messenger messenger, int partitionId, int nodeId, int loopIndex, long token) {
   /** Reads the start of a request. */
-  public static Responder read(Messenger messenger, int sourceNodeId, int partitionId, ByteBuf body) {
+  public static Responder read(
+      Messenger messenger, int sourceNodeId, int partitionId, ByteBuf body) {
     return new Responder(messenger, partitionId, sourceNodeId, body.readByte(), body.readLong());
   }
 
@@ -49,7 +51,8 @@ public record Responder(Messenger messenger, int partitionId, int nodeId, int lo
   }
 
   private ByteBuf begin(Lane lane) {
-    ByteBuf output = messenger.begin(nodeId, lane, DataMessages.RESPONSE, Targets.ofLoop(loopIndex));
+    ByteBuf output =
+        messenger.begin(nodeId, lane, DataMessages.RESPONSE, Targets.ofLoop(loopIndex));
     Wire.writeVarint(output, partitionId);
     return output.writeLong(token);
   }

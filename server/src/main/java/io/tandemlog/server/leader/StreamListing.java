@@ -45,7 +45,8 @@ final class StreamListing {
         .runBlocking(
             NodeLoop.WorkClass.READ,
             () -> mergeStored(context.store()),
-            entries -> responder.sendLargeResult(Lane.BULK, output -> writeEntries(output, entries)));
+            entries ->
+                responder.sendLargeResult(Lane.BULK, output -> writeEntries(output, entries)));
   }
 
   private List<Map.Entry<byte[], StreamState>> mergeStored(KeyValueReader store) {
@@ -60,7 +61,10 @@ final class StreamListing {
           }
           return storedCount[0] < limit;
         });
-    return page.entrySet().stream().filter(entry -> isListed(entry.getValue())).limit(limit).toList();
+    return page.entrySet().stream()
+        .filter(entry -> isListed(entry.getValue()))
+        .limit(limit)
+        .toList();
   }
 
   private static boolean isListed(StreamState state) {

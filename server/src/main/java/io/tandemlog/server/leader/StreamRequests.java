@@ -44,7 +44,8 @@ final class StreamRequests {
         StreamName.read(body),
         stream -> {
           StreamState current = stream.getState();
-          sendState(responder, current, output -> current.write(output.writeLong(state.getClock())));
+          sendState(
+              responder, current, output -> current.write(output.writeLong(state.getClock())));
         });
   }
 
@@ -56,7 +57,9 @@ final class StreamRequests {
     Runnable awaitEarlierProposals =
         () ->
             barriers.awaitTimestamp(
-                name, timestamp, stream -> sendStateAt(responder, stream, timestamp, knownNextOffset));
+                name,
+                timestamp,
+                stream -> sendStateAt(responder, stream, timestamp, knownNextOffset));
     if (state.getClock() >= timestamp) {
       awaitEarlierProposals.run();
     } else {
@@ -81,7 +84,8 @@ final class StreamRequests {
             return;
           }
           entries.append(new Operation.Trim(name, offset));
-          entries.whenApplied(() -> barriers.whenLoaded(name, trimmed -> sendState(responder, trimmed)));
+          entries.whenApplied(
+              () -> barriers.whenLoaded(name, trimmed -> sendState(responder, trimmed)));
         });
   }
 
@@ -100,7 +104,8 @@ final class StreamRequests {
   }
 
   /** Records below {@code knownNextOffset} are at or below {@code timestamp}; later ones may be. */
-  private void sendStateAt(Responder responder, Stream stream, long timestamp, long knownNextOffset) {
+  private void sendStateAt(
+      Responder responder, Stream stream, long timestamp, long knownNextOffset) {
     StreamState current = stream.getState();
     IndexChunk recent = state.findRecent(stream, knownNextOffset, current.nextOffset());
     long endOffset = findEndOffset(recent, timestamp);
@@ -141,7 +146,8 @@ final class StreamRequests {
 
   private static StreamState truncateState(StreamState current, long endOffset) {
     long nextOffset = Math.max(current.firstOffset(), endOffset);
-    return new StreamState(current.firstOffset(), nextOffset, current.isDeleted(), current.cursors());
+    return new StreamState(
+        current.firstOffset(), nextOffset, current.isDeleted(), current.cursors());
   }
 
   private static void sendState(Responder responder, Stream stream) {

@@ -116,7 +116,8 @@ public sealed interface Operation
       implements Operation {
     /** Reads the body of a FINISHED frame. */
     public static Finish read(long clientId, ByteBuf input) {
-      return new Finish(clientId, Wire.readVarint(input), input.readLong(), Wire.readVarints(input));
+      return new Finish(
+          clientId, Wire.readVarint(input), input.readLong(), Wire.readVarints(input));
     }
 
     @Override

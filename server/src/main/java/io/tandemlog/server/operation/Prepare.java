@@ -51,7 +51,15 @@ public record Prepare(
     }
     long previousSequence = previousDistance == 0 ? 0 : id.getSequence() - previousDistance;
     return new Prepare(
-        id, submitMicros, watermark, isCoordinator, peers, previousSequence, streamCount, key, writes);
+        id,
+        submitMicros,
+        watermark,
+        isCoordinator,
+        peers,
+        previousSequence,
+        streamCount,
+        key,
+        writes);
   }
 
   @Override

@@ -76,7 +76,8 @@ final class Conditions {
     return checkValue(stream, "expected_offset", "next offset", expectedOffset, stream.nextOffset);
   }
 
-  private @Nullable ErrorDetail checkCursor(CursorChange cursor, Stream stream, long clusterMicros) {
+  private @Nullable ErrorDetail checkCursor(
+      CursorChange cursor, Stream stream, long clusterMicros) {
     String condition = "cursor:" + cursor.name();
     PendingWrites pending = stream.pending;
     if (cursor.isCheck()) {
@@ -118,7 +119,9 @@ final class Conditions {
       return createError(ErrorCode.LIMIT_EXCEEDED, stream, problem, "", count);
     }
     if (stream.pending != null) {
-      stream.pending.getCursorNames().stream().filter(name -> !existing.contains(name)).forEach(added::add);
+      stream.pending.getCursorNames().stream()
+          .filter(name -> !existing.contains(name))
+          .forEach(added::add);
     }
     return existing.size() + added.size() > limit ? createConflict(stream, "cursor count") : null;
   }
@@ -140,7 +143,8 @@ final class Conditions {
   private static ErrorDetail createError(
       ErrorCode code, Stream stream, String problem, String condition, long actualValue) {
     String name = stream.toString();
-    return new ErrorDetail(code, "stream \"" + name + "\" " + problem, name, condition, actualValue);
+    return new ErrorDetail(
+        code, "stream \"" + name + "\" " + problem, name, condition, actualValue);
   }
 
   private static String getIntentKey(StreamName stream, CursorChange cursor) {

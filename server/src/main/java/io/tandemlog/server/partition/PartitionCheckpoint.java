@@ -51,15 +51,18 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
     batch.put(StoreKeys.getTableStart(partitionId, PartitionKeys.STATE_TABLE), encodedState);
     PayloadLocation.store(batch, partitionId, payloads);
     // The store inserts ascending keys several times faster than scattered ones.
-    changedStreams.sort(Comparator.comparing(next -> next.name.getBytes(), Arrays::compareUnsigned));
+    changedStreams.sort(
+        Comparator.comparing(next -> next.name.getBytes(), Arrays::compareUnsigned));
     ByteBuf scratch = Unpooled.buffer();
     for (ChangedStream stream : changedStreams) {
       stream.state.write(scratch.clear());
-      batch.put(PartitionKeys.getStreamKey(partitionId, stream.name), ByteBufUtil.getBytes(scratch));
+      batch.put(
+          PartitionKeys.getStreamKey(partitionId, stream.name), ByteBufUtil.getBytes(scratch));
     }
     for (ChangedStream stream : changedStreams) {
       long nextOffset = stream.state.nextOffset();
-      IndexChunk chunk = index.find(stream.lastEntry, nextOffset, stream.state.firstOffset(), nextOffset);
+      IndexChunk chunk =
+          index.find(stream.lastEntry, nextOffset, stream.state.firstOffset(), nextOffset);
       chunk.store(batch, partitionId, stream.name, chunk.getFirstOffset(), scratch);
     }
     keys.store(batch, partitionId);

@@ -1,6 +1,7 @@
 package io.tandemlog.server.partition;
 
 import static java.util.Objects.requireNonNull;
+
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.server.core.SafetyRule;
@@ -27,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PartitionState {
   private static final ErrorDetail PREDECESSOR_ABORTED =
-      ErrorDetail.of(ErrorCode.ABORTED, "the sender's preceding transaction did not commit in time");
+      ErrorDetail.of(
+          ErrorCode.ABORTED, "the sender's preceding transaction did not commit in time");
 
   final int partitionId;
   final StreamCache streams;
@@ -38,7 +40,9 @@ public final class PartitionState {
   RecentKeys recentKeys = new RecentKeys();
   RecentKeys oldestUnstoredKeys = recentKeys;
 
-  /** The hybrid logical clock: at or above every proposal given and commit timestamp logged here. */
+  /**
+   * The hybrid logical clock: at or above every proposal given and commit timestamp logged here.
+   */
   long clock;
 
   /** A sum over all published records, by which replicas can be compared. */
@@ -84,7 +88,9 @@ public final class PartitionState {
 
   /** Returns the memory that a checkpoint would release, in units of one index entry. */
   public long getUnstoredEntryCount() {
-    return recentIndex.getEntryCount() + 3L * recentKeys.getKeyCount() + 3L * streams.getDirtyCount();
+    return recentIndex.getEntryCount()
+        + 3L * recentKeys.getKeyCount()
+        + 3L * streams.getDirtyCount();
   }
 
   /** Returns the upper part of the range that is not in the store yet. */
@@ -111,7 +117,8 @@ public final class PartitionState {
         case Operation.Fence fence -> applyFence(fence);
         case Operation.Release release -> applyRelease(release);
         case Operation.Finish finish -> transactions.applyFinish(finish);
-        case Operation.AdvanceHorizon advance -> transactions.advanceHorizon(advance.horizonMicros());
+        case Operation.AdvanceHorizon advance ->
+            transactions.advanceHorizon(advance.horizonMicros());
         case Operation.Trim trim -> trimStream(resolved.next(), trim.firstOffset());
         case Operation.Delete _ -> sealStream(resolved.next());
         case RetentionRule rule -> retentionRules.put(rule.prefix(), rule);
@@ -120,9 +127,7 @@ public final class PartitionState {
   }
 
   private boolean isNewId(TransactionId id, long submitMicros) {
-    boolean isNew =
-        transactions.find(id) == null
-            && !transactions.isBarred(id, submitMicros);
+    boolean isNew = transactions.find(id) == null && !transactions.isBarred(id, submitMicros);
     if (!isNew) {
       observer.onIgnored(id);
     }
@@ -173,7 +178,8 @@ public final class PartitionState {
   @Nullable Transaction findPredecessor(Prepare prepare) {
     return prepare.previousSequence() == 0
         ? null
-        : transactions.find(new TransactionId(prepare.id().getClientId(), prepare.previousSequence()));
+        : transactions.find(
+            new TransactionId(prepare.id().getClientId(), prepare.previousSequence()));
   }
 
   static void createWrites(Transaction transaction, Prepare prepare, Iterator<Stream> resolved) {
@@ -333,7 +339,8 @@ public final class PartitionState {
     for (int length : write.write.recordLengths()) {
       long offset = stream.nextOffset;
       stream.appendRecord(recentIndex, position, length, transaction.outcome);
-      historyHash += (31L * stream.hashCode() + offset) * (transaction.outcome + transaction.hashCode());
+      historyHash +=
+          (31L * stream.hashCode() + offset) * (transaction.outcome + transaction.hashCode());
       publishedCount++;
       observer.onRecord(stream, offset, transaction.outcome, position, length);
       position += length;
@@ -373,7 +380,8 @@ public final class PartitionState {
   private void settle(Transaction transaction, long[] offsets) {
     IdempotencyKey key = transaction.getPrepare().key();
     if (key != null) {
-      recentKeys.add(key.scopedName(), new KeyResult(transaction.outcome, key.contentDigest(), offsets));
+      recentKeys.add(
+          key.scopedName(), new KeyResult(transaction.outcome, key.contentDigest(), offsets));
     }
     transaction.settledOffsets = offsets;
     transactions.finish(transaction);

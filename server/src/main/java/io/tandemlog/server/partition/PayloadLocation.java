@@ -25,7 +25,8 @@ public record PayloadLocation(long ordinal, long position, int length) {
     return locations;
   }
 
-  public static void store(KeyValueStore.Batch batch, int partitionId, List<PayloadLocation> locations) {
+  public static void store(
+      KeyValueStore.Batch batch, int partitionId, List<PayloadLocation> locations) {
     ByteBuf output = Unpooled.buffer();
     for (PayloadLocation location : locations) {
       Wire.writeVarint(output, location.ordinal);
@@ -33,6 +34,7 @@ public record PayloadLocation(long ordinal, long position, int length) {
       Wire.writeVarint(output, location.length);
     }
     batch.put(
-        StoreKeys.getTableStart(partitionId, PartitionKeys.PAYLOAD_TABLE), ByteBufUtil.getBytes(output));
+        StoreKeys.getTableStart(partitionId, PartitionKeys.PAYLOAD_TABLE),
+        ByteBufUtil.getBytes(output));
   }
 }

@@ -1,6 +1,7 @@
 package io.tandemlog.server.partition;
 
 import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -50,7 +51,8 @@ public final class StateCodec {
 
   /** Fills the new {@code state} from the partition's checkpoint, if there is one. Blocks. */
   public static void restore(PartitionState state, KeyValueReader store) {
-    byte[] encoded = store.get(StoreKeys.getTableStart(state.partitionId, PartitionKeys.STATE_TABLE));
+    byte[] encoded =
+        store.get(StoreKeys.getTableStart(state.partitionId, PartitionKeys.STATE_TABLE));
     if (encoded == null) {
       return;
     }
@@ -58,7 +60,12 @@ public final class StateCodec {
     int version = input.readByte();
     if (version != FORMAT_VERSION) {
       throw new IllegalStateException(
-          "partition " + state.partitionId + " has format " + version + ", expected " + FORMAT_VERSION);
+          "partition "
+              + state.partitionId
+              + " has format "
+              + version
+              + ", expected "
+              + FORMAT_VERSION);
     }
     TransactionTable table = state.transactions;
     state.clock = input.readLong();
@@ -79,7 +86,8 @@ public final class StateCodec {
       readUnfinished(input, state, store);
     }
     for (PayloadLocation location : PayloadLocation.load(store, state.partitionId)) {
-      requireNonNull(table.unfinished.get(location.ordinal())).payloadPosition = location.position();
+      requireNonNull(table.unfinished.get(location.ordinal())).payloadPosition =
+          location.position();
     }
   }
 
@@ -87,7 +95,10 @@ public final class StateCodec {
     output.writeLong(client.watermark).writeLong(client.finishedBound);
     Wire.writeVarints(output.writeLong(client.lastSubmitMicros), client.exceptions);
     List<Transaction> finished =
-        client.finished.stream().filter(next -> !client.hasFinished(next.getSequence())).sorted().toList();
+        client.finished.stream()
+            .filter(next -> !client.hasFinished(next.getSequence()))
+            .sorted()
+            .toList();
     Wire.writeVarint(output, finished.size());
     for (Transaction transaction : finished) {
       Wire.writeVarint(output, transaction.getSequence());

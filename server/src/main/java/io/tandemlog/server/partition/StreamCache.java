@@ -73,8 +73,6 @@ public final class StreamCache {
     }
   }
 
-  
-
   /** Returns the stream if it is loaded, for a write. It stays until {@link #evictExcess}. */
   @Nullable Stream findForWrite(StreamName name) {
     Stream stream = getOrCreate(name);

@@ -1,6 +1,7 @@
 package io.tandemlog.server.partition;
 
 import static java.util.Objects.requireNonNull;
+
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.server.operation.Operation;
 import io.tandemlog.server.operation.Prepare;
@@ -27,7 +28,9 @@ public final class Transaction extends TransactionId {
   int unpublishedCount;
   long[] settledOffsets = NO_OFFSETS;
 
-  /** Whether the sender's preceding transaction is undecided. The vote must not leave until then. */
+  /**
+   * Whether the sender's preceding transaction is undecided. The vote must not leave until then.
+   */
   boolean isWaiting;
 
   /** The other partitions' combined vote, if it was logged while this transaction was waiting. */

@@ -1,6 +1,7 @@
 package io.tandemlog.server.partition;
 
 import static java.util.Objects.requireNonNull;
+
 import io.tandemlog.server.core.SafetyRule;
 import io.tandemlog.server.operation.Operation;
 import io.tandemlog.server.operation.TransactionId;
@@ -10,7 +11,6 @@ import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,7 +124,10 @@ public final class TransactionTable {
     }
     // A delayed operation must not make an obsolete id current again.
     client.exceptions =
-        Arrays.stream(finish.exceptions()).filter(next -> !client.hasFinished(next)).sorted().toArray();
+        Arrays.stream(finish.exceptions())
+            .filter(next -> !client.hasFinished(next))
+            .sorted()
+            .toArray();
     client.finishedBound = finish.bound();
     client.lastSubmitMicros = Math.max(client.lastSubmitMicros, finish.submitMicros());
     forgetObsolete(client);

@@ -1,6 +1,7 @@
 package io.tandemlog.server.relay;
 
 import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.protocol.transport.Connection;

@@ -15,9 +15,11 @@ public abstract class UpstreamRequest {
     this.messageType = messageType;
   }
 
-  public final int getPartitionId() { return partitionId; }
+  public final int getPartitionId() {
+    return partitionId;
+  }
 
- protected abstract void writeBody(ByteBuf output);
+  protected abstract void writeBody(ByteBuf output);
 
   protected abstract void onResult(ByteBuf result);
 

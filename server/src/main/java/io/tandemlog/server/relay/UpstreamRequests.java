@@ -15,8 +15,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One loop's requests to partition leaders. A request waits while its partition has no leader or the
- * session is congested, and is sent again after a route reset or a retryable error.
+ * One loop's requests to partition leaders. A request waits while its partition has no leader or
+ * the session is congested, and is sent again after a route reset or a retryable error.
  */
 public final class UpstreamRequests {
   /** Keeps a burst, such as a million resubscriptions, from stalling the loop or filling a lane. */
@@ -33,8 +33,10 @@ public final class UpstreamRequests {
 
   private static final class Route {
     final int partitionId;
-    final Long2ObjectLinkedOpenHashMap<UpstreamRequest> unsent = new Long2ObjectLinkedOpenHashMap<>(2);
-    final Long2ObjectLinkedOpenHashMap<UpstreamRequest> sent = new Long2ObjectLinkedOpenHashMap<>(2);
+    final Long2ObjectLinkedOpenHashMap<UpstreamRequest> unsent =
+        new Long2ObjectLinkedOpenHashMap<>(2);
+    final Long2ObjectLinkedOpenHashMap<UpstreamRequest> sent =
+        new Long2ObjectLinkedOpenHashMap<>(2);
     boolean isReady;
 
     Route(int partitionId) {
@@ -114,8 +116,8 @@ public final class UpstreamRequests {
     if (route != null) {
       while (!route.sent.isEmpty()) {
         UpstreamRequest request = route.sent.removeLast();
-// A late answer from the former leader must not count: a subscription there is worthless.
-request.token = nextToken++;
+        // A late answer from the former leader must not count: a subscription there is worthless.
+        request.token = nextToken++;
         route.unsent.putAndMoveToFirst(request.token, request);
       }
       markReady(route);
@@ -159,7 +161,8 @@ request.token = nextToken++;
       }
       UpstreamRequest request = route.unsent.removeFirst();
       route.sent.put(request.token, request);
-      ByteBuf output = messenger.begin(nodeId, Lane.DELIVERY, request.messageType, route.partitionId);
+      ByteBuf output =
+          messenger.begin(nodeId, Lane.DELIVERY, request.messageType, route.partitionId);
       request.writeBody(output.writeByte(context.loop().getIndex()).writeLong(request.token));
       messenger.end();
     }

@@ -41,7 +41,10 @@ public final class PartitionExporter implements StateMachine.SnapshotExporter {
   private long resumeOffset;
 
   public PartitionExporter(
-      int partitionId, KeyValueReader store, SharedLog log, FetchServer.DamageListener damageListener) {
+      int partitionId,
+      KeyValueReader store,
+      SharedLog log,
+      FetchServer.DamageListener damageListener) {
     this.partitionId = partitionId;
     this.store = store;
     this.log = log;
@@ -82,7 +85,9 @@ public final class PartitionExporter implements StateMachine.SnapshotExporter {
   }
 
   private static void exportValue(byte[] key, byte[] value, ByteBuf output) {
-    Wire.writeBytes(output.writeByte(VALUE_ITEM).writeByte(PartitionKeys.getTable(key)), PartitionKeys.getSuffix(key));
+    Wire.writeBytes(
+        output.writeByte(VALUE_ITEM).writeByte(PartitionKeys.getTable(key)),
+        PartitionKeys.getSuffix(key));
     Wire.writeBytes(output, value);
   }
 
@@ -105,7 +110,8 @@ public final class PartitionExporter implements StateMachine.SnapshotExporter {
       readRange(chunk.getPosition(offset), length, output);
       if (!StoredRecord.isIntact(output, output.writerIndex() - length, length)) {
         damageListener.onDamagedRecord(partitionId, name, offset);
-        throw new CorruptionException("offset " + offset + " of stream \"" + name + "\" is damaged");
+        throw new CorruptionException(
+            "offset " + offset + " of stream \"" + name + "\" is damaged");
       }
     } while (++offset < chunk.getEndOffset() && output.writerIndex() < limitIndex);
     output.setInt(countIndex, (int) (offset - startOffset));
@@ -121,13 +127,15 @@ public final class PartitionExporter implements StateMachine.SnapshotExporter {
       readRange(payload.position(), payload.length(), output);
     }
     if (!StoredRecord.areIntact(output.slice(startIndex, payload.length()))) {
-      throw new CorruptionException("the payload at position " + payload.position() + " is damaged");
+      throw new CorruptionException(
+          "the payload at position " + payload.position() + " is damaged");
     }
   }
 
   private void readRange(long position, int length, ByteBuf output) {
     if (!log.read(position, length, output)) {
-      throw new CorruptionException("position " + position + " of partition " + partitionId + " is released");
+      throw new CorruptionException(
+          "position " + position + " of partition " + partitionId + " is released");
     }
   }
 }

@@ -12,7 +12,9 @@ import io.tandemlog.storage.KeyValueStore;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Stores the items of a {@link PartitionExporter}, with index entries that point into the chunks. */
+/**
+ * Stores the items of a {@link PartitionExporter}, with index entries that point into the chunks.
+ */
 public final class PartitionImporter implements StateMachine.SnapshotImporter {
   private final int partitionId;
   private final List<PayloadLocation> payloads = new ArrayList<>();

@@ -36,7 +36,11 @@ public final class IndexChunk {
 
   /** Stores the records from {@code fromOffset} on, using {@code scratch} as the work space. */
   public void store(
-      KeyValueStore.Batch batch, int partitionId, StreamName name, long fromOffset, ByteBuf scratch) {
+      KeyValueStore.Batch batch,
+      int partitionId,
+      StreamName name,
+      long fromOffset,
+      ByteBuf scratch) {
     for (long start = fromOffset; start < getEndOffset(); start += MAX_STORED_RECORDS) {
       long end = Math.min(start + MAX_STORED_RECORDS, getEndOffset());
       Wire.writeVarint(scratch.clear(), end - start);

@@ -1,7 +1,7 @@
 package io.tandemlog.server.stream;
-import io.tandemlog.protocol.StreamState;
-import io.netty.buffer.Unpooled;
 
+import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.StreamState;
 import io.tandemlog.server.core.StoreKeys;
 import io.tandemlog.storage.KeyValueReader;
 import java.nio.ByteBuffer;
@@ -33,9 +33,11 @@ public final class PartitionKeys {
     return StoreKeys.allocateKey(partitionId, tableId, suffix.length).put(suffix).array();
   }
 
-  public static int getTable(byte[] key) { return key[StoreKeys.PREFIX_BYTES - 1]; }
+  public static int getTable(byte[] key) {
+    return key[StoreKeys.PREFIX_BYTES - 1];
+  }
 
- public static byte[] getSuffix(byte[] key) {
+  public static byte[] getSuffix(byte[] key) {
     return Arrays.copyOfRange(key, StoreKeys.PREFIX_BYTES, key.length);
   }
 
@@ -66,7 +68,9 @@ public final class PartitionKeys {
     return Arrays.copyOf(key, key.length + 1);
   }
 
-  /** Passes the stream's stored chunks that end above {@code offset}, until the visitor declines. */
+  /**
+   * Passes the stream's stored chunks that end above {@code offset}, until the visitor declines.
+   */
   public static void scanChunks(
       KeyValueReader store,
       int partitionId,
@@ -79,9 +83,9 @@ public final class PartitionKeys {
         (key, value) -> visitor.test(IndexChunk.decode(getChunkEndOffset(key), value)));
   }
 
-/** Returns the stream's first offset as of its last checkpoint. */
-public static long readFirstOffset(KeyValueReader store, int partitionId, StreamName name) {
- byte[] value = store.get(getStreamKey(partitionId, name));
- return value == null ? 0 : StreamState.read(Unpooled.wrappedBuffer(value)).firstOffset();
-}
+  /** Returns the stream's first offset as of its last checkpoint. */
+  public static long readFirstOffset(KeyValueReader store, int partitionId, StreamName name) {
+    byte[] value = store.get(getStreamKey(partitionId, name));
+    return value == null ? 0 : StreamState.read(Unpooled.wrappedBuffer(value)).firstOffset();
+  }
 }

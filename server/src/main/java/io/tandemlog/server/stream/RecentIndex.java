@@ -8,8 +8,9 @@ import java.util.List;
  * The index entries of one partition's records since its last checkpoint.
  *
  * <p>Entries are numbered in order of publication and live in primitive arrays, so an append
- * allocates nothing and the collector has no objects to trace. Each entry links back to its stream's
- * preceding record, and to the last one whose offset is a multiple of {@link #SKIP_INTERVAL}.
+ * allocates nothing and the collector has no objects to trace. Each entry links back to its
+ * stream's preceding record, and to the last one whose offset is a multiple of {@link
+ * #SKIP_INTERVAL}.
  */
 public final class RecentIndex {
   /** The entry number that stands for no entry. */
@@ -59,7 +60,8 @@ public final class RecentIndex {
   }
 
   /** Adds an entry, and returns its number. */
-  public long append(long position, int length, long timestamp, long previousEntry, long skipEntry) {
+  public long append(
+      long position, int length, long timestamp, long previousEntry, long skipEntry) {
     if (getBlockIndex(endEntry) == blocks.size()) {
       long[] spare = spareBlocks.poll();
       blocks.add(spare != null ? spare : new long[BLOCK_ENTRIES * ENTRY_LONGS]);
@@ -94,7 +96,8 @@ public final class RecentIndex {
     }
     IndexChunk chunk = new IndexChunk(toOffset - count, count);
     for (int i = 1; i <= count; i++, entry = getPrevious(entry)) {
-      chunk.set(toOffset - i, get(entry, POSITION), (int) get(entry, LENGTH), get(entry, TIMESTAMP));
+      chunk.set(
+          toOffset - i, get(entry, POSITION), (int) get(entry, LENGTH), get(entry, TIMESTAMP));
     }
     return chunk;
   }

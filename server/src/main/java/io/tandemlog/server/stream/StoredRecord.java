@@ -1,13 +1,13 @@
 package io.tandemlog.server.stream;
-import io.tandemlog.protocol.MalformedFrameException;
 
 import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.Wire;
 import java.util.zip.CRC32C;
 
 /**
- * A record as it is in the log: {@code crc32c:u32 client_id:i64 sequence sender:string headers:bytes
- * data:bytes}. The bytes after the checksum are the end of a RECORD frame, unchanged.
+ * A record as it is in the log: {@code crc32c:u32 client_id:i64 sequence sender:string
+ * headers:bytes data:bytes}. The bytes after the checksum are the end of a RECORD frame, unchanged.
  */
 public final class StoredRecord {
   public static final int CHECKSUM_BYTES = Integer.BYTES;
@@ -32,28 +32,32 @@ public final class StoredRecord {
     Wire.writeVarint(output, sequence);
     sender.writeName(output);
     output.writeBytes(input, length);
-    output.setInt(startIndex, computeChecksum(output, startIndex, output.writerIndex() - startIndex));
+    output.setInt(
+        startIndex, computeChecksum(output, startIndex, output.writerIndex() - startIndex));
   }
 
   public static boolean isIntact(ByteBuf buffer, int index, int length) {
-    return length > CHECKSUM_BYTES && buffer.getInt(index) == computeChecksum(buffer, index, length);
+    return length > CHECKSUM_BYTES
+        && buffer.getInt(index) == computeChecksum(buffer, index, length);
   }
 
   /** Returns whether the readable bytes are a sequence of intact records. Consumes them. */
-public static boolean areIntact(ByteBuf records) {
- try {
-  while (records.isReadable()) {
-    int index = records.readerIndex();
-    records.skipBytes(skipToData(records));
-    if (!isIntact(records, index, records.readerIndex() - index)) { return false; }
+  public static boolean areIntact(ByteBuf records) {
+    try {
+      while (records.isReadable()) {
+        int index = records.readerIndex();
+        records.skipBytes(skipToData(records));
+        if (!isIntact(records, index, records.readerIndex() - index)) {
+          return false;
+        }
+      }
+      return true;
+    } catch (MalformedFrameException | IndexOutOfBoundsException _) {
+      return false;
+    }
   }
-  return true;
- } catch (MalformedFrameException | IndexOutOfBoundsException _) {
-  return false;
- }
-}
 
-private static int computeChecksum(ByteBuf buffer, int index, int length) {
+  private static int computeChecksum(ByteBuf buffer, int index, int length) {
     CRC32C checksum = new CRC32C();
     checksum.update(buffer.nioBuffer(index + CHECKSUM_BYTES, length - CHECKSUM_BYTES));
     return (int) checksum.getValue();
@@ -62,11 +66,11 @@ private static int computeChecksum(ByteBuf buffer, int index, int length) {
   /** Returns the length of the data in the record at {@code index}. The data ends the record. */
   public static int getDataLength(ByteBuf buffer, int index) {
     return skipToData(buffer.duplicate().readerIndex(index));
-}
+  }
 
-/** Moves from the start of a record to its data, and returns the data's length. */
-private static int skipToData(ByteBuf record) {
-Wire.readVarint(record.skipBytes(CHECKSUM_BYTES + Long.BYTES));
+  /** Moves from the start of a record to its data, and returns the data's length. */
+  private static int skipToData(ByteBuf record) {
+    Wire.readVarint(record.skipBytes(CHECKSUM_BYTES + Long.BYTES));
     Wire.skipBytes(record);
     Wire.skipBytes(record);
     return Wire.readVarintAsInt(record);

@@ -1,12 +1,15 @@
 package io.tandemlog.server.stream;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Names;
 import io.tandemlog.protocol.Wire;
 import java.util.Arrays;
 
-/** A stream's name in UTF-8. Per-stream state extends it, so that a hash set needs no key object. */
+/**
+ * A stream's name in UTF-8. Per-stream state extends it, so that a hash set needs no key object.
+ */
 public class StreamName {
   private final byte[] bytes;
   private final int hash;
@@ -40,7 +43,9 @@ public class StreamName {
 
   @Override
   public final boolean equals(Object other) {
-    return other instanceof StreamName name && hash == name.hash && Arrays.equals(bytes, name.bytes);
+    return other instanceof StreamName name
+        && hash == name.hash
+        && Arrays.equals(bytes, name.bytes);
   }
 
   @Override

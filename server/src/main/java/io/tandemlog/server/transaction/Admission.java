@@ -1,6 +1,7 @@
 package io.tandemlog.server.transaction;
 
 import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.ErrorCode;
@@ -93,7 +94,8 @@ final class Admission {
     } else if (prepare.key() == null && (waiters.isEmpty() || !prepare.isCoordinator())) {
       entries.appendPrepare(prepare, seenTimestamp, payload);
     } else {
-      ByteBuf copy = context.loop().getAllocator().buffer(payload.readableBytes()).writeBytes(payload);
+      ByteBuf copy =
+          context.loop().getAllocator().buffer(payload.readableBytes()).writeBytes(payload);
       enqueue(new Waiter(attempt, prepare, seenTimestamp, copy));
     }
   }
@@ -140,14 +142,16 @@ final class Admission {
       diskCheckNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(20);
       isDiskFull =
           context.log().isNearlyFull()
-              || Arrays.stream(replica.getPeerVoters()).anyMatch(context.cluster()::isPeerDiskNearlyFull);
+              || Arrays.stream(replica.getPeerVoters())
+                  .anyMatch(context.cluster()::isPeerDiskNearlyFull);
     }
     return isDiskFull;
   }
 
   private ErrorDetail createRefusal(ErrorCode code, String problem) {
     int partitionId = state.getPartitionId();
-    return new ErrorDetail(code, "partition " + partitionId + " refuses writes: " + problem, "", "", partitionId);
+    return new ErrorDetail(
+        code, "partition " + partitionId + " refuses writes: " + problem, "", "", partitionId);
   }
 
   private void enqueue(Waiter waiter) {
@@ -167,13 +171,16 @@ final class Admission {
   private void startLookup() {
     List<Waiter> batch = nextLookup;
     nextLookup = new ArrayList<>();
-    context.loop().runBlocking(NodeLoop.WorkClass.LOOKUP, () -> readKeys(batch), this::finishLookup);
+    context
+        .loop()
+        .runBlocking(NodeLoop.WorkClass.LOOKUP, () -> readKeys(batch), this::finishLookup);
   }
 
   private List<Waiter> readKeys(List<Waiter> batch) {
     for (Waiter waiter : batch) {
       byte[] scopedName = requireNonNull(waiter.prepare.key()).scopedName();
-      byte[] key = PartitionKeys.getKey(state.getPartitionId(), PartitionKeys.KEY_TABLE, scopedName);
+      byte[] key =
+          PartitionKeys.getKey(state.getPartitionId(), PartitionKeys.KEY_TABLE, scopedName);
       waiter.storedResult = context.store().get(key);
     }
     return batch;

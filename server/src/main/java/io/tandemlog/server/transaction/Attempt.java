@@ -12,8 +12,8 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A leader's volatile state for one unfinished transaction. Recovery can rebuild all of it, from the
- * partition's state and by asking the other partitions.
+ * A leader's volatile state for one unfinished transaction. Recovery can rebuild all of it, from
+ * the partition's state and by asking the other partitions.
  */
 final class Attempt extends TransactionId {
   private static final int[] NO_PEERS = {};
@@ -91,7 +91,9 @@ final class Attempt extends TransactionId {
     return voters.size() >= peers.length ? highestVote : Transaction.UNDECIDED;
   }
 
-  /** Returns the yes vote that the peers need, or {@link Transaction#UNDECIDED} if none is ready. */
+  /**
+   * Returns the yes vote that the peers need, or {@link Transaction#UNDECIDED} if none is ready.
+   */
   long getOutgoingVote(Transaction prepared) {
     if (prepared.isWaiting()) {
       return Transaction.UNDECIDED;
@@ -100,7 +102,9 @@ final class Attempt extends TransactionId {
       return prepared.getOrderTimestamp();
     }
     long remoteVote = getRemoteVote();
-    return remoteVote > 0 ? Math.max(remoteVote, prepared.getOrderTimestamp()) : Transaction.UNDECIDED;
+    return remoteVote > 0
+        ? Math.max(remoteVote, prepared.getOrderTimestamp())
+        : Transaction.UNDECIDED;
   }
 
   boolean hasPublished(int partitionId) {

@@ -1,6 +1,7 @@
 package io.tandemlog.server.transaction;
 
 import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.CommitStatus;
 import io.tandemlog.protocol.ErrorCode;
@@ -20,9 +21,9 @@ import java.util.Arrays;
 import java.util.Objects;
 
 /**
- * Drives a partition's transactions while this replica leads it: exchanges votes, logs decisions and
- * reports results. Everything it sends is a fact from the applied log, so a deposed leader that keeps
- * running can only repeat true statements.
+ * Drives a partition's transactions while this replica leads it: exchanges votes, logs decisions
+ * and reports results. Everything it sends is a fact from the applied log, so a deposed leader that
+ * keeps running can only repeat true statements.
  */
 public final class CommitDriver {
   private static final ErrorDetail RECOVERY_ABORT =
@@ -287,7 +288,8 @@ public final class CommitDriver {
     if (finished != null) {
       context.counters().increment("commit.answer_repeated");
       if (!finished.isAborted()) {
-        Arrays.stream(attempt.peers).forEach(peer -> messages.sendYesVote(peer, finished, finished.getOutcome()));
+        Arrays.stream(attempt.peers)
+            .forEach(peer -> messages.sendYesVote(peer, finished, finished.getOutcome()));
       }
       finish(attempt, finished);
       return true;
@@ -319,7 +321,8 @@ public final class CommitDriver {
     }
     if (attempt.original != null) {
       int status = attempt.isKeyMismatch ? CommitStatus.KEY_MISMATCH : CommitStatus.DUPLICATE;
-      messages.sendOffsets(attempt, status, attempt.original.timestamp(), attempt.original.offsets());
+      messages.sendOffsets(
+          attempt, status, attempt.original.timestamp(), attempt.original.offsets());
     } else {
       messages.sendAborted(attempt, reason);
     }

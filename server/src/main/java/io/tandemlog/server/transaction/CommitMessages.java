@@ -55,7 +55,8 @@ final class CommitMessages {
   void sendPublished(int coordinator, Transaction transaction) {
     ByteBuf output = beginToPartition(coordinator, DataMessages.PUBLISHED, transaction);
     if (output != null) {
-      Wire.writeVarint(output.writeLong(transaction.getSubmitMicros()), transaction.getWrites().length);
+      Wire.writeVarint(
+          output.writeLong(transaction.getSubmitMicros()), transaction.getWrites().length);
       for (PendingWrite write : transaction.getWrites()) {
         Wire.writeVarint(output, write.getStreamIndex());
         Wire.writeVarint(output, write.getOffset());
@@ -110,7 +111,8 @@ final class CommitMessages {
       return null;
     }
     int target = Targets.ofLoop(attempt.gatewayLoopIndex);
-    ByteBuf output = messenger.begin(attempt.gatewayNodeId, Lane.COMMIT, DataMessages.RESULT, target);
+    ByteBuf output =
+        messenger.begin(attempt.gatewayNodeId, Lane.COMMIT, DataMessages.RESULT, target);
     attempt.writeId(output);
     attempt.gatewayNodeId = ClusterView.NO_NODE;
     return output.writeByte(status);

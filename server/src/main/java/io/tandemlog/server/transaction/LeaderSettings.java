@@ -1,6 +1,5 @@
 package io.tandemlog.server.transaction;
 
-
 /**
  * The settings of a partition's leader.
  *

@@ -47,7 +47,9 @@ public final class Recovery {
 
   void start() {
     long intervalNanos = TimeUnit.MICROSECONDS.toNanos(retryWindowMicros / 4);
-    context.loop().schedule(Math.min(intervalNanos, MAX_HORIZON_INTERVAL_NANOS), this::advanceHorizon);
+    context
+        .loop()
+        .schedule(Math.min(intervalNanos, MAX_HORIZON_INTERVAL_NANOS), this::advanceHorizon);
   }
 
   void close() {
@@ -87,7 +89,8 @@ public final class Recovery {
     Transaction transaction = attempt.transaction;
     if (transaction == null) {
       // Its PREPARE is not applied yet. The next scan after that asks.
-      attempt.recoveryNanos = attempt.isAdmitted ? context.loop().getNanos() : attempt.recoveryNanos;
+      attempt.recoveryNanos =
+          attempt.isAdmitted ? context.loop().getNanos() : attempt.recoveryNanos;
       return;
     }
     for (int peer : attempt.peers) {
