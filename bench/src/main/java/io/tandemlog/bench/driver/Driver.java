@@ -1,0 +1,18 @@
+package io.tandemlog.bench.driver;
+
+/** Creates the clients of one system under test. Thread-safe. */
+public interface Driver extends AutoCloseable {
+  /**
+   * Returns a client with a connection of its own. It may connect in the background.
+   *
+   * @param hasSlowListeners whether listeners may block, and so need a thread of their own
+   */
+  DriverClient createClient(boolean hasSlowListeners);
+
+  /** Returns how many clients have been created and not closed. */
+  int getOpenClientCount();
+
+  /** Closes all clients. */
+  @Override
+  void close();
+}

@@ -1,0 +1,86 @@
+package io.tandemlog.bench.driver;
+
+import io.tandemlog.client.ClientBuilder;
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.protocol.transport.netty.NettyEventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/** Drives Tandem through its public client. The clients share a few event loops. */
+public final class TandemDriver implements Driver {
+  // The run decides when to give up. A shorter timeout would turn a long outage into failures.
+  private static final Duration COMMIT_TIMEOUT = Duration.ofDays(1);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(30);
+  private static final long MIN_BUFFER_BYTES = 1 << 20;
+  private static final long MAX_BUFFER_BYTES = 64 << 20;
+  private static final int BUFFERS_HEAP_DIVISOR = 16;
+
+  /**
+   * How to reach a cluster.
+   *
+   * @param isPinned whether to use only {@code addresses}, and not those that the nodes advertise
+   */
+  public record Endpoints(List<String> addresses, String secret, boolean isPinned) {}
+
+  private final Endpoints endpoints;
+  private final long submissionBufferBytes;
+  private final List<NettyEventLoop> loops = new ArrayList<>();
+  private final Set<TandemDriverClient> openClients = ConcurrentHashMap.newKeySet();
+  private final AtomicInteger createdClientCount = new AtomicInteger();
+
+  /** {@code failureHandler} gets exceptions that escape a client or a listener. */
+  public TandemDriver(
+      Endpoints endpoints, int expectedClientCount, Consumer<Throwable> failureHandler) {
+    this.endpoints = endpoints;
+    submissionBufferBytes =
+        Math.clamp(
+            Runtime.getRuntime().maxMemory() / BUFFERS_HEAP_DIVISOR / expectedClientCount,
+            MIN_BUFFER_BYTES,
+            MAX_BUFFER_BYTES);
+    // The other cores are left to the generator threads and the collector.
+    int loopCount =
+        Math.clamp(Runtime.getRuntime().availableProcessors() * 2L / 3, 1, expectedClientCount);
+    for (int index = 0; index < loopCount; index++) {
+      loops.add(NettyEventLoop.start("bench-client-" + index, failureHandler));
+    }
+  }
+
+  @Override
+  public TandemDriverClient createClient(boolean hasSlowListeners) {
+    int clientNumber = createdClientCount.getAndIncrement();
+    List<String> addresses = new ArrayList<>(endpoints.addresses());
+    Collections.rotate(addresses, -clientNumber);
+    ClientBuilder builder =
+        TandemClient.builder()
+            .servers(addresses)
+            .secret(endpoints.secret())
+            .pinGateway(endpoints.isPinned())
+            .connectTimeout(CONNECT_TIMEOUT)
+            .commitTimeout(COMMIT_TIMEOUT)
+            .requestTimeout(REQUEST_TIMEOUT)
+            .submissionBufferBytes(submissionBufferBytes);
+    TandemDriverClient client =
+        new TandemDriverClient(
+            builder, loops.get(clientNumber % loops.size()), hasSlowListeners, openClients::remove);
+    openClients.add(client);
+    return client;
+  }
+
+  @Override
+  public int getOpenClientCount() {
+    return openClients.size();
+  }
+
+  @Override
+  public void close() {
+    List.copyOf(openClients).forEach(TandemDriverClient::close);
+    loops.forEach(NettyEventLoop::close);
+  }
+}

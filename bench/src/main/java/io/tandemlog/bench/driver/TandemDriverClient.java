@@ -1,0 +1,171 @@
+package io.tandemlog.bench.driver;
+
+import io.tandemlog.checker.digest.DeliveredRecord;
+import io.tandemlog.client.ClientBuilder;
+import io.tandemlog.client.CommitResult;
+import io.tandemlog.client.FollowHandler;
+import io.tandemlog.client.FollowOptions;
+import io.tandemlog.client.Position;
+import io.tandemlog.client.StreamRecord;
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.TandemException;
+import io.tandemlog.client.Transaction;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.transport.EventLoop;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Adapts one {@link TandemClient} to {@link DriverClient}. */
+public final class TandemDriverClient implements DriverClient {
+  private final SeverableLoop loop;
+  private final @Nullable ExecutorService listenerExecutor;
+  private final TandemClient client;
+  private final Consumer<TandemDriverClient> closeListener;
+
+  TandemDriverClient(
+      ClientBuilder builder,
+      EventLoop sharedLoop,
+      boolean hasSlowListeners,
+      Consumer<TandemDriverClient> closeListener) {
+    this.closeListener = closeListener;
+    loop = new SeverableLoop(sharedLoop);
+    // The client's delivery budget bounds the queue.
+    listenerExecutor =
+        hasSlowListeners
+            ? new ThreadPoolExecutor(
+                1,
+                1,
+                0,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().name("bench-slow-listener").daemon().factory(),
+                new ThreadPoolExecutor.DiscardPolicy())
+            : null;
+    client =
+        builder
+            .eventLoop(loop)
+            .handlerExecutor(listenerExecutor == null ? Runnable::run : listenerExecutor)
+            .build();
+  }
+
+  /** Runs an administrative command, and returns its JSON result. */
+  public CompletableFuture<String> runAdminCommand(String command, String argumentsJson) {
+    return client.admin(command, argumentsJson);
+  }
+
+  @Override
+  public CompletableFuture<Void> whenConnected() {
+    return client.whenConnected();
+  }
+
+  @Override
+  public boolean isWritable() {
+    return client.isWritable();
+  }
+
+  @Override
+  public boolean trySubmit(
+      List<Append> appends, @Nullable String idempotencyKey, CommitListener listener) {
+    Transaction.Builder builder = Transaction.builder();
+    for (Append append : appends) {
+      builder.append(append.stream(), append.data());
+    }
+    if (idempotencyKey != null) {
+      builder.idempotencyKey(idempotencyKey);
+    }
+    CompletableFuture<CommitResult> future = client.commit(builder.build());
+    if (future.isCompletedExceptionally()
+        && TandemException.unwrap(future.exceptionNow()).getCode() == ErrorCode.OVERLOADED) {
+      return false;
+    }
+    var _ =
+        future.whenComplete(
+            (result, error) -> {
+              if (error == null) {
+                listener.onCommitted(
+                    new Acknowledgement(
+                        result.getTimestamp(), result.getOffsets(), result.isDuplicate()));
+              } else {
+                TandemException cause = TandemException.unwrap(error);
+                listener.onFailed(cause.isOutcomeKnown(), cause.getLocalizedMessage());
+              }
+            });
+    return true;
+  }
+
+  @Override
+  public FollowHandle follow(String stream, long start, long recordLimit, FollowListener listener) {
+    Position position =
+        start == EARLIEST
+            ? Position.earliest()
+            : start == TAIL ? Position.tail() : Position.offset(start);
+    FollowOptions options = FollowOptions.from(position).withManualDemand(recordLimit);
+    return client.follow(stream, options, new HandlerAdapter(listener))::close;
+  }
+
+  @Override
+  public CompletableFuture<List<OffsetRange>> stat(List<String> streams) {
+    return client
+        .stat(streams)
+        .thenApply(
+            states ->
+                states.stream()
+                    .map(state -> new OffsetRange(state.firstOffset(), state.nextOffset()))
+                    .toList());
+  }
+
+  @Override
+  public void setReading(boolean isReading) {
+    client.setReading(isReading);
+  }
+
+  @Override
+  public void reconnect() {
+    client.reconnect();
+  }
+
+  @Override
+  public void crash() {
+    loop.sever(() -> Thread.startVirtualThread(this::close));
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    if (listenerExecutor != null) {
+      listenerExecutor.shutdown();
+    }
+    closeListener.accept(this);
+  }
+
+  private record HandlerAdapter(FollowListener listener) implements FollowHandler {
+    @Override
+    public void onOpened(String stream, long offset) {
+      listener.onOpened(offset);
+    }
+
+    @Override
+    public void onRecord(StreamRecord record) {
+      listener.onRecord(
+          new DeliveredRecord(
+              record.getOffset(),
+              record.getTimestamp(),
+              record.getClientId(),
+              record.getSequence(),
+              record.getData()));
+    }
+
+    @Override
+    public void onError(String stream, TandemException error) {
+      if (error.getCode() != ErrorCode.CLIENT_CLOSED) {
+        listener.onEnded(error.getCode() == ErrorCode.OFFSET_TRIMMED, error.getLocalizedMessage());
+      }
+    }
+  }
+}

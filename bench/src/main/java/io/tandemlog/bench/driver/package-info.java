@@ -1,0 +1,5 @@
+/** The system under test, behind the few operations that the load and the check need. */
+@NullMarked
+package io.tandemlog.bench.driver;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,19 @@
+package io.tandemlog.bench.load;
+
+import java.time.Duration;
+
+/**
+ * The settings of a run that are not in its workload file.
+ *
+ * @param streamPrefix what precedes {@code agent-N} in stream names
+ * @param drainTimeout how long after the last phase a backlog is still submitted, and how long any
+ *     later step may make no progress
+ * @param rereadDuration how long to re-read streams that their owner has already checked
+ * @param allowsTrimming whether retention may remove records during the run
+ */
+public record LoadSettings(
+    Shard shard,
+    String streamPrefix,
+    Duration drainTimeout,
+    Duration rereadDuration,
+    boolean allowsTrimming) {}

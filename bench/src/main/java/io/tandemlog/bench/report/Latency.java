@@ -1,0 +1,13 @@
+package io.tandemlog.bench.report;
+
+/** The intervals that are measured from an exchange's intended send time. */
+public enum Latency {
+  /** Until the acknowledgement. */
+  ACK,
+  /** Until the receiver's own follow has the result. */
+  DELIVERY,
+  /** Until a healthy observer's follow has a record. */
+  OBSERVER_DELIVERY,
+  /** Until the generator passed it to a client that had room. */
+  GENERATOR_LAG
+}

@@ -1,0 +1,98 @@
+package io.tandemlog.bench.report;
+
+import io.tandemlog.bench.workload.Workload;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
+
+/** What one machine measures while the load runs. Times count from its start. Thread-safe. */
+public final class Metrics {
+  private static final int MAX_ERROR_COUNT = 20;
+  private static final int PROGRESS_SIGNIFICANT_DIGITS = 2;
+  private static final int PROGRESS_SAMPLE_MASK = 7;
+
+  private final List<Window> windows;
+  private final long[] windowStartsMicros;
+  private final long endMicros;
+  private final LongAdder[] counters = new LongAdder[Counter.values().length];
+  private final Recorder recentAckMicros = new Recorder(PROGRESS_SIGNIFICANT_DIGITS);
+  private final List<String> errors = new ArrayList<>();
+
+  public Metrics(Workload workload) {
+    windows = Window.createWindows(workload.phases());
+    windowStartsMicros = windows.stream().mapToLong(window -> window.startMicros).toArray();
+    endMicros = workload.getDurationMicros();
+    Arrays.setAll(counters, _ -> new LongAdder());
+  }
+
+  public void add(Counter counter, long amount) {
+    counters[counter.ordinal()].add(amount);
+  }
+
+  public long getCount(Counter counter) {
+    return counters[counter.ordinal()].sum();
+  }
+
+  /** Counts an exchange. {@code isRefused} means that it waited for room in its client. */
+  public void recordOffered(long intendedMicros, boolean isRefused) {
+    add(Counter.OFFERED, 1);
+    Window window = findWindow(intendedMicros);
+    window.offeredCount.increment();
+    if (isRefused) {
+      window.refusedCount.increment();
+    }
+  }
+
+  public void recordAcknowledged(long intendedMicros, long nowMicros) {
+    add(Counter.ACKNOWLEDGED, 1);
+    findWindow(intendedMicros).committedCount.increment();
+    if (nowMicros < endMicros) {
+      findWindow(nowMicros).acknowledgementCount.increment();
+    }
+    if ((intendedMicros & PROGRESS_SAMPLE_MASK) == 0) {
+      recentAckMicros.recordValue(Math.max(0, nowMicros - intendedMicros));
+    }
+  }
+
+  public void recordLatency(Latency latency, long intendedMicros, long nowMicros) {
+    findWindow(intendedMicros).recordLatency(latency, nowMicros - intendedMicros);
+  }
+
+  /** Returns a sample of the acknowledgement latencies since the last call, for progress lines. */
+  public Histogram takeRecentAckMicros() {
+    return recentAckMicros.getIntervalHistogram();
+  }
+
+  /** Records a failure that violates no promise, but makes the run fail. */
+  public synchronized void addError(String message) {
+    if (errors.size() < MAX_ERROR_COUNT) {
+      errors.add(message);
+    }
+  }
+
+  public synchronized List<String> getErrors() {
+    return List.copyOf(errors);
+  }
+
+  public Map<Counter, Long> getCounts() {
+    Map<Counter, Long> counts = new EnumMap<>(Counter.class);
+    for (Counter counter : Counter.values()) {
+      counts.put(counter, getCount(counter));
+    }
+    return counts;
+  }
+
+  public List<WindowSummary> summarizeWindows() {
+    return windows.stream().map(Window::summarize).toList();
+  }
+
+  private Window findWindow(long micros) {
+    int index = Arrays.binarySearch(windowStartsMicros, micros);
+    return windows.get(index >= 0 ? index : Math.max(0, -index - 2));
+  }
+}

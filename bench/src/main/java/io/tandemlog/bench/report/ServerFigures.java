@@ -1,0 +1,108 @@
+package io.tandemlog.bench.report;
+
+import io.tandemlog.bench.resources.ResourceLog;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Evaluates the resource logs of all server machines over the windows of a run. */
+final class ServerFigures {
+  private final List<ResourceLog> logs;
+  private final long startEpochMillis;
+
+  ServerFigures(List<ResourceLog> logs, long startEpochMillis) {
+    this.logs = logs.stream().filter(log -> !log.samples().isEmpty()).toList();
+    this.startEpochMillis = startEpochMillis;
+  }
+
+  /** Adds the server fields of the report. They are null if no server was sampled. */
+  void putTotals(ObjectNode json, List<Window> windows, long exchangeCount) {
+    double cpuSeconds = getCpuSeconds(windows);
+    ObjectNode totals =
+        Json.MAPPER
+            .createObjectNode()
+            .put("server_cpu_s", Report.round(cpuSeconds))
+            .put("exchanges_per_cpu_s", divide((double) exchangeCount, cpuSeconds))
+            .put("server_rss_bytes_max", getMax(windows, ResourceLog.Sample::rssBytesMax))
+            .put(
+                "disk_bytes_per_exchange",
+                divide(getIncrease(windows, ResourceLog.Sample::diskBytes), (double) exchangeCount))
+            .put(
+                "network_bytes_per_exchange",
+                divide(
+                    getIncrease(windows, ResourceLog.Sample::networkBytes), (double) exchangeCount))
+            .put(
+                "network_bytes_source",
+                logs.stream().allMatch(ResourceLog::hasSocketBytes) ? "sockets" : "interfaces")
+            .put("connections_per_node_pair_max", getMaxConnectionsPerPair());
+    if (logs.isEmpty()) {
+      totals.propertyNames().forEach(json::putNull);
+    } else {
+      json.setAll(totals);
+    }
+  }
+
+  void putWindow(ObjectNode row, Window window) {
+    if (!logs.isEmpty()) {
+      List<Window> windows = List.of(window);
+      row.put("server_cpu_s", Report.round(getCpuSeconds(windows)))
+          .put("server_rss_bytes_max", getMax(windows, ResourceLog.Sample::rssBytesMax))
+          .put("server_descriptors_max", getMax(windows, ResourceLog.Sample::descriptorCountMax))
+          .put("server_data_bytes_max", getMax(windows, ResourceLog.Sample::dataBytesMax));
+    }
+  }
+
+  double getCpuSeconds(List<Window> windows) {
+    return getIncrease(windows, ResourceLog.Sample::cpuSeconds);
+  }
+
+  private double getIncrease(List<Window> windows, ToDoubleFunction<ResourceLog.Sample> total) {
+    double increase = 0;
+    for (ResourceLog log : logs) {
+      for (Window window : windows) {
+        increase +=
+            log.interpolate(toEpochMillis(window.endMicros), total)
+                - log.interpolate(toEpochMillis(window.startMicros), total);
+      }
+    }
+    return increase;
+  }
+
+  private long getMax(List<Window> windows, ToLongFunction<ResourceLog.Sample> gauge) {
+    long max = 0;
+    for (ResourceLog log : logs) {
+      for (Window window : windows) {
+        long startMillis = toEpochMillis(window.startMicros);
+        max = Math.max(max, log.getMax(startMillis, toEpochMillis(window.endMicros), gauge));
+      }
+    }
+    return max;
+  }
+
+  private int getMaxConnectionsPerPair() {
+    Map<String, List<ResourceLog.Session>> sessionsByPair =
+        logs.stream()
+            .flatMap(log -> log.sessions().stream())
+            .collect(Collectors.groupingBy(ResourceLog.Session::nodePair));
+    long maxCount = 0;
+    for (List<ResourceLog.Session> sessions : sessionsByPair.values()) {
+      for (ResourceLog.Session session : sessions) {
+        long overlapCount =
+            sessions.stream().filter(other -> other.isOpenAfter(session.firstMillis())).count();
+        maxCount = Math.max(maxCount, overlapCount);
+      }
+    }
+    return (int) maxCount;
+  }
+
+  private long toEpochMillis(long micros) {
+    return startEpochMillis + micros / 1000;
+  }
+
+  private static long divide(double dividend, double divisor) {
+    return divisor == 0 ? 0 : Math.round(dividend / divisor);
+  }
+}

@@ -1,0 +1,20 @@
+package io.tandemlog.bench.report;
+
+import java.util.Map;
+
+/**
+ * One machine's figures for the exchanges that were due in one interval.
+ *
+ * @param committedCount how many of them were acknowledged, at any time
+ * @param acknowledgementCount how many acknowledgements of any exchange arrived in the interval
+ * @param histograms compressed histograms of microseconds, in Base64
+ */
+public record WindowSummary(
+    long startMicros,
+    long endMicros,
+    boolean isWarmup,
+    long offeredCount,
+    long refusedCount,
+    long committedCount,
+    long acknowledgementCount,
+    Map<Latency, String> histograms) {}

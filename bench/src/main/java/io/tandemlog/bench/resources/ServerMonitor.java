@@ -1,0 +1,128 @@
+package io.tandemlog.bench.resources;
+
+import java.io.File;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Samples the server processes of this machine. Totals stay right across a restart if a sample is
+ * taken just before each kill. Thread-safe.
+ */
+public final class ServerMonitor {
+  private static final int BUSY_INTERVAL_SAMPLES = 3;
+
+  private static final class ProcessTotals {
+    final ArrayDeque<Double> recentCpuSeconds = new ArrayDeque<>(List.of(0.0));
+    long diskBytes;
+  }
+
+  private final Supplier<List<ServerProcess>> serverSource;
+  private final NetworkCounter network = new NetworkCounter();
+  private final Map<Long, ProcessTotals> totalsByPid = new HashMap<>();
+  private final Map<Long, ResourceLog.Session> sessionsByInode = new HashMap<>();
+  private final List<ResourceLog.Sample> samples = new ArrayList<>();
+
+  public ServerMonitor(Supplier<List<ServerProcess>> serverSource) {
+    this.serverSource = serverSource;
+  }
+
+  public synchronized void takeSample() throws IOException {
+    List<ServerProcess> servers = serverSource.get();
+    // The totals are read first and without delay, so that they belong to this time.
+    long epochMillis = System.currentTimeMillis();
+    servers.forEach(server -> updateTotals(server.pid()));
+    long rssBytesMax = 0;
+    long descriptorCountMax = 0;
+    Map<ServerProcess, Set<Long>> inodesByServer = new HashMap<>();
+    for (ServerProcess server : servers) {
+      try {
+        rssBytesMax = Math.max(rssBytesMax, ProcessFiles.readRssBytes(server.pid()));
+        ProcessFiles.Descriptors descriptors = ProcessFiles.readDescriptors(server.pid());
+        descriptorCountMax = Math.max(descriptorCountMax, descriptors.count());
+        inodesByServer.put(server, descriptors.socketInodes());
+      } catch (IOException e) {
+        // The process has ended since it was listed.
+      }
+    }
+    Set<Long> allInodes = new HashSet<>();
+    inodesByServer.values().forEach(allInodes::addAll);
+    long networkBytes = network.readTotalBytes(allInodes);
+    List<TcpSocket> table = TcpSocket.readTable();
+    inodesByServer.forEach(
+        (server, inodes) ->
+            TcpSocket.selectDialed(table, inodes)
+                .forEach(socket -> recordSession(server, socket, epochMillis)));
+    samples.add(
+        new ResourceLog.Sample(
+            epochMillis,
+            totalsByPid.values().stream()
+                .mapToDouble(each -> each.recentCpuSeconds.getLast())
+                .sum(),
+            totalsByPid.values().stream().mapToLong(each -> each.diskBytes).sum(),
+            networkBytes,
+            rssBytesMax,
+            descriptorCountMax,
+            servers.stream().mapToLong(ServerMonitor::measureDataBytes).max().orElse(0)));
+  }
+
+  private void updateTotals(long pid) {
+    ProcessTotals totals = totalsByPid.computeIfAbsent(pid, _ -> new ProcessTotals());
+    try {
+      totals.recentCpuSeconds.addLast(ProcessFiles.readCpuSeconds(pid));
+    } catch (IOException e) {
+      return; // The process has ended, and its last totals stay.
+    }
+    if (totals.recentCpuSeconds.size() > BUSY_INTERVAL_SAMPLES) {
+      totals.recentCpuSeconds.removeFirst();
+    }
+    totals.diskBytes = Math.max(totals.diskBytes, ProcessFiles.readDiskBytes(pid));
+  }
+
+  private void recordSession(ServerProcess server, TcpSocket socket, long epochMillis) {
+    String nodePair =
+        Stream.of(
+                socket.localHost() + ":" + server.advertisedPort(),
+                socket.remoteHost() + ":" + socket.remotePort())
+            .sorted()
+            .collect(Collectors.joining("-"));
+    sessionsByInode.merge(
+        socket.inode(),
+        new ResourceLog.Session(nodePair, epochMillis, epochMillis),
+        (earlier, _) -> new ResourceLog.Session(nodePair, earlier.firstMillis(), epochMillis));
+  }
+
+  private static long measureDataBytes(ServerProcess server) {
+    return server.dataDirectory() == null ? 0 : measureBytes(server.dataDirectory().toFile());
+  }
+
+  // Unlike Files.walk, this does not fail when the node deletes a file meanwhile.
+  private static long measureBytes(File file) {
+    File[] children = file.listFiles();
+    return children == null
+        ? file.length()
+        : Arrays.stream(children).mapToLong(ServerMonitor::measureBytes).sum();
+  }
+
+  /** Returns the CPU time that the process used between its last few samples. */
+  public synchronized double getRecentCpuSeconds(long pid) {
+    ProcessTotals totals = totalsByPid.get(pid);
+    return totals == null
+        ? 0
+        : totals.recentCpuSeconds.getLast() - totals.recentCpuSeconds.getFirst();
+  }
+
+  public synchronized ResourceLog getLog() {
+    return new ResourceLog(
+        network.hasSocketBytes(), List.copyOf(samples), List.copyOf(sessionsByInode.values()));
+  }
+}

@@ -1,0 +1,43 @@
+package io.tandemlog.bench.workload;
+
+/**
+ * One scheduled fault.
+ *
+ * @param count the number of nodes, or of clients for {@link Action#CRASH_CLIENT}
+ * @param requiresHealthyCluster whether to skip the fault while any replica is behind, because it
+ *     might then destroy the data of a majority
+ */
+public record Fault(
+    long startMicros,
+    long durationMicros,
+    Action action,
+    Target target,
+    int count,
+    boolean requiresHealthyCluster) {
+
+  /** What happens to the target. */
+  public enum Action {
+    KILL,
+    PAUSE,
+    ISOLATE,
+    WIPE,
+    ROLLBACK,
+    CORRUPT,
+    CRASH_CLIENT;
+
+    public boolean destroysData() {
+      return this == WIPE || this == ROLLBACK || this == CORRUPT;
+    }
+  }
+
+  /** How the nodes are chosen. */
+  public enum Target {
+    RANDOM,
+    BUSIEST,
+    CONTROLLER
+  }
+
+  public long getEndMicros() {
+    return startMicros + durationMicros;
+  }
+}

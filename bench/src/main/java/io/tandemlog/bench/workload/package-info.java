@@ -1,0 +1,5 @@
+/** Workload files, and the seeded traffic that they describe. */
+@NullMarked
+package io.tandemlog.bench.workload;
+
+import org.jspecify.annotations.NullMarked;
