@@ -12,6 +12,7 @@ import io.tandemlog.cli.io.BadInputException;
 import io.tandemlog.cli.io.Console;
 import io.tandemlog.cli.io.OutputClosedException;
 import io.tandemlog.cli.io.TerminalText;
+import io.tandemlog.cli.server.ServerCommand;
 import io.tandemlog.cli.stream.DeleteCommand;
 import io.tandemlog.cli.stream.ExplainCommand;
 import io.tandemlog.cli.stream.FollowCommand;
@@ -72,6 +73,7 @@ public final class TandemCommand {
           NodeCommand.class,
 
           // Servers
+          ServerCommand.class,
 
           // Benchmarks
 

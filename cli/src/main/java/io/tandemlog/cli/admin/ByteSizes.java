@@ -10,7 +10,7 @@ import picocli.CommandLine.TypeConversionException;
 /**
  * Parses and formats sizes in bytes. KB, MB, GB and TB are decimal; K, KiB and so on are binary.
  */
-final class ByteSizes implements ITypeConverter<Long> {
+public final class ByteSizes implements ITypeConverter<Long> {
   private static final String PREFIXES = "KMGT";
   private static final Pattern SYNTAX =
       Pattern.compile("([0-9]{1,18}(?:\\.[0-9]+)?) ?(?:B?|([KMGT])(IB|B|))");

@@ -1,0 +1,132 @@
+package io.tandemlog.cli.server;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.tandemlog.cli.admin.ByteSizes;
+import io.tandemlog.cli.io.BadInputException;
+import io.tandemlog.cli.io.DurationConverter;
+import io.tandemlog.server.data.DataSettings;
+import io.tandemlog.storage.StorageSettings;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The server's options for transactions, the index and storage. */
+final class DataOptions {
+  /** The smallest log buffer that holds the largest transaction. */
+  private static final int MIN_LOG_BUFFER_BYTES = 32 << 20;
+
+  @Option(
+      names = "--retry-window",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description = "How long a transaction can be sent again. Default: 1h.")
+  @Nullable Duration retryWindow;
+
+  @Option(
+      names = "--key-window",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description = "How long an idempotency key is remembered. Default: 24h.")
+  @Nullable Duration keyWindow;
+
+  @Option(
+      names = "--admission-limit",
+      paramLabel = "SIZE",
+      converter = ByteSizes.class,
+      description = "The bytes of transactions that the gateway has in flight.")
+  @Nullable Long admissionBytes;
+
+  @Option(
+      names = "--cached-streams",
+      paramLabel = "N",
+      description = "How many inactive streams stay in memory.")
+  @Nullable Long cachedStreamCount;
+
+  @Option(
+      names = "--recent-records",
+      paramLabel = "N",
+      description = "How many index entries stay in memory before a checkpoint.")
+  @Nullable Long recentRecordCount;
+
+  @Option(
+      names = "--log-buffer",
+      paramLabel = "SIZE",
+      converter = ByteSizes.class,
+      description = "The log's write buffer and cache, a power of two.")
+  @Nullable Long logBufferBytes;
+
+  @Option(
+      names = "--segment-size",
+      paramLabel = "SIZE",
+      converter = ByteSizes.class,
+      description = "The size of a new log's segment files, a power of two.")
+  @Nullable Long segmentBytes;
+
+  @Option(
+      names = "--disk-reserve",
+      paramLabel = "SIZE",
+      converter = ByteSizes.class,
+      description = "The free disk space below which writes are refused.")
+  @Nullable Long reserveBytes;
+
+  @Option(
+      names = "--max-log-size",
+      paramLabel = "SIZE",
+      converter = ByteSizes.class,
+      description = "A quota that the log treats as the size of its disk. Default: none.")
+  @Nullable Long maxLogBytes;
+
+  @Option(
+      names = "--sync-interval-micros",
+      paramLabel = "N",
+      description = "The mean time between group commits under load. Default: 1000.")
+  @Nullable Long syncIntervalMicros;
+
+  @Option(
+      names = "--store-memory",
+      paramLabel = "SIZE",
+      converter = ByteSizes.class,
+      description = "The write buffers and the cache of the on-disk index.")
+  @Nullable Long storeMemoryBytes;
+
+  DataSettings toDataSettings(long heapBytes) {
+    DataSettings defaults = DataSettings.createDefault(heapBytes);
+    return new DataSettings(
+        requireNonNullElse(retryWindow, defaults.retryWindow()),
+        requireNonNullElse(keyWindow, defaults.keyWindow()),
+        Ranges.selectLong(
+            "--admission-limit", admissionBytes, defaults.admissionBytes(), 64 << 10, heapBytes),
+        Ranges.selectInt("--cached-streams", cachedStreamCount, defaults.cachedStreamCount(), 1),
+        Ranges.selectInt("--recent-records", recentRecordCount, defaults.recentRecordCount(), 1));
+  }
+
+  StorageSettings toStorageSettings(long heapBytes) {
+    // The process has direct buffers of up to the heap's size beside the heap.
+    StorageSettings defaults = StorageSettings.forMemory(2 * heapBytes);
+    return new StorageSettings(
+        selectPowerOfTwo(
+            "--log-buffer", logBufferBytes, defaults.ringBytes(), MIN_LOG_BUFFER_BYTES),
+        selectPowerOfTwo("--segment-size", segmentBytes, defaults.segmentBytes(), 1 << 20),
+        requireNonNullElse(reserveBytes, defaults.reserveBytes()),
+        requireNonNullElse(maxLogBytes, defaults.maxLogBytes()),
+        syncIntervalMicros == null
+            ? defaults.syncIntervalNanos()
+            : Ranges.checkMicros("--sync-interval-micros", syncIntervalMicros).toNanos(),
+        Ranges.selectLong(
+            "--store-memory",
+            storeMemoryBytes,
+            defaults.storeMemoryBytes(),
+            1 << 20,
+            Long.MAX_VALUE));
+  }
+
+  private static int selectPowerOfTwo(
+      String option, @Nullable Long value, int defaultBytes, int minimumBytes) {
+    int bytes = Ranges.selectInt(option, value, defaultBytes, minimumBytes);
+    if (Integer.bitCount(bytes) != 1) {
+      throw new BadInputException(option + " is " + bytes + " bytes, expected a power of two");
+    }
+    return bytes;
+  }
+}

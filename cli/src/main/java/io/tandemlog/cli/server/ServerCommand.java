@@ -1,0 +1,44 @@
+package io.tandemlog.cli.server;
+
+import io.tandemlog.server.runtime.Server;
+import io.tandemlog.server.runtime.ServerSettings;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** Runs one node in the foreground. */
+@Command(
+    name = "server",
+    description = {
+      "Run one node in the foreground. SIGTERM stops it gracefully.",
+      "Each option, such as --data-dir, is also an environment variable (TANDEM_DATA_DIR) and a key of the --config file (data-dir = VALUE), in that order of precedence."
+    })
+@SuppressWarnings("NullAway.Init") // picocli injects the fields.
+public final class ServerCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+  @Mixin ServerOptions options;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ServerSettings settings =
+        SettingSources.merge(spec.commandLine().getParseResult(), System.getenv())
+            .toSettings(Runtime.getRuntime().maxMemory());
+    // Shutdown hooks could wait for the failed thread, and state may be half changed.
+    Server server = Server.start(settings, _ -> Runtime.getRuntime().halt(ExitCode.SOFTWARE));
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () -> {
+                  server.close();
+                  // The JVM would otherwise report a requested stop as death by a signal.
+                  Runtime.getRuntime().halt(ExitCode.OK);
+                },
+                "tandem-stop"));
+    Thread.currentThread().join();
+    return ExitCode.OK;
+  }
+}

@@ -1,0 +1,157 @@
+package io.tandemlog.cli.server;
+
+import io.tandemlog.cli.admin.ByteSizes;
+import io.tandemlog.cli.io.BadInputException;
+import io.tandemlog.cli.io.DurationConverter;
+import io.tandemlog.cli.io.SecretOption;
+import io.tandemlog.protocol.transport.netty.Addresses;
+import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.server.node.NodeSettings;
+import io.tandemlog.server.runtime.ServerSettings;
+import io.tandemlog.server.session.SharedSecret;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options of the {@code server} command. */
+@Command
+final class ServerOptions {
+  @Option(names = "--config", paramLabel = "FILE", description = "A file of KEY = VALUE lines.")
+  @Nullable Path configFile;
+
+  @Option(
+      names = "--data-dir",
+      paramLabel = "DIR",
+      description = "The node's data directory, created if needed. Required.")
+  @Nullable Path dataDirectory;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      description = "The address for clients and peers. Default: 127.0.0.1:7400.")
+  String listenAddress = "127.0.0.1:7400";
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST:PORT",
+      description = "The address at which others reach this node. Default: --listen.")
+  @Nullable String advertisedAddress;
+
+  @Option(
+      names = "--join",
+      paramLabel = "HOST:PORT",
+      split = ",",
+      description = "Addresses of a few nodes of the cluster, the same on every node.")
+  List<String> joinAddresses = new ArrayList<>();
+
+  @Option(names = "--zone", paramLabel = "NAME", description = "The node's failure domain.")
+  String zone = "";
+
+  @Option(
+      names = "--secret-file",
+      paramLabel = "FILE",
+      description = "A file with the secret that clients and peers must present.")
+  @Nullable Path secretFile;
+
+  @Option(
+      names = "--insecure",
+      description = "Allow an address other than loopback without --secret-file.")
+  boolean isInsecure;
+
+  @Option(
+      names = "--loops",
+      paramLabel = "N",
+      description = "Event loops. Default: one for every two processors, at most 8.")
+  int loopCount = ServerSettings.getDefaultLoopCount();
+
+  @Option(
+      names = "--loop-cadence-micros",
+      paramLabel = "N",
+      description = "The interval between iterations of a busy loop; 0 for none. Default: 500.")
+  long loopCadenceMicros = TimeUnit.MICROSECONDS.convert(ServerSettings.DEFAULT_LOOP_CADENCE);
+
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      converter = ByteSizes.class,
+      description = "The heap size that default budgets derive from. Default: the maximum heap.")
+  @Nullable Long memoryBytes;
+
+  @Option(
+      names = "--stop-timeout",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description = "The limit on a graceful stop. Default: 20s.")
+  Duration stopTimeout = ServerSettings.DEFAULT_STOP_TIMEOUT;
+
+  @Mixin SessionOptions sessions = new SessionOptions();
+  @Mixin DataOptions data = new DataOptions();
+
+  /** Validates the options, for a process whose maximum heap is {@code maxHeapBytes}. */
+  ServerSettings toSettings(long maxHeapBytes) {
+    if (dataDirectory == null) {
+      throw new BadInputException("--data-dir is required");
+    }
+    String advertised = Objects.requireNonNullElse(advertisedAddress, listenAddress);
+    checkExposure();
+    parseAddress("--advertise", advertised);
+    List<String> joins = joinAddresses.stream().map(String::strip).toList();
+    joins.forEach(address -> parseAddress("--join", address));
+    long heapBytes =
+        Ranges.selectLong("--memory", memoryBytes, maxHeapBytes, 16 << 20, maxHeapBytes);
+    SharedSecret secret =
+        secretFile == null
+            ? SharedSecret.NONE
+            : new SharedSecret(SecretOption.readSecretFile(secretFile));
+    return new ServerSettings(
+        dataDirectory,
+        listenAddress,
+        (int) Ranges.checkRange("--loops", loopCount, 1, NodeLoop.MAX_LOOP_COUNT),
+        Ranges.checkMicros("--loop-cadence-micros", loopCadenceMicros),
+        stopTimeout,
+        data.toStorageSettings(heapBytes),
+        new NodeSettings(
+            advertised,
+            joins,
+            zone,
+            secret,
+            sessions.toSettings(heapBytes),
+            data.toDataSettings(heapBytes)));
+  }
+
+  private void checkExposure() {
+    InetSocketAddress parsed = parseAddress("--listen", listenAddress);
+    InetSocketAddress resolved = new InetSocketAddress(parsed.getHostString(), parsed.getPort());
+    if (resolved.isUnresolved()) {
+      throw new BadInputException("--listen " + listenAddress + ": the host name does not resolve");
+    }
+    if (!resolved.getAddress().isLoopbackAddress() && secretFile == null && !isInsecure) {
+      throw new BadInputException(
+          "--listen "
+              + listenAddress
+              + " is not a loopback address: give --secret-file, or --insecure to let anyone who can connect read and write");
+    }
+    if (resolved.getAddress().isAnyLocalAddress() && advertisedAddress == null) {
+      throw new BadInputException(
+          "--listen " + listenAddress + " is a wildcard address, so --advertise is required");
+    }
+  }
+
+  private static InetSocketAddress parseAddress(String option, String address) {
+    try {
+      InetSocketAddress parsed = Addresses.parse(address);
+      Ranges.checkRange("the port of " + option, parsed.getPort(), 1, 65535);
+      return parsed;
+    } catch (IllegalArgumentException e) {
+      throw new BadInputException(option + ": " + e.getMessage());
+    }
+  }
+}

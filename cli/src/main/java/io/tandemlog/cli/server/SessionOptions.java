@@ -1,0 +1,105 @@
+package io.tandemlog.cli.server;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.tandemlog.cli.admin.ByteSizes;
+import io.tandemlog.cli.io.DurationConverter;
+import io.tandemlog.server.core.Messenger;
+import io.tandemlog.server.session.SessionSettings;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The server's options for connections and node-pair sessions. */
+final class SessionOptions {
+  private static final int MIN_WINDOW_BYTES = 256 << 10;
+
+  /** A lower hard limit would reset a session for sending the largest message. */
+  private static final long MIN_HARD_LIMIT_BYTES = 2L * Messenger.MAX_MESSAGE_BYTES;
+
+  @Option(
+      names = "--max-connections",
+      paramLabel = "N",
+      description = "The limit on client connections. Default: 10000.")
+  @Nullable Long maxConnectionCount;
+
+  @Option(
+      names = "--handshake-timeout",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description = "The limit on a dial to a peer. Default: 2s.")
+  @Nullable Duration handshakeTimeout;
+
+  @Option(
+      names = "--keepalive-interval",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description = "The silence after which a quiet session is probed. Default: 15s.")
+  @Nullable Duration keepaliveInterval;
+
+  @Option(
+      names = "--silence-timeout",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description = "How long a probed session may stay silent. Default: 2s.")
+  @Nullable Duration silenceTimeout;
+
+  @Option(
+      names = "--max-hold-micros",
+      paramLabel = "N",
+      description = "How long a busy loop may hold messages to coalesce them. Default: 4000.")
+  @Nullable Long maxHoldMicros;
+
+  @Option(
+      names = "--packets-per-second",
+      paramLabel = "N",
+      description = "The rate of writes to peers above which a loop holds messages. Default: 3000.")
+  @Nullable Long packetsPerSecond;
+
+  @Option(
+      names = "--lane-window",
+      paramLabel = "SIZE",
+      converter = ByteSizes.class,
+      description = "A peer's credit in the commit lane and in the delivery lane.")
+  @Nullable Long laneWindowBytes;
+
+  @Option(
+      names = "--lane-soft-limit",
+      paramLabel = "SIZE",
+      converter = ByteSizes.class,
+      description = "A loop's unsent bytes in a lane above which senders wait.")
+  @Nullable Long softLimitBytes;
+
+  @Option(
+      names = "--lane-hard-limit",
+      paramLabel = "SIZE",
+      converter = ByteSizes.class,
+      description = "The unsent bytes in a lane above which the session is reset. Default: 128MiB.")
+  @Nullable Long hardLimitBytes;
+
+  @Option(names = "--no-relay", description = "Never route a session through a third node.")
+  boolean isRelayDisabled;
+
+  SessionSettings toSettings(long heapBytes) {
+    SessionSettings defaults = SessionSettings.createDefault();
+    int windowBytes = Math.clamp(heapBytes / 128, MIN_WINDOW_BYTES, defaults.laneWindowBytes());
+    return new SessionSettings(
+        requireNonNullElse(handshakeTimeout, defaults.handshakeTimeout()),
+        requireNonNullElse(keepaliveInterval, defaults.keepaliveInterval()),
+        requireNonNullElse(silenceTimeout, defaults.silenceTimeout()),
+        maxHoldMicros == null
+            ? defaults.maxHold()
+            : Ranges.checkMicros("--max-hold-micros", maxHoldMicros),
+        Ranges.selectInt("--packets-per-second", packetsPerSecond, defaults.packetsPerSecond(), 1),
+        Ranges.selectInt("--lane-window", laneWindowBytes, windowBytes, MIN_WINDOW_BYTES),
+        Ranges.selectInt("--lane-soft-limit", softLimitBytes, windowBytes / 2, 64 << 10),
+        Ranges.selectLong(
+            "--lane-hard-limit",
+            hardLimitBytes,
+            defaults.hardLimitBytes(),
+            MIN_HARD_LIMIT_BYTES,
+            Long.MAX_VALUE),
+        Ranges.selectInt("--max-connections", maxConnectionCount, defaults.maxConnectionCount(), 1),
+        !isRelayDisabled);
+  }
+}

@@ -1,0 +1,177 @@
+package io.tandemlog.server.runtime;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.server.node.Node;
+import io.tandemlog.storage.disk.DataDirectory;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One running node with its data directory. A process may run several, as tests do. */
+public final class Server implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);
+
+  /** A quarantine replaces the previous one, so a node must not repeat them in a tight loop. */
+  private static final Duration MIN_QUARANTINE_INTERVAL = Duration.ofSeconds(5);
+
+  private final ServerSettings settings;
+  private final Consumer<Throwable> failureHandler;
+  private final DataDirectory directory;
+  private volatile @Nullable Instance instance;
+  private long nextQuarantineNanos = System.nanoTime();
+  private boolean isClosed;
+
+  private Server(ServerSettings settings, Consumer<Throwable> failureHandler) throws IOException {
+    this.settings = settings;
+    this.failureHandler = failureHandler;
+    this.directory =
+        DataDirectory.open(settings.dataDirectory(), settings.storage(), this::failPermanently);
+  }
+
+  /**
+   * Locks the data directory, listens, and starts the node. Recovery continues in the background.
+   *
+   * @param failureHandler gets a failure that has stopped the node, on the failed thread. It must
+   *     not wait for the node: it halts the process, or has another thread call {@link #close}.
+   */
+  public static Server start(ServerSettings settings, Consumer<Throwable> failureHandler)
+      throws IOException {
+    Server server = new Server(settings, failureHandler);
+    try {
+      server.startInstance();
+    } catch (IOException | RuntimeException e) {
+      server.kill();
+      throw e;
+    }
+    return server;
+  }
+
+  /** Returns the node, which is replaced by a new one if its data is quarantined. */
+  public Node getNode() {
+    return requireNonNull(instance).node;
+  }
+
+  public List<NodeLoop> getLoops() {
+    return requireNonNull(instance).loops.getLoops();
+  }
+
+  /** Hands over leadership and sends clients away, within the stop timeout, and then stops. */
+  @Override
+  public synchronized void close() {
+    Instance current = instance;
+    if (!isClosed && current != null) {
+      current.node.stop(current.stopped::countDown);
+      try {
+        if (!current.stopped.await(settings.stopTimeout().toNanos(), TimeUnit.NANOSECONDS)) {
+          LOGGER.warn(
+              "the graceful stop did not finish within {} ms", settings.stopTimeout().toMillis());
+        }
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      }
+      current.loops.close();
+    }
+    kill();
+  }
+
+  /** Stops without a handover, as if the process were killed. */
+  public synchronized void kill() {
+    if (!isClosed) {
+      isClosed = true;
+      Instance current = instance;
+      if (current != null) {
+        current.loops.abort();
+        current.loops.close();
+      }
+      directory.close();
+    }
+  }
+
+  private synchronized void startInstance() throws IOException {
+    CountDownLatch stopped = new CountDownLatch(1);
+    LoopGroup loops =
+        new LoopGroup(
+            settings.listenAddress(),
+            settings.loopCount(),
+            settings.loopCadence(),
+            failure -> {
+              handleFailure(failure);
+              stopped.countDown();
+            });
+    Node node;
+    try {
+      node = new Node(loops.getLoops(), directory, settings.node());
+    } catch (RuntimeException e) {
+      loops.close();
+      throw e;
+    }
+    instance = new Instance(loops, node, stopped);
+    node.start();
+    loops.startAccepting(node::createConnectionHandler);
+    LOGGER.info(
+        "listening on {} with {} loops, data in {}",
+        settings.listenAddress(),
+        settings.loopCount(),
+        settings.dataDirectory());
+  }
+
+  private void handleFailure(Throwable failure) {
+    if (Node.requiresQuarantine(failure)) {
+      LOGGER.error(
+          "the node's data is unusable: it is moved aside and rebuilt from peers", failure);
+      // The failed thread is one of those that the restart waits for.
+      Thread.ofPlatform().name("tandem-restart").daemon().start(() -> restartEmpty(failure));
+    } else {
+      failPermanently(failure);
+    }
+  }
+
+  private synchronized void restartEmpty(Throwable cause) {
+    if (isClosed) {
+      return;
+    }
+    if (System.nanoTime() - nextQuarantineNanos < 0) {
+      failPermanently(
+          new IllegalStateException(
+              "the data is unusable again within "
+                  + MIN_QUARANTINE_INTERVAL.toSeconds()
+                  + " s of a quarantine",
+              cause));
+      return;
+    }
+    try {
+      requireNonNull(instance).loops.close();
+      directory.quarantine();
+      nextQuarantineNanos = System.nanoTime() + MIN_QUARANTINE_INTERVAL.toNanos();
+      startInstance();
+    } catch (IOException | RuntimeException e) {
+      failPermanently(e);
+    }
+  }
+
+  private void failPermanently(Throwable failure) {
+    Instance current = instance;
+    if (current != null) {
+      current.loops.abort();
+      current.stopped.countDown();
+    }
+    try {
+      LOGGER.error(
+          "the node has stopped after a failure in thread {}",
+          Thread.currentThread().getName(),
+          failure);
+    } finally {
+      failureHandler.accept(failure);
+    }
+  }
+
+  private record Instance(LoopGroup loops, Node node, CountDownLatch stopped) {}
+}

@@ -1,0 +1,56 @@
+package io.tandemlog.server.runtime;
+
+import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.server.node.NodeSettings;
+import io.tandemlog.storage.StorageSettings;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The settings of a node's process.
+ *
+ * @param listenAddress the HOST:PORT for clients and peers
+ * @param loopCadence the interval between the iterations of a busy loop; 0 reacts to every event
+ * @param stopTimeout how long a graceful stop may take to hand over leadership
+ */
+public record ServerSettings(
+    Path dataDirectory,
+    String listenAddress,
+    int loopCount,
+    Duration loopCadence,
+    Duration stopTimeout,
+    StorageSettings storage,
+    NodeSettings node) {
+
+  public static final Duration DEFAULT_LOOP_CADENCE = Duration.ofNanos(500_000);
+  public static final Duration DEFAULT_STOP_TIMEOUT = Duration.ofSeconds(20);
+
+  private static final int MAX_DEFAULT_LOOP_COUNT = 8;
+
+  public ServerSettings {
+    if (loopCount < 1 || loopCount > NodeLoop.MAX_LOOP_COUNT) {
+      throw new IllegalArgumentException(
+          "loopCount is " + loopCount + ", expected 1 to " + NodeLoop.MAX_LOOP_COUNT);
+    }
+  }
+
+  /** Returns the settings of a node with two loops that shares its process, as in a test. */
+  public static ServerSettings createEmbedded(
+      Path dataDirectory, String address, List<String> joinAddresses) {
+    long memoryBytes = 128 << 20;
+    return new ServerSettings(
+        dataDirectory,
+        address,
+        2,
+        DEFAULT_LOOP_CADENCE,
+        DEFAULT_STOP_TIMEOUT,
+        StorageSettings.forMemory(memoryBytes),
+        NodeSettings.createDefault(address, joinAddresses, "", memoryBytes));
+  }
+
+  /** Leaves half of the processors to the log writer, the workers and the garbage collector. */
+  public static int getDefaultLoopCount() {
+    return Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_DEFAULT_LOOP_COUNT);
+  }
+}

@@ -1,0 +1,42 @@
+package io.tandemlog.server.runtime;
+
+import io.tandemlog.protocol.transport.netty.NettyEventLoop;
+import io.tandemlog.server.core.NodeLoop;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** The production {@link NodeLoop}. */
+final class ThreadedLoop extends NettyEventLoop implements NodeLoop {
+  private final int index;
+  private final Workers workers;
+
+  ThreadedLoop(int index, Duration cadence, Workers workers, Consumer<Throwable> failureHandler) {
+    super("tandem-loop-" + index, cadence.toNanos(), failureHandler);
+    this.index = index;
+    this.workers = workers;
+  }
+
+  @Override
+  public int getIndex() {
+    return index;
+  }
+
+  @Override
+  public long getWallMicros() {
+    Instant now = Instant.now();
+    return TimeUnit.SECONDS.toMicros(now.getEpochSecond()) + now.getNano() / 1000;
+  }
+
+  @Override
+  public <T> void runBlocking(WorkClass workClass, Supplier<T> work, Consumer<T> completion) {
+    workers.submit(
+        workClass,
+        () -> {
+          T result = work.get();
+          execute(() -> completion.accept(result));
+        });
+  }
+}

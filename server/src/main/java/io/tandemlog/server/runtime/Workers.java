@@ -1,0 +1,67 @@
+package io.tandemlog.server.runtime;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tandemlog.server.core.NodeLoop.WorkClass;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** A node's thread pools for blocking work. Threads start on demand and end when idle. */
+final class Workers {
+  private static final long IDLE_SECONDS = 30;
+
+  private final Map<WorkClass, ThreadPoolExecutor> pools = new EnumMap<>(WorkClass.class);
+  private final Consumer<Throwable> failureHandler;
+  private volatile boolean isAborted;
+
+  Workers(int loopCount, Consumer<Throwable> failureHandler) {
+    this.failureHandler = failureHandler;
+    for (WorkClass workClass : WorkClass.values()) {
+      int threadCount = workClass == WorkClass.MAINTENANCE ? 1 : 2 * loopCount;
+      String name = "tandem-" + workClass.name().toLowerCase(Locale.ROOT);
+      // Callers bound their outstanding jobs, so the queue needs no limit of its own.
+      ThreadPoolExecutor pool =
+          new ThreadPoolExecutor(
+              threadCount,
+              threadCount,
+              IDLE_SECONDS,
+              TimeUnit.SECONDS,
+              new LinkedBlockingQueue<>(),
+              new DefaultThreadFactory(name, true),
+              new ThreadPoolExecutor.DiscardPolicy());
+      pool.allowCoreThreadTimeOut(true);
+      pools.put(workClass, pool);
+    }
+  }
+
+  void submit(WorkClass workClass, Runnable job) {
+    requireNonNull(pools.get(workClass)).execute(() -> runJob(job));
+  }
+
+  /** Skips all jobs that have not started. Does not block. */
+  void abort() {
+    isAborted = true;
+  }
+
+  /** Waits for the running jobs. It never interrupts one, which would close the files it uses. */
+  void close() {
+    abort();
+    pools.values().forEach(ThreadPoolExecutor::close);
+  }
+
+  private void runJob(Runnable job) {
+    try {
+      if (!isAborted) {
+        job.run();
+      }
+    } catch (Throwable e) {
+      failureHandler.accept(e);
+    }
+  }
+}
