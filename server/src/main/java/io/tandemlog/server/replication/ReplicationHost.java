@@ -1,58 +1,231 @@
 package io.tandemlog.server.replication;
 
+import io.netty.buffer.ByteBuf;
 import io.tandemlog.raft.ChangeResult;
+import io.tandemlog.raft.Configuration;
+import io.tandemlog.raft.EntryId;
+import io.tandemlog.raft.Raft;
+import io.tandemlog.raft.RaftMessage;
+import io.tandemlog.raft.RaftMessage.LeaderQuery;
+import io.tandemlog.raft.RaftMessage.Resignation;
+import io.tandemlog.server.core.ClusterView;
+import io.tandemlog.server.core.Lane;
+import io.tandemlog.server.core.Messenger;
+import io.tandemlog.storage.SharedLog;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The replicas of one loop. Every method is called on the loop that owns the group. */
-@SuppressWarnings("UnusedVariable")
+/**
+ * The replicas of one loop. Every method is called on the loop that owns the group. Only these
+ * methods create a replica; a message never does.
+ */
 public final class ReplicationHost {
-  ReplicationHost() {}
+  private final HostServices host;
+  private final CheckpointRounds rounds;
+  private final Operations.Budget budget;
 
-  /** Creates a new group's replica, unless this node has or ever had one. */
-  public void createGroup(int groupId, int[] voterIds) {}
+  /** Indexes {@link HostServices#groups} for the lookup that every message needs. */
+  private final Int2ObjectOpenHashMap<ReplicaGroup> groupsById = new Int2ObjectOpenHashMap<>();
+
+  /** The new groups whose first entry waits for room in the log. */
+  private final Set<Integer> pendingGroupIds = new HashSet<>();
+
+  ReplicationHost(
+      HostServices host,
+      CheckpointRounds rounds,
+      Operations.Budget budget,
+      Collection<GroupState> recovered) {
+    this.host = host;
+    this.rounds = rounds;
+    this.budget = budget;
+    host.messenger.register(HostServices.RAFT_MESSAGE, this::onRaftMessage);
+    host.messenger.register(HostServices.SNAPSHOT_CHUNK_MESSAGE, this::onSnapshotChunk);
+    host.messenger.register(HostServices.SNAPSHOT_REPLY_MESSAGE, this::onSnapshotReply);
+    PeerListener listener = new PeerListener();
+    host.messenger.addListener(listener);
+    host.cluster.addListener(listener);
+    for (GroupState state : recovered) {
+      addGroup(state).open();
+    }
+  }
+
+  /**
+   * Creates a new group's replica, unless this node has or ever had one.
+   *
+   * @param voterIds the same on every node of the group; the first is the preferred leader
+   */
+  public void createGroup(int groupId, int[] voterIds) {
+    Configuration configuration = Configuration.ofVoters(voterIds);
+    if (!groupsById.containsKey(groupId) && pendingGroupIds.add(groupId)) {
+      bootstrapGroup(groupId, configuration);
+    }
+  }
 
   /** Creates an empty replica that waits for its leader, unless there is a replica. */
-  public void createLearner(int groupId) {}
+  public void createLearner(int groupId) {
+    if (!hasReplica(groupId)) {
+      ReplicaGroup group = groupsById.get(groupId);
+      (group != null ? group : addGroup(new GroupState(groupId, budget))).reset();
+    }
+  }
 
-  /** Removes the replica, if any, and its stored state. */
-  public void removeReplica(int groupId) {}
+  /**
+   * Removes the replica, if any, and its stored state. Call it once the group has committed a
+   * configuration without this node. A crash before the next sync brings the replica back.
+   */
+  public void removeReplica(int groupId) {
+    pendingGroupIds.remove(groupId);
+    if (findMember(groupId) != null) {
+      groupsById.get(groupId).remove();
+    }
+  }
 
-  /** Discards the replica's damaged state, which its leader then sends again. */
+  /**
+   * Discards the replica's damaged state, which its leader then sends again. Returns false, and
+   * does nothing, if there is no replica or the group has no other voter.
+   */
   public boolean rebuildReplica(int groupId) {
-    return false;
+    return findMember(groupId) != null && groupsById.get(groupId).scheduleRebuild();
   }
 
   public ChangeResult addLearner(int groupId, int nodeId) {
-    return ChangeResult.NOT_LEADER;
+    return requestChange(groupId, raft -> raft.addLearner(nodeId));
   }
 
   public ChangeResult promoteLearner(int groupId, int nodeId) {
-    return ChangeResult.NOT_LEADER;
+    return requestChange(groupId, raft -> raft.promoteLearner(nodeId));
   }
 
+  /** Removes a voter or learner. A leader that removes itself resigns once that is committed. */
   public ChangeResult removeMember(int groupId, int nodeId) {
-    return ChangeResult.NOT_LEADER;
+    return requestChange(groupId, raft -> raft.removeMember(nodeId));
   }
 
   /** Hands leadership to a voter, or to the most advanced live voter if {@code nodeId} is 0. */
   public ChangeResult transferLeadership(int groupId, int nodeId) {
-    return ChangeResult.NOT_LEADER;
+    return requestChange(groupId, raft -> raft.transferLeadership(nodeId));
   }
 
   public boolean hasReplica(int groupId) {
-    return false;
+    return findMember(groupId) != null || pendingGroupIds.contains(groupId);
   }
 
   public @Nullable ReplicaStatus getStatus(int groupId) {
-    return null;
+    GroupMember member = findMember(groupId);
+    return member == null ? null : member.getStatus();
   }
 
   /** Returns the status of every replica, in order of group id. */
   public List<ReplicaStatus> getStatuses() {
-    return List.of();
+    List<ReplicaStatus> statuses = new ArrayList<>();
+    forEachMember(member -> statuses.add(member.getStatus()));
+    return statuses;
   }
 
   /** Starts a node-wide checkpoint round, and runs {@code onDurable} on this loop after it. */
-  public void checkpointNode(Runnable onDurable) {}
+  public void checkpointNode(Runnable onDurable) {
+    rounds.requestRound(host.loop, onDurable);
+  }
+
+  private void bootstrapGroup(int groupId, Configuration configuration) {
+    if (!pendingGroupIds.contains(groupId)) {
+      return;
+    }
+    ByteBuf record = GroupWriter.encodeInternalEntry(groupId, new EntryId(1, 1), 1, configuration);
+    long position = host.log.append(record);
+    if (position == SharedLog.BUFFER_FULL) {
+      host.logSync.runWhenRoomAvailable(() -> bootstrapGroup(groupId, configuration));
+      return;
+    }
+    host.logSync.requestSync();
+    pendingGroupIds.remove(groupId);
+    GroupState state = new GroupState(groupId, budget);
+    state.replayRecord(position, record);
+    addGroup(state).open();
+  }
+
+  private ReplicaGroup addGroup(GroupState state) {
+    ReplicaGroup group = new ReplicaGroup(host, state);
+    groupsById.put(state.groupId, group);
+    host.groups.put(state.groupId, group);
+    return group;
+  }
+
+  private @Nullable GroupMember findMember(int groupId) {
+    ReplicaGroup group = groupsById.get(groupId);
+    return group == null ? null : group.getMember();
+  }
+
+  private void forEachMember(Consumer<GroupMember> action) {
+    for (ReplicaGroup group : host.groups.values()) {
+      GroupMember member = group.getMember();
+      if (member != null) {
+        action.accept(member);
+      }
+    }
+  }
+
+  private ChangeResult requestChange(int groupId, Function<Raft, ChangeResult> change) {
+    GroupMember member = findMember(groupId);
+    if (member == null) {
+      return ChangeResult.NOT_LEADER;
+    }
+    member.scheduleUpdate();
+    return change.apply(member.raft);
+  }
+
+  private void onRaftMessage(int sourceNodeId, int groupId, ByteBuf body) {
+    RaftMessage message = RaftCodec.readMessage(body);
+    if (findMember(groupId) != null) {
+      groupsById.get(groupId).onMessage(sourceNodeId, message, body);
+    } else if (message instanceof LeaderQuery) {
+      host.send(sourceNodeId, groupId, new Resignation(message.term()));
+    }
+  }
+
+  private void onSnapshotChunk(int sourceNodeId, int groupId, ByteBuf body) {
+    if (findMember(groupId) != null) {
+      groupsById.get(groupId).onSnapshotChunk(sourceNodeId, SnapshotChunk.read(body));
+    }
+  }
+
+  private void onSnapshotReply(int sourceNodeId, int groupId, ByteBuf body) {
+    GroupMember member = findMember(groupId);
+    if (member != null) {
+      member.onSnapshotReply(sourceNodeId, SnapshotReply.read(body));
+    }
+  }
+
+  private final class PeerListener implements Messenger.Listener, ClusterView.Listener {
+    @Override
+    public void onPeerReset(int nodeId) {
+      forEachMember(member -> member.onPeerReset(nodeId));
+    }
+
+    @Override
+    public void onDrained(int nodeId, Lane lane) {
+      forEachMember(
+          member -> {
+            if (member.raft.isLeader()) {
+              member.scheduleUpdate();
+            }
+          });
+    }
+
+    @Override
+    public void onPeerLivenessChanged(int nodeId) {
+      forEachMember(
+          member -> {
+            member.raft.onLivenessChanged(nodeId);
+            member.scheduleUpdate();
+          });
+    }
+  }
 }

@@ -1,36 +1,157 @@
 package io.tandemlog.server.replication;
 
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.core.LoopContext;
+import io.tandemlog.server.core.Targets;
+import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.SharedLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
-/** The node-wide part of replication: recovery and checkpoint rounds. */
-@SuppressWarnings("UnusedVariable")
+/** The node-wide part of replication: recovery, and the part of the log that it still needs. */
 public final class ReplicationNode {
-  private ReplicationNode() {}
+  final ReplicationSettings settings;
+  final CheckpointRounds rounds;
+  private final List<LoopSlot> slots = new ArrayList<>();
 
-  /** Calls {@link SharedLog#recover} and rebuilds every replica's Raft state. Blocks. */
-  public static ReplicationNode recover(
-      SharedLog log, KeyValueStore store, int loopCount, ReplicationSettings settings) {
-    throw new UnsupportedOperationException("not implemented");
+  /** One loop's recovered groups and, once it has started, its services. */
+  private static final class LoopSlot {
+    final Map<Integer, GroupState> recovered = new TreeMap<>();
+    final Operations.Budget budget;
+    volatile @Nullable HostServices services;
+
+    LoopSlot(long operationsBytes) {
+      budget = new Operations.Budget(operationsBytes);
+    }
   }
 
-  /** Opens the loop's recovered replicas. Called once on each loop. */
+  private ReplicationNode(
+      SharedLog log, KeyValueStore store, int loopCount, ReplicationSettings settings) {
+    this.settings = settings;
+    for (int i = 0; i < loopCount; i++) {
+      slots.add(new LoopSlot(settings.operationsBytes() / loopCount));
+    }
+    // After a crash of the process alone, the store can show writes that are not durable yet.
+    store.flush();
+    ReplicationTables.scanCheckpoints(
+        store,
+        (groupId, checkpoint) -> {
+          LoopSlot slot = getSlot(groupId);
+          slot.recovered.put(groupId, new GroupState(groupId, slot.budget, checkpoint));
+        });
+    long replayPosition = ReplicationTables.readReplayPosition(store);
+    log.recover(replayPosition, this::replayRecord);
+    long recoveryPosition = replayPosition;
+    for (LoopSlot slot : slots) {
+      for (GroupState state : slot.recovered.values()) {
+        recoveryPosition = Math.min(recoveryPosition, state.checkpointPosition);
+        checkRecoveredGroup(state, log, store);
+      }
+    }
+    rounds =
+        new CheckpointRounds(this, replayPosition + settings.checkpointBytes(), recoveryPosition);
+  }
+
+  /**
+   * Rebuilds every replica's Raft state from its checkpoint and the log after it. Blocks, and is
+   * the one caller of {@link SharedLog#recover}.
+   *
+   * @throws CorruptionException if the store or the replayed part of the log is damaged
+   */
+  public static ReplicationNode recover(
+      SharedLog log, KeyValueStore store, int loopCount, ReplicationSettings settings) {
+    return new ReplicationNode(log, store, loopCount, settings);
+  }
+
+  /**
+   * Opens the loop's recovered replicas, which then vote. Called once on each loop.
+   *
+   * @param factories gives the factory for a group id
+   */
   public ReplicationHost startHost(
       LoopContext context,
       IntFunction<StateMachine.Factory> factories,
       ReplicationListener listener) {
-    throw new UnsupportedOperationException("not implemented");
+    LoopSlot slot = slots.get(context.loop().getIndex());
+    HostServices services = new HostServices(context, this, factories, listener);
+    ReplicationHost host =
+        new ReplicationHost(services, rounds, slot.budget, slot.recovered.values());
+    slot.recovered.clear();
+    slot.services = services;
+    if (context.loop().getIndex() == 0) {
+      rounds.watchLog(context.loop(), context.log());
+    }
+    return host;
   }
 
-  /** Returns the lowest log position that recovery reads. Thread-safe. */
+  /** Returns the lowest log position that a restart reads. Thread-safe. */
   public long getRecoveryPosition() {
-    return 0;
+    return rounds.getRecoveryPosition();
   }
 
-  /** Returns the lowest position that recovery or a snapshot transfer needs. Thread-safe. */
+  /**
+   * Returns the lowest position that a restart or a snapshot transfer needs. The log may be
+   * released only below it. A caller that moves records reads it after it has updated the store,
+   * because an export that started earlier still uses the old positions. Thread-safe.
+   */
   public long getLowestNeededPosition() {
-    return 0;
+    long position = getRecoveryPosition();
+    for (HostServices host : getStartedHosts()) {
+      position = Math.min(position, host.pins.getLowestPosition());
+    }
+    return position;
+  }
+
+  int getLoopCount() {
+    return slots.size();
+  }
+
+  List<HostServices> getStartedHosts() {
+    List<HostServices> hosts = new ArrayList<>();
+    for (LoopSlot slot : slots) {
+      HostServices services = slot.services;
+      if (services != null) {
+        hosts.add(services);
+      }
+    }
+    return hosts;
+  }
+
+  private LoopSlot getSlot(int groupId) {
+    return slots.get(Targets.getLoopIndex(groupId, slots.size()));
+  }
+
+  private void replayRecord(long position, ByteBuf record) {
+    int startIndex = record.readerIndex();
+    if (record.readUnsignedByte() < RecordType.FIRST_FOREIGN) {
+      int groupId = Wire.readVarintAsInt(record);
+      LoopSlot slot = getSlot(groupId);
+      slot.recovered
+          .computeIfAbsent(groupId, _ -> new GroupState(groupId, slot.budget))
+          .replayRecord(position, record.readerIndex(startIndex));
+    }
+  }
+
+  private static void checkRecoveredGroup(GroupState state, SharedLog log, KeyValueStore store) {
+    if (state.endPosition > log.getEndPosition()) {
+      throw new CorruptionException(
+          "the checkpoint of group "
+              + state.groupId
+              + " covers the log up to position "
+              + state.endPosition
+              + ", but the log ends at "
+              + log.getEndPosition());
+    }
+    // Tables without an applied entry are the remains of an unfinished snapshot import.
+    if (state.appliedIndex == 0 && ReplicationTables.hasGroupTables(store, state.groupId)) {
+      state.hasStaleTables = true;
+      state.isDirty = true;
+    }
   }
 }

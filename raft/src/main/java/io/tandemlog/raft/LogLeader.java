@@ -1,0 +1,267 @@
+package io.tandemlog.raft;
+
+import io.tandemlog.raft.Progress.Mode;
+import io.tandemlog.raft.RaftMessage.Append;
+import io.tandemlog.raft.RaftMessage.AppendAccepted;
+import io.tandemlog.raft.RaftMessage.AppendRejected;
+import io.tandemlog.raft.RaftMessage.Heartbeat;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The leader's side of replication in one term: followers' progress and the commit index. */
+final class LogLeader {
+  private final MemberState state;
+  private final RaftEnvironment environment;
+  private final RaftLog log;
+  private final List<Progress> followers = new ArrayList<>();
+  private final long firstIndex;
+  private long durableIndex;
+  private long lastEpoch;
+  private long commitDeadlineNanos = Raft.NO_DEADLINE;
+
+  LogLeader(MemberState state) {
+    this.state = state;
+    this.environment = state.environment;
+    this.log = state.log;
+    this.firstIndex = log.getLastIndex() + 1;
+    updateFollowers();
+    // Most logs match a new leader's, so sending at once saves a round trip in a failover.
+    for (Progress follower : followers) {
+      follower.mode = environment.isAlive(follower.memberId) ? Mode.REPLICATE : Mode.PROBE;
+    }
+    appendFirstEntry();
+  }
+
+  List<Progress> getFollowers() {
+    return followers;
+  }
+
+  @Nullable Progress findFollower(int memberId) {
+    for (Progress follower : followers) {
+      if (follower.memberId == memberId) {
+        return follower;
+      }
+    }
+    return null;
+  }
+
+  long getFirstIndex() {
+    return firstIndex;
+  }
+
+  /** Appends the no-op that commits earlier terms, unless that is done. */
+  void appendFirstEntry() {
+    if (log.getLastIndex() < firstIndex) {
+      appendInternalEntry(null);
+    }
+  }
+
+  boolean appendInternalEntry(@Nullable Configuration configuration) {
+    if (!environment.storeInternalEntry(log.getLastIndex() + 1, state.getTerm(), configuration)) {
+      return false;
+    }
+    onEntryStored(configuration);
+    return true;
+  }
+
+  void onEntryStored(@Nullable Configuration configuration) {
+    long index = log.getLastIndex() + 1;
+    log.putEntry(index, state.getTerm(), configuration);
+    if (configuration != null) {
+      updateFollowers();
+    }
+    state.runWhenDurableInTerm(
+        () -> {
+          durableIndex = index;
+          advanceCommit();
+        });
+  }
+
+  void onAppendSent(Progress follower, int entryCount) {
+    follower.nextIndex += entryCount;
+    follower.sentCommitIndex = state.commitIndex;
+    if (follower.retryDeadlineNanos == Raft.NO_DEADLINE) {
+      follower.retryDeadlineNanos = environment.getNanos() + Timing.STALL_TIMEOUT_NANOS;
+    }
+  }
+
+  Append createAppend(Progress follower) {
+    long previousIndex = follower.nextIndex - 1;
+    return new Append(
+        state.getTerm(),
+        follower.epoch,
+        previousIndex,
+        log.getTerm(previousIndex),
+        state.commitIndex);
+  }
+
+  void onAccepted(Progress follower, AppendAccepted accepted) {
+    if (accepted.epoch() != follower.epoch || follower.mode == Mode.SNAPSHOT) {
+      return;
+    }
+    long nowNanos = environment.getNanos();
+    follower.mode = Mode.REPLICATE;
+    follower.probeCount = 0;
+    follower.matchIndex = Math.max(follower.matchIndex, accepted.matchIndex());
+    follower.nextIndex = Math.max(follower.nextIndex, follower.matchIndex + 1);
+    boolean isIdle = follower.nextIndex == follower.matchIndex + 1;
+    follower.retryDeadlineNanos = isIdle ? Raft.NO_DEADLINE : nowNanos + Timing.STALL_TIMEOUT_NANOS;
+    follower.advanceRound(log.getLastIndex(), nowNanos);
+    advanceCommit();
+    scheduleCommitNotice();
+  }
+
+  void onRejected(Progress follower, AppendRejected rejected) {
+    if (rejected.epoch() != follower.epoch || follower.mode == Mode.SNAPSHOT) {
+      return;
+    }
+    EntryId hint = rejected.hint();
+    long index = log.findPossibleMatch(hint.index(), hint.term());
+    // A follower that discarded its log holds less than it once acknowledged.
+    follower.matchIndex = Math.min(follower.matchIndex, Math.max(index, 0));
+    boolean isMatch = log.containsEntry(index, hint.term());
+    startEpoch(follower, isMatch ? Mode.REPLICATE : Mode.PROBE, index + 1);
+    follower.probeCount = 0;
+    // The probe also fetches the acknowledgement when there is no entry left to send.
+    sendProbe(follower);
+  }
+
+  /** Abandons the entries in flight, and asks the follower where its log ends. */
+  void probe(Progress follower) {
+    if (follower.mode != Mode.PROBE) {
+      startEpoch(follower, Mode.PROBE, log.getLastIndex() + 1);
+    }
+    sendProbe(follower);
+  }
+
+  /** Probes after a delay, because a message to an unreachable node causes another reset. */
+  void onPeerReset(Progress follower) {
+    if (follower.mode == Mode.REPLICATE) {
+      startEpoch(follower, Mode.PROBE, log.getLastIndex() + 1);
+      scheduleProbe(follower);
+    }
+  }
+
+  /** Restores the follower's trust in this leader, and its commit index. */
+  void resynchronize(Progress follower) {
+    if (follower.mode == Mode.SNAPSHOT) {
+      sendHeartbeat(follower, 0);
+    } else {
+      follower.probeCount = 0;
+      probe(follower);
+    }
+  }
+
+  void requireSnapshot(Progress follower) {
+    startEpoch(follower, Mode.SNAPSHOT, follower.nextIndex);
+  }
+
+  void sendHeartbeat(Progress follower, long round) {
+    follower.sentCommitIndex = state.commitIndex;
+    environment.send(follower.memberId, new Heartbeat(state.getTerm(), round, state.commitIndex));
+  }
+
+  long getDeadlineNanos() {
+    long deadlineNanos = commitDeadlineNanos;
+    for (Progress follower : followers) {
+      deadlineNanos = Math.min(deadlineNanos, follower.retryDeadlineNanos);
+    }
+    return deadlineNanos;
+  }
+
+  void onTimer(long nowNanos) {
+    boolean isCommitNoticeDue = commitDeadlineNanos <= nowNanos;
+    if (isCommitNoticeDue) {
+      commitDeadlineNanos = Raft.NO_DEADLINE;
+    }
+    for (Progress follower : followers) {
+      if (follower.retryDeadlineNanos <= nowNanos) {
+        environment.countEvent(
+            follower.mode == Mode.PROBE ? "raft.probe_retried" : "raft.follower_stalled");
+        probe(follower);
+      } else if (isCommitNoticeDue && needsCommitNotice(follower)) {
+        sendHeartbeat(follower, 0);
+      }
+    }
+  }
+
+  /** A follower with entries in flight gets the notice after its acknowledgement, if at all. */
+  private boolean needsCommitNotice(Progress follower) {
+    return follower.mode == Mode.REPLICATE
+        && follower.sentCommitIndex < state.commitIndex
+        && follower.nextIndex == follower.matchIndex + 1;
+  }
+
+  private void scheduleCommitNotice() {
+    if (commitDeadlineNanos == Raft.NO_DEADLINE) {
+      commitDeadlineNanos = environment.getNanos() + Timing.COMMIT_DELAY_NANOS;
+    }
+  }
+
+  private void advanceCommit() {
+    long index = findCommittedIndex(durableIndex, state.commitIndex);
+    for (Progress follower : followers) {
+      index = findCommittedIndex(follower.matchIndex, index);
+    }
+    if (index > state.commitIndex) {
+      state.commitIndex = index;
+      scheduleCommitNotice();
+    }
+  }
+
+  /** Only an entry of this term is committed by counting replicas (Raft paper, section 5.4.2). */
+  private long findCommittedIndex(long candidateIndex, long committedIndex) {
+    boolean isCommitted =
+        candidateIndex > committedIndex
+            && candidateIndex >= firstIndex
+            && log.getConfiguration()
+                .hasQuorum(voterId -> getMatchIndex(voterId) >= candidateIndex);
+    return isCommitted ? candidateIndex : committedIndex;
+  }
+
+  private long getMatchIndex(int memberId) {
+    Progress follower = findFollower(memberId);
+    return follower == null ? durableIndex : follower.matchIndex;
+  }
+
+  private void updateFollowers() {
+    Configuration configuration = log.getConfiguration();
+    followers.removeIf(follower -> !configuration.isMember(follower.memberId));
+    for (int memberId : configuration.getMembers()) {
+      if (memberId != state.id && findFollower(memberId) == null) {
+        Progress follower = new Progress(memberId);
+        followers.add(follower);
+        startEpoch(follower, Mode.PROBE, log.getLastIndex() + 1);
+        follower.retryDeadlineNanos =
+            environment.getNanos()
+                + (log.getLastIndex() < firstIndex ? Timing.VOTE_TIMEOUT_NANOS : 0);
+      }
+    }
+  }
+
+  private void startEpoch(Progress follower, Mode mode, long nextIndex) {
+    follower.mode = mode;
+    follower.epoch = ++lastEpoch;
+    follower.nextIndex = nextIndex;
+    follower.retryDeadlineNanos = Raft.NO_DEADLINE;
+  }
+
+  private void sendProbe(Progress follower) {
+    if (follower.nextIndex <= log.getBaseIndex()) {
+      requireSnapshot(follower);
+      return;
+    }
+    environment.send(follower.memberId, createAppend(follower));
+    onAppendSent(follower, 0);
+    if (follower.mode == Mode.PROBE) {
+      scheduleProbe(follower);
+    }
+  }
+
+  private void scheduleProbe(Progress follower) {
+    follower.retryDeadlineNanos =
+        environment.getNanos()
+            + Timing.computeBackoffNanos(Timing.PROBE_TIMEOUT_NANOS, follower.probeCount++);
+  }
+}

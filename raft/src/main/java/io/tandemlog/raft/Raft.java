@@ -1,0 +1,320 @@
+package io.tandemlog.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tandemlog.raft.RaftMessage.Append;
+import io.tandemlog.raft.RaftMessage.Heartbeat;
+import io.tandemlog.raft.RaftMessage.HeartbeatResponse;
+import io.tandemlog.raft.RaftMessage.LeaderQuery;
+import io.tandemlog.raft.RaftMessage.Resignation;
+import io.tandemlog.raft.RaftMessage.TimeoutNow;
+import io.tandemlog.raft.RaftMessage.VoteRequest;
+import io.tandemlog.raft.RaftMessage.VoteResponse;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member of a Raft group. It is single-threaded, and never sees the contents of an entry.
+ *
+ * <p>After any batch of inputs the caller calls {@link #flush}, sends entries to the followers that
+ * {@link #getFollowers} lists, applies entries up to {@link #getCommitIndex}, and arranges for
+ * {@link #onTimer} at {@link #getDeadlineNanos}. A healthy idle group has no deadline.
+ */
+public final class Raft {
+  public static final int NO_MEMBER = 0;
+  public static final long NO_DEADLINE = Long.MAX_VALUE;
+
+  private final MemberState state;
+  private final RaftEnvironment environment;
+  private final Election election;
+  private @Nullable Leadership leadership;
+
+  /**
+   * Starts a follower. A new group's members start in term 1, with their configuration as the
+   * committed entry 1 of that term.
+   *
+   * @param log this member's log, which it changes from now on
+   */
+  public Raft(
+      int memberId,
+      RaftEnvironment environment,
+      HardState hardState,
+      RaftLog log,
+      long commitIndex) {
+    this.state = new MemberState(memberId, environment, log, hardState, commitIndex);
+    this.environment = environment;
+    this.election = new Election(state, () -> leadership = new Leadership(state));
+  }
+
+  public Role getRole() {
+    return election.getRole();
+  }
+
+  public boolean isLeader() {
+    return leadership != null;
+  }
+
+  public long getTerm() {
+    return state.getTerm();
+  }
+
+  /** Returns the leader that this member trusts, or {@link #NO_MEMBER}. */
+  public int getLeaderId() {
+    return election.getLeaderId();
+  }
+
+  public long getCommitIndex() {
+    return state.commitIndex;
+  }
+
+  /** Returns the highest commit index heard of, which may be beyond this member's log. */
+  public long getKnownCommitIndex() {
+    return Math.max(
+        state.commitIndex,
+        state.logFollower == null ? 0 : state.logFollower.getLeaderCommitIndex());
+  }
+
+  public boolean isConfigurationCommitted() {
+    return state.isConfigurationCommitted();
+  }
+
+  /** Handles a message. An append is handled as a probe: see {@link #onAppend}. */
+  public void onMessage(int senderId, RaftMessage message) {
+    switch (message) {
+      case Append append -> onAppend(senderId, append, null);
+      case Heartbeat heartbeat -> onHeartbeat(senderId, heartbeat);
+      case VoteRequest request when request.isPreVote() -> {
+        election.onPreVoteRequest(senderId, request);
+        if (leadership != null) {
+          leadership.onMessage(senderId, request);
+        }
+      }
+      case VoteResponse response when response.isGranted() ->
+          election.onVoteGranted(senderId, response);
+      case LeaderQuery query -> onLeaderQuery(senderId, query);
+      default -> {
+        if (acceptTerm(message.term())) {
+          onCurrentMessage(senderId, message);
+        }
+      }
+    }
+  }
+
+  public void onAppend(int senderId, Append append, @Nullable EntryBatch entries) {
+    if (acceptLeader(senderId, append.term())) {
+      requireNonNull(state.logFollower).onAppend(append, entries);
+    }
+  }
+
+  /**
+   * Notes a message that only the leader of {@code term} sends. Returns false, and tells the
+   * sender, if that term is over.
+   */
+  public boolean acceptLeader(int senderId, long term) {
+    if (!acceptTerm(term)) {
+      environment.send(senderId, new HeartbeatResponse(getTerm(), 0));
+      return false;
+    }
+    if (leadership != null) {
+      throw new IllegalStateException(
+          "members " + state.id + " and " + senderId + " both lead term " + term);
+    }
+    election.followLeader(senderId);
+    if (state.logFollower == null) {
+      state.logFollower = new LogFollower(state, senderId);
+    }
+    return true;
+  }
+
+  /** Messages to or from the member were lost, or it restarted. */
+  public void onPeerReset(int memberId) {
+    if (leadership != null) {
+      leadership.onPeerReset(memberId);
+    }
+    election.suspectLeader(memberId);
+  }
+
+  public void onLivenessChanged(int memberId) {
+    if (leadership != null) {
+      leadership.onLivenessChanged(memberId);
+    }
+    election.onLivenessChanged(memberId);
+  }
+
+  /** Storage, which had refused an entry, may have room again. */
+  public void onStorageReady() {
+    if (leadership != null) {
+      leadership.replication.appendFirstEntry();
+    } else if (state.logFollower != null) {
+      state.logFollower.onStorageReady();
+    }
+  }
+
+  public long getDeadlineNanos() {
+    return leadership != null ? leadership.getDeadlineNanos() : election.getDeadlineNanos();
+  }
+
+  /** Runs whatever is due. It may be called at any time. */
+  public void onTimer() {
+    long nowNanos = environment.getNanos();
+    if (leadership != null) {
+      if (!leadership.runTimers(nowNanos)) {
+        resign();
+      }
+    } else if (election.getDeadlineNanos() <= nowNanos) {
+      election.onTimeout();
+    }
+  }
+
+  /** Sends the messages that several inputs can share. */
+  public void flush() {
+    if (leadership == null) {
+      if (state.logFollower != null) {
+        state.logFollower.flush();
+      }
+    } else if (state.isConfigurationCommitted()
+        && !state.log.getConfiguration().isVoter(state.id)) {
+      resign();
+    } else {
+      leadership.reads.flush();
+      leadership.membership.flush();
+    }
+  }
+
+  /** Gives up leadership, if any, and tells the followers, which have no timer to find out. */
+  public void resign() {
+    if (leadership != null) {
+      leadership = null;
+      state.sendToOthers(state.log.getConfiguration().getMembers(), new Resignation(getTerm()));
+      election.stepDown();
+    }
+  }
+
+  /** Returns the index of this leader's first entry. */
+  public long getFirstLeaderIndex() {
+    return getLeadership().replication.getFirstIndex();
+  }
+
+  /** Returns whether this member leads, and may add an entry. */
+  public boolean canPropose() {
+    return leadership != null
+        && state.log.getLastIndex() >= getFirstLeaderIndex()
+        && !leadership.membership.isTransferring();
+  }
+
+  /** Adds the entry that the caller has just stored at the next index, in the current term. */
+  public void onProposalStored() {
+    getLeadership().replication.onEntryStored(null);
+  }
+
+  /** Returns a leader's followers, which the caller must not change; otherwise an empty list. */
+  public List<Progress> getFollowers() {
+    return leadership == null ? List.of() : leadership.replication.getFollowers();
+  }
+
+  public boolean isCaughtUp(Progress follower) {
+    return getLeadership().membership.isCaughtUp(follower.memberId);
+  }
+
+  /** Returns the header for the entries from the follower's next index. */
+  public Append createAppend(Progress follower) {
+    return getLeadership().replication.createAppend(follower);
+  }
+
+  /** Reports that the last header for the follower was sent, with {@code entryCount} entries. */
+  public void onAppendSent(Progress follower, int entryCount) {
+    getLeadership().replication.onAppendSent(follower, entryCount);
+  }
+
+  /** Reports that the follower's next entry cannot be read. */
+  public void requireSnapshot(Progress follower) {
+    getLeadership().replication.requireSnapshot(follower);
+  }
+
+  /** Finds out again what the follower needs, after a snapshot was installed or abandoned. */
+  public void probeFollower(Progress follower) {
+    getLeadership().replication.probe(follower);
+  }
+
+  /** Returns a round that, once confirmed, shows that this member still led after this call. */
+  public long requestReadRound() {
+    return getLeadership().reads.requestRound();
+  }
+
+  public long getConfirmedReadRound() {
+    return getLeadership().reads.getConfirmedRound();
+  }
+
+  public ChangeResult addLearner(int memberId) {
+    return leadership == null
+        ? ChangeResult.NOT_LEADER
+        : leadership.membership.addLearner(memberId);
+  }
+
+  public ChangeResult promoteLearner(int memberId) {
+    return leadership == null
+        ? ChangeResult.NOT_LEADER
+        : leadership.membership.promoteLearner(memberId);
+  }
+
+  /** Removes a member. A leader that removes itself resigns once the change is committed. */
+  public ChangeResult removeMember(int memberId) {
+    return leadership == null
+        ? ChangeResult.NOT_LEADER
+        : leadership.membership.removeMember(memberId);
+  }
+
+  /** Hands leadership to a voter, or to the most advanced one if given {@link #NO_MEMBER}. */
+  public ChangeResult transferLeadership(int memberId) {
+    return leadership == null
+        ? ChangeResult.NOT_LEADER
+        : leadership.membership.transferLeadership(memberId);
+  }
+
+  private Leadership getLeadership() {
+    if (leadership == null) {
+      throw new IllegalStateException("member " + state.id + " does not lead term " + getTerm());
+    }
+    return leadership;
+  }
+
+  /** Enters {@code term} if it is higher. Returns whether it is the current term. */
+  private boolean acceptTerm(long term) {
+    if (term > getTerm()) {
+      resign();
+      election.enterTerm(term, NO_MEMBER);
+    }
+    return term == getTerm();
+  }
+
+  private void onCurrentMessage(int senderId, RaftMessage message) {
+    switch (message) {
+      case VoteRequest request -> election.onVoteRequest(senderId, request);
+      case TimeoutNow _ -> election.onTimeoutNow();
+      case Resignation _ -> election.onResignation(senderId);
+      default -> {
+        if (leadership != null) {
+          leadership.onMessage(senderId, message);
+        }
+      }
+    }
+  }
+
+  private void onHeartbeat(int senderId, Heartbeat heartbeat) {
+    if (acceptLeader(senderId, heartbeat.term())) {
+      requireNonNull(state.logFollower).advanceCommit(heartbeat.commitIndex());
+      if (heartbeat.round() > 0) {
+        environment.send(senderId, new HeartbeatResponse(getTerm(), heartbeat.round()));
+      }
+    }
+  }
+
+  private void onLeaderQuery(int senderId, LeaderQuery query) {
+    acceptTerm(query.term());
+    if (leadership != null) {
+      leadership.onMessage(senderId, query);
+    } else if (election.getRole() != Role.CANDIDATE && !election.isAwaitingVotes()) {
+      environment.send(senderId, new Resignation(getTerm()));
+    }
+  }
+}

@@ -1,0 +1,144 @@
+package io.tandemlog.raft;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The terms and configurations of a log. Its size depends on how often they change. */
+public final class RaftLog {
+  private EntryId base;
+  private long lastIndex;
+  private final List<EntryId> termStarts;
+  private final List<ConfigurationEntry> configurations;
+
+  /** A configuration and the index from which it holds. */
+  public record ConfigurationEntry(long index, Configuration configuration) {}
+
+  /**
+   * An immutable copy of a log.
+   *
+   * @param base the committed entry that precedes the first one
+   * @param termStarts the first entry of each term above the term of {@code base}
+   * @param configurations in order of index; the first is committed
+   */
+  public record Image(
+      EntryId base,
+      long lastIndex,
+      List<EntryId> termStarts,
+      List<ConfigurationEntry> configurations) {
+    public static final Image EMPTY = ofSnapshot(EntryId.NONE, Configuration.EMPTY);
+
+    /** Returns a log with no entries after {@code base}. */
+    public static Image ofSnapshot(EntryId base, Configuration configuration) {
+      return new Image(
+          base,
+          base.index(),
+          List.of(),
+          List.of(new ConfigurationEntry(base.index(), configuration)));
+    }
+  }
+
+  public RaftLog(Image image) {
+    base = image.base();
+    lastIndex = image.lastIndex();
+    termStarts = new ArrayList<>(image.termStarts());
+    configurations = new ArrayList<>(image.configurations());
+  }
+
+  public Image captureImage() {
+    return new Image(base, lastIndex, List.copyOf(termStarts), List.copyOf(configurations));
+  }
+
+  public long getBaseIndex() {
+    return base.index();
+  }
+
+  public long getLastIndex() {
+    return lastIndex;
+  }
+
+  public EntryId getLastEntry() {
+    return new EntryId(getTerm(lastIndex), lastIndex);
+  }
+
+  /** Returns the term of an entry from the base index to the last index. */
+  public long getTerm(long index) {
+    if (index < base.index() || index > lastIndex) {
+      throw new IllegalStateException(
+          "index " + index + " is outside the log [" + base.index() + ", " + lastIndex + "]");
+    }
+    for (int i = termStarts.size() - 1; i >= 0; i--) {
+      if (termStarts.get(i).index() <= index) {
+        return termStarts.get(i).term();
+      }
+    }
+    return base.term();
+  }
+
+  public boolean containsEntry(long index, long term) {
+    return index >= base.index() && index <= lastIndex && getTerm(index) == term;
+  }
+
+  /**
+   * Returns the highest index, at most {@code index}, whose term is at most {@code term}: the last
+   * entry that can match another log that has {@code term} at {@code index}. The result is below
+   * the base index if there is no such entry.
+   */
+  long findPossibleMatch(long index, long term) {
+    long candidate = Math.min(index, lastIndex);
+    for (int i = termStarts.size() - 1; i >= 0 && termStarts.get(i).term() > term; i--) {
+      candidate = Math.min(candidate, termStarts.get(i).index() - 1);
+    }
+    return base.term() > term ? Math.min(candidate, base.index() - 1) : candidate;
+  }
+
+  /** Returns the latest configuration, which is in force whether it is committed or not. */
+  public Configuration getConfiguration() {
+    return configurations.getLast().configuration();
+  }
+
+  public long getConfigurationIndex() {
+    return configurations.getLast().index();
+  }
+
+  /** Returns the configuration at {@code index}, which is not below the last compaction. */
+  public Configuration getConfigurationAt(long index) {
+    int i = configurations.size() - 1;
+    while (i > 0 && configurations.get(i).index() > index) {
+      i--;
+    }
+    return configurations.get(i).configuration();
+  }
+
+  /** Sets the entry at {@code index}, and removes the entries that were at or after it. */
+  public void putEntry(long index, long term, @Nullable Configuration configuration) {
+    if (index <= base.index() || index > lastIndex + 1 || term < getTerm(index - 1)) {
+      throw new IllegalStateException(
+          "entry " + index + " of term " + term + " does not fit the log " + captureImage());
+    }
+    if (index <= lastIndex) {
+      termStarts.removeIf(start -> start.index() >= index);
+      configurations.removeIf(entry -> entry.index() >= index);
+    }
+    if (term != getTerm(index - 1)) {
+      termStarts.add(new EntryId(term, index));
+    }
+    if (configuration != null) {
+      configurations.add(new ConfigurationEntry(index, configuration));
+    }
+    lastIndex = index;
+  }
+
+  /**
+   * Forgets the configurations that were replaced at {@code appliedIndex}, and the oldest applied
+   * terms beyond {@code maxTermCount}. A follower that needs such a term gets a snapshot.
+   */
+  public void compact(long appliedIndex, int maxTermCount) {
+    while (configurations.size() > 1 && configurations.get(1).index() <= appliedIndex) {
+      configurations.removeFirst();
+    }
+    while (termStarts.size() > maxTermCount && termStarts.getFirst().index() <= appliedIndex) {
+      base = termStarts.removeFirst();
+    }
+  }
+}

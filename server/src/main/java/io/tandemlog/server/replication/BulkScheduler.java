@@ -1,0 +1,73 @@
+package io.tandemlog.server.replication;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.server.core.NodeLoop;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Runs one loop's reads for catch-up and snapshots in turn, a few at a time and at a limited rate,
+ * so that they leave disk and network to live traffic. Each sender queues at most a few jobs.
+ */
+final class BulkScheduler {
+  private static final int MAX_RUNNING_COUNT = 4;
+  private static final double BURST_SECONDS = 0.02;
+
+  private final NodeLoop loop;
+  private final double bytesPerNano;
+  private final double burstBytes;
+  private final ArrayDeque<Runnable> queue = new ArrayDeque<>();
+  private double availableBytes;
+  private long refillNanos;
+  private int runningCount;
+  private boolean isTimerScheduled;
+
+  BulkScheduler(NodeLoop loop, long bytesPerSecond) {
+    this.loop = loop;
+    this.bytesPerNano = bytesPerSecond / 1e9;
+    this.burstBytes = bytesPerSecond * BURST_SECONDS;
+    this.refillNanos = loop.getNanos();
+  }
+
+  /** Runs {@code work} on a worker, then {@code completion} on the loop with the bytes it read. */
+  void submit(Supplier<ByteBuf> work, Consumer<ByteBuf> completion) {
+    queue.add(
+        () ->
+            loop.runBlocking(
+                NodeLoop.WorkClass.READ,
+                work,
+                bytes -> {
+                  runningCount--;
+                  availableBytes -= bytes.readableBytes();
+                  completion.accept(bytes);
+                  startJobs();
+                }));
+    startJobs();
+  }
+
+  /** Exempts bytes that are new for a lagging follower, so that it gains at any write rate. */
+  void addAllowance(long bytes) {
+    availableBytes = Math.min(burstBytes, availableBytes + bytes);
+  }
+
+  private void startJobs() {
+    long nowNanos = loop.getNanos();
+    availableBytes = Math.min(burstBytes, availableBytes + (nowNanos - refillNanos) * bytesPerNano);
+    refillNanos = nowNanos;
+    while (!queue.isEmpty() && runningCount < MAX_RUNNING_COUNT && availableBytes >= 0) {
+      runningCount++;
+      queue.removeFirst().run();
+    }
+    if (!queue.isEmpty() && availableBytes < 0 && !isTimerScheduled) {
+      isTimerScheduled = true;
+      // An allowance can repay the debt early, so the wait is short whatever the debt is.
+      loop.schedule(
+          (long) Math.min(1 - availableBytes / bytesPerNano, BURST_SECONDS * 1e9),
+          () -> {
+            isTimerScheduled = false;
+            startJobs();
+          });
+    }
+  }
+}

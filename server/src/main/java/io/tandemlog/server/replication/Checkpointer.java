@@ -1,0 +1,194 @@
+package io.tandemlog.server.replication;
+
+import io.tandemlog.server.core.Counters;
+import io.tandemlog.server.core.LoopContext;
+import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.storage.KeyValueStore;
+import io.tandemlog.storage.SharedLog;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the checkpoints of one loop's groups, one at a time. Every change of a group's stored Raft
+ * state goes through this queue, so no two overlap.
+ */
+final class Checkpointer {
+  private static final long UNCHANGED = Long.MAX_VALUE;
+
+  private final NodeLoop loop;
+  private final SharedLog log;
+  private final KeyValueStore store;
+  private final Counters counters;
+  private final ReplicationSettings settings;
+  private final Collection<ReplicaGroup> groups;
+  private final CheckpointRounds rounds;
+  private final ArrayDeque<Job> jobs = new ArrayDeque<>();
+  private long roundDeadlineNanos = UNCHANGED;
+  private boolean isTimerScheduled;
+
+  /** A step that needs the stored state to itself until it runs {@code onDone}. */
+  interface Job {
+    void start(Runnable onDone);
+  }
+
+  Checkpointer(
+      LoopContext context,
+      ReplicationSettings settings,
+      Collection<ReplicaGroup> groups,
+      CheckpointRounds rounds) {
+    this.loop = context.loop();
+    this.log = context.log();
+    this.store = context.store();
+    this.counters = context.counters();
+    this.settings = settings;
+    this.groups = groups;
+    this.rounds = rounds;
+  }
+
+  /** Makes sure that a round follows within the checkpoint interval. */
+  void noteChange() {
+    if (roundDeadlineNanos == UNCHANGED) {
+      roundDeadlineNanos = loop.getNanos() + settings.checkpointInterval().toNanos();
+      scheduleTimer();
+    }
+  }
+
+  void submit(Job job) {
+    jobs.add(job);
+    if (jobs.size() == 1) {
+      startNextJob();
+    }
+  }
+
+  /** Writes the group's state, if it changed, and then runs {@code onWritten}. */
+  void checkpointGroup(ReplicaGroup group, Runnable onWritten) {
+    submit(
+        onDone ->
+            writeGroup(
+                group,
+                () -> {
+                  onWritten.run();
+                  onDone.run();
+                }));
+  }
+
+  /** Checkpoints every group, and passes on the lowest position that their checkpoints need. */
+  void checkpointAllGroups(LongConsumer onWritten) {
+    roundDeadlineNanos = UNCHANGED;
+    checkpointRemaining(new ArrayDeque<>(groups), Long.MAX_VALUE, onWritten);
+  }
+
+  private void checkpointRemaining(
+      ArrayDeque<ReplicaGroup> remaining, long neededPosition, LongConsumer onWritten) {
+    ReplicaGroup group = remaining.poll();
+    if (group == null) {
+      onWritten.accept(neededPosition);
+    } else {
+      checkpointGroup(
+          group,
+          () ->
+              checkpointRemaining(
+                  remaining, Math.min(neededPosition, group.state.checkpointPosition), onWritten));
+    }
+  }
+
+  private void startNextJob() {
+    loop.execute(
+        () ->
+            jobs.getFirst()
+                .start(
+                    () -> {
+                      jobs.removeFirst();
+                      if (!jobs.isEmpty()) {
+                        startNextJob();
+                      }
+                    }));
+  }
+
+  private void writeGroup(ReplicaGroup group, Runnable onWritten) {
+    GroupState state = group.state;
+    if (!state.isDirty) {
+      onWritten.run();
+      return;
+    }
+    state.isDirty = false;
+    int generation = group.getGeneration();
+    StateMachine.Checkpoint machineCheckpoint = group.startMachineCheckpoint();
+    GroupCheckpoint checkpoint = state.captureCheckpoint();
+    EntryLocations applied =
+        state.entries.locations.copyRange(state.checkpointIndex + 1, state.appliedIndex + 1);
+    boolean hasStaleTables = state.hasStaleTables;
+    Runnable finish =
+        () -> {
+          state.checkpointPosition = checkpoint.getLowestNeededPosition();
+          if (generation == group.getGeneration()) {
+            counters.increment("replication.checkpoint_written");
+            state.hasStaleTables = false;
+            state.checkpointIndex = checkpoint.getAppliedIndex();
+            state.entries.removeBefore(state.checkpointIndex + 1 - settings.recentEntryCount());
+            if (machineCheckpoint != null) {
+              machineCheckpoint.onWritten();
+            }
+          }
+          onWritten.run();
+        };
+    // The store may become durable at any time, and must never refer to unsynced log records.
+    group.writer.runWhenDurable(
+        () -> {
+          if (generation != group.getGeneration()) {
+            state.isDirty = true;
+            writeGroup(group, onWritten);
+            return;
+          }
+          HostServices.runMaintenance(
+              loop,
+              () ->
+                  writeToStore(
+                      state.groupId, hasStaleTables, checkpoint, applied, machineCheckpoint),
+              finish);
+        });
+  }
+
+  private void writeToStore(
+      int groupId,
+      boolean hasStaleTables,
+      GroupCheckpoint checkpoint,
+      EntryLocations applied,
+      StateMachine.@Nullable Checkpoint machineCheckpoint) {
+    List<byte[]> releasedKeys =
+        ReplicationTables.findReleasedLocations(store, groupId, log.getStartPosition());
+    store.write(
+        batch -> {
+          if (hasStaleTables) {
+            ReplicationTables.deleteGroupTables(batch, groupId);
+          }
+          releasedKeys.forEach(batch::delete);
+          ReplicationTables.putLocations(batch, groupId, applied);
+          ReplicationTables.putCheckpoint(batch, groupId, checkpoint);
+          if (machineCheckpoint != null) {
+            machineCheckpoint.write(batch);
+          }
+        });
+  }
+
+  private void scheduleTimer() {
+    if (isTimerScheduled || roundDeadlineNanos == UNCHANGED) {
+      return;
+    }
+    isTimerScheduled = true;
+    loop.schedule(
+        Math.max(0, roundDeadlineNanos - loop.getNanos()),
+        () -> {
+          isTimerScheduled = false;
+          if (roundDeadlineNanos <= loop.getNanos()) {
+            // A round that is already running may have passed this loop, so the timer repeats.
+            roundDeadlineNanos = loop.getNanos() + settings.checkpointInterval().toNanos();
+            rounds.requestRound(loop, null);
+          }
+          scheduleTimer();
+        });
+  }
+}

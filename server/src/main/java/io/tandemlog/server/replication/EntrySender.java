@@ -1,0 +1,215 @@
+package io.tandemlog.server.replication;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.raft.Progress;
+import io.tandemlog.raft.Progress.Mode;
+import io.tandemlog.server.core.Lane;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a leader's entries to one follower, within a window of unacknowledged bytes. Recent entries
+ * go from the log's memory to the commit lane; older ones are read by a worker for the bulk lane.
+ * The lane changes only when nothing is in flight, because lanes overtake each other.
+ */
+final class EntrySender {
+  /** An entry is recent while the log has grown by less than this many windows since it. */
+  private static final int RECENT_WINDOW_COUNT = 4;
+
+  final Progress follower;
+  private final HostServices host;
+  private final GroupMember member;
+  private final GroupState state;
+
+  /** For each unacknowledged message, its last index and then its size. */
+  private final LongArrayFIFOQueue inFlight = new LongArrayFIFOQueue();
+
+  private long inFlightBytes;
+  private long epoch;
+  private Lane lane = Lane.COMMIT;
+  private boolean isReading;
+  private @Nullable SnapshotSender snapshotSender;
+
+  EntrySender(HostServices host, GroupMember member, Progress follower) {
+    this.host = host;
+    this.member = member;
+    this.state = member.group.state;
+    this.follower = follower;
+  }
+
+  boolean isCatchingUp() {
+    return follower.getMode() == Mode.REPLICATE && lane == Lane.BULK;
+  }
+
+  void sendEntries() {
+    if (epoch != follower.getEpoch()) {
+      epoch = follower.getEpoch();
+      inFlight.clear();
+      inFlightBytes = 0;
+      close();
+    }
+    while (!inFlight.isEmpty() && inFlight.firstLong() <= follower.getMatchIndex()) {
+      inFlight.dequeueLong();
+      inFlightBytes -= inFlight.dequeueLong();
+    }
+    boolean isProgressing = true;
+    while (isProgressing && canSend()) {
+      isProgressing = sendNextBatch();
+    }
+    if (follower.getMode() == Mode.SNAPSHOT && epoch == follower.getEpoch()) {
+      if (snapshotSender == null) {
+        snapshotSender = new SnapshotSender(host, member, follower);
+      }
+      snapshotSender.sendChunks();
+    }
+  }
+
+  void onSnapshotReply(int sourceNodeId, SnapshotReply reply) {
+    if (snapshotSender != null && sourceNodeId == follower.getMemberId()) {
+      snapshotSender.onReply(reply);
+    }
+  }
+
+  void onPeerReset(int nodeId) {
+    if (snapshotSender != null && nodeId == follower.getMemberId()) {
+      snapshotSender.onPeerReset();
+    }
+  }
+
+  void close() {
+    if (snapshotSender != null) {
+      snapshotSender.close();
+      snapshotSender = null;
+    }
+  }
+
+  private boolean canSend() {
+    return follower.getMode() == Mode.REPLICATE
+        && !isReading
+        && follower.getNextIndex() <= state.raftLog.getLastIndex()
+        && inFlightBytes < host.settings.followerWindowBytes();
+  }
+
+  /** Returns whether it sent a batch, so that another may follow at once. */
+  private boolean sendNextBatch() {
+    if (follower.getNextIndex() <= state.raftLog.getBaseIndex()) {
+      requireSnapshot();
+      return false;
+    }
+    if (isNextEntryRecent()) {
+      if (!acquireLane(Lane.COMMIT)) {
+        return false;
+      }
+      if (sendFromMemory()) {
+        return true;
+      }
+    }
+    if (acquireLane(Lane.BULK)) {
+      readFromLog();
+    }
+    return false;
+  }
+
+  private boolean isNextEntryRecent() {
+    EntryLocations locations = state.entries.locations;
+    long index = follower.getNextIndex();
+    return index >= locations.getFirstIndex()
+        && host.log.getSyncedPosition() - locations.getPosition(index) - locations.getLength(index)
+            < RECENT_WINDOW_COUNT * host.settings.followerWindowBytes();
+  }
+
+  private boolean acquireLane(Lane requiredLane) {
+    if (inFlight.isEmpty()) {
+      lane = requiredLane;
+    }
+    return lane == requiredLane && !host.messenger.isCongested(follower.getMemberId(), lane);
+  }
+
+  private boolean sendFromMemory() {
+    EntryLocations locations = state.entries.locations;
+    long startIndex = follower.getNextIndex();
+    long endIndex = locations.findBatchEnd(startIndex, host.settings.chunkBytes());
+    ByteBuf output = beginAppend();
+    for (long index = startIndex; index < endIndex; index++) {
+      Wire.writeVarint(output, locations.getLength(index));
+      if (!host.log.readCached(locations.getPosition(index), locations.getLength(index), output)) {
+        host.messenger.cancel();
+        return false;
+      }
+    }
+    endAppend((int) (endIndex - startIndex), locations.sumLengths(startIndex, endIndex));
+    return true;
+  }
+
+  private void readFromLog() {
+    isReading = true;
+    long index = follower.getNextIndex();
+    long readEpoch = epoch;
+    int maxBytes = host.settings.chunkBytes();
+    EntryLocations recent =
+        index >= state.entries.locations.getFirstIndex()
+            ? state.entries.locations.copyBatch(index, maxBytes)
+            : null;
+    host.bulkScheduler.submit(
+        () -> {
+          EntryLocations known =
+              recent != null
+                  ? recent
+                  : ReplicationTables.readLocations(host.store, state.groupId, index);
+          return known == null
+              ? Unpooled.EMPTY_BUFFER
+              : EntryReader.readEntries(host.log, state.groupId, known.copyBatch(index, maxBytes));
+        },
+        entries -> {
+          isReading = false;
+          boolean isCurrent =
+              member.raft.getFollowers().contains(follower)
+                  && follower.getEpoch() == readEpoch
+                  && follower.getNextIndex() == index;
+          if (isCurrent) {
+            onEntriesRead(entries);
+          }
+          member.scheduleUpdate();
+        });
+  }
+
+  private void onEntriesRead(ByteBuf entries) {
+    if (follower.getNextIndex() <= state.raftLog.getBaseIndex()) {
+      requireSnapshot();
+    } else if (entries.isReadable()) {
+      host.counters.increment("replication.catch_up_batch");
+      int entryCount = EntryReader.countEntries(entries);
+      int byteCount = entries.readableBytes();
+      beginAppend().writeBytes(entries);
+      endAppend(entryCount, byteCount);
+    } else if (follower.getNextIndex() <= state.appliedIndex) {
+      requireSnapshot();
+    } else {
+      // No snapshot of this leader covers the entry, so another voter has to supply it.
+      member.replica.onEntryDamaged(follower.getNextIndex());
+    }
+  }
+
+  private void requireSnapshot() {
+    member.raft.requireSnapshot(follower);
+    member.scheduleUpdate();
+  }
+
+  private ByteBuf beginAppend() {
+    ByteBuf output =
+        host.messenger.begin(
+            follower.getMemberId(), lane, HostServices.RAFT_MESSAGE, state.groupId);
+    RaftCodec.writeMessage(output, member.raft.createAppend(follower));
+    return output;
+  }
+
+  private void endAppend(int entryCount, long byteCount) {
+    host.messenger.end();
+    member.raft.onAppendSent(follower, entryCount);
+    inFlight.enqueue(follower.getNextIndex() - 1);
+    inFlight.enqueue(byteCount);
+    inFlightBytes += byteCount;
+  }
+}

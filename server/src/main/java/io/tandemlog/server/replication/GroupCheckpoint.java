@@ -1,0 +1,73 @@
+package io.tandemlog.server.replication;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.raft.HardState;
+import io.tandemlog.raft.RaftLog;
+
+/**
+ * A group's Raft state in the store, written atomically with its state machine's checkpoint.
+ *
+ * @param coveredPosition the group's records below this log position are reflected here
+ * @param unapplied the locations of the entries after the applied index
+ */
+record GroupCheckpoint(
+    boolean isRemoved,
+    HardState hardState,
+    long coveredPosition,
+    long commitIndex,
+    RaftLog.Image logImage,
+    EntryLocations unapplied) {
+  private static final int FORMAT_VERSION = 1;
+
+  /** Returns the state of a replica that has applied all of a log with no entries of its own. */
+  static GroupCheckpoint ofSnapshot(
+      HardState hardState, long coveredPosition, RaftLog.Image image) {
+    return new GroupCheckpoint(
+        false,
+        hardState,
+        coveredPosition,
+        image.lastIndex(),
+        image,
+        new EntryLocations(image.lastIndex() + 1));
+  }
+
+  long getAppliedIndex() {
+    return unapplied.getFirstIndex() - 1;
+  }
+
+  /** Returns the position of the first unapplied entry, or {@link Long#MAX_VALUE}. */
+  long getLowestNeededPosition() {
+    return unapplied.getFirstIndex() == unapplied.getEndIndex()
+        ? Long.MAX_VALUE
+        : unapplied.getPosition(unapplied.getFirstIndex());
+  }
+
+  byte[] encode() {
+    ByteBuf output = Unpooled.buffer();
+    RaftCodec.writeHardState(output.writeByte(FORMAT_VERSION).writeBoolean(isRemoved), hardState);
+    Wire.writeVarint(output, coveredPosition);
+    Wire.writeVarint(output, commitIndex);
+    RaftCodec.writeLogImage(output, logImage);
+    unapplied.write(output);
+    return ByteBufUtil.getBytes(output);
+  }
+
+  static GroupCheckpoint decode(byte[] value) {
+    ByteBuf input = Unpooled.wrappedBuffer(value);
+    int version = input.readUnsignedByte();
+    if (version != FORMAT_VERSION) {
+      throw new IllegalStateException(
+          "group checkpoint has format version " + version + ", expected " + FORMAT_VERSION);
+    }
+    return new GroupCheckpoint(
+        input.readBoolean(),
+        RaftCodec.readHardState(input),
+        Wire.readVarint(input),
+        Wire.readVarint(input),
+        RaftCodec.readLogImage(input),
+        EntryLocations.read(input));
+  }
+}

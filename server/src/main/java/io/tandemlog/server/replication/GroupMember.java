@@ -1,0 +1,247 @@
+package io.tandemlog.server.replication;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.raft.Configuration;
+import io.tandemlog.raft.EntryId;
+import io.tandemlog.raft.HardState;
+import io.tandemlog.raft.Progress;
+import io.tandemlog.raft.Raft;
+import io.tandemlog.raft.RaftEnvironment;
+import io.tandemlog.raft.RaftMessage;
+import io.tandemlog.raft.RaftMessage.Append;
+import io.tandemlog.server.core.SafetyRule;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one generation of a group's {@link Raft} on the loop, the log and the messenger. */
+final class GroupMember implements RaftEnvironment {
+  /** A follower that has this many committed entries left to apply still counts as caught up. */
+  private static final int CAUGHT_UP_ENTRY_COUNT = 256;
+
+  final ReplicaGroup group;
+  final Raft raft;
+  final LocalReplica replica;
+  private final HostServices host;
+  private final GroupState state;
+  private final Runnable updateTask = this::update;
+  private final List<EntrySender> senders = new ArrayList<>();
+  private Configuration reportedConfiguration = Configuration.EMPTY;
+  private boolean isReportedAsCommitted = true;
+  private long timerNanos = Raft.NO_DEADLINE;
+  private boolean isUpdateScheduled;
+  private boolean isClosed;
+
+  GroupMember(HostServices host, ReplicaGroup group) {
+    this.host = host;
+    this.group = group;
+    this.state = group.state;
+    this.raft =
+        new Raft(
+            host.cluster.getLocalNodeId(), this, state.hardState, state.raftLog, state.commitIndex);
+    this.replica = new LocalReplica(host, this);
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  void close() {
+    isClosed = true;
+    raft.resign();
+    senders.forEach(EntrySender::close);
+    replica.close();
+  }
+
+  void onMessage(int sourceNodeId, RaftMessage message, ByteBuf entries) {
+    if (message instanceof Append append) {
+      raft.onAppend(sourceNodeId, append, new ReceivedEntries(group, append, entries));
+    } else {
+      raft.onMessage(sourceNodeId, message);
+    }
+    state.commitIndex = raft.getCommitIndex();
+    scheduleUpdate();
+  }
+
+  boolean acceptLeader(int sourceNodeId, long term) {
+    scheduleUpdate();
+    return raft.acceptLeader(sourceNodeId, term);
+  }
+
+  void onSnapshotReply(int sourceNodeId, SnapshotReply reply) {
+    for (EntrySender sender : senders) {
+      sender.onSnapshotReply(sourceNodeId, reply);
+    }
+    scheduleUpdate();
+  }
+
+  void onPeerReset(int nodeId) {
+    raft.onPeerReset(nodeId);
+    for (EntrySender sender : senders) {
+      sender.onPeerReset(nodeId);
+    }
+    scheduleUpdate();
+  }
+
+  void onProposalStored(int length) {
+    raft.onProposalStored();
+    for (EntrySender sender : senders) {
+      if (sender.isCatchingUp()) {
+        host.bulkScheduler.addAllowance(length);
+      }
+    }
+    scheduleUpdate();
+  }
+
+  /** Acts on all of this iteration's inputs at once, after them. */
+  void scheduleUpdate() {
+    if (!isUpdateScheduled) {
+      isUpdateScheduled = true;
+      host.loop.deferWork(updateTask);
+    }
+  }
+
+  ReplicaStatus getStatus() {
+    List<ReplicaStatus.Follower> followers =
+        raft.getFollowers().stream()
+            .map(
+                follower ->
+                    new ReplicaStatus.Follower(
+                        follower.getMemberId(),
+                        follower.getMatchIndex(),
+                        raft.isCaughtUp(follower)))
+            .toList();
+    boolean isCaughtUp =
+        raft.getLeaderId() != Raft.NO_MEMBER
+            && replica.isLoaded()
+            && state.appliedIndex > 0
+            && raft.getKnownCommitIndex() - state.appliedIndex <= CAUGHT_UP_ENTRY_COUNT;
+    return new ReplicaStatus(
+        state.groupId,
+        raft.getRole(),
+        raft.getTerm(),
+        raft.getLeaderId(),
+        replica.isActiveLeader(),
+        state.raftLog.getConfiguration(),
+        raft.isConfigurationCommitted(),
+        state.raftLog.getLastIndex(),
+        raft.getCommitIndex(),
+        state.appliedIndex,
+        isCaughtUp,
+        followers);
+  }
+
+  @Override
+  public long getNanos() {
+    return host.loop.getNanos();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return host.loop.getRandom();
+  }
+
+  @Override
+  public boolean isAlive(int memberId) {
+    return host.cluster.isPeerAlive(memberId);
+  }
+
+  @Override
+  public void send(int memberId, RaftMessage message) {
+    host.send(memberId, state.groupId, message);
+  }
+
+  @Override
+  public void saveHardState(HardState hardState) {
+    state.hardState = hardState;
+    group.writer.writeHardState(RecordType.VOTE);
+  }
+
+  @Override
+  public boolean storeInternalEntry(long index, long term, @Nullable Configuration configuration) {
+    ByteBuf record =
+        GroupWriter.encodeInternalEntry(
+            state.groupId, new EntryId(term, index), state.commitIndex, configuration);
+    return group.writer.appendEntry(record, EntryRecord.parse(record));
+  }
+
+  @Override
+  public void runWhenDurable(Runnable task) {
+    Runnable guardedTask =
+        () -> {
+          if (!isClosed) {
+            task.run();
+            scheduleUpdate();
+          }
+        };
+    if (SafetyRule.SYNC_BEFORE_ACKNOWLEDGE.isRemoved()) {
+      host.loop.deferWork(guardedTask);
+    } else {
+      group.writer.runWhenDurable(guardedTask);
+    }
+  }
+
+  @Override
+  public void countEvent(String name) {
+    host.counters.increment(name);
+  }
+
+  private void update() {
+    isUpdateScheduled = false;
+    if (isClosed) {
+      return;
+    }
+    raft.flush();
+    state.commitIndex = raft.getCommitIndex();
+    updateSenders();
+    reportConfiguration();
+    scheduleTimer();
+    // This comes last, because the state machine can close this member.
+    replica.update();
+  }
+
+  private void updateSenders() {
+    List<Progress> followers = raft.getFollowers();
+    for (int i = senders.size() - 1; i >= 0; i--) {
+      if (!followers.contains(senders.get(i).follower)) {
+        senders.remove(i).close();
+      }
+    }
+    // Raft adds followers only at the end, so both lists keep the same order.
+    while (senders.size() < followers.size()) {
+      senders.add(new EntrySender(host, this, followers.get(senders.size())));
+    }
+    for (EntrySender sender : senders) {
+      sender.sendEntries();
+    }
+  }
+
+  private void reportConfiguration() {
+    Configuration configuration = state.raftLog.getConfiguration();
+    boolean isCommitted = raft.isConfigurationCommitted();
+    if (!configuration.equals(reportedConfiguration) || isCommitted != isReportedAsCommitted) {
+      reportedConfiguration = configuration;
+      isReportedAsCommitted = isCommitted;
+      host.loop.deferWork(
+          () -> host.listener.onConfigurationChanged(state.groupId, configuration, isCommitted));
+    }
+  }
+
+  private void scheduleTimer() {
+    long deadlineNanos = raft.getDeadlineNanos();
+    if (deadlineNanos >= timerNanos) {
+      return;
+    }
+    timerNanos = deadlineNanos;
+    host.loop.schedule(
+        Math.max(0, deadlineNanos - getNanos()),
+        () -> {
+          if (timerNanos == deadlineNanos && !isClosed) {
+            timerNanos = Raft.NO_DEADLINE;
+            raft.onTimer();
+            scheduleUpdate();
+          }
+        });
+  }
+}

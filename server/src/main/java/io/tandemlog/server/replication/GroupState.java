@@ -1,0 +1,122 @@
+package io.tandemlog.server.replication;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.raft.HardState;
+import io.tandemlog.raft.Raft;
+import io.tandemlog.raft.RaftLog;
+
+/** A group's persistent state, as its last checkpoint and its later log records define it. */
+final class GroupState {
+  private static final int MAX_TERM_COUNT = 64;
+
+  final int groupId;
+  private final Operations.Budget budget;
+
+  /** A removed replica keeps its hard state, because the node may get the group again. */
+  boolean isRemoved;
+
+  HardState hardState;
+  RaftLog raftLog;
+  EntryTable entries;
+  long commitIndex;
+  long appliedIndex;
+
+  /** The end of the group's last record in the shared log. */
+  long endPosition;
+
+  /** The applied index of the last checkpoint. */
+  long checkpointIndex;
+
+  /** The lowest position that the last checkpoint needs to apply its remaining entries. */
+  long checkpointPosition;
+
+  /** Whether the state differs from the last checkpoint. */
+  boolean isDirty;
+
+  /** Whether the group's tables hold discarded state, which the next checkpoint deletes. */
+  boolean hasStaleTables;
+
+  GroupState(int groupId, Operations.Budget budget) {
+    this(groupId, budget, GroupCheckpoint.ofSnapshot(HardState.INITIAL, 0, RaftLog.Image.EMPTY));
+  }
+
+  GroupState(int groupId, Operations.Budget budget, GroupCheckpoint checkpoint) {
+    this.groupId = groupId;
+    this.budget = budget;
+    isRemoved = checkpoint.isRemoved();
+    hardState = checkpoint.hardState();
+    raftLog = new RaftLog(checkpoint.logImage());
+    entries = new EntryTable(checkpoint.unapplied(), budget);
+    commitIndex = checkpoint.commitIndex();
+    appliedIndex = checkpoint.getAppliedIndex();
+    endPosition = checkpoint.coveredPosition();
+    checkpointIndex = appliedIndex;
+    checkpointPosition = checkpoint.getLowestNeededPosition();
+  }
+
+  /** Repeats the effect of one of the group's records, unless the checkpoint covers it. */
+  void replayRecord(long position, ByteBuf record) {
+    if (position < endPosition) {
+      return;
+    }
+    int length = record.readableBytes();
+    int type = record.getUnsignedByte(record.readerIndex());
+    if (RecordType.isEntry(type)) {
+      replayEntry(position, length, EntryRecord.parse(record));
+    } else if (type == RecordType.VOTE || type == RecordType.RESET || type == RecordType.REMOVAL) {
+      Wire.readVarint(record.skipBytes(1));
+      hardState = RaftCodec.readHardState(record);
+      if (type != RecordType.VOTE) {
+        discardLog(type == RecordType.REMOVAL);
+      }
+    } else if (type != RecordType.SNAPSHOT_CHUNK) {
+      throw new IllegalStateException(
+          "log record at position " + position + " has unknown type " + type);
+    }
+    endPosition = position + length;
+    isDirty = true;
+  }
+
+  private void replayEntry(long position, int length, EntryRecord entry) {
+    raftLog.putEntry(entry.index(), entry.term(), entry.readConfiguration());
+    putEntry(position, length, entry);
+    commitIndex = Math.max(commitIndex, entry.commitIndex());
+    // A new group's first entry also starts its first term, so that creating it is atomic.
+    if (entry.term() > hardState.term()) {
+      hardState = new HardState(entry.term(), Raft.NO_MEMBER, hardState.voteFloor());
+    }
+  }
+
+  void putEntry(long position, int length, EntryRecord entry) {
+    entries.putEntry(
+        entry.index(),
+        position,
+        length,
+        entries.hasRoomForOperations() ? entry.copyOperations() : null);
+  }
+
+  void discardLog(boolean isRemoval) {
+    replaceLog(RaftLog.Image.EMPTY);
+    isRemoved = isRemoval;
+    hasStaleTables = true;
+  }
+
+  /** Replaces the log by one with no entries, whose base is applied and checkpointed. */
+  void replaceLog(RaftLog.Image image) {
+    entries.removeFrom(entries.locations.getFirstIndex());
+    entries = new EntryTable(new EntryLocations(image.lastIndex() + 1), budget);
+    raftLog = new RaftLog(image);
+    commitIndex = image.lastIndex();
+    appliedIndex = commitIndex;
+    checkpointIndex = commitIndex;
+  }
+
+  GroupCheckpoint captureCheckpoint() {
+    raftLog.compact(appliedIndex, MAX_TERM_COUNT);
+    EntryLocations unapplied =
+        entries.locations.copyRange(appliedIndex + 1, entries.locations.getEndIndex());
+    return new GroupCheckpoint(
+        isRemoved, hardState, endPosition, commitIndex, raftLog.captureImage(), unapplied);
+  }
+}

@@ -1,0 +1,140 @@
+package io.tandemlog.server.replication;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tandemlog.raft.Configuration;
+import io.tandemlog.raft.EntryId;
+import io.tandemlog.storage.SharedLog;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Appends one group's records to the shared log, in order, and tracks when they are durable. */
+final class GroupWriter {
+  private static final int NO_RECORD = 0;
+
+  private final HostServices host;
+  private final GroupState state;
+  private final LogSync.Queue syncQueue;
+  private final Runnable onRoomAvailable;
+
+  /** Tasks that wait for a hard state that the log has not accepted yet. */
+  private final List<Runnable> blockedTasks = new ArrayList<>();
+
+  private int unwrittenStateType = NO_RECORD;
+  private boolean isWaitingForRoom;
+
+  /**
+   * Creates a writer.
+   *
+   * @param onRoomAvailable runs some time after an append was refused
+   */
+  GroupWriter(HostServices host, GroupState state, Runnable onRoomAvailable) {
+    this.host = host;
+    this.state = state;
+    this.syncQueue = host.logSync.createQueue();
+    this.onRoomAvailable = onRoomAvailable;
+  }
+
+  boolean isWaitingForRoom() {
+    return isWaitingForRoom;
+  }
+
+  /** Writes the hard state in a record of {@code type}: at once, or before any later record. */
+  void writeHardState(int type) {
+    if (unwrittenStateType == NO_RECORD || type != RecordType.VOTE) {
+      unwrittenStateType = type;
+    }
+    host.markDirty(state);
+    retryHardState();
+  }
+
+  /** Appends a record, and returns its position or {@link SharedLog#BUFFER_FULL}. */
+  long append(ByteBuf... parts) {
+    if (unwrittenStateType != NO_RECORD) {
+      return SharedLog.BUFFER_FULL;
+    }
+    return appendRecord(parts);
+  }
+
+  /** Returns the record of one of Raft's own entries: a configuration, or with null a no-op. */
+  static ByteBuf encodeInternalEntry(
+      int groupId, EntryId id, long commitIndex, @Nullable Configuration configuration) {
+    ByteBuf body = Unpooled.buffer();
+    if (configuration != null) {
+      RaftCodec.writeConfiguration(body, configuration);
+    }
+    ByteBuf record = Unpooled.buffer();
+    EntryRecord.writeHeader(
+        record,
+        configuration == null ? RecordType.NO_OP : RecordType.CONFIGURATION,
+        groupId,
+        id,
+        commitIndex,
+        body.readableBytes());
+    return record.writeBytes(body);
+  }
+
+  /** Appends the entry that is all of {@code record}. Returns false if the log is full. */
+  boolean appendEntry(ByteBuf record, EntryRecord entry) {
+    long position = append(record);
+    if (position == SharedLog.BUFFER_FULL) {
+      return false;
+    }
+    state.putEntry(position, record.readableBytes(), entry);
+    return true;
+  }
+
+  /** Runs {@code task} later, once everything written so far is durable. Tasks keep their order. */
+  void runWhenDurable(Runnable task) {
+    if (unwrittenStateType == NO_RECORD) {
+      syncQueue.runWhenSynced(state.endPosition, task);
+    } else {
+      blockedTasks.add(task);
+    }
+  }
+
+  private void retryHardState() {
+    ByteBuf record = Unpooled.buffer();
+    RaftCodec.writeFields(record, unwrittenStateType, state.groupId);
+    RaftCodec.writeHardState(record, state.hardState);
+    if (appendRecord(record) != SharedLog.BUFFER_FULL) {
+      unwrittenStateType = NO_RECORD;
+      blockedTasks.forEach(this::runWhenDurable);
+      blockedTasks.clear();
+    }
+  }
+
+  private long appendRecord(ByteBuf... parts) {
+    long position = host.log.append(parts);
+    if (position == SharedLog.BUFFER_FULL) {
+      waitForRoom();
+      return position;
+    }
+    state.endPosition = position;
+    for (ByteBuf part : parts) {
+      state.endPosition += part.readableBytes();
+    }
+    host.markDirty(state);
+    host.logSync.requestSync();
+    return position;
+  }
+
+  private void waitForRoom() {
+    if (isWaitingForRoom) {
+      return;
+    }
+    isWaitingForRoom = true;
+    host.counters.increment("replication.log_buffer_full");
+    host.logSync.runWhenRoomAvailable(
+        () -> {
+          isWaitingForRoom = false;
+          if (unwrittenStateType != NO_RECORD) {
+            retryHardState();
+          }
+          if (!isWaitingForRoom) {
+            onRoomAvailable.run();
+          }
+        });
+  }
+}

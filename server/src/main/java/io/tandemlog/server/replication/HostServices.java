@@ -1,0 +1,96 @@
+package io.tandemlog.server.replication;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tandemlog.raft.RaftMessage;
+import io.tandemlog.raft.RaftMessage.Append;
+import io.tandemlog.raft.RaftMessage.AppendAccepted;
+import io.tandemlog.raft.RaftMessage.AppendRejected;
+import io.tandemlog.raft.RaftMessage.Heartbeat;
+import io.tandemlog.server.core.ClusterView;
+import io.tandemlog.server.core.Counters;
+import io.tandemlog.server.core.Lane;
+import io.tandemlog.server.core.LoopContext;
+import io.tandemlog.server.core.Messenger;
+import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.storage.KeyValueStore;
+import io.tandemlog.storage.SharedLog;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+
+/** What the replicas of one loop share. */
+final class HostServices {
+  static final int RAFT_MESSAGE = 0;
+  static final int SNAPSHOT_CHUNK_MESSAGE = 1;
+  static final int SNAPSHOT_REPLY_MESSAGE = 2;
+
+  final NodeLoop loop;
+  final Messenger messenger;
+  final ClusterView cluster;
+  final SharedLog log;
+  final KeyValueStore store;
+  final Counters counters;
+  final ReplicationSettings settings;
+  final IntFunction<StateMachine.Factory> factories;
+  final ReplicationListener listener;
+  final LogSync logSync;
+  final BulkScheduler bulkScheduler;
+  final LogPins pins = new LogPins();
+  final Checkpointer checkpointer;
+
+  /** Every group that this node has or once had, by id. */
+  final NavigableMap<Integer, ReplicaGroup> groups = new TreeMap<>();
+
+  /** Scratch space for the header of a record. */
+  final ByteBuf headerBuffer = Unpooled.buffer();
+
+  int exportCount;
+
+  HostServices(
+      LoopContext context,
+      ReplicationNode node,
+      IntFunction<StateMachine.Factory> factories,
+      ReplicationListener listener) {
+    this.loop = context.loop();
+    this.messenger = context.messenger();
+    this.cluster = context.cluster();
+    this.log = context.log();
+    this.store = context.store();
+    this.counters = context.counters();
+    this.settings = node.settings;
+    this.factories = factories;
+    this.listener = listener;
+    this.logSync = new LogSync(loop, log);
+    this.bulkScheduler =
+        new BulkScheduler(loop, settings.catchUpBytesPerSecond() / node.getLoopCount());
+    this.checkpointer = new Checkpointer(context, settings, groups.values(), node.rounds);
+  }
+
+  void markDirty(GroupState state) {
+    state.isDirty = true;
+    checkpointer.noteChange();
+  }
+
+  void send(int nodeId, int groupId, RaftMessage message) {
+    Lane lane =
+        switch (message) {
+          case Append _, AppendAccepted _, AppendRejected _ -> Lane.COMMIT;
+          case Heartbeat heartbeat when heartbeat.round() == 0 -> Lane.COMMIT;
+          default -> Lane.CONTROL;
+        };
+    RaftCodec.writeMessage(messenger.begin(nodeId, lane, RAFT_MESSAGE, groupId), message);
+    messenger.end();
+  }
+
+  /** Runs {@code work} on the maintenance worker, then {@code completion} on the loop. */
+  static void runMaintenance(NodeLoop loop, Runnable work, Runnable completion) {
+    loop.runBlocking(
+        NodeLoop.WorkClass.MAINTENANCE,
+        () -> {
+          work.run();
+          return true;
+        },
+        _ -> completion.run());
+  }
+}

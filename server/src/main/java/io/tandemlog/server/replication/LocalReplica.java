@@ -1,0 +1,309 @@
+package io.tandemlog.server.replication;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.raft.EntryId;
+import io.tandemlog.raft.Raft;
+import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.storage.SharedLog;
+import java.util.ArrayDeque;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Drives a group's {@link StateMachine}: applies entries, and serves its proposals and reads. */
+final class LocalReplica implements Replica {
+  private static final long NOT_LEADING = 0;
+  private static final int PREFETCH_ENTRY_COUNT = 64;
+
+  /** Limits one iteration's work, so that a backlog does not delay the loop's other groups. */
+  private static final int MAX_APPLY_BYTES = 128 << 10;
+
+  private static final int RELOAD_CHUNK_COUNT = 4;
+
+  private final HostServices host;
+  private final GroupMember member;
+  private final Raft raft;
+  private final GroupState state;
+  private final ArrayDeque<PendingRead> reads = new ArrayDeque<>();
+  private @Nullable StateMachine machine;
+  private long activeTerm = NOT_LEADING;
+  private long prefetchedIndex;
+  private boolean isApplyPaused;
+  private boolean isReloading;
+  private boolean isProposerWaiting;
+  private boolean isCheckpointRequested;
+
+  private record PendingRead(long round, long commitIndex, Runnable callback) {}
+
+  LocalReplica(HostServices host, GroupMember member) {
+    this.host = host;
+    this.member = member;
+    this.raft = member.raft;
+    this.state = member.group.state;
+  }
+
+  @Override
+  public int getGroupId() {
+    return state.groupId;
+  }
+
+  /** Keeps returning the term that the state machine leads until it has been told to stop. */
+  @Override
+  public long getTerm() {
+    return activeTerm != NOT_LEADING ? activeTerm : raft.getTerm();
+  }
+
+  @Override
+  public long getAppliedIndex() {
+    return state.appliedIndex;
+  }
+
+  @Override
+  public boolean canPropose() {
+    boolean hasCapacity = hasProposalCapacity();
+    isProposerWaiting |= !hasCapacity;
+    return hasCapacity;
+  }
+
+  @Override
+  public boolean propose(ByteBuf operations, ByteBuf payload) {
+    if (!canPropose()) {
+      return false;
+    }
+    long index = state.raftLog.getLastIndex() + 1;
+    ByteBuf header = host.headerBuffer.clear();
+    EntryRecord.writeHeader(
+        header,
+        RecordType.COMMAND,
+        state.groupId,
+        new EntryId(activeTerm, index),
+        raft.getCommitIndex(),
+        operations.readableBytes());
+    long position = member.group.writer.append(header, operations, payload);
+    if (position == SharedLog.BUFFER_FULL) {
+      isProposerWaiting = true;
+      return false;
+    }
+    int payloadOffset = header.readableBytes() + operations.readableBytes();
+    int length = payloadOffset + payload.readableBytes();
+    // A leader keeps its operations whatever the budget: the window of unapplied bytes bounds them.
+    state.entries.putEntry(
+        index, position, length, new Operations(ByteBufUtil.getBytes(operations), payloadOffset));
+    member.onProposalStored(length);
+    return true;
+  }
+
+  @Override
+  public void confirmLeadership(Runnable callback) {
+    if (isActiveLeader()) {
+      reads.add(new PendingRead(raft.requestReadRound(), raft.getCommitIndex(), callback));
+      member.scheduleUpdate();
+    }
+  }
+
+  @Override
+  public void resumeApply() {
+    isApplyPaused = false;
+    member.scheduleUpdate();
+  }
+
+  @Override
+  public void requestCheckpoint() {
+    if (!isCheckpointRequested && !member.isClosed()) {
+      isCheckpointRequested = true;
+      host.markDirty(state);
+      host.checkpointer.checkpointGroup(member.group, () -> {});
+    }
+  }
+
+  @Override
+  public int[] getPeerVoters() {
+    int localId = host.cluster.getLocalNodeId();
+    return state.raftLog.getConfiguration().voters().stream()
+        .mapToInt(id -> id)
+        .filter(id -> id != localId)
+        .toArray();
+  }
+
+  boolean isLoaded() {
+    return machine != null;
+  }
+
+  boolean isActiveLeader() {
+    return raft.isLeader() && activeTerm == raft.getTerm();
+  }
+
+  void attachStateMachine(Function<Replica, StateMachine> constructor) {
+    machine = constructor.apply(this);
+    member.scheduleUpdate();
+  }
+
+  StateMachine.@Nullable Checkpoint startCheckpoint() {
+    boolean isNeeded = isCheckpointRequested || state.appliedIndex > state.checkpointIndex;
+    isCheckpointRequested = false;
+    return machine != null && isNeeded ? machine.startCheckpoint() : null;
+  }
+
+  /** Tells the state machine what has changed. Each call to it may close this replica. */
+  void update() {
+    StateMachine loaded = machine;
+    if (loaded == null) {
+      return;
+    }
+    if (!isActiveLeader()) {
+      stopLeading(loaded);
+    }
+    prefetchEntries(loaded);
+    applyEntries(loaded);
+    if (activeTerm == NOT_LEADING
+        && raft.isLeader()
+        && state.appliedIndex >= raft.getFirstLeaderIndex()) {
+      startLeading(loaded);
+    }
+    while (isActiveLeader() && !reads.isEmpty() && isConfirmed(reads.getFirst())) {
+      reads.removeFirst().callback().run();
+    }
+    if (isProposerWaiting && hasProposalCapacity()) {
+      isProposerWaiting = false;
+      loaded.onProposeReady();
+    }
+  }
+
+  void close() {
+    StateMachine loaded = machine;
+    machine = null;
+    if (loaded != null) {
+      stopLeading(loaded);
+      loaded.close();
+    }
+  }
+
+  /** Has the replica restored from its peers, because an unapplied entry cannot be read. */
+  void onEntryDamaged(long index) {
+    if (!member.group.scheduleRebuild()) {
+      throw new IllegalStateException(
+          "entry "
+              + index
+              + " of group "
+              + state.groupId
+              + " is damaged, and there is no other voter");
+    }
+  }
+
+  private boolean hasProposalCapacity() {
+    if (!isActiveLeader() || !raft.canPropose() || member.group.writer.isWaitingForRoom()) {
+      return false;
+    }
+    EntryLocations locations = state.entries.locations;
+    return locations.sumLengths(state.appliedIndex + 1, locations.getEndIndex())
+        < host.settings.unappliedBytes();
+  }
+
+  private boolean isConfirmed(PendingRead read) {
+    return read.round() <= raft.getConfirmedReadRound() && read.commitIndex() <= state.appliedIndex;
+  }
+
+  private void startLeading(StateMachine loaded) {
+    long term = raft.getTerm();
+    activeTerm = term;
+    isProposerWaiting = false;
+    host.loop.deferWork(() -> host.listener.onLeaderStart(state.groupId, term));
+    loaded.onLeaderStart();
+  }
+
+  private void stopLeading(StateMachine loaded) {
+    long term = activeTerm;
+    if (term != NOT_LEADING) {
+      activeTerm = NOT_LEADING;
+      reads.clear();
+      host.loop.deferWork(() -> host.listener.onLeaderStop(state.groupId, term));
+      loaded.onLeaderStop();
+    }
+  }
+
+  /** An active leader is skipped: it loaded the state that it needed to make its proposals. */
+  private void prefetchEntries(StateMachine loaded) {
+    long lastIndex =
+        Math.min(state.raftLog.getLastIndex(), state.appliedIndex + PREFETCH_ENTRY_COUNT);
+    prefetchedIndex = Math.max(prefetchedIndex, state.appliedIndex);
+    while (prefetchedIndex < lastIndex && activeTerm == NOT_LEADING && !member.isClosed()) {
+      Operations operations = state.entries.getOperations(prefetchedIndex + 1);
+      if (operations == null) {
+        return;
+      }
+      prefetchedIndex++;
+      if (!operations.isInternal()) {
+        loaded.prefetch(operations.bytes);
+      }
+    }
+  }
+
+  private void applyEntries(StateMachine loaded) {
+    int appliedBytes = 0;
+    while (!member.isClosed() && !isApplyPaused && state.appliedIndex < state.commitIndex) {
+      if (appliedBytes >= MAX_APPLY_BYTES) {
+        host.loop.execute(member::scheduleUpdate);
+        return;
+      }
+      long index = state.appliedIndex + 1;
+      Operations operations = state.entries.getOperations(index);
+      if (operations == null) {
+        reloadOperations(index);
+        return;
+      }
+      // Paused beforehand, so that a call of resumeApply from within apply is not lost.
+      isApplyPaused = true;
+      boolean isApplied =
+          operations.isInternal()
+              || loaded.apply(
+                  index,
+                  operations.bytes,
+                  state.entries.locations.getPosition(index) + operations.payloadOffset);
+      if (!isApplied || member.isClosed()) {
+        return;
+      }
+      isApplyPaused = false;
+      state.appliedIndex = index;
+      state.entries.setOperations(index, null);
+      host.markDirty(state);
+      appliedBytes += operations.getHeapBytes();
+    }
+  }
+
+  /** Reads committed operations that are not on the heap. Committed entries never move. */
+  private void reloadOperations(long startIndex) {
+    if (isReloading) {
+      return;
+    }
+    isReloading = true;
+    host.counters.increment("replication.operations_reloaded");
+    EntryLocations all = state.entries.locations;
+    long endIndex =
+        Math.min(
+            state.commitIndex + 1,
+            all.findBatchEnd(startIndex, (long) RELOAD_CHUNK_COUNT * host.settings.chunkBytes()));
+    EntryLocations locations = all.copyRange(startIndex, endIndex);
+    host.loop.runBlocking(
+        NodeLoop.WorkClass.READ,
+        () -> EntryReader.readEntries(host.log, state.groupId, locations),
+        entries -> {
+          if (!member.isClosed()) {
+            onOperationsReloaded(startIndex, entries);
+          }
+        });
+  }
+
+  private void onOperationsReloaded(long startIndex, ByteBuf entries) {
+    if (!entries.isReadable()) {
+      onEntryDamaged(startIndex);
+      return;
+    }
+    for (long index = startIndex; entries.isReadable(); index++) {
+      state.entries.setOperations(
+          index, EntryRecord.parse(entries.readSlice(Wire.readLength(entries))).copyOperations());
+    }
+    isReloading = false;
+    member.scheduleUpdate();
+  }
+}

@@ -1,0 +1,173 @@
+package io.tandemlog.server.replication;
+
+import static io.tandemlog.protocol.Wire.readVarint;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.MalformedFrameException;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.raft.Configuration;
+import io.tandemlog.raft.EntryId;
+import io.tandemlog.raft.HardState;
+import io.tandemlog.raft.RaftLog;
+import io.tandemlog.raft.RaftLog.ConfigurationEntry;
+import io.tandemlog.raft.RaftMessage;
+import io.tandemlog.raft.RaftMessage.Append;
+import io.tandemlog.raft.RaftMessage.AppendAccepted;
+import io.tandemlog.raft.RaftMessage.AppendRejected;
+import io.tandemlog.raft.RaftMessage.Heartbeat;
+import io.tandemlog.raft.RaftMessage.HeartbeatResponse;
+import io.tandemlog.raft.RaftMessage.LeaderQuery;
+import io.tandemlog.raft.RaftMessage.Resignation;
+import io.tandemlog.raft.RaftMessage.TimeoutNow;
+import io.tandemlog.raft.RaftMessage.VoteRequest;
+import io.tandemlog.raft.RaftMessage.VoteResponse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Encodes Raft's messages and values for the wire and the disk. */
+final class RaftCodec {
+  private static final int APPEND = 0;
+  private static final int APPEND_ACCEPTED = 1;
+  private static final int APPEND_REJECTED = 2;
+  private static final int HEARTBEAT = 3;
+  private static final int HEARTBEAT_RESPONSE = 4;
+  private static final int VOTE_REQUEST = 5;
+  private static final int VOTE_RESPONSE = 6;
+  private static final int TIMEOUT_NOW = 7;
+  private static final int RESIGNATION = 8;
+  private static final int LEADER_QUERY = 9;
+
+  private RaftCodec() {}
+
+  static void writeMessage(ByteBuf output, RaftMessage message) {
+    Wire.writeVarint(output, message.term());
+    switch (message) {
+      case Append append ->
+          writeFields(
+              output,
+              APPEND,
+              append.epoch(),
+              append.previousIndex(),
+              append.previousTerm(),
+              append.commitIndex());
+      case AppendAccepted accepted ->
+          writeFields(output, APPEND_ACCEPTED, accepted.epoch(), accepted.matchIndex());
+      case AppendRejected rejected ->
+          writeFields(
+              output,
+              APPEND_REJECTED,
+              rejected.epoch(),
+              rejected.hint().term(),
+              rejected.hint().index());
+      case Heartbeat heartbeat ->
+          writeFields(output, HEARTBEAT, heartbeat.round(), heartbeat.commitIndex());
+      case HeartbeatResponse response -> writeFields(output, HEARTBEAT_RESPONSE, response.round());
+      case VoteRequest request ->
+          writeEntryId(
+              output.writeByte(VOTE_REQUEST).writeBoolean(request.isPreVote()),
+              request.lastEntry());
+      case VoteResponse response ->
+          output
+              .writeByte(VOTE_RESPONSE)
+              .writeBoolean(response.isPreVote())
+              .writeBoolean(response.isGranted());
+      case TimeoutNow _ -> output.writeByte(TIMEOUT_NOW);
+      case Resignation _ -> output.writeByte(RESIGNATION);
+      case LeaderQuery _ -> output.writeByte(LEADER_QUERY);
+    }
+  }
+
+  /** Reads a message. The entries of an append remain in {@code input}. */
+  static RaftMessage readMessage(ByteBuf input) {
+    long term = readVarint(input);
+    int kind = input.readUnsignedByte();
+    return switch (kind) {
+      case APPEND ->
+          new Append(
+              term, readVarint(input), readVarint(input), readVarint(input), readVarint(input));
+      case APPEND_ACCEPTED -> new AppendAccepted(term, readVarint(input), readVarint(input));
+      case APPEND_REJECTED -> new AppendRejected(term, readVarint(input), readEntryId(input));
+      case HEARTBEAT -> new Heartbeat(term, readVarint(input), readVarint(input));
+      case HEARTBEAT_RESPONSE -> new HeartbeatResponse(term, readVarint(input));
+      case VOTE_REQUEST -> new VoteRequest(term, input.readBoolean(), readEntryId(input));
+      case VOTE_RESPONSE -> new VoteResponse(term, input.readBoolean(), input.readBoolean());
+      case TIMEOUT_NOW -> new TimeoutNow(term);
+      case RESIGNATION -> new Resignation(term);
+      case LEADER_QUERY -> new LeaderQuery(term);
+      default -> throw new MalformedFrameException("unknown Raft message kind " + kind);
+    };
+  }
+
+  /** Writes a one-byte tag and then each field as a varint. */
+  static void writeFields(ByteBuf output, int tag, long... fields) {
+    output.writeByte(tag);
+    for (long field : fields) {
+      Wire.writeVarint(output, field);
+    }
+  }
+
+  static void writeEntryId(ByteBuf output, EntryId id) {
+    Wire.writeVarint(output, id.term());
+    Wire.writeVarint(output, id.index());
+  }
+
+  static EntryId readEntryId(ByteBuf input) {
+    return new EntryId(readVarint(input), readVarint(input));
+  }
+
+  static void writeHardState(ByteBuf output, HardState state) {
+    Wire.writeVarint(output, state.term());
+    Wire.writeVarint(output, state.votedFor());
+    writeEntryId(output, state.voteFloor());
+  }
+
+  static HardState readHardState(ByteBuf input) {
+    return new HardState(readVarint(input), Wire.readVarintAsInt(input), readEntryId(input));
+  }
+
+  static void writeConfiguration(ByteBuf output, Configuration configuration) {
+    writeList(output, configuration.voters(), id -> Wire.writeVarint(output, id));
+    writeList(output, configuration.learners(), id -> Wire.writeVarint(output, id));
+  }
+
+  static Configuration readConfiguration(ByteBuf input) {
+    return new Configuration(
+        readList(input, Wire::readVarintAsInt), readList(input, Wire::readVarintAsInt));
+  }
+
+  static void writeLogImage(ByteBuf output, RaftLog.Image image) {
+    writeEntryId(output, image.base());
+    Wire.writeVarint(output, image.lastIndex());
+    writeList(output, image.termStarts(), id -> writeEntryId(output, id));
+    writeList(
+        output,
+        image.configurations(),
+        entry -> {
+          Wire.writeVarint(output, entry.index());
+          writeConfiguration(output, entry.configuration());
+        });
+  }
+
+  static RaftLog.Image readLogImage(ByteBuf input) {
+    return new RaftLog.Image(
+        readEntryId(input),
+        readVarint(input),
+        readList(input, RaftCodec::readEntryId),
+        readList(input, _ -> new ConfigurationEntry(readVarint(input), readConfiguration(input))));
+  }
+
+  private static <T> void writeList(ByteBuf output, List<T> values, Consumer<T> writer) {
+    Wire.writeVarint(output, values.size());
+    values.forEach(writer);
+  }
+
+  private static <T> List<T> readList(ByteBuf input, Function<ByteBuf, T> reader) {
+    List<T> values = new ArrayList<>();
+    for (int remaining = Wire.readLength(input); remaining > 0; remaining--) {
+      values.add(reader.apply(input));
+    }
+    return values;
+  }
+}

@@ -1,0 +1,33 @@
+package io.tandemlog.server.replication;
+
+/**
+ * The first byte of replication's records in the shared log. The group id follows, as a varint.
+ * Types from {@link #FIRST_FOREIGN} belong to other components.
+ */
+final class RecordType {
+  /** A state machine's entry. See {@link EntryRecord} for the three types of entry. */
+  static final int COMMAND = 1;
+
+  static final int NO_OP = 2;
+  static final int CONFIGURATION = 3;
+
+  /** A hard state. */
+  static final int VOTE = 4;
+
+  /** A hard state; the replica is empty from here on. */
+  static final int RESET = 5;
+
+  /** A hard state; the replica does not exist from here on. */
+  static final int REMOVAL = 6;
+
+  /** A chunk of a snapshot. Recovery skips it: only the store refers to it. */
+  static final int SNAPSHOT_CHUNK = 7;
+
+  static final int FIRST_FOREIGN = 128;
+
+  private RecordType() {}
+
+  static boolean isEntry(int type) {
+    return type >= COMMAND && type <= CONFIGURATION;
+  }
+}

@@ -1,0 +1,197 @@
+package io.tandemlog.server.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.raft.EntryId;
+import io.tandemlog.raft.RaftLog;
+import io.tandemlog.raft.RaftMessage;
+import io.tandemlog.raft.RaftMessage.Append;
+import io.tandemlog.raft.RaftMessage.LeaderQuery;
+import io.tandemlog.server.core.NodeLoop;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The life cycle of one group on this node. A removal, a rebuild or a snapshot ends the current
+ * {@link GroupMember} and its state machine, and starts a new generation.
+ *
+ * <p>Discarding a replica takes one log record, which also raises its vote floor. The tables are
+ * deleted only once that record is durable, and a new state machine is loaded only after that. So a
+ * crash at any step leaves the old replica, or an empty one that remembers how far it had got.
+ */
+final class ReplicaGroup {
+  final GroupState state;
+  final GroupWriter writer;
+  private final HostServices host;
+  private @Nullable GroupMember member;
+  private @Nullable SnapshotReceiver receiver;
+  private int generation;
+
+  ReplicaGroup(HostServices host, GroupState state) {
+    this.host = host;
+    this.state = state;
+    this.writer = new GroupWriter(host, state, this::onRoomAvailable);
+  }
+
+  /** Returns the running member, or null if the replica was removed. */
+  @Nullable GroupMember getMember() {
+    return member;
+  }
+
+  int getGeneration() {
+    return generation;
+  }
+
+  StateMachine.@Nullable Checkpoint startMachineCheckpoint() {
+    return member == null ? null : member.replica.startCheckpoint();
+  }
+
+  /** Starts the replica from its present state. */
+  void open() {
+    if (state.isDirty) {
+      host.markDirty(state);
+    }
+    GroupMember opened = state.isRemoved ? null : startMember();
+    Runnable load =
+        () -> {
+          if (opened != null) {
+            loadStateMachine(opened, () -> {});
+          }
+        };
+    if (state.hasStaleTables) {
+      host.checkpointer.checkpointGroup(this, load);
+    } else {
+      load.run();
+    }
+  }
+
+  /** Replaces the replica by an empty one. */
+  void reset() {
+    discardLog(RecordType.RESET);
+    open();
+  }
+
+  void remove() {
+    host.counters.increment("replication.replica_removed");
+    discardLog(RecordType.REMOVAL);
+    open();
+  }
+
+  /** Resets the replica soon, if another voter can restore it, and returns whether one can. */
+  boolean scheduleRebuild() {
+    int localId = host.cluster.getLocalNodeId();
+    List<Integer> peerIds =
+        state.raftLog.getConfiguration().voters().stream().filter(id -> id != localId).toList();
+    if (peerIds.isEmpty()) {
+      return false;
+    }
+    int damagedGeneration = generation;
+    host.loop.deferWork(
+        () -> {
+          if (generation == damagedGeneration) {
+            host.counters.increment("replication.replica_rebuilt");
+            reset();
+            // An idle leader would not notice that this follower has become empty.
+            for (int peerId : peerIds) {
+              host.send(peerId, state.groupId, new LeaderQuery(state.hardState.term()));
+            }
+          }
+        });
+    return true;
+  }
+
+  void onMessage(int sourceNodeId, RaftMessage message, ByteBuf entries) {
+    if (receiver != null
+        && message instanceof Append append
+        && append.term() >= state.hardState.term()
+        && append.previousIndex() == 0
+        && entries.isReadable()) {
+      host.counters.increment("replication.import_abandoned");
+      reset();
+    }
+    requireNonNull(member).onMessage(sourceNodeId, message, entries);
+  }
+
+  void onSnapshotChunk(int sourceNodeId, SnapshotChunk chunk) {
+    if (!requireNonNull(member).acceptLeader(sourceNodeId, chunk.term())) {
+      return;
+    }
+    EntryId lastEntry = chunk.image().base();
+    if (lastEntry.index() <= state.commitIndex
+        || state.raftLog.containsEntry(lastEntry.index(), lastEntry.term())) {
+      SnapshotReply.ofEnd(chunk.transferId()).send(host, sourceNodeId, state.groupId);
+    } else if (receiver != null && receiver.getTransferId() == chunk.transferId()) {
+      receiver.onChunk(chunk);
+    } else if (chunk.sequence() > 0) {
+      SnapshotReply.ofEnd(chunk.transferId()).send(host, sourceNodeId, state.groupId);
+    } else {
+      discardLog(RecordType.RESET);
+      startMember().acceptLeader(sourceNodeId, chunk.term());
+      receiver = new SnapshotReceiver(host, this, sourceNodeId, chunk);
+      receiver.onChunk(chunk);
+    }
+  }
+
+  /** Switches to the imported state, which is durable in the store. */
+  void activateSnapshot(RaftLog.Image image) {
+    // The imported records stay pinned until a state machine can account for them.
+    Runnable unpin = host.pins.pinPosition(host.log.getStartPosition());
+    closeGeneration();
+    state.replaceLog(image);
+    loadStateMachine(startMember(), unpin);
+  }
+
+  private GroupMember startMember() {
+    member = new GroupMember(host, this);
+    member.scheduleUpdate();
+    return member;
+  }
+
+  private void discardLog(int recordType) {
+    closeGeneration();
+    state.hardState = state.hardState.withDiscardedLog(state.raftLog.getLastEntry());
+    state.discardLog(recordType == RecordType.REMOVAL);
+    writer.writeHardState(recordType);
+  }
+
+  private void closeGeneration() {
+    generation++;
+    if (member != null) {
+      member.close();
+      member = null;
+    }
+    if (receiver != null) {
+      receiver.close();
+      receiver = null;
+    }
+  }
+
+  /** Loads on the maintenance worker, so that no deletion or import can overlap the reads. */
+  private void loadStateMachine(GroupMember target, Runnable onFinished) {
+    if (target.isClosed()) {
+      onFinished.run();
+      return;
+    }
+    StateMachine.Factory factory = host.factories.apply(state.groupId);
+    host.loop.runBlocking(
+        NodeLoop.WorkClass.MAINTENANCE,
+        () -> factory.load(state.groupId, host.store),
+        constructor -> {
+          if (!target.isClosed()) {
+            target.replica.attachStateMachine(constructor);
+          }
+          onFinished.run();
+        });
+  }
+
+  private void onRoomAvailable() {
+    if (member != null) {
+      member.raft.onStorageReady();
+      member.scheduleUpdate();
+    }
+    if (receiver != null) {
+      receiver.importNextChunk();
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package io.tandemlog.server.replication;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tandemlog.server.core.StoreKeys;
+import io.tandemlog.storage.KeyValueReader;
+import io.tandemlog.storage.KeyValueStore;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Replication's keys and values in the store. Every method blocks. */
+final class ReplicationTables {
+  /** In the node's group: the replay position, and under each group id its checkpoint. */
+  private static final int CHECKPOINT_TABLE = 0;
+
+  /** In each group: the locations of applied entries, in chunks keyed by their last index. */
+  private static final int LOCATION_TABLE = 1;
+
+  private static final int ENTRIES_PER_CHUNK = 1024;
+
+  private ReplicationTables() {}
+
+  static long readReplayPosition(KeyValueReader store) {
+    byte[] value = store.get(getReplayPositionKey());
+    return value == null ? 0 : ByteBuffer.wrap(value).getLong();
+  }
+
+  static void putReplayPosition(KeyValueStore.Batch batch, long position) {
+    batch.put(getReplayPositionKey(), ByteBuffer.allocate(Long.BYTES).putLong(position).array());
+  }
+
+  static void scanCheckpoints(KeyValueReader store, BiConsumer<Integer, GroupCheckpoint> visitor) {
+    store.scan(
+        getCheckpointKey(0),
+        getCheckpointKey(StoreKeys.NODE_GROUP),
+        (key, value) -> {
+          visitor.accept(
+              ByteBuffer.wrap(key).getInt(StoreKeys.PREFIX_BYTES), GroupCheckpoint.decode(value));
+          return true;
+        });
+  }
+
+  static GroupCheckpoint readCheckpoint(KeyValueReader store, int groupId) {
+    byte[] value = store.get(getCheckpointKey(groupId));
+    if (value == null) {
+      throw new IllegalStateException("group " + groupId + " has no checkpoint");
+    }
+    return GroupCheckpoint.decode(value);
+  }
+
+  static void putCheckpoint(KeyValueStore.Batch batch, int groupId, GroupCheckpoint checkpoint) {
+    batch.put(getCheckpointKey(groupId), checkpoint.encode());
+  }
+
+  static boolean hasGroupTables(KeyValueReader store, int groupId) {
+    boolean[] isFound = {false};
+    store.scan(
+        StoreKeys.getTableStart(groupId, 0),
+        StoreKeys.getTableStart(groupId + 1, 0),
+        (_, _) -> {
+          isFound[0] = true;
+          return false;
+        });
+    return isFound[0];
+  }
+
+  /** Deletes the group's entry locations and the tables of its state machine. */
+  static void deleteGroupTables(KeyValueStore.Batch batch, int groupId) {
+    batch.deleteRange(StoreKeys.getTableStart(groupId, 0), StoreKeys.getTableStart(groupId + 1, 0));
+  }
+
+  static void putLocations(KeyValueStore.Batch batch, int groupId, EntryLocations locations) {
+    ByteBuf output = Unpooled.buffer();
+    for (long start = locations.getFirstIndex();
+        start < locations.getEndIndex();
+        start += ENTRIES_PER_CHUNK) {
+      long end = Math.min(start + ENTRIES_PER_CHUNK, locations.getEndIndex());
+      locations.copyRange(start, end).write(output.clear());
+      batch.put(getLocationKey(groupId, end - 1), ByteBufUtil.getBytes(output));
+    }
+  }
+
+  /** Returns the stored chunk that contains {@code index}, or null. */
+  static @Nullable EntryLocations readLocations(KeyValueReader store, int groupId, long index) {
+    List<EntryLocations> chunks = new ArrayList<>();
+    scanLocations(
+        store,
+        groupId,
+        index,
+        chunk -> {
+          chunks.add(chunk);
+          return false;
+        });
+    return chunks.isEmpty() || chunks.getFirst().getFirstIndex() > index ? null : chunks.getFirst();
+  }
+
+  /** Returns the keys of the chunks whose entries are all below {@code logStartPosition}. */
+  static List<byte[]> findReleasedLocations(
+      KeyValueReader store, int groupId, long logStartPosition) {
+    List<byte[]> keys = new ArrayList<>();
+    scanLocations(
+        store,
+        groupId,
+        0,
+        chunk -> {
+          long lastIndex = chunk.getEndIndex() - 1;
+          boolean isReleased = chunk.getPosition(lastIndex) < logStartPosition;
+          if (isReleased) {
+            keys.add(getLocationKey(groupId, lastIndex));
+          }
+          return isReleased;
+        });
+    return keys;
+  }
+
+  private static void scanLocations(
+      KeyValueReader store, int groupId, long startIndex, Predicate<EntryLocations> visitor) {
+    store.scan(
+        getLocationKey(groupId, startIndex),
+        StoreKeys.getTableStart(groupId, LOCATION_TABLE + 1),
+        (_, value) -> visitor.test(EntryLocations.read(Unpooled.wrappedBuffer(value))));
+  }
+
+  private static byte[] getReplayPositionKey() {
+    return StoreKeys.getTableStart(StoreKeys.NODE_GROUP, CHECKPOINT_TABLE);
+  }
+
+  private static byte[] getCheckpointKey(int groupId) {
+    return StoreKeys.allocateKey(StoreKeys.NODE_GROUP, CHECKPOINT_TABLE, Integer.BYTES)
+        .putInt(groupId)
+        .array();
+  }
+
+  private static byte[] getLocationKey(int groupId, long lastIndex) {
+    return StoreKeys.allocateKey(groupId, LOCATION_TABLE, Long.BYTES).putLong(lastIndex).array();
+  }
+}

@@ -1,0 +1,29 @@
+package io.tandemlog.server.replication;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.server.core.Lane;
+
+/**
+ * The receiver's answer to the chunks of a snapshot.
+ *
+ * @param isEnd whether the receiver needs no more of this transfer: it has the snapshot's state, or
+ *     has lost the earlier chunks. The leader's next probe shows which.
+ */
+record SnapshotReply(long transferId, int importedCount, boolean isEnd) {
+  static SnapshotReply ofEnd(long transferId) {
+    return new SnapshotReply(transferId, 0, true);
+  }
+
+  static SnapshotReply read(ByteBuf input) {
+    return new SnapshotReply(input.readLong(), input.readInt(), input.readBoolean());
+  }
+
+  void send(HostServices host, int nodeId, int groupId) {
+    host.messenger
+        .begin(nodeId, Lane.COMMIT, HostServices.SNAPSHOT_REPLY_MESSAGE, groupId)
+        .writeLong(transferId)
+        .writeInt(importedCount)
+        .writeBoolean(isEnd);
+    host.messenger.end();
+  }
+}
