@@ -25,6 +25,13 @@ delete_unused_builds() {
   done
 }
 
+# Records the classes that client commands load, for the build in $1. A failure only costs speed.
+create_aot_cache() {
+  LC_ALL=C.UTF-8 "$JAVA_HOME/bin/java" "@$1/client-jvm.options" -XX:+UseSerialGC -Xmx1g \
+    "-XX:AOTCacheOutput=$1/client.aot" -cp "$1/lib/*" io.tandemlog.cli.AotTraining \
+    </dev/null >/dev/null 2>&1 || echo "tandem: cannot create the AOT cache; commands start slowly" >&2
+}
+
 # Builds the project in directory $1, and prints the build's directory. Runs in a subshell.
 build_project() (
   set -e
@@ -51,8 +58,8 @@ build_project() (
     fi
     echo "tandem: building" >&2
     cd "$work_directory"
-    if ! MAVEN_OPTS="-XX:TieredStopAtLevel=1 -XX:+UseSerialGC ${MAVEN_OPTS:-}" mvn --batch-mode \
-      --quiet --threads 1C --projects cli --also-make -Dmaven.test.skip package </dev/null >&2; then
+    if ! MAVEN_OPTS="-XX:TieredStopAtLevel=1 -Djansi.noreset=true ${MAVEN_OPTS:-}" mvn --batch-mode \
+      --quiet -Dstyle.color=never --threads 1C --projects cli --also-make -Dmaven.test.skip package </dev/null >&2; then
       echo "tandem: the build failed" >&2
       exit 1
     fi
@@ -61,6 +68,7 @@ build_project() (
     mv cli/target/tandem-cli-*.jar output/lib
     cp cli/src/main/jvm/client-jvm.options output
     cp bench/src/main/resources/io/tandemlog/bench/cluster/server-jvm.options output
+    create_aot_cache "$work_directory/output"
     mv output "$build_directory"
     delete_unused_builds "$builds_directory"
     echo "tandem: built in $SECONDS s" >&2

@@ -9,6 +9,8 @@ import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ErrorCode;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import java.io.InputStream;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -26,21 +28,27 @@ final class CommitPipeline {
   static final int MAX_LINE_BYTES = 100 << 20;
 
   private static final int MAX_PENDING_LINES = 16_384;
+  private static final Duration UNREACHABLE_TIMEOUT = Duration.ofMillis(50);
 
   private final TandemClient client;
+  private final Duration timeout;
   private final OutputLoop loop;
   private final ResultWriter writer;
   private final Semaphore pendingLinePermits = new Semaphore(MAX_PENDING_LINES);
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
 
-  /** Set if the first connection fails, so that each window of lines does not wait again. */
-  private volatile @Nullable TandemException connectError;
+  /** Whether the latest result is an error that was retried until the timeout. */
+  private volatile boolean hasTimedOut;
+
+  /** Whether the submission buffer has been full for a whole timeout. Owned by the input thread. */
+  private boolean isBufferStalled;
 
   private long resultCount;
   private long errorCount;
 
-  CommitPipeline(TandemClient client, OutputLoop loop, ResultWriter writer) {
+  CommitPipeline(TandemClient client, Duration timeout, OutputLoop loop, ResultWriter writer) {
     this.client = client;
+    this.timeout = timeout;
     this.loop = loop;
     this.writer = writer;
   }
@@ -84,15 +92,10 @@ final class CommitPipeline {
     }
   }
 
-  private void submitLine(LineReader lines) throws InterruptedException {
+  private void submitLine(LineReader lines) {
     long lineNumber = lines.getLineNumber();
     try {
-      Transaction transaction = TransactionParser.parseLine(lines);
-      TandemException knownError = connectError;
-      CompletableFuture<CommitResult> outcome =
-          knownError == null || client.getGatewayAddress() != null
-              ? client.commitWhenWritable(transaction)
-              : CompletableFuture.failedFuture(knownError);
+      CompletableFuture<CommitResult> outcome = submitTransaction(TransactionParser.parseLine(lines));
       var _ =
           outcome.whenComplete(
               (result, error) -> loop.execute(() -> printOutcome(lineNumber, result, error)));
@@ -107,17 +110,28 @@ final class CommitPipeline {
     }
   }
 
+  /** During an outage, a long input waits for the timeout once, and not once per window of lines. */
+  private CompletableFuture<CommitResult> submitTransaction(Transaction transaction) {
+    if (!isBufferStalled && !client.isWritable()) {
+      client
+          .whenWritable()
+          .copy()
+          .completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS)
+          .join();
+    }
+    isBufferStalled = !client.isWritable();
+    boolean isUnreachable = hasTimedOut && client.getGatewayAddress() == null;
+    return client.commit(transaction, isUnreachable ? UNREACHABLE_TIMEOUT : timeout);
+  }
+
   private void printOutcome(long lineNumber, CommitResult result, @Nullable Throwable failure) {
     if (failure == null) {
+      hasTimedOut = false;
       printResult(lineNumber, json -> CommitResultFormat.writeCommitted(json, result));
       return;
     }
     TandemException error = TandemException.unwrap(failure);
-    if (error.getCode() == ErrorCode.TIMEOUT
-        && error.isOutcomeKnown()
-        && client.getGatewayAddress() == null) {
-      connectError = error;
-    }
+    hasTimedOut = error.isRetryable();
     errorCount++;
     printResult(lineNumber, json -> CommitResultFormat.writeFailure(json, error));
   }

@@ -27,6 +27,10 @@ public final class ClientOptions {
 
   @Mixin private final SecretOption secretOption = new SecretOption();
 
+  public Duration getTimeout() {
+    return timeout;
+  }
+
   public ClientBuilder createBuilder() {
     return BadInputException.checkInput(
         () ->

@@ -1,0 +1,172 @@
+package io.tandemlog.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.tandemlog.protocol.Names;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+import java.io.BufferedReader;
+
+@ExtendWith(SharedCluster.Resolver.class)
+class StreamCommandsTest {
+  private final SharedCluster cluster;
+
+  StreamCommandsTest(SharedCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  @Test
+  void readStartsAtEachKindOfPosition() {
+    appendRecords("position", 4);
+    assertThat(readOffsets("position")).containsExactly(0L, 1L, 2L, 3L);
+    assertThat(readOffsets("position", "--from", "1", "--limit", "2")).containsExactly(1L, 2L);
+    assertThat(readOffsets("position", "--from", "last:1")).containsExactly(3L);
+    assertThat(readOffsets("position", "--from", "tail")).isEmpty();
+    assertThat(readOffsets("position", "--limit", "0")).isEmpty();
+    assertThat(readOffsets("never-written")).isEmpty();
+  }
+
+  @Test
+  void streamsFileAcceptsWindowsText(@TempDir Path directory) throws IOException {
+    cluster.runSuccessfully("append", "file-é", "1", "file b", "2");
+    Path file = Files.writeString(directory.resolve("names"), "\uFEFFfile-é\r\n\r\nfile b \r\nfile-é");
+    assertThat(cluster.runSuccessfully("read", "--streams-file", file.toString()).getLines())
+        .containsExactly("file-é\t0\t1", "file b\t0\t2");
+  }
+
+  @Test
+  void textOutputEscapesControlCharactersAndJsonKeepsThem() {
+    String data = "\033]0;title\007\nforged\t0\t😀";
+    cluster.runSuccessfully("append", "escape", data);
+    assertThat(cluster.runSuccessfully("read", "escape").output())
+        .isEqualTo("escape\t0\t\\x1b]0;title\\x07\\nforged\\t0\\t😀\n");
+    assertThat(cluster.runSuccessfully("read", "escape", "--json").parseJson().get("data").asString())
+        .isEqualTo(data);
+  }
+
+  @Test
+  void followPrintsOldAndNewRecordsAndEndsWhenItsIdlePipeCloses() throws Exception {
+    cluster.runSuccessfully("append", "followed", "old");
+    Process process = CommandProcess.startCommand(cluster.addServers("follow", "followed", "followed-2"));
+    try {
+      try (BufferedReader output = process.inputReader(UTF_8)) {
+        assertThat(output.readLine()).isEqualTo("followed\t0\told");
+        cluster.runSuccessfully("append", "followed-2", "new");
+        assertThat(output.readLine()).isEqualTo("followed-2\t0\tnew");
+      }
+      assertThat(process.waitFor()).isZero();
+      assertThat(process.errorReader(UTF_8).lines()).containsExactly("tandem: following 2 streams");
+    } finally {
+      process.destroyForcibly();
+    }
+  }
+
+  @Test
+  void readEndsQuietlyOnAClosedPipe() throws Exception {
+    cluster.runSuccessfully("append", "piped", "x".repeat(1 << 20));
+    Process process = CommandProcess.startCommand(cluster.addServers("read", "piped"));
+    try {
+      process.getInputStream().close();
+      assertThat(process.waitFor()).isZero();
+      assertThat(process.errorReader(UTF_8).lines()).isEmpty();
+    } finally {
+      process.destroyForcibly();
+    }
+  }
+
+  @Test
+  void trimmedOffsetIsAnErrorThatNamesTheFirstOffset() {
+    appendRecords("trimmed", 5);
+    JsonNode state = cluster.runSuccessfully("trim", "trimmed", "3", "--json").parseJson();
+
+    assertThat(state.get("first_offset").asLong()).isEqualTo(3);
+    assertThat(readOffsets("trimmed")).containsExactly(3L, 4L);
+    assertThat(cluster.runSuccessfully("follow", "trimmed", "--max-records", "1").getLines())
+        .containsExactly("trimmed\t3\t3");
+    for (String command : List.of("read", "follow")) {
+      assertThat(cluster.runCommand(command, "trimmed", "--from", "2").assertExitCode(1).error())
+          .contains("the first offset is 3");
+    }
+    cluster.runCommand("trim", "trimmed", "6").assertExitCode(2);
+  }
+
+  @Test
+  void deleteEndsFollowsAndRefusesAppends() {
+    appendRecords("deleted", 2);
+    cluster.runSuccessfully("delete", "deleted");
+
+    assertThat(cluster.runSuccessfully("stat", "deleted", "unused").getLines())
+        .containsExactly(
+            "STREAM   FIRST  NEXT  STATE    CURSORS",
+            "deleted  2      2     deleted",
+            "unused   0      0     empty");
+    assertThat(cluster.runSuccessfully("follow", "deleted").error()).contains("is deleted");
+    assertThat(cluster.runCommand("append", "deleted", "x").assertExitCode(1).error())
+        .contains("STREAM_DELETED");
+  }
+
+  @Test
+  void streamsListsAllPagesInOrder() {
+    List<String> names = IntStream.range(10_000, 20_100).mapToObj(index -> "page-" + index).toList();
+    String[] lines = new String[names.size() / 100];
+    Arrays.setAll(
+        lines,
+        index ->
+            names.subList(index * 100, index * 100 + 100).stream()
+                .map(name -> "{'stream':'" + name + "','data':''}")
+                .collect(Collectors.joining(",", "{'appends':[", "]}")));
+    cluster.commitLines(lines).assertExitCode(0);
+
+    assertThat(cluster.runSuccessfully("streams", "page-").getLines()).isEqualTo(names);
+    assertThat(cluster.runSuccessfully("streams", "page-", "--after", "page-10000", "--limit", "1", "--json").output())
+        .isEqualTo("{\"stream\":\"page-10001\",\"first_offset\":0,\"next_offset\":1}\n");
+  }
+
+  @Test
+  void explainNamesThePartition() {
+    appendRecords("explained", 1);
+    int partition = Names.getPartition("explained".getBytes(UTF_8), 6);
+    assertThat(cluster.runSuccessfully("explain", "explained", "--json").parseJson().get("partition").asInt())
+        .isEqualTo(partition);
+    assertThat(cluster.runSuccessfully("explain", "explained").getLines()).contains("partition: " + partition);
+  }
+
+  @Test
+  void retentionTrimsOnlyItsPrefix() throws InterruptedException {
+    appendRecords("permanent", 2);
+    appendRecords("expiring-1", 2);
+    cluster.runSuccessfully("retention", "set", "--prefix", "expiring-", "--max-age", "1s");
+    while (cluster.runSuccessfully("stat", "expiring-1", "--json").parseJson().get("first_offset").asLong() < 2) {
+      Thread.sleep(200);
+    }
+    cluster.runSuccessfully("retention", "set", "--prefix", "expiring-", "--off");
+    assertThat(readOffsets("permanent")).containsExactly(0L, 1L);
+  }
+
+  private void appendRecords(String stream, int recordCount) {
+    List<String> arguments = new ArrayList<>(List.of("append"));
+    for (int index = 0; index < recordCount; index++) {
+      arguments.addAll(List.of(stream, Integer.toString(index)));
+    }
+    cluster.runSuccessfully(arguments.toArray(String[]::new));
+  }
+
+  private List<Long> readOffsets(String... arguments) {
+    String[] command = Stream.concat(Stream.of("read", "--json"), Stream.of(arguments)).toArray(String[]::new);
+    return cluster.runSuccessfully(command).parseJsonLines().stream()
+        .map(record -> record.get("offset").asLong())
+        .toList();
+  }
+}

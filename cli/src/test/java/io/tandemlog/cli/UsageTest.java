@@ -1,0 +1,63 @@
+package io.tandemlog.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Bad usage is reported before any connection is attempted. */
+class UsageTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          reed a                                    | Did you mean: tandem read
+          cluster                                   | Commands: init, start, stop
+          append a                                  | stream "a" has no DATA
+          append $a x                               | reserved character $
+          append a x --idempotency-key=             | --idempotency-key is empty
+          read                                      | no stream is named
+          read a --from yesterday                   | position "yesterday" is not an offset
+          read a --from=-1                          | offset is -1
+          read a --limit=-1                         | --limit is -1
+          read --streams-file missing.txt           | missing.txt (No such file or directory)
+          follow --streams-file -                   | names no stream
+          commit missing.jsonl                      | missing.jsonl (No such file or directory)
+          commit .                                  | Is a directory
+          commit --timeout soon                     | is not a duration
+          status --servers localhost                | is not HOST:PORT
+          status --secret-file missing.secret       | missing.secret (No such file or directory)
+          trim a x                                  | is not a long
+          retention set                             | expected --max-age, --max-bytes
+          retention set --max-bytes 1XB             | is not a positive size
+          cluster init --partitions 0               | --partitions is 0
+          cluster start --nodes 0 --dir unused      | node count is 0
+          cluster start --nodes 3 --dir unused --cpus 3-1        | CPU range 3-1 is descending
+          cluster start --nodes 3 --dir unused --base-port 65000 | base port is 65000
+          cluster stop --dir unused                 | has no local cluster
+          """)
+  void badUsageExitsWithTwoAndNamesTheCause(String commandLine, String expectedMessage) {
+    CommandResult result = CommandResult.runCommand(commandLine.split(" ", -1)).assertExitCode(2);
+    assertThat(result.error()).contains(expectedMessage);
+    assertThat(result.output()).isEmpty();
+  }
+
+  @Test
+  void badStreamsFileNamesTheLine() {
+    byte[] input = "a\n\nb\u001bc\n".getBytes(UTF_8);
+    assertThat(CommandResult.runWithInput(input, "read", "--streams-file", "-").assertExitCode(2).error())
+        .contains("line 3: stream name has the control character U+001B");
+  }
+
+  @Test
+  void helpAndVersionGoToStandardOutput() {
+    assertThat(CommandResult.runCommand("--help").assertExitCode(0).output())
+        .contains("append", "follow", "cluster", "server", "bench", "demo");
+    assertThat(CommandResult.runCommand("help", "read").assertExitCode(0).output()).contains("--from");
+    assertThat(CommandResult.runCommand("node", "drain", "--help").assertExitCode(0).output())
+        .contains("--leaders-only");
+    assertThat(CommandResult.runCommand("--version").assertExitCode(0).output()).startsWith("tandem ");
+  }
+}

@@ -1,0 +1,81 @@
+package io.tandemlog.cli.commit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.tandemlog.cli.io.LineReader;
+import io.tandemlog.client.Transaction;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+import java.io.ByteArrayInputStream;
+
+class TransactionParserTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          nonsense                                             | invalid JSON at column
+          {"appends":[                                         | the line ends inside a value
+          []                                                   | the line is an array
+          {}                                                   | no appends and no cursors
+          {"appends":[{"stream":"a","data":"x"}]} {}           | more than one JSON value
+          {"appends":{}}                                       | appends is an object; expected an array
+          {"appends":["a"]}                                    | appends[0] is a string
+          {"append":[]}                                        | append is an unknown field
+          {"sender":"a","sender":"b"}                          | Duplicate Object property "sender"
+          {"ordered":"false"}                                  | ordered is a string
+          {"idempotency_key":""}                               | idempotency_key is empty
+          {"idempotency_key":81}                               | idempotency_key is 81; expected a string
+          {"appends":[{"data":"x"}]}                           | appends[0].stream is missing
+          {"appends":[{"stream":"a"}]}                         | neither data nor data_base64
+          {"appends":[{"stream":"a","data":{}}]}               | appends[0].data is an object
+          {"appends":[{"data":"x","data_base64":"eA=="}]}      | both data and data_base64
+          {"appends":[{"data_base64":"*"}]}                    | data_base64 is not base64
+          {"appends":[{"data":"\\ud800x"}]}                    | surrogate
+          {"appends":[{"expected_offset":1.5}]}                | expected_offset is 1.5
+          {"appends":[{"expected_offset":9223372036854775808}]} | outside the range
+          {"appends":[{"stream":"a","data":"","expected_offset":-1}]} | expected_offset is -1
+          {"appends":[{"expectedOffset":1}]}                   | expectedOffset is an unknown field
+          {"appends":[{"headers":{"a":1}}]}                    | headers.a is 1; expected a string
+          {"cursors":[{"stream":"a","set":1}]}                 | cursors[0].name is missing
+          {"cursors":[{"stream":"a","name":"c"}]}              | neither expect nor set
+          """)
+  void malformedLineNamesTheCause(String line, String expectedMessage) {
+    assertThatThrownBy(() -> parseLine(line.getBytes(UTF_8)))
+        .isInstanceOf(MalformedLineException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void invalidUtf8IsRejected() {
+    byte[] line = "{\"appends\":[{\"stream\":\"a\",\"data\":\"é\"}]}".getBytes(StandardCharsets.ISO_8859_1);
+    assertThatThrownBy(() -> parseLine(line)).hasMessageContaining("not valid UTF-8");
+  }
+
+  @Test
+  void tooManyAppendsExceedTheLimit() {
+    String line = "{\"appends\":[" + "{\"stream\":\"a\",\"data\":\"\"},".repeat(10_001) + "{}]}";
+    assertThatThrownBy(() -> parseLine(line.getBytes(UTF_8))).hasMessageContaining("limit of 10000");
+  }
+
+  @Test
+  void nullOptionalFieldsAreAbsent() throws Exception {
+    String line =
+        """
+        {"sender":null,"cursors":null,"ordered":null,"idempotency_key":null,"appends":\
+        [{"stream":"a","data":"x","data_base64":null,"headers":null,"expected_offset":null}]}""";
+    assertThat(parseLine(line.getBytes(UTF_8)).getSender()).isEqualTo("a");
+  }
+
+  private static Transaction parseLine(byte[] line) throws IOException, MalformedLineException {
+    LineReader lines = new LineReader(new ByteArrayInputStream(line), 1 << 20);
+    assertThat(lines.readLine()).isTrue();
+    return TransactionParser.parseLine(lines);
+  }
+}
