@@ -1,15 +1,15 @@
 package io.tandemlog.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tandemlog.cli.io.Console;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.util.List;
-import tools.jackson.databind.json.JsonMapper;
-
-import java.io.ByteArrayInputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.util.List;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * The run from which the build creates the AOT cache. It loads the classes of the client commands

@@ -1,6 +1,7 @@
 package io.tandemlog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tandemlog.bench.cluster.LocalCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -17,9 +18,12 @@ class AdminCommandsTest {
   @Test
   void statusShowsEveryNode() throws InterruptedException {
     JsonNode nodes = awaitHealthyStatus().get("nodes");
-    assertThat(nodes).extracting(node -> node.get("state").asString()).containsExactly("up", "up", "up");
+    assertThat(nodes)
+        .extracting(node -> node.get("state").asString())
+        .containsExactly("up", "up", "up");
     assertThat(nodes).extracting(node -> node.get("replica_count").asInt()).containsOnly(6);
-    assertThat(nodes.valueStream().mapToInt(node -> node.get("leader_count").asInt()).sum()).isEqualTo(6);
+    assertThat(nodes.valueStream().mapToInt(node -> node.get("leader_count").asInt()).sum())
+        .isEqualTo(6);
     assertThat(cluster.runSuccessfully("status", "--partitions").output())
         .contains("3 nodes, 6 partitions, 3 replicas", "PARTITION")
         .contains(cluster.getLocalCluster().getAddresses());
@@ -35,7 +39,8 @@ class AdminCommandsTest {
   @Test
   void drainMovesLeadersAndCanBeCancelled() throws InterruptedException {
     String address = cluster.getLocalCluster().getAddress(2);
-    CommandResult drain = cluster.runSuccessfully("node", "drain", address, "--leaders-only", "--json");
+    CommandResult drain =
+        cluster.runSuccessfully("node", "drain", address, "--leaders-only", "--json");
     assertThat(drain.parseJson().get("remaining_leaders").asInt()).isZero();
     assertThat(drain.error()).contains("] 0 leaders and 0 replicas to move");
 
@@ -49,7 +54,8 @@ class AdminCommandsTest {
     awaitExitCode(0, "node", "safe-to-stop", nodes.getAddress(1));
     nodes.pauseNode(2);
     try {
-      assertThat(awaitExitCode(1, "node", "safe-to-stop", nodes.getAddress(1)).output()).contains("NOT safe");
+      assertThat(awaitExitCode(1, "node", "safe-to-stop", nodes.getAddress(1)).output())
+          .contains("NOT safe");
     } finally {
       nodes.resumeNode(2);
     }
@@ -61,7 +67,8 @@ class AdminCommandsTest {
     assertThat(cluster.runCommand("node", "remove", "99").assertExitCode(2).error()).contains("99");
   }
 
-  private CommandResult awaitExitCode(int exitCode, String... arguments) throws InterruptedException {
+  private CommandResult awaitExitCode(int exitCode, String... arguments)
+      throws InterruptedException {
     while (true) {
       CommandResult result = cluster.runCommand(arguments);
       if (result.exitCode() == exitCode) {

@@ -1,23 +1,13 @@
 package io.tandemlog.cli;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.nio.file.Path;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
@@ -26,11 +16,20 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.ArchRule;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.instruction.MonitorInstruction;
 import java.lang.reflect.AccessFlag;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Dependencies point one way, and state machines get everything nondeterministic from outside. */
 class ArchitectureTest {
@@ -43,15 +42,15 @@ class ArchitectureTest {
       resideInAnyPackage("io.tandemlog.raft..", "io.tandemlog.server..")
           .and(not(resideInAnyPackage("..server.runtime..", "..server.http..")));
 
-  /** Excludes the classes that create the event loop or block an application's thread. */
+  /** Excludes the classes that create the default threads or block an application's thread. */
   private static final DescribedPredicate<JavaClass> CLIENT_CORE =
       resideInAPackage("io.tandemlog.client..")
-          .and(not(hasTopLevelName("ClientBuilder|DefaultClient|IteratorFollow")));
+          .and(not(hasName("ClientBuilder|DefaultClient|IteratorFollow|.*SharedPool")));
 
   /** The rest of the client's core also hands work to and from an application's threads. */
   private static final DescribedPredicate<JavaClass> CLIENT_STATE_MACHINES =
       CLIENT_CORE.and(
-          hasTopLevelName(
+          hasName(
               "CommitPipeline|SenderChain|SequenceTable|RetryScheduler|FollowTable|RequestTable"
                   + "|GatewayConnection|GatewayAddresses"));
 
@@ -121,15 +120,16 @@ class ArchitectureTest {
   void stateMachinesNeverBlock() {
     DescribedPredicate<JavaClass> stateMachines = SERVER_STATE_MACHINES.or(CLIENT_STATE_MACHINES);
     forbidAccess(stateMachines, BLOCKING_ACCESS).check(CLASSES);
-    assertThat(CLASSES.that(stateMachines).stream().filter(ArchitectureTest::usesMonitor)).isEmpty();
+    assertThat(CLASSES.that(stateMachines).stream().filter(ArchitectureTest::usesMonitor))
+        .isEmpty();
   }
 
   @Test
   void rulesDetectViolations() {
     JavaClasses violator = new ClassFileImporter().importClasses(Violator.class);
-    assertThatThrownBy(() -> forbidAccess(hasTopLevelName(".*"), NONDETERMINISTIC_ACCESS).check(violator))
+    assertThatThrownBy(() -> forbidAccess(hasName(".*"), NONDETERMINISTIC_ACCESS).check(violator))
         .hasMessageContainingAll("nanoTime", "Math.random", "Thread.onSpinWait", "Path.of");
-    assertThatThrownBy(() -> forbidAccess(hasTopLevelName(".*"), BLOCKING_ACCESS).check(violator))
+    assertThatThrownBy(() -> forbidAccess(hasName(".*"), BLOCKING_ACCESS).check(violator))
         .hasMessageContaining("join");
     assertThat(usesMonitor(violator.get(Violator.class))).isTrue();
   }
@@ -139,7 +139,7 @@ class ArchitectureTest {
     return noClasses().that(origins).should().accessTargetWhere(access);
   }
 
-  private static DescribedPredicate<JavaClass> hasTopLevelName(String pattern) {
+  private static DescribedPredicate<JavaClass> hasName(String pattern) {
     return describe(
         "are named " + pattern, type -> type.getName().matches(".*\\.(" + pattern + ")(\\$.*)?"));
   }

@@ -1,21 +1,21 @@
 package io.tandemlog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tandemlog.bench.cluster.LocalCluster;
 import io.tandemlog.bench.cluster.LocalClusterOptions;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ClusterCommandsTest {
   @TempDir Path directory;
@@ -38,12 +38,16 @@ class ClusterCommandsTest {
 
   @Test
   void clusterIsStartedRepairedGrownShrunkAndStopped() throws Exception {
-    String secretFile = Files.writeString(directory.resolve("secret"), "0123456789abcdef0123\n").toString();
+    String secretFile =
+        Files.writeString(directory.resolve("secret"), "0123456789abcdef0123\n").toString();
     CommandResult start =
         startCluster(3, "--base-port=" + basePort, "--partitions=4", "--secret-file", secretFile);
     assertThat(start.assertExitCode(0).output().strip())
         .isEqualTo(String.join(",", nodes.getAddresses().subList(0, 3)));
-    assertThat(CommandResult.runCommand("status", "--servers", nodes.getAddress(0)).assertExitCode(1).error())
+    assertThat(
+            CommandResult.runCommand("status", "--servers", nodes.getAddress(0))
+                .assertExitCode(1)
+                .error())
         .contains("UNAUTHENTICATED");
     runAuthenticated(0, "append", "a", "kept");
 
@@ -54,7 +58,8 @@ class ClusterCommandsTest {
     assertThat(nodes.getPid(0)).hasValue(survivorPid);
     assertThat(runAuthenticated(1, "read", "a").getLines()).containsExactly("a\t0\tkept");
 
-    assertThat(runAuthenticated(3, "node", "remove", nodes.getAddress(2)).output()).contains("is removed");
+    assertThat(runAuthenticated(3, "node", "remove", nodes.getAddress(2)).output())
+        .contains("is removed");
     assertThat(runAuthenticated(3, "status", "--json").parseJson().get("nodes"))
         .extracting(node -> node.get("address").asString())
         .containsExactlyInAnyOrder(nodes.getAddress(0), nodes.getAddress(1), nodes.getAddress(3));
@@ -75,7 +80,10 @@ class ClusterCommandsTest {
 
   @Test
   void nodeThatExitsIsReportedWithItsLog() {
-    assertThat(startCluster(1, "--base-port=" + basePort, "--", "--no-such-option").assertExitCode(1).error())
+    assertThat(
+            startCluster(1, "--base-port=" + basePort, "--", "--no-such-option")
+                .assertExitCode(1)
+                .error())
         .contains("node-0 exited", "server.log", "--no-such-option");
   }
 
@@ -83,8 +91,13 @@ class ClusterCommandsTest {
   void stopIgnoresAnotherProcessWithAReusedPid() throws IOException {
     Process unrelated = new ProcessBuilder("sleep", "600").start();
     try {
-      Files.writeString(Files.createDirectory(directory.resolve("node-0")).resolve("pid"), unrelated.pid() + "\n");
-      assertThat(CommandResult.runCommand("cluster", "stop", "--dir", directory.toString()).assertExitCode(0).error())
+      Files.writeString(
+          Files.createDirectory(directory.resolve("node-0")).resolve("pid"),
+          unrelated.pid() + "\n");
+      assertThat(
+              CommandResult.runCommand("cluster", "stop", "--dir", directory.toString())
+                  .assertExitCode(0)
+                  .error())
           .contains("stopped 0 nodes");
       assertThat(unrelated.isAlive()).isTrue();
     } finally {
@@ -93,16 +106,21 @@ class ClusterCommandsTest {
   }
 
   private CommandResult startCluster(int nodeCount, String... options) {
-    return runJoined(List.of("cluster", "start", "--nodes=" + nodeCount, "--dir=" + directory), List.of(options));
+    return runJoined(
+        List.of("cluster", "start", "--nodes=" + nodeCount, "--dir=" + directory),
+        List.of(options));
   }
 
   private CommandResult runAuthenticated(int nodeIndex, String... arguments) {
     List<String> options =
-        List.of("--servers=" + nodes.getAddress(nodeIndex), "--secret-file=" + directory.resolve("secret"));
+        List.of(
+            "--servers=" + nodes.getAddress(nodeIndex),
+            "--secret-file=" + directory.resolve("secret"));
     return runJoined(List.of(arguments), options).assertExitCode(0);
   }
 
   private static CommandResult runJoined(List<String> arguments, List<String> options) {
-    return CommandResult.runCommand(Stream.concat(arguments.stream(), options.stream()).toArray(String[]::new));
+    return CommandResult.runCommand(
+        Stream.concat(arguments.stream(), options.stream()).toArray(String[]::new));
   }
 }

@@ -2,17 +2,16 @@ package io.tandemlog.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import tools.jackson.databind.JsonNode;
-
-import java.io.BufferedReader;
-import java.io.InputStreamReader;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 
 @ExtendWith(SharedCluster.Resolver.class)
 class CommitCommandTest {
@@ -26,17 +25,23 @@ class CommitCommandTest {
   void appendWritesOneTransaction() {
     JsonNode result =
         cluster
-            .runSuccessfully("append", "append-a", "@x", "append-b", "é", "append-a", "", "--header", "id=7")
+            .runSuccessfully(
+                "append", "append-a", "@x", "append-b", "é", "append-a", "", "--header", "id=7")
             .parseJson();
     assertThat(result.get("offsets").toString()).isEqualTo("[0,0,1]");
 
-    List<JsonNode> records = cluster.runSuccessfully("read", "append-a", "append-b", "--json").parseJsonLines();
-    assertThat(records).extracting(record -> record.get("data").asString()).containsExactly("@x", "", "é");
+    List<JsonNode> records =
+        cluster.runSuccessfully("read", "append-a", "append-b", "--json").parseJsonLines();
+    assertThat(records)
+        .extracting(record -> record.get("data").asString())
+        .containsExactly("@x", "", "é");
     assertThat(records)
         .allSatisfy(
             record -> {
-              assertThat(record.get("timestamp").stringValue()).isEqualTo(result.get("timestamp").stringValue());
-              assertThat(record.get("transaction")).isEqualTo(records.getFirst().get("transaction"));
+              assertThat(record.get("timestamp").stringValue())
+                  .isEqualTo(result.get("timestamp").stringValue());
+              assertThat(record.get("transaction"))
+                  .isEqualTo(records.getFirst().get("transaction"));
               assertThat(record.get("sender").asString()).isEqualTo("append-a");
               assertThat(record.get("headers").toString()).isEqualTo("{\"id\":\"7\"}");
             });
@@ -57,7 +62,13 @@ class CommitCommandTest {
             .assertExitCode(1)
             .parseCommitResults();
     assertThat(results)
-        .extracting(result -> result.get("line") + " " + result.get("status").asString() + " " + result.path("error").asString("-"))
+        .extracting(
+            result ->
+                result.get("line")
+                    + " "
+                    + result.get("status").asString()
+                    + " "
+                    + result.path("error").asString("-"))
         .containsExactly(
             "1 committed -",
             "3 failed INVALID_REQUEST",
@@ -79,7 +90,10 @@ class CommitCommandTest {
     JsonNode first = cluster.commitLines(line).assertExitCode(0).parseJson();
     JsonNode repeat = cluster.commitLines(line).assertExitCode(0).parseJson();
     JsonNode mismatch =
-        cluster.runCommand("append", "keyed", "y", "--idempotency-key", "call-81").assertExitCode(1).parseJson();
+        cluster
+            .runCommand("append", "keyed", "y", "--idempotency-key", "call-81")
+            .assertExitCode(1)
+            .parseJson();
 
     assertThat(first.get("duplicate").booleanValue()).isFalse();
     assertThat(repeat.get("duplicate").booleanValue()).isTrue();
@@ -99,7 +113,12 @@ class CommitCommandTest {
         .isEqualTo("cursor:done");
     assertThat(cluster.runSuccessfully("read", "inbox", "--from", "cursor:done").getLines())
         .containsExactly("inbox\t1\tb");
-    assertThat(cluster.runSuccessfully("stat", "inbox", "--json").parseJson().at("/cursors/done").asLong())
+    assertThat(
+            cluster
+                .runSuccessfully("stat", "inbox", "--json")
+                .parseJson()
+                .at("/cursors/done")
+                .asLong())
         .isEqualTo(1);
   }
 
@@ -129,9 +148,12 @@ class CommitCommandTest {
   void resultIsPrintedBeforeTheInputEnds() throws Exception {
     Process process = CommandProcess.startCommand(cluster.addServers("commit"));
     try (BufferedReader output = process.inputReader(UTF_8)) {
-      process.getOutputStream().write("{\"appends\":[{\"stream\":\"live\",\"data\":\"\"}]}\n".getBytes(UTF_8));
+      process
+          .getOutputStream()
+          .write("{\"appends\":[{\"stream\":\"live\",\"data\":\"\"}]}\n".getBytes(UTF_8));
       process.getOutputStream().flush();
-      assertThat(output.readLine()).startsWith("{\"line\":1,\"status\":\"committed\",\"duplicate\":false,");
+      assertThat(output.readLine())
+          .startsWith("{\"line\":1,\"status\":\"committed\",\"duplicate\":false,");
       process.getOutputStream().close();
       assertThat(process.waitFor()).isZero();
     } finally {

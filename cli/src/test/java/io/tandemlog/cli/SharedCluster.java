@@ -1,6 +1,7 @@
 package io.tandemlog.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tandemlog.bench.cluster.LocalCluster;
 import io.tandemlog.bench.cluster.LocalClusterOptions;
 import java.io.IOException;
@@ -8,7 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
-
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ExtensionContext.Namespace;
 import org.junit.jupiter.api.extension.ParameterContext;
@@ -26,7 +26,9 @@ final class SharedCluster implements AutoCloseable {
           new LocalCluster(
               new LocalClusterOptions(directory, 3)
                   .partitionCount(6)
-                  .jvmOptions(List.of("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=1", "-Xmx512m")));
+                  .jvmOptions(
+                      List.of(
+                          "-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=1", "-Xmx512m")));
       cluster.start();
     } catch (IOException | InterruptedException e) {
       throw new IllegalStateException("cannot start the shared cluster", e);

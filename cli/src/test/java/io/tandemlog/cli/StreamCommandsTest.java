@@ -2,7 +2,9 @@ package io.tandemlog.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tandemlog.protocol.Names;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,8 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
-
-import java.io.BufferedReader;
 
 @ExtendWith(SharedCluster.Resolver.class)
 class StreamCommandsTest {
@@ -41,7 +41,8 @@ class StreamCommandsTest {
   @Test
   void streamsFileAcceptsWindowsText(@TempDir Path directory) throws IOException {
     cluster.runSuccessfully("append", "file-é", "1", "file b", "2");
-    Path file = Files.writeString(directory.resolve("names"), "\uFEFFfile-é\r\n\r\nfile b \r\nfile-é");
+    Path file =
+        Files.writeString(directory.resolve("names"), "\uFEFFfile-é\r\n\r\nfile b \r\nfile-é");
     assertThat(cluster.runSuccessfully("read", "--streams-file", file.toString()).getLines())
         .containsExactly("file-é\t0\t1", "file b\t0\t2");
   }
@@ -52,14 +53,16 @@ class StreamCommandsTest {
     cluster.runSuccessfully("append", "escape", data);
     assertThat(cluster.runSuccessfully("read", "escape").output())
         .isEqualTo("escape\t0\t\\x1b]0;title\\x07\\nforged\\t0\\t😀\n");
-    assertThat(cluster.runSuccessfully("read", "escape", "--json").parseJson().get("data").asString())
+    assertThat(
+            cluster.runSuccessfully("read", "escape", "--json").parseJson().get("data").asString())
         .isEqualTo(data);
   }
 
   @Test
   void followPrintsOldAndNewRecordsAndEndsWhenItsIdlePipeCloses() throws Exception {
     cluster.runSuccessfully("append", "followed", "old");
-    Process process = CommandProcess.startCommand(cluster.addServers("follow", "followed", "followed-2"));
+    Process process =
+        CommandProcess.startCommand(cluster.addServers("follow", "followed", "followed-2"));
     try {
       try (BufferedReader output = process.inputReader(UTF_8)) {
         assertThat(output.readLine()).isEqualTo("followed\t0\told");
@@ -119,7 +122,8 @@ class StreamCommandsTest {
 
   @Test
   void streamsListsAllPagesInOrder() {
-    List<String> names = IntStream.range(10_000, 20_100).mapToObj(index -> "page-" + index).toList();
+    List<String> names =
+        IntStream.range(10_000, 20_100).mapToObj(index -> "page-" + index).toList();
     String[] lines = new String[names.size() / 100];
     Arrays.setAll(
         lines,
@@ -130,7 +134,11 @@ class StreamCommandsTest {
     cluster.commitLines(lines).assertExitCode(0);
 
     assertThat(cluster.runSuccessfully("streams", "page-").getLines()).isEqualTo(names);
-    assertThat(cluster.runSuccessfully("streams", "page-", "--after", "page-10000", "--limit", "1", "--json").output())
+    assertThat(
+            cluster
+                .runSuccessfully(
+                    "streams", "page-", "--after", "page-10000", "--limit", "1", "--json")
+                .output())
         .isEqualTo("{\"stream\":\"page-10001\",\"first_offset\":0,\"next_offset\":1}\n");
   }
 
@@ -138,9 +146,15 @@ class StreamCommandsTest {
   void explainNamesThePartition() {
     appendRecords("explained", 1);
     int partition = Names.getPartition("explained".getBytes(UTF_8), 6);
-    assertThat(cluster.runSuccessfully("explain", "explained", "--json").parseJson().get("partition").asInt())
+    assertThat(
+            cluster
+                .runSuccessfully("explain", "explained", "--json")
+                .parseJson()
+                .get("partition")
+                .asInt())
         .isEqualTo(partition);
-    assertThat(cluster.runSuccessfully("explain", "explained").getLines()).contains("partition: " + partition);
+    assertThat(cluster.runSuccessfully("explain", "explained").getLines())
+        .contains("partition: " + partition);
   }
 
   @Test
@@ -148,7 +162,12 @@ class StreamCommandsTest {
     appendRecords("permanent", 2);
     appendRecords("expiring-1", 2);
     cluster.runSuccessfully("retention", "set", "--prefix", "expiring-", "--max-age", "1s");
-    while (cluster.runSuccessfully("stat", "expiring-1", "--json").parseJson().get("first_offset").asLong() < 2) {
+    while (cluster
+            .runSuccessfully("stat", "expiring-1", "--json")
+            .parseJson()
+            .get("first_offset")
+            .asLong()
+        < 2) {
       Thread.sleep(200);
     }
     cluster.runSuccessfully("retention", "set", "--prefix", "expiring-", "--off");
@@ -164,7 +183,8 @@ class StreamCommandsTest {
   }
 
   private List<Long> readOffsets(String... arguments) {
-    String[] command = Stream.concat(Stream.of("read", "--json"), Stream.of(arguments)).toArray(String[]::new);
+    String[] command =
+        Stream.concat(Stream.of("read", "--json"), Stream.of(arguments)).toArray(String[]::new);
     return cluster.runSuccessfully(command).parseJsonLines().stream()
         .map(record -> record.get("offset").asLong())
         .toList();

@@ -2,6 +2,7 @@ package io.tandemlog.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -47,7 +48,10 @@ class UsageTest {
   @Test
   void badStreamsFileNamesTheLine() {
     byte[] input = "a\n\nb\u001bc\n".getBytes(UTF_8);
-    assertThat(CommandResult.runWithInput(input, "read", "--streams-file", "-").assertExitCode(2).error())
+    assertThat(
+            CommandResult.runWithInput(input, "read", "--streams-file", "-")
+                .assertExitCode(2)
+                .error())
         .contains("line 3: stream name has the control character U+001B");
   }
 
@@ -55,9 +59,11 @@ class UsageTest {
   void helpAndVersionGoToStandardOutput() {
     assertThat(CommandResult.runCommand("--help").assertExitCode(0).output())
         .contains("append", "follow", "cluster", "server", "bench", "demo");
-    assertThat(CommandResult.runCommand("help", "read").assertExitCode(0).output()).contains("--from");
+    assertThat(CommandResult.runCommand("help", "read").assertExitCode(0).output())
+        .contains("--from");
     assertThat(CommandResult.runCommand("node", "drain", "--help").assertExitCode(0).output())
         .contains("--leaders-only");
-    assertThat(CommandResult.runCommand("--version").assertExitCode(0).output()).startsWith("tandem ");
+    assertThat(CommandResult.runCommand("--version").assertExitCode(0).output())
+        .startsWith("tandem ");
   }
 }

@@ -64,7 +64,8 @@ public final class CommitCommand implements Callable<Integer> {
                     }
                   },
                   loop);
-      CommitPipeline pipeline = new CommitPipeline(client, clientOptions.getTimeout(), loop, writer);
+      CommitPipeline pipeline =
+          new CommitPipeline(client, clientOptions.getTimeout(), loop, writer);
       pipeline.commitLines(input);
       writer.flush();
       if (pipeline.getErrorCount() == 0) {

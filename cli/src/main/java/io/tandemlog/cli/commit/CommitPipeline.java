@@ -7,13 +7,12 @@ import io.tandemlog.client.CommitResult;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
-import io.tandemlog.protocol.ErrorCode;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.concurrent.TimeUnit;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -95,7 +94,8 @@ final class CommitPipeline {
   private void submitLine(LineReader lines) {
     long lineNumber = lines.getLineNumber();
     try {
-      CompletableFuture<CommitResult> outcome = submitTransaction(TransactionParser.parseLine(lines));
+      CompletableFuture<CommitResult> outcome =
+          submitTransaction(TransactionParser.parseLine(lines));
       var _ =
           outcome.whenComplete(
               (result, error) -> loop.execute(() -> printOutcome(lineNumber, result, error)));
@@ -110,7 +110,9 @@ final class CommitPipeline {
     }
   }
 
-  /** During an outage, a long input waits for the timeout once, and not once per window of lines. */
+  /**
+   * During an outage, a long input waits for the timeout once, and not once per window of lines.
+   */
   private CompletableFuture<CommitResult> submitTransaction(Transaction transaction) {
     if (!isBufferStalled && !client.isWritable()) {
       client

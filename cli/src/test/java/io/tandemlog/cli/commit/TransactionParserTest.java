@@ -1,17 +1,17 @@
 package io.tandemlog.cli.commit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.tandemlog.cli.io.LineReader;
 import io.tandemlog.client.Transaction;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-
-import java.io.ByteArrayInputStream;
 
 class TransactionParserTest {
   @ParameterizedTest
@@ -54,14 +54,16 @@ class TransactionParserTest {
 
   @Test
   void invalidUtf8IsRejected() {
-    byte[] line = "{\"appends\":[{\"stream\":\"a\",\"data\":\"é\"}]}".getBytes(StandardCharsets.ISO_8859_1);
+    byte[] line =
+        "{\"appends\":[{\"stream\":\"a\",\"data\":\"é\"}]}".getBytes(StandardCharsets.ISO_8859_1);
     assertThatThrownBy(() -> parseLine(line)).hasMessageContaining("not valid UTF-8");
   }
 
   @Test
   void tooManyAppendsExceedTheLimit() {
     String line = "{\"appends\":[" + "{\"stream\":\"a\",\"data\":\"\"},".repeat(10_001) + "{}]}";
-    assertThatThrownBy(() -> parseLine(line.getBytes(UTF_8))).hasMessageContaining("limit of 10000");
+    assertThatThrownBy(() -> parseLine(line.getBytes(UTF_8)))
+        .hasMessageContaining("limit of 10000");
   }
 
   @Test

@@ -2,6 +2,8 @@ package io.tandemlog.cli.io;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -10,8 +12,6 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-
-import java.io.ByteArrayInputStream;
 
 class LineReaderTest {
   @Test
@@ -28,9 +28,17 @@ class LineReaderTest {
     String problem = ":the line exceeds the limit of 200000 bytes";
     String input =
         String.join(
-            "\r\n", "a", longestLine, longestLine + "x", "b", longestLine.repeat(5), "c", longestLine.repeat(2));
+            "\r\n",
+            "a",
+            longestLine,
+            longestLine + "x",
+            "b",
+            longestLine.repeat(5),
+            "c",
+            longestLine.repeat(2));
     assertThat(readLines(input, limit, chunkBytes))
-        .containsExactly("1:a", "2:" + longestLine, "3" + problem, "4:b", "5" + problem, "6:c", "7" + problem);
+        .containsExactly(
+            "1:a", "2:" + longestLine, "3" + problem, "4:b", "5" + problem, "6:c", "7" + problem);
   }
 
   private static List<String> readLines(String text, int maxLineBytes, int chunkBytes)
@@ -46,7 +54,8 @@ class LineReaderTest {
     List<String> lines = new ArrayList<>();
     while (reader.readLine()) {
       String line = new String(reader.getBuffer(), reader.getOffset(), reader.getLength(), UTF_8);
-      lines.add(reader.getLineNumber() + ":" + Objects.requireNonNullElse(reader.findProblem(), line));
+      lines.add(
+          reader.getLineNumber() + ":" + Objects.requireNonNullElse(reader.findProblem(), line));
     }
     return lines;
   }

@@ -2,6 +2,7 @@ package io.tandemlog.cli.io;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.netty.buffer.ByteBufUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,7 +22,14 @@ class TerminalTextTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"c3a9,true", "f09f9880,true", "c080,false", "eda080,false", "f4908080,false", "e282,false"})
+  @CsvSource({
+    "c3a9,true",
+    "f09f9880,true",
+    "c080,false",
+    "eda080,false",
+    "f4908080,false",
+    "e282,false"
+  })
   void validatesUtf8Strictly(String hex, boolean isValid) {
     byte[] bytes = ByteBufUtil.decodeHexDump(hex);
     assertThat(TerminalText.isUtf8(bytes, 0, bytes.length)).isEqualTo(isValid);
