@@ -27,10 +27,10 @@ final class ClientContext {
   private List<Runnable> inbox = new ArrayList<>();
   private volatile @Nullable ErrorDetail closeReason;
 
-  ClientContext(EventLoop loop, Executor handlerExecutor) {
+  ClientContext(EventLoop loop, @Nullable Executor handlerExecutor) {
     this.loop = loop;
-    this.handlerExecutor = handlerExecutor;
     this.dispatcher = new HandlerDispatcher(loop, handlerExecutor);
+    this.handlerExecutor = dispatcher.executor;
   }
 
   /**
@@ -68,11 +68,11 @@ final class ClientContext {
   }
 
   <T> void complete(CompletableFuture<T> future, T value) {
-    dispatcher.execute(() -> future.complete(value));
+    dispatcher.submitCompletion(() -> future.complete(value));
   }
 
   void fail(CompletableFuture<?> future, TandemException error) {
-    dispatcher.execute(() -> future.completeExceptionally(error));
+    dispatcher.submitCompletion(() -> future.completeExceptionally(error));
   }
 
   /** Returns a delay that doubles with {@code failureCount} from 2 ms to 100 ms, less jitter. */

@@ -6,7 +6,8 @@ import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.Welcome;
 import io.tandemlog.protocol.Wire;
-import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Wires a client's state machines to its connection. Runs on the loop. */
@@ -18,7 +19,8 @@ final class ClientCore implements GatewayConnection.Listener {
   private final ClientContext context;
   private final long connectTimeoutNanos;
   private final Runnable onClosed;
-  private final ArrayDeque<CompletableFuture<Void>> connectWaiters = new ArrayDeque<>();
+  private final Map<Long, CompletableFuture<Void>> connectWaiters = new LinkedHashMap<>();
+  private long nextWaiterId;
 
   /** {@code onClosed} runs on the loop once the client no longer needs the loop. */
   ClientCore(
@@ -37,14 +39,13 @@ final class ClientCore implements GatewayConnection.Listener {
   }
 
   void addConnectWaiter(CompletableFuture<Void> future) {
-    connectWaiters.add(future);
+    long waiterId = nextWaiterId++;
+    connectWaiters.put(waiterId, future);
     completeConnectWaiters();
     context.loop.schedule(
         connectTimeoutNanos,
         () -> {
-          // All waiters have the same timeout, so they expire in order.
-          if (future.equals(connectWaiters.peek())) {
-            connectWaiters.remove();
+          if (connectWaiters.remove(waiterId) != null) {
             ErrorDetail cause = gateway.getLastError();
             String message = "not connected after " + connectTimeoutNanos / 1_000_000 + " ms: ";
             context.fail(
@@ -59,7 +60,7 @@ final class ClientCore implements GatewayConnection.Listener {
         reason,
         () -> {
           TandemException error = TandemException.ofFailure(reason);
-          connectWaiters.forEach(future -> context.fail(future, error));
+          connectWaiters.values().forEach(future -> context.fail(future, error));
           connectWaiters.clear();
           commits.close(reason);
           requests.close(reason);
@@ -118,7 +119,7 @@ final class ClientCore implements GatewayConnection.Listener {
 
   private void completeConnectWaiters() {
     if (gateway.isReady()) {
-      connectWaiters.forEach(future -> context.dispatcher.execute(() -> future.complete(null)));
+      connectWaiters.values().forEach(future -> context.dispatcher.submitCompletion(() -> future.complete(null)));
       connectWaiters.clear();
     }
   }

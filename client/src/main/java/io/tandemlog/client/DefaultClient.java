@@ -9,7 +9,6 @@ import io.tandemlog.protocol.transport.netty.NettyEventLoop;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
@@ -51,11 +50,7 @@ final class DefaultClient implements TandemClient {
     byte[] identity = new byte[ClientIds.IDENTITY_BYTES];
     (loop instanceof NettyEventLoop ? new SecureRandom() : loop.getRandom()).nextBytes(identity);
     clientId = ClientIds.deriveClientId(identity);
-    context =
-        new ClientContext(
-            loop,
-            Objects.requireNonNullElseGet(
-                settings.handlerExecutor, () -> HandlerDispatcher.SharedPool.INSTANCE));
+    context = new ClientContext(loop, settings.handlerExecutor);
     buffer = new SubmissionBuffer(context, settings.submissionBufferBytes);
     core = new ClientCore(context, settings, identity, buffer, this::releaseLoop);
     commits = new CommitSubmitter(clientId, context, buffer, core.commits);

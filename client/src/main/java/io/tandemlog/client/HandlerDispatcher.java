@@ -4,7 +4,6 @@ import io.tandemlog.protocol.transport.EventLoop;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -25,8 +24,13 @@ final class HandlerDispatcher implements Executor {
   private static final int MAX_BUSY_WORKERS = 4;
   private static final int MAX_WORKERS = 16_384;
 
+  /** Virtual threads do not start while handlers occupy all carriers, so the wait has a limit. */
+  private static final int MAX_CHECKS_WHILE_STARTING = 16;
+
   private final EventLoop loop;
-  private final Executor executor;
+  final Executor executor;
+  private final Executor overflowExecutor;
+  private final Queue<Runnable> completions = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicLong submittedCount = new AtomicLong();
   private final AtomicLong startedCount = new AtomicLong();
@@ -40,32 +44,33 @@ final class HandlerDispatcher implements Executor {
   private long submittedAtLastCheck;
   private long completedAtLastCheck;
   private int nextIncrement = 1;
+  private int checksWhileStarting;
   private boolean isFlushDeferred;
   private boolean isCheckScheduled;
   private @Nullable Runnable onDrained;
 
-  /** The default executor, which is created on first use. Its idle threads exit. */
-  static final class SharedPool {
-    static final Executor INSTANCE = Executors.newCachedThreadPool(SharedPool::createThread);
-
-    private SharedPool() {}
-
-    private static Thread createThread(Runnable task) {
-      Thread thread = new Thread(task, "tandem-handler");
-      thread.setDaemon(true);
-      return thread;
-    }
+  /** A null {@code executor} selects the shared {@link HandlerThreads}. */
+  HandlerDispatcher(EventLoop loop, @Nullable Executor executor) {
+    this.loop = loop;
+    this.executor = executor != null ? executor : HandlerThreads.POOL;
+    this.overflowExecutor = executor != null ? executor : HandlerThreads.OVERFLOW;
   }
 
-  HandlerDispatcher(EventLoop loop, Executor executor) {
-    this.loop = loop;
-    this.executor = executor;
+  /** Queues the completion of a future, ahead of the follows. Called on the loop. */
+  void submitCompletion(Runnable task) {
+    submittedCount.incrementAndGet();
+    completions.add(task);
+    deferFlush();
   }
 
   /** Queues {@code task}. Called on the loop. */
   @Override
   public void execute(Runnable task) {
     requeue(task);
+    deferFlush();
+  }
+
+  private void deferFlush() {
     if (!isFlushDeferred) {
       isFlushDeferred = true;
       loop.deferFlush(this::flush);
@@ -87,9 +92,9 @@ final class HandlerDispatcher implements Executor {
   void flush() {
     isFlushDeferred = false;
     if (responsiveWorkerCount.get() == 0) {
-      addWorkers(1);
+      addWorker();
     }
-    if (!tasks.isEmpty()) {
+    if (hasTasks()) {
       scheduleCheck();
     }
   }
@@ -106,18 +111,24 @@ final class HandlerDispatcher implements Executor {
   private void checkProgress() {
     isCheckScheduled = false;
     long overdueCount = submittedAtLastCheck - startedCount.get();
+    boolean isStartingWorkers = startingWorkerCount.get() > 0;
+    checksWhileStarting = isStartingWorkers ? checksWhileStarting + 1 : 0;
     if (overdueCount <= 0) {
       nextIncrement = 1;
-    } else if (startingWorkerCount.get() == 0) {
+    } else if (checksWhileStarting % MAX_CHECKS_WHILE_STARTING == 0) {
       if (2 * (completedCount.get() - completedAtLastCheck) < workerCount.get()) {
         responsiveWorkerCount = new AtomicInteger();
-        addWorkers((int) Math.min(nextIncrement, overdueCount));
-        nextIncrement = Math.min(2 * nextIncrement, MAX_WORKERS);
+        addWorker();
+        if (!isStartingWorkers) {
+          int extraCount = (int) Math.min(nextIncrement, overdueCount) - 1;
+          addWorkers(overflowExecutor, new AtomicInteger(), extraCount);
+          nextIncrement = Math.min(2 * nextIncrement, MAX_WORKERS);
+        }
       } else if (responsiveWorkerCount.get() < MAX_BUSY_WORKERS) {
-        addWorkers(1);
+        addWorker();
       }
     }
-    if (!tasks.isEmpty()) {
+    if (hasTasks()) {
       scheduleCheck();
     } else if (onDrained != null) {
       Runnable task = onDrained;
@@ -126,11 +137,24 @@ final class HandlerDispatcher implements Executor {
     }
   }
 
-  private void addWorkers(int requestedCount) {
+  private boolean hasTasks() {
+    return !completions.isEmpty() || !tasks.isEmpty();
+  }
+
+  private @Nullable Runnable pollTask() {
+    Runnable task = completions.poll();
+    return task != null ? task : tasks.poll();
+  }
+
+  private void addWorker() {
+    addWorkers(executor, responsiveWorkerCount, 1);
+  }
+
+  private void addWorkers(Executor target, AtomicInteger group, int requestedCount) {
     int count = Math.min(requestedCount, MAX_WORKERS - workerCount.get());
     if (count > 0) {
-      adjustCounts(responsiveWorkerCount, count);
-      startWorkers(responsiveWorkerCount, count);
+      adjustCounts(group, count);
+      startWorkers(target, group, count);
     }
   }
 
@@ -140,16 +164,16 @@ final class HandlerDispatcher implements Executor {
     group.addAndGet(startingCount);
   }
 
-  /** Starts one worker, which starts the others, so that the loop creates at most one thread. */
-  private void startWorkers(AtomicInteger group, int count) {
+  /** Starts one worker, which starts the others, so that the loop does not create them all. */
+  private void startWorkers(Executor target, AtomicInteger group, int count) {
     if (count == 0) {
       return;
     }
     try {
-      executor.execute(
+      target.execute(
           () -> {
-            startWorkers(group, count / 2);
-            startWorkers(group, count - 1 - count / 2);
+            startWorkers(target, group, count / 2);
+            startWorkers(target, group, count - 1 - count / 2);
             startingWorkerCount.decrementAndGet();
             runWorker(group);
           });
@@ -162,7 +186,7 @@ final class HandlerDispatcher implements Executor {
 
   private void runWorker(AtomicInteger group) {
     while (true) {
-      for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+      for (Runnable task = pollTask(); task != null; task = pollTask()) {
         startedCount.incrementAndGet();
         try {
           task.run();
@@ -173,7 +197,7 @@ final class HandlerDispatcher implements Executor {
       }
       // A flush that still counted this worker has queued its tasks before this second look.
       group.decrementAndGet();
-      if (tasks.isEmpty()) {
+      if (!hasTasks()) {
         workerCount.decrementAndGet();
         return;
       }

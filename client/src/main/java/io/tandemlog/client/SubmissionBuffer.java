@@ -40,7 +40,7 @@ final class SubmissionBuffer {
     if (usedBytes.addAndGet(-byteCount) < limitBytes && writable.get() != null) {
       CompletableFuture<Void> future = writable.getAndSet(null);
       if (future != null) {
-        context.dispatcher.execute(() -> future.complete(null));
+        context.dispatcher.submitCompletion(() -> future.complete(null));
       }
     }
   }

@@ -123,7 +123,7 @@ class ClientThreadingTest {
           cluster.commitHandler = commit -> commit.answerCommitted(commit.sequence());
           cluster.commits.forEach(cluster.commitHandler);
         });
-    assertThat(threadName.join()).isEqualTo("tandem-handler");
+    assertThat(threadName.join()).isNotEqualTo("tandem-client");
 
     List<CompletableFuture<CommitResult>> results = new ArrayList<>();
     for (int i = 0; i < 50_000; i++) {
