@@ -119,7 +119,9 @@ final class ClientCore implements GatewayConnection.Listener {
 
   private void completeConnectWaiters() {
     if (gateway.isReady()) {
-      connectWaiters.values().forEach(future -> context.dispatcher.submitCompletion(() -> future.complete(null)));
+      connectWaiters
+          .values()
+          .forEach(future -> context.dispatcher.submitCompletion(() -> future.complete(null)));
       connectWaiters.clear();
     }
   }
