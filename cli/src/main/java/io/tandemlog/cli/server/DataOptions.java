@@ -98,7 +98,8 @@ final class DataOptions {
         Ranges.selectLong(
             "--admission-limit", admissionBytes, defaults.admissionBytes(), 64 << 10, heapBytes),
         Ranges.selectInt("--cached-streams", cachedStreamCount, defaults.cachedStreamCount(), 1),
-        Ranges.selectInt("--recent-records", recentRecordCount, defaults.recentRecordCount(), 1));
+        Ranges.selectInt("--recent-records", recentRecordCount, defaults.recentRecordCount(), 1),
+        defaults.maintenanceInterval());
   }
 
   StorageSettings toStorageSettings(long heapBytes) {

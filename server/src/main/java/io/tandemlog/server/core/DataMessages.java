@@ -76,5 +76,8 @@ public final class DataMessages {
   /** To a gateway: {@code token:i64 follow_count stalled_count lowest_offset}. */
   public static final int FOLLOW_LAG_REPORT = 97;
 
+  /** To this node's cleaner; the body is empty. */
+  public static final int GARBAGE_NOTICE = 98;
+
   private DataMessages() {}
 }

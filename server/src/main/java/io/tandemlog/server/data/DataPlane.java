@@ -1,7 +1,12 @@
 package io.tandemlog.server.data;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tandemlog.protocol.Names;
 import io.tandemlog.protocol.transport.Connection;
+import io.tandemlog.server.cleaner.Cleaner;
+import io.tandemlog.server.cleaner.KeyExpiry;
+import io.tandemlog.server.cleaner.RecordRepair;
 import io.tandemlog.server.core.AdminService;
 import io.tandemlog.server.core.LoopContext;
 import io.tandemlog.server.core.NodeLoop;
@@ -12,6 +17,7 @@ import io.tandemlog.server.partition.Transaction;
 import io.tandemlog.server.relay.UpstreamRequests;
 import io.tandemlog.server.replication.StateMachine;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The partitions and the gateway of one loop. Every method is called on that loop. */
@@ -32,10 +38,21 @@ public final class DataPlane {
    * Returns the factory for the state machines of this loop's partitions.
    */
   public StateMachine.Factory start(LoopContext context) {
-    gateway.start(context, new UpstreamRequests(context));
-    partitions = new PartitionHost(context, loopCount, settings);
+    UpstreamRequests upstream = new UpstreamRequests(context);
+    gateway.start(context, upstream);
+    partitions =
+        new PartitionHost(context, loopCount, settings, new RecordRepair(context, upstream));
     partitions.start();
     return partitions;
+  }
+
+  /** Starts to free log space and to expire keys. Called on loop 0, once its replicas are open. */
+  public void startCleaner(Cleaner.LogOwner logOwner) {
+    LoopContext context = requireNonNull(partitions).context;
+    // The disk's reserve is a multiple of the node's memory, and so is the admission budget.
+    long maxCopyBytes = 4 * settings.admissionBytes();
+    new Cleaner(context, logOwner, settings.maintenanceInterval().toNanos(), maxCopyBytes).start();
+    new KeyExpiry(context, TimeUnit.MICROSECONDS.convert(settings.keyWindow())).start();
   }
 
   /** Takes over a client's connection after its HELLO was validated, and sends WELCOME. */

@@ -10,13 +10,15 @@ import java.time.Duration;
  * @param admissionBytes the budget for transactions that the node's gateway has in flight
  * @param cachedStreamCount how many streams without follows or changes stay in memory
  * @param recentRecordCount how many index entries stay in memory before a checkpoint is requested
+ * @param maintenanceInterval how often retention and the cleaner check for work
  */
 public record DataSettings(
     Duration retryWindow,
     Duration keyWindow,
     long admissionBytes,
     int cachedStreamCount,
-    int recentRecordCount) {
+    int recentRecordCount,
+    Duration maintenanceInterval) {
 
   /** Returns the defaults for a node whose maximum heap size is {@code heapBytes}. */
   public static DataSettings createDefault(long heapBytes) {
@@ -25,6 +27,7 @@ public record DataSettings(
         Duration.ofHours(24),
         Math.min(heapBytes / 16, 32 << 20),
         (int) Math.min(heapBytes / 1024, 4_000_000),
-        (int) Math.min(heapBytes / 256, 8_000_000));
+        (int) Math.min(heapBytes / 256, 8_000_000),
+        Duration.ofSeconds(2));
   }
 }

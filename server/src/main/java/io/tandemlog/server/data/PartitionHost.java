@@ -1,6 +1,7 @@
 package io.tandemlog.server.data;
 
 import io.netty.buffer.ByteBuf;
+import io.tandemlog.server.cleaner.RecordRepair;
 import io.tandemlog.server.core.ClusterView;
 import io.tandemlog.server.core.DataMessages;
 import io.tandemlog.server.core.Lane;
@@ -54,8 +55,10 @@ final class PartitionHost
   private final Int2ObjectLinkedOpenHashMap<PartitionMachine> machines =
       new Int2ObjectLinkedOpenHashMap<>();
   private final FetchServer fetches;
+  private final RecordRepair repair;
 
-  PartitionHost(LoopContext context, int loopCount, DataSettings settings) {
+  PartitionHost(LoopContext context, int loopCount, DataSettings settings, RecordRepair repair) {
+    this.repair = repair;
     this.context = context;
     this.settings = settings;
     this.loopCount = loopCount;
@@ -64,7 +67,8 @@ final class PartitionHost
             TimeUnit.MICROSECONDS.convert(settings.retryWindow()),
             TimeUnit.MICROSECONDS.convert(settings.keyWindow()),
             (int) Math.min(256 << 10, settings.admissionBytes() / 16),
-            settings.admissionBytes());
+            settings.admissionBytes(),
+            settings.maintenanceInterval().toNanos());
     fetches = new FetchServer(context, this::onDamagedRecord);
   }
 
@@ -171,6 +175,9 @@ final class PartitionHost
   }
 
   private void onDamagedRecord(int partitionId, StreamName name, long offset) {
-    context.counters().increment("record.damaged");
+    PartitionMachine machine = machines.get(partitionId);
+    if (machine != null) {
+      repair.repair(machine.replica, name, offset);
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.tandemlog.server.data;
 
+import io.tandemlog.server.cleaner.Cleaner;
 import io.tandemlog.server.leader.PartitionLeader;
 import io.tandemlog.server.partition.EntryApplier;
 import io.tandemlog.server.partition.PartitionCheckpoint;
@@ -69,7 +70,7 @@ final class PartitionMachine implements StateMachine {
   @Override
   public Checkpoint startCheckpoint() {
     isCheckpointRequested = false;
-    return new PartitionCheckpoint(state);
+    return new PartitionCheckpoint(state, () -> Cleaner.reportGarbage(host.context));
   }
 
   @Override

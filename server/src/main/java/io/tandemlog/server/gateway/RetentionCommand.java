@@ -23,7 +23,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 final class RetentionCommand {
   private static final Set<String> FIELDS =
-      Set.of("prefix", "max_age_s", "max_bytes", "max_stream_bytes");
+      Set.of("prefix", "remove", "max_age_s", "max_bytes", "max_stream_bytes");
 
   private RetentionCommand() {}
 
@@ -73,6 +73,9 @@ final class RetentionCommand {
     String prefix = arguments.path("prefix").asString();
     if (!prefix.isEmpty()) {
       InvalidRequestException.throwIfPresent(Names.checkName("prefix", prefix.getBytes(UTF_8)));
+    }
+    if (arguments.path("remove").asBoolean(false)) {
+      return RetentionRule.createRemoval(prefix);
     }
     return new RetentionRule(
         prefix,

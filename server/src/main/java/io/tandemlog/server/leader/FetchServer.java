@@ -38,7 +38,7 @@ public final class FetchServer {
   private int jobCount;
   private boolean isStartScheduled;
 
-  /** Learns of records whose bytes in this node's log fail their checksum. */
+  /** Learns of records that this node's log has damaged or lost. */
   public interface DamageListener {
     void onDamagedRecord(int partitionId, StreamName name, long offset);
   }
@@ -190,10 +190,8 @@ public final class FetchServer {
       int startIndex = records.writerIndex();
       int length = chunk.getLength(offset);
       writeRecordHeader(records, chunk, offset);
-      boolean isStored = context.log().read(chunk.getPosition(offset), length, records);
-      fetch.isDamaged =
-          isStored && !StoredRecord.isIntact(records, records.writerIndex() - length, length);
-      if (!isStored || fetch.isDamaged) {
+      if (!StoredRecord.read(context.log(), chunk.getPosition(offset), length, records)) {
+        fetch.isDamaged = true;
         records.writerIndex(startIndex);
         return false;
       }

@@ -12,6 +12,7 @@ import io.tandemlog.server.partition.PartitionState;
 import io.tandemlog.server.partition.Stream;
 import io.tandemlog.server.partition.Transaction;
 import io.tandemlog.server.replication.Replica;
+import io.tandemlog.server.retention.RetentionEnforcer;
 import io.tandemlog.server.stream.StreamName;
 import io.tandemlog.server.transaction.CommitDriver;
 import io.tandemlog.server.transaction.EntryWriter;
@@ -28,6 +29,7 @@ public final class PartitionLeader implements PartitionObserver {
   private final LivePublisher publisher;
   private final StreamBarriers barriers;
   private final StreamRequests requests;
+  private final RetentionEnforcer retention;
 
   public PartitionLeader(
       LoopContext context, Replica replica, PartitionState state, LeaderSettings settings) {
@@ -39,11 +41,13 @@ public final class PartitionLeader implements PartitionObserver {
     publisher = new LivePublisher(context, state);
     barriers = new StreamBarriers(state, context.counters());
     requests = new StreamRequests(context, replica, state, entries, barriers);
+    retention = new RetentionEnforcer(context, state, entries, settings.maintenanceIntervalNanos());
   }
 
   public void start() {
     state.setObserver(this);
     commits.start();
+    retention.start();
   }
 
   public void close() {
@@ -52,6 +56,7 @@ public final class PartitionLeader implements PartitionObserver {
     entries.close();
     publisher.close();
     barriers.close();
+    retention.close();
   }
 
   public EntryWriter getEntries() {

@@ -11,6 +11,11 @@ import io.tandemlog.protocol.Wire;
  */
 public record RetentionRule(String prefix, long maxAgeMicros, long maxBytes, long maxStreamBytes)
     implements Operation {
+  /** Returns the operation that removes the rule for {@code prefix}. */
+  public static RetentionRule createRemoval(String prefix) {
+    return new RetentionRule(prefix, -1, 0, 0);
+  }
+
   public static RetentionRule read(ByteBuf input) {
     return new RetentionRule(
         Wire.readString(input), input.readLong(), input.readLong(), input.readLong());
@@ -25,6 +30,10 @@ public record RetentionRule(String prefix, long maxAgeMicros, long maxBytes, lon
   public void write(ByteBuf output, long baseMicros) {
     Wire.writeString(output, prefix);
     output.writeLong(maxAgeMicros).writeLong(maxBytes).writeLong(maxStreamBytes);
+  }
+
+  public boolean isRemoval() {
+    return maxAgeMicros < 0;
   }
 
   public boolean hasLimit() {

@@ -22,13 +22,20 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
   private final byte[] encodedState;
   private final RecentIndex index;
   private final RecentKeys keys;
+  private final Runnable onStored;
   private final List<PayloadLocation> payloads = new ArrayList<>();
   private final List<ChangedStream> changedStreams = new ArrayList<>();
 
   private record ChangedStream(StreamName name, StreamState state, long lastEntry) {}
 
-  /** Captures the state on the loop, in time proportional to the changed streams. */
-  public PartitionCheckpoint(PartitionState state) {
+  /**
+   * Captures the state on the loop, in time proportional to the changed streams.
+   *
+   * @param onTrimsStored runs once the checkpoint is written, if it has trims
+   */
+  public PartitionCheckpoint(PartitionState state, Runnable onTrimsStored) {
+    onStored = state.hasUnstoredTrims ? onTrimsStored : () -> {};
+    state.hasUnstoredTrims = false;
     this.state = state;
     encodedState = StateCodec.encode(state);
     index = state.recentIndex.createView();
@@ -63,7 +70,7 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
       long nextOffset = stream.state.nextOffset();
       IndexChunk chunk =
           index.find(stream.lastEntry, nextOffset, stream.state.firstOffset(), nextOffset);
-      chunk.store(batch, partitionId, stream.name, chunk.getFirstOffset(), scratch);
+      chunk.store(batch, partitionId, stream.name, scratch);
     }
     keys.store(batch, partitionId);
   }
@@ -73,5 +80,7 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
     state.recentIndex.discard(index);
     state.oldestUnstoredKeys = state.recentKeys;
     state.streams.finishCheckpoint();
+    state.checkpointCount++;
+    onStored.run();
   }
 }

@@ -48,6 +48,9 @@ public final class PartitionState {
   /** A sum over all published records, by which replicas can be compared. */
   long historyHash;
 
+  boolean hasUnstoredTrims;
+  long checkpointCount;
+
   private final ArrayDeque<Transaction> releasedSuccessors = new ArrayDeque<>();
   private PartitionObserver observer = PartitionObserver.NONE;
   private long publishedCount;
@@ -71,6 +74,10 @@ public final class PartitionState {
 
   public long getClock() {
     return clock;
+  }
+
+  public long getCheckpointCount() {
+    return checkpointCount;
   }
 
   public long getPublishedCount() {
@@ -121,6 +128,7 @@ public final class PartitionState {
             transactions.advanceHorizon(advance.horizonMicros());
         case Operation.Trim trim -> trimStream(resolved.next(), trim.firstOffset());
         case Operation.Delete _ -> sealStream(resolved.next());
+        case RetentionRule rule when rule.isRemoval() -> retentionRules.remove(rule.prefix());
         case RetentionRule rule -> retentionRules.put(rule.prefix(), rule);
       }
     }
@@ -392,6 +400,7 @@ public final class PartitionState {
     long newFirstOffset = Math.min(firstOffset, stream.nextOffset);
     if (newFirstOffset > stream.firstOffset) {
       stream.firstOffset = newFirstOffset;
+      hasUnstoredTrims = true;
       streams.markDirty(stream);
     }
   }

@@ -67,6 +67,12 @@ public final class UpstreamRequests {
     markReady(route);
   }
 
+  /** Sends a request to one replica first. If it is repeated, it goes to the leader. */
+  public void submitTo(int nodeId, UpstreamRequest request) {
+    request.token = nextToken++;
+    send(routes.computeIfAbsent(request.partitionId, Route::new), nodeId, request);
+  }
+
   /** Forgets a submitted request, if it is unanswered. */
   public void cancel(UpstreamRequest request) {
     remove(request.partitionId, request.token);
@@ -154,18 +160,20 @@ public final class UpstreamRequests {
 
   /** Returns whether all were sent. */
   private boolean sendRequests(Route route, int nodeId, int quota) {
-    Messenger messenger = context.messenger();
     for (int i = 0; i < quota && !route.unsent.isEmpty(); i++) {
-      if (messenger.isCongested(nodeId, Lane.DELIVERY)) {
+      if (context.messenger().isCongested(nodeId, Lane.DELIVERY)) {
         return false;
       }
-      UpstreamRequest request = route.unsent.removeFirst();
-      route.sent.put(request.token, request);
-      ByteBuf output =
-          messenger.begin(nodeId, Lane.DELIVERY, request.messageType, route.partitionId);
-      request.writeBody(output.writeByte(context.loop().getIndex()).writeLong(request.token));
-      messenger.end();
+      send(route, nodeId, route.unsent.removeFirst());
     }
     return route.unsent.isEmpty();
+  }
+
+  private void send(Route route, int nodeId, UpstreamRequest request) {
+    route.sent.put(request.token, request);
+    Messenger messenger = context.messenger();
+    ByteBuf output = messenger.begin(nodeId, Lane.DELIVERY, request.messageType, route.partitionId);
+    request.writeBody(output.writeByte(context.loop().getIndex()).writeLong(request.token));
+    messenger.end();
   }
 }

@@ -107,8 +107,7 @@ public final class PartitionExporter implements StateMachine.SnapshotExporter {
     do {
       int length = chunk.getLength(offset);
       Wire.writeVarint(output.writeLong(chunk.getTimestamp(offset)), length);
-      readRange(chunk.getPosition(offset), length, output);
-      if (!StoredRecord.isIntact(output, output.writerIndex() - length, length)) {
+      if (!StoredRecord.read(log, chunk.getPosition(offset), length, output)) {
         damageListener.onDamagedRecord(partitionId, name, offset);
         throw new CorruptionException(
             "offset " + offset + " of stream \"" + name + "\" is damaged");
@@ -123,19 +122,11 @@ public final class PartitionExporter implements StateMachine.SnapshotExporter {
     Wire.writeVarint(output.writeByte(PAYLOAD_ITEM), payload.ordinal());
     Wire.writeVarint(output, payload.length());
     int startIndex = output.writerIndex();
-    if (payload.length() > 0) {
-      readRange(payload.position(), payload.length(), output);
-    }
-    if (!StoredRecord.areIntact(output.slice(startIndex, payload.length()))) {
+    if (payload.length() > 0
+        && !(log.read(payload.position(), payload.length(), output)
+            && StoredRecord.areIntact(output.slice(startIndex, payload.length())))) {
       throw new CorruptionException(
           "the payload at position " + payload.position() + " is damaged");
-    }
-  }
-
-  private void readRange(long position, int length, ByteBuf output) {
-    if (!log.read(position, length, output)) {
-      throw new CorruptionException(
-          "position " + position + " of partition " + partitionId + " is released");
     }
   }
 }

@@ -38,7 +38,7 @@ public final class PartitionImporter implements StateMachine.SnapshotImporter {
         case PartitionExporter.RECORDS_ITEM -> {
           StreamName name = StreamName.read(input);
           IndexChunk records = readRecords(input, chunkPosition);
-          records.store(batch, partitionId, name, records.getFirstOffset(), scratch);
+          records.store(batch, partitionId, name, scratch);
         }
         case PartitionExporter.PAYLOAD_ITEM -> {
           long ordinal = Wire.readVarint(input);

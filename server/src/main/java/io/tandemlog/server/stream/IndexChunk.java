@@ -34,14 +34,9 @@ public final class IndexChunk {
     return chunk;
   }
 
-  /** Stores the records from {@code fromOffset} on, using {@code scratch} as the work space. */
-  public void store(
-      KeyValueStore.Batch batch,
-      int partitionId,
-      StreamName name,
-      long fromOffset,
-      ByteBuf scratch) {
-    for (long start = fromOffset; start < getEndOffset(); start += MAX_STORED_RECORDS) {
+  /** Stores the entries, using {@code scratch} as the work space. */
+  public void store(KeyValueStore.Batch batch, int partitionId, StreamName name, ByteBuf scratch) {
+    for (long start = firstOffset; start < getEndOffset(); start += MAX_STORED_RECORDS) {
       long end = Math.min(start + MAX_STORED_RECORDS, getEndOffset());
       Wire.writeVarint(scratch.clear(), end - start);
       for (long offset = start; offset < end; offset++) {

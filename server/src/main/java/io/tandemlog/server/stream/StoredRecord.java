@@ -3,6 +3,7 @@ package io.tandemlog.server.stream;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.storage.SharedLog;
 import java.util.zip.CRC32C;
 
 /**
@@ -34,6 +35,12 @@ public final class StoredRecord {
     output.writeBytes(input, length);
     output.setInt(
         startIndex, computeChecksum(output, startIndex, output.writerIndex() - startIndex));
+  }
+
+  /** Appends a record from the log, and returns whether it is there and intact. Blocks. */
+  public static boolean read(SharedLog log, long position, int length, ByteBuf output) {
+    return log.read(position, length, output)
+        && isIntact(output, output.writerIndex() - length, length);
   }
 
   public static boolean isIntact(ByteBuf buffer, int index, int length) {

@@ -7,4 +7,8 @@ package io.tandemlog.server.transaction;
  * @param maxQueuedBytes the backlog above which a leader refuses transactions
  */
 public record LeaderSettings(
-    long retryWindowMicros, long keyWindowMicros, int targetEntryBytes, long maxQueuedBytes) {}
+    long retryWindowMicros,
+    long keyWindowMicros,
+    int targetEntryBytes,
+    long maxQueuedBytes,
+    long maintenanceIntervalNanos) {}

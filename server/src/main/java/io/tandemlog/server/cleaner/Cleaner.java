@@ -1,0 +1,96 @@
+package io.tandemlog.server.cleaner;
+
+import io.tandemlog.server.core.DataMessages;
+import io.tandemlog.server.core.Lane;
+import io.tandemlog.server.core.LoopContext;
+import io.tandemlog.server.core.Messenger;
+import io.tandemlog.server.core.Targets;
+
+/**
+ * Decides when a node frees log space: after a checkpoint has stored trims, and while its disk is
+ * nearly full. Without either it does nothing, so by default no byte of the log is deleted.
+ */
+public final class Cleaner {
+  /** A pause in proportion to a run's work keeps its share of one core at a few percent. */
+  private static final long PAUSE_NANOS_PER_CHUNK = 10_000;
+
+  private final LoopContext context;
+  private final LogOwner logOwner;
+  private final long intervalNanos;
+  private final long maxCopyBytes;
+
+  /** Space below this position may be free. Runs repeat until recovery no longer needs it. */
+  private long garbageEndPosition;
+
+  private long surveyedPosition;
+  private boolean hasNewGarbage;
+
+  /** The user of the log's recent part. */
+  public interface LogOwner {
+    /** Returns the position below which nothing but the index refers to the log. Thread-safe. */
+    long getLowestNeededPosition();
+
+    /** Starts a checkpoint of every group, which raises that position. */
+    void checkpointNode(Runnable onDurable);
+  }
+
+  /** {@code maxCopyBytes} bounds what one run moves, and must fit the disk's reserve. */
+  public Cleaner(LoopContext context, LogOwner logOwner, long intervalNanos, long maxCopyBytes) {
+    this.context = context;
+    this.logOwner = logOwner;
+    this.intervalNanos = intervalNanos;
+    this.maxCopyBytes = maxCopyBytes;
+  }
+
+  /** Starts on loop 0. */
+  public void start() {
+    context.messenger().register(DataMessages.GARBAGE_NOTICE, (_, _, _) -> noteGarbage());
+    if (context.log().getStartPosition() > 0) {
+      noteGarbage(); // The process may have stopped between a trim and its cleaning.
+    }
+    scheduleCheck(0);
+  }
+
+  /** Tells this node's cleaner, from any loop, that records in the store have become garbage. */
+  public static void reportGarbage(LoopContext context) {
+    Messenger messenger = context.messenger();
+    messenger.begin(
+        context.cluster().getLocalNodeId(),
+        Lane.BULK,
+        DataMessages.GARBAGE_NOTICE,
+        Targets.CONTROL_LOOP);
+    messenger.end();
+  }
+
+  private void noteGarbage() {
+    hasNewGarbage = true;
+    garbageEndPosition = context.log().getEndPosition();
+  }
+
+  private void scheduleCheck(long pauseNanos) {
+    context.loop().schedule(intervalNanos + pauseNanos, this::runIfDue);
+  }
+
+  private void runIfDue() {
+    if (context.log().isNearlyFull()) {
+      logOwner.checkpointNode(this::run);
+    } else if (hasNewGarbage
+        || (surveyedPosition < garbageEndPosition
+            && logOwner.getLowestNeededPosition() > surveyedPosition)) {
+      run();
+    } else {
+      scheduleCheck(0);
+    }
+  }
+
+  private void run() {
+    hasNewGarbage = false;
+    surveyedPosition = logOwner.getLowestNeededPosition();
+    CleanerRun.Listener listener =
+        (chunkCount, hasMoreToFree) -> {
+          hasNewGarbage |= hasMoreToFree;
+          scheduleCheck(hasMoreToFree ? 0 : chunkCount * PAUSE_NANOS_PER_CHUNK);
+        };
+    new CleanerRun(context, logOwner::getLowestNeededPosition, maxCopyBytes, listener).start();
+  }
+}
