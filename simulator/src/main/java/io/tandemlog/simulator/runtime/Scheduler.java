@@ -16,6 +16,7 @@ public final class Scheduler {
 
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final SplittableRandom random;
+  String activeHostName = "";
   private long nowNanos;
   private long nextSequence;
   private long eventCount;
@@ -100,6 +101,15 @@ public final class Scheduler {
 
   public void setTraceOutput(Consumer<String> traceOutput) {
     this.traceOutput = traceOutput;
+  }
+
+  public boolean isTracing() {
+    return traceOutput != null;
+  }
+
+  /** Returns the host whose process ran a task last, to label the lines that it logs. */
+  public String getActiveHostName() {
+    return activeHostName;
   }
 
   /** Writes a line to the trace output, if there is one. Tracing never changes the run. */

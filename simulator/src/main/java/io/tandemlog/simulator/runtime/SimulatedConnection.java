@@ -137,6 +137,10 @@ final class SimulatedConnection implements Connection {
     return peer.getHost();
   }
 
+  boolean isPeerOpen() {
+    return !peer.isClosed;
+  }
+
   boolean isBetween(SimulatedHost first, SimulatedHost second) {
     return (getHost() == first && getRemoteHost() == second)
         || (getHost() == second && getRemoteHost() == first);

@@ -92,10 +92,10 @@ public final class SimulatedNetwork {
     }
   }
 
-  /** Returns the remote host of each socket that is open on {@code host}. */
+  /** Returns the remote host of each connection of {@code host} that is open at both ends. */
   public List<SimulatedHost> getConnectedHosts(SimulatedHost host) {
     return openConnections.stream()
-        .filter(connection -> connection.getHost() == host)
+        .filter(connection -> connection.getHost().equals(host) && connection.isPeerOpen())
         .map(SimulatedConnection::getRemoteHost)
         .toList();
   }

@@ -24,6 +24,7 @@ public final class SimulatedProcess {
   private List<Runnable> pausedTasks = new ArrayList<>();
   private List<Runnable> blockedJobs = new ArrayList<>();
   private Predicate<RuntimeException> failureHandler = _ -> false;
+  private Runnable taskListener = () -> {};
   private long workDelayNanos = 300 * Scheduler.MICROSECOND;
   private long wakeDelayNanos = 50 * Scheduler.MICROSECOND;
   private boolean isAlive = true;
@@ -122,6 +123,11 @@ public final class SimulatedProcess {
     this.failureHandler = failureHandler;
   }
 
+  /** Sets what runs after each loop iteration and each job. */
+  public void setTaskListener(Runnable taskListener) {
+    this.taskListener = taskListener;
+  }
+
   /** Runs {@code task} on a thread of this process: late if it is paused, never if it has ended. */
   public void schedule(long delayNanos, Runnable task) {
     scheduler.schedule(delayNanos, () -> runTask(task));
@@ -188,7 +194,9 @@ public final class SimulatedProcess {
       return;
     }
     try {
+      scheduler.activeHostName = host.getName();
       task.run();
+      taskListener.run();
     } catch (RuntimeException e) {
       if (!failureHandler.test(e)) {
         throw new ProcessFailedException(host.getName(), scheduler.getNanos(), e);

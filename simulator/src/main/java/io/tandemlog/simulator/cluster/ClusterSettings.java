@@ -1,0 +1,135 @@
+package io.tandemlog.simulator.cluster;
+
+import static io.tandemlog.simulator.runtime.Scheduler.MICROSECOND;
+
+import io.tandemlog.server.data.DataSettings;
+import io.tandemlog.server.node.NodeSettings;
+import io.tandemlog.server.replication.ReplicationSettings;
+import io.tandemlog.server.session.SessionSettings;
+import io.tandemlog.server.session.SharedSecret;
+import io.tandemlog.simulator.runtime.NetworkSettings;
+import io.tandemlog.storage.StorageSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * The shape of a simulated cluster, and the settings of its nodes.
+ *
+ * @param zoneCount how many zones the nodes are spread over; 0 for none
+ * @param syncDelayNanos the typical duration of a group commit
+ * @param wakeDelayNanos the typical delay before a loop with input iterates
+ */
+public record ClusterSettings(
+    int nodeCount,
+    int replicaCount,
+    int partitionCount,
+    int loopCount,
+    int zoneCount,
+    long syncDelayNanos,
+    long wakeDelayNanos,
+    NetworkSettings network,
+    StorageSettings storage,
+    SessionSettings sessions,
+    ReplicationSettings replication,
+    DataSettings data) {
+  static final long HEAP_BYTES = 256 << 20;
+
+  /** Returns production settings, apart from a small log buffer and small segments. */
+  public static ClusterSettings createDefault(int nodeCount, int partitionCount) {
+    return new ClusterSettings(
+        nodeCount,
+        Math.min(3, nodeCount),
+        partitionCount,
+        2,
+        0,
+        500 * MICROSECOND,
+        50 * MICROSECOND,
+        NetworkSettings.createDefault(),
+        StorageSettings.forSimulation(),
+        SessionSettings.createDefault(),
+        ReplicationSettings.createDefault(HEAP_BYTES),
+        DataSettings.createDefault(HEAP_BYTES));
+  }
+
+  /** Returns settings in which each limit is, independently, either normal or easy to reach. */
+  public static ClusterSettings createRandom(RandomGenerator random) {
+    int sizeClass = random.nextInt(200);
+    int nodeCount =
+        sizeClass == 0
+            ? random.nextInt(16, 51)
+            : sizeClass < 5 ? random.nextInt(8, 16) : sizeClass < 80 ? 3 : random.nextInt(4, 8);
+    return new ClusterSettings(
+        nodeCount,
+        nodeCount >= 5 && random.nextInt(3) == 0 ? 5 : 3,
+        random.nextInt(1, nodeCount > 7 ? nodeCount : 7),
+        random.nextInt(1, 4),
+        random.nextInt(4) == 0 ? 3 : 0,
+        100 * MICROSECOND << random.nextInt(8),
+        10 * MICROSECOND << random.nextInt(7),
+        NetworkSettings.createRandom(random),
+        StorageSettings.forSimulation().withSizes(256 << 10, 16 << 10 << random.nextInt(4)),
+        createRandomSessionSettings(random),
+        random.nextInt(4) == 0
+            ? ReplicationSettings.createDefault(HEAP_BYTES)
+            : ReplicationSettings.createTiny(),
+        createRandomDataSettings(random));
+  }
+
+  public ClusterSettings withData(DataSettings newData) {
+    return withStateMachines(replication, newData);
+  }
+
+  public ClusterSettings withReplication(ReplicationSettings newReplication) {
+    return withStateMachines(newReplication, data);
+  }
+
+  NodeSettings createNodeSettings(int nodeIndex, String address, List<String> joinAddresses) {
+    String zone = zoneCount == 0 ? "" : "zone-" + nodeIndex % zoneCount;
+    return new NodeSettings(address, joinAddresses, zone, SharedSecret.NONE, sessions, data);
+  }
+
+  private ClusterSettings withStateMachines(
+      ReplicationSettings newReplication, DataSettings newData) {
+    return new ClusterSettings(
+        nodeCount,
+        replicaCount,
+        partitionCount,
+        loopCount,
+        zoneCount,
+        syncDelayNanos,
+        wakeDelayNanos,
+        network,
+        storage,
+        sessions,
+        newReplication,
+        newData);
+  }
+
+  private static SessionSettings createRandomSessionSettings(RandomGenerator random) {
+    SessionSettings defaults = SessionSettings.createDefault();
+    boolean isTiny = random.nextBoolean();
+    return new SessionSettings(
+        defaults.handshakeTimeout(),
+        defaults.keepaliveInterval(),
+        defaults.silenceTimeout(),
+        random.nextBoolean() ? defaults.maxHold() : Duration.ZERO,
+        random.nextBoolean() ? defaults.packetsPerSecond() : 300,
+        isTiny ? 256 << 10 : defaults.laneWindowBytes(),
+        isTiny ? 2 << 10 << random.nextInt(5) : defaults.softLimitBytes(),
+        isTiny ? 4 << 20 : defaults.hardLimitBytes(),
+        defaults.maxConnectionCount(),
+        defaults.isRelayEnabled());
+  }
+
+  private static DataSettings createRandomDataSettings(RandomGenerator random) {
+    DataSettings defaults = DataSettings.createDefault(HEAP_BYTES);
+    boolean isRetryWindowShort = random.nextInt(3) == 0;
+    return new DataSettings(
+        isRetryWindowShort ? Duration.ofSeconds(random.nextInt(2, 6)) : defaults.retryWindow(),
+        isRetryWindowShort && random.nextBoolean() ? Duration.ofSeconds(6) : defaults.keyWindow(),
+        random.nextInt(4) == 0 ? 32 << 10 << random.nextInt(4) : defaults.admissionBytes(),
+        random.nextBoolean() ? random.nextInt(1, 8) : defaults.cachedStreamCount(),
+        random.nextBoolean() ? 8 << random.nextInt(5) : defaults.recentRecordCount());
+  }
+}

@@ -1,0 +1,106 @@
+package io.tandemlog.simulator.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tandemlog.server.core.Targets;
+import io.tandemlog.server.data.DataPlane;
+import io.tandemlog.server.replication.ReplicaStatus;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The replicas of all serving nodes at one instant, read directly and not through the network. */
+public final class ReplicaCensus {
+  private final ClusterSettings settings;
+  private final Map<Integer, List<Member>> membersByGroup = new TreeMap<>();
+
+  public ReplicaCensus(SimulatedCluster cluster) {
+    settings = cluster.getSettings();
+    membersByGroup.put(Targets.CONTROLLER_GROUP, new ArrayList<>());
+    for (int i = 0; i < settings.partitionCount(); i++) {
+      membersByGroup.put(i, new ArrayList<>());
+    }
+    for (SimulatedNode node : cluster.getNodes()) {
+      for (ReplicaStatus status : node.getReplicaStatuses()) {
+        getMembers(status.groupId()).add(new Member(node, node.getNode().getNodeId(), status));
+      }
+    }
+  }
+
+  /** Describes a group that lacks a leader or a full set of caught-up voters, or returns null. */
+  public @Nullable String findReplicationProblem() {
+    for (int groupId : membersByGroup.keySet()) {
+      int voterCount =
+          groupId == Targets.CONTROLLER_GROUP
+              ? Math.min(3, settings.nodeCount())
+              : settings.replicaCount();
+      Member leader = findLeaderMember(groupId);
+      if (leader == null
+          || !leader.status.isConfigurationCommitted()
+          || !leader.status.configuration().learners().isEmpty()
+          || leader.status.configuration().voters().size() < voterCount
+          || getVoters(leader).size() < leader.status.configuration().voters().size()
+          || !getVoters(leader).stream().allMatch(voter -> voter.status.isCaughtUp())
+          || !leader.status.followers().stream().allMatch(ReplicaStatus.Follower::isCaughtUp)) {
+        return "full replication of group " + groupId + ": " + getMembers(groupId);
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Describes why the partition is not quiescent, or returns null if it is.
+   *
+   * @throws IllegalStateException if replicas differ at one applied index
+   */
+  public @Nullable String findQuiescenceProblem(int partitionId) {
+    Member leader = findLeaderMember(partitionId);
+    if (leader == null) {
+      return "a leader of partition " + partitionId + ": " + getMembers(partitionId);
+    }
+    long expectedHash = leader.node.getDataPlane(partitionId).computeStateHash(partitionId);
+    for (Member voter : getVoters(leader)) {
+      DataPlane dataPlane = voter.node.getDataPlane(partitionId);
+      if (voter.status.appliedIndex() != leader.status.appliedIndex()) {
+        return "equal applied indexes: " + getMembers(partitionId);
+      } else if (dataPlane.computeStateHash(partitionId) != expectedHash) {
+        throw new IllegalStateException("state hashes differ: " + leader + " and " + voter);
+      } else if (dataPlane.getUnfinishedCount(partitionId) > 0) {
+        return dataPlane.getUnfinishedCount(partitionId) + " transactions to finish: " + voter;
+      }
+    }
+    return null;
+  }
+
+  @Nullable SimulatedNode findLeader(int groupId) {
+    Member leader = findLeaderMember(groupId);
+    return leader == null ? null : leader.node;
+  }
+
+  private @Nullable Member findLeaderMember(int groupId) {
+    return getMembers(groupId).stream()
+        .filter(member -> member.status.isActiveLeader())
+        .max(Comparator.comparingLong(member -> member.status.term()))
+        .orElse(null);
+  }
+
+  private List<Member> getVoters(Member leader) {
+    return getMembers(leader.status.groupId()).stream()
+        .filter(member -> leader.status.configuration().isVoter(member.nodeId))
+        .toList();
+  }
+
+  private List<Member> getMembers(int groupId) {
+    return requireNonNull(membersByGroup.get(groupId), () -> "unknown groupId " + groupId);
+  }
+
+  private record Member(SimulatedNode node, int nodeId, ReplicaStatus status) {
+    @Override
+    public String toString() {
+      return "\n  " + node + " (id " + nodeId + ") " + status;
+    }
+  }
+}

@@ -1,0 +1,196 @@
+package io.tandemlog.simulator.cluster;
+
+import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+
+import io.tandemlog.client.ClientBuilder;
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.TandemException;
+import io.tandemlog.server.node.NodeSettings;
+import io.tandemlog.simulator.runtime.Scheduler;
+import io.tandemlog.simulator.runtime.SimulatedHost;
+import io.tandemlog.simulator.runtime.SimulatedNetwork;
+import io.tandemlog.simulator.runtime.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A whole cluster and its clients in one thread. Time passes only in the methods that wait. */
+public final class SimulatedCluster {
+  /** How long the methods that wait do so before they throw. */
+  public static final long TIMEOUT_NANOS = 90 * SECOND;
+
+  private static final int MAX_JOIN_ADDRESSES = 3;
+  private static final long POLL_INTERVAL_NANOS = 20 * MILLISECOND;
+
+  private final Scheduler scheduler;
+  private final ClusterSettings settings;
+  private final SimulatedNetwork network;
+  private final List<SimulatedNode> nodes = new ArrayList<>();
+  private final List<SimulatedNode> retiredNodes = new ArrayList<>();
+  private int clientCount;
+
+  /** Creates the hosts, without starting anything. */
+  public SimulatedCluster(Scheduler scheduler, ClusterSettings settings) {
+    this.scheduler = scheduler;
+    this.settings = settings;
+    network = new SimulatedNetwork(scheduler, settings.network());
+    for (int i = 0; i < settings.nodeCount(); i++) {
+      addNode();
+    }
+  }
+
+  /** Returns a cluster that is started, initialized and fully replicated. */
+  public static SimulatedCluster start(long seed, ClusterSettings settings) {
+    SimulatedCluster cluster = new SimulatedCluster(new Scheduler(seed), settings);
+    cluster.initialize();
+    cluster.waitUntilReplicated();
+    return cluster;
+  }
+
+  /** Starts every node, and forms the cluster. */
+  public void initialize() {
+    nodes.forEach(SimulatedNode::start);
+    SimulatedClient administrator =
+        addClient(builder -> builder.servers(getNode(0).getAddress()).pinGateway(true));
+    String arguments =
+        "{\"partitions\":%d,\"replicas\":%d,\"expected_nodes\":%d}"
+            .formatted(settings.partitionCount(), settings.replicaCount(), nodes.size());
+    waitFor(administrator.client().admin("init", arguments));
+    administrator.client().close();
+  }
+
+  /** Adds a host with an empty disk. Once started, its node joins the cluster. */
+  public SimulatedNode addNode() {
+    int index = nodes.size() + retiredNodes.size();
+    List<String> joinAddresses =
+        IntStream.range(0, Math.min(MAX_JOIN_ADDRESSES, settings.nodeCount()))
+            .mapToObj(SimulatedCluster::getAddress)
+            .toList();
+    NodeSettings nodeSettings =
+        settings.createNodeSettings(index, getAddress(index), joinAddresses);
+    nodes.add(
+        new SimulatedNode(scheduler, network.addHost("node" + index), settings, nodeSettings));
+    return nodes.getLast();
+  }
+
+  /** Ends {@code node} for good, and drops it from {@link #getNodes}. */
+  public void retireNode(SimulatedNode node) {
+    node.retire();
+    nodes.remove(node);
+    retiredNodes.add(node);
+  }
+
+  public SimulatedClient addClient() {
+    return addClient(_ -> {});
+  }
+
+  /** Starts a client on a new host. By default it knows the address of every node. */
+  public SimulatedClient addClient(Consumer<ClientBuilder> configurer) {
+    SimulatedProcess process = network.addHost("client" + clientCount++).startProcess(1);
+    ClientBuilder builder =
+        TandemClient.builder()
+            .servers(nodes.stream().map(SimulatedNode::getAddress).toList())
+            .eventLoop(process.getLoop(0))
+            .handlerExecutor(process.getLoop(0)::execute);
+    configurer.accept(builder);
+    return new SimulatedClient(process, builder.build());
+  }
+
+  /** Runs until {@code future} completes, and returns its result or throws its error. */
+  public <T> T waitFor(CompletableFuture<T> future) {
+    if (!scheduler.runUntil(future::isDone, TIMEOUT_NANOS)) {
+      throw createTimeoutError("a future");
+    }
+    if (future.isCompletedExceptionally()) {
+      throw TandemException.unwrap(future.exceptionNow());
+    }
+    return future.resultNow();
+  }
+
+  /** Runs until {@code condition}, which is polled, holds. */
+  public void waitUntil(String description, BooleanSupplier condition) {
+    waitUntilNoProblem(() -> condition.getAsBoolean() ? null : description);
+  }
+
+  /** Runs until {@code problemFinder}, which is polled, returns null. */
+  public void waitUntilNoProblem(Supplier<@Nullable String> problemFinder) {
+    String problem = pollUntilNoProblem(problemFinder);
+    if (problem != null) {
+      throw createTimeoutError(problem);
+    }
+  }
+
+  /** Like {@link #waitUntilNoProblem}, but returns the problem that remains at the timeout. */
+  public @Nullable String pollUntilNoProblem(Supplier<@Nullable String> problemFinder) {
+    long deadlineNanos = scheduler.getNanos() + TIMEOUT_NANOS;
+    String problem = problemFinder.get();
+    while (problem != null && scheduler.getNanos() < deadlineNanos) {
+      scheduler.runFor(POLL_INTERVAL_NANOS);
+      problem = problemFinder.get();
+    }
+    return problem;
+  }
+
+  /** Runs until every group has a leader and a full set of caught-up voters. */
+  public void waitUntilReplicated() {
+    waitUntilNoProblem(() -> new ReplicaCensus(this).findReplicationProblem());
+  }
+
+  /** Returns the node with the active leader of {@code groupId} in the highest term, or null. */
+  public @Nullable SimulatedNode findLeader(int groupId) {
+    return new ReplicaCensus(this).findLeader(groupId);
+  }
+
+  /** Silently cuts {@code side} off from the other nodes. Clients still reach both sides. */
+  public void partition(Collection<SimulatedNode> side) {
+    List<SimulatedHost> otherHosts =
+        nodes.stream().filter(node -> !side.contains(node)).map(SimulatedNode::getHost).toList();
+    network.partition(side.stream().map(SimulatedNode::getHost).toList(), otherHosts);
+  }
+
+  /** Returns the sum of every node's counters, over all its restarts. */
+  public Map<String, Long> getCounts() {
+    Map<String, Long> totals = new TreeMap<>();
+    nodes.forEach(node -> node.addCountsTo(totals));
+    retiredNodes.forEach(node -> node.addCountsTo(totals));
+    return totals;
+  }
+
+  public Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  public SimulatedNetwork getNetwork() {
+    return network;
+  }
+
+  public ClusterSettings getSettings() {
+    return settings;
+  }
+
+  public SimulatedNode getNode(int index) {
+    return nodes.get(index);
+  }
+
+  public List<SimulatedNode> getNodes() {
+    return List.copyOf(nodes);
+  }
+
+  private IllegalStateException createTimeoutError(String subject) {
+    return new IllegalStateException(
+        "timed out at " + Scheduler.formatTime(scheduler.getNanos()) + " waiting for " + subject);
+  }
+
+  private static String getAddress(int nodeIndex) {
+    return "node" + nodeIndex + ":" + SimulatedNode.PORT;
+  }
+}

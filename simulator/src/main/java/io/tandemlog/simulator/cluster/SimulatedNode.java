@@ -1,0 +1,201 @@
+package io.tandemlog.simulator.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tandemlog.server.core.Targets;
+import io.tandemlog.server.data.DataPlane;
+import io.tandemlog.server.node.Node;
+import io.tandemlog.server.node.NodeSettings;
+import io.tandemlog.server.replication.ReplicaStatus;
+import io.tandemlog.simulator.runtime.Scheduler;
+import io.tandemlog.simulator.runtime.SimulatedHost;
+import io.tandemlog.simulator.runtime.SimulatedProcess;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A host with a disk, on which a production {@link Node} starts, crashes and starts again. */
+public final class SimulatedNode {
+  static final int PORT = 7400;
+
+  private final Scheduler scheduler;
+  private final SimulatedHost host;
+  private final SimulatedDisk disk;
+  private final ClusterSettings clusterSettings;
+  private final NodeSettings nodeSettings;
+  private final Map<String, Long> earlierCounts = new TreeMap<>();
+  private @Nullable SimulatedProcess process;
+  private @Nullable Node node;
+  private boolean isRetired;
+  private boolean isQuarantineAllowed;
+  private boolean isSyncFailureExpected;
+
+  SimulatedNode(
+      Scheduler scheduler,
+      SimulatedHost host,
+      ClusterSettings clusterSettings,
+      NodeSettings nodeSettings) {
+    this.scheduler = scheduler;
+    this.host = host;
+    this.clusterSettings = clusterSettings;
+    this.nodeSettings = nodeSettings;
+    disk = new SimulatedDisk(scheduler, clusterSettings);
+  }
+
+  /** Starts the node, unless it is running. */
+  public void start() {
+    if (isRunning() || isRetired) {
+      return;
+    }
+    addNodeCountsTo(earlierCounts);
+    scheduler.trace(() -> host + " starts");
+    process = host.startProcess(clusterSettings.loopCount());
+    process.setWakeDelayNanos(clusterSettings.wakeDelayNanos());
+    process.setWorkDelayNanos(clusterSettings.syncDelayNanos());
+    process.setFailureHandler(this::handleFailure);
+    if (scheduler.isTracing()) {
+      Map<String, Long> tracedCounts = new HashMap<>();
+      process.setTaskListener(() -> traceCounters(tracedCounts));
+    }
+    disk.attach(process);
+    Node startedNode = new Node(process.getLoops(), disk.getStorage(), nodeSettings);
+    node = startedNode;
+    startedNode.start();
+    process.listen(PORT, loop -> startedNode.createConnectionHandler(loop.getIndex()));
+  }
+
+  /** Ends the process as SIGKILL does. What it wrote without a sync stays in the page cache. */
+  public void kill() {
+    if (isRunning()) {
+      scheduler.trace(() -> host + " is killed");
+      getProcess().crash();
+      disk.getStorage().crashProcess();
+    }
+  }
+
+  /** Cuts the power: unsynced writes are lost or torn, and peers are not told. */
+  public void powerOff() {
+    scheduler.trace(() -> host + " loses power");
+    getProcess().powerOff();
+    disk.getStorage().crash();
+  }
+
+  /** Begins a graceful stop, as SIGTERM does. */
+  public void stop() {
+    if (isRunning()) {
+      scheduler.trace(() -> host + " stops gracefully");
+      SimulatedProcess stoppedProcess = getProcess();
+      getNode().stop(() -> stoppedProcess.schedule(0, this::kill));
+    }
+  }
+
+  /** Makes the next sync fail, which must stop the node. */
+  public void failNextSync() {
+    isSyncFailureExpected = true;
+    disk.getStorage().failNextSync();
+  }
+
+  /** Declares that the disk was damaged. Otherwise a node that discards its data fails the run. */
+  public void allowQuarantine() {
+    isQuarantineAllowed = true;
+  }
+
+  public boolean isRunning() {
+    return process != null && process.isAlive();
+  }
+
+  public boolean isServing() {
+    return isRunning() && getNode().isServing();
+  }
+
+  public SimulatedHost getHost() {
+    return host;
+  }
+
+  public SimulatedDisk getDisk() {
+    return disk;
+  }
+
+  public String getAddress() {
+    return nodeSettings.advertisedAddress();
+  }
+
+  /** Returns the latest process, which may have ended. */
+  public SimulatedProcess getProcess() {
+    return requireNonNull(process);
+  }
+
+  /** Returns the node of the latest process. */
+  public Node getNode() {
+    return requireNonNull(node);
+  }
+
+  /** Returns the status of each replica, or nothing unless the node is serving. */
+  public List<ReplicaStatus> getReplicaStatuses() {
+    List<ReplicaStatus> statuses = new ArrayList<>();
+    for (int i = 0; isServing() && i < clusterSettings.loopCount(); i++) {
+      statuses.addAll(getNode().getReplicaStatuses(i));
+    }
+    return statuses;
+  }
+
+  /** Returns the data plane of the loop that owns {@code partitionId}. */
+  public DataPlane getDataPlane(int partitionId) {
+    return getNode().getDataPlane(Targets.getLoopIndex(partitionId, clusterSettings.loopCount()));
+  }
+
+  /** Adds the counters of every process that has run here to {@code totals}. */
+  public void addCountsTo(Map<String, Long> totals) {
+    earlierCounts.forEach((name, count) -> totals.merge(name, count, Long::sum));
+    addNodeCountsTo(totals);
+  }
+
+  @Override
+  public String toString() {
+    return host.getName();
+  }
+
+  void retire() {
+    isRetired = true;
+    kill();
+  }
+
+  /** Traces each counter that has changed since {@code tracedCounts}. */
+  private void traceCounters(Map<String, Long> tracedCounts) {
+    Map<String, Long> counts = new TreeMap<>();
+    addNodeCountsTo(counts);
+    counts.forEach(
+        (name, count) -> {
+          if (!count.equals(tracedCounts.put(name, count))) {
+            scheduler.trace(() -> host + " counts " + name + " " + count);
+          }
+        });
+  }
+
+  private void addNodeCountsTo(Map<String, Long> totals) {
+    for (int i = 0; node != null && i < clusterSettings.loopCount(); i++) {
+      node.getCounters(i).addTo(totals);
+    }
+  }
+
+  /** Does what the production runtime does with an exception, if an injected fault explains it. */
+  private boolean handleFailure(RuntimeException failure) {
+    if (isSyncFailureExpected && failure instanceof UncheckedIOException) {
+      isSyncFailureExpected = false;
+      earlierCounts.merge("node.stopped_by_sync_failure", 1L, Long::sum);
+      kill();
+    } else if (isQuarantineAllowed && Node.requiresQuarantine(failure)) {
+      earlierCounts.merge("node.quarantined", 1L, Long::sum);
+      kill();
+      disk.getStorage().quarantine();
+    } else {
+      return false;
+    }
+    scheduler.schedule(scheduler.drawDelay(100 * Scheduler.MILLISECOND), this::start);
+    return true;
+  }
+}

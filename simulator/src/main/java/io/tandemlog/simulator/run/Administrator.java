@@ -1,0 +1,49 @@
+package io.tandemlog.simulator.run;
+
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.simulator.cluster.SimulatedCluster;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Runs administrative commands through a client of its own. */
+final class Administrator {
+  private final SimulatedCluster cluster;
+  private @Nullable TandemClient client;
+
+  Administrator(SimulatedCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Passes the result to {@code callback}. An error fails the run. */
+  void execute(String command, String arguments, Consumer<JsonNode> callback) {
+    CompletableFuture<String> future = send(command, arguments);
+    var _ =
+        future.whenComplete(
+            (_, _) ->
+                cluster.getScheduler().schedule(0, () -> callback.accept(parseResult(future))));
+  }
+
+  /** Runs the simulation until {@code status} answers, and returns its problems or null. */
+  @Nullable String findStatusProblem() {
+    JsonNode status = parseResult(send("status", "{}"));
+    return status.path("healthy").asBoolean(false) && status.path("in_doubt").asInt(0) == 0
+        ? null
+        : "a healthy status: " + status;
+  }
+
+  private CompletableFuture<String> send(String command, String arguments) {
+    if (client == null) {
+      client = cluster.addClient(builder -> builder.requestTimeout(Duration.ofHours(1))).client();
+    }
+    cluster.getScheduler().trace(() -> "ADMIN " + command + " " + arguments);
+    return client.admin(command, arguments);
+  }
+
+  private JsonNode parseResult(CompletableFuture<String> future) {
+    return JsonMapper.shared().readTree(cluster.waitFor(future));
+  }
+}

@@ -1,0 +1,95 @@
+package io.tandemlog.simulator.run;
+
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+import static java.util.Objects.requireNonNull;
+
+import io.tandemlog.simulator.cluster.ReplicaCensus;
+import io.tandemlog.simulator.cluster.SimulatedCluster;
+import io.tandemlog.simulator.cluster.SimulatedNode;
+import io.tandemlog.simulator.runtime.Scheduler;
+import io.tandemlog.storage.memory.MemoryStorage;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/**
+ * Faults that destroy synced data, within what P1 promises: one disk at a time. A rollback happens
+ * while every other node is reachable, because the design excludes a recent rollback together with
+ * an unreachable replica.
+ */
+final class DiskLossFaults {
+  private final SimulatedCluster cluster;
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private final TransientFaults transientFaults;
+  private final Map<SimulatedNode, MemoryStorage> backups = new LinkedHashMap<>();
+  private boolean isRebuildPending;
+
+  /** A flipped bit can stay unnoticed for any time, so no other disk may be lost after it. */
+  private boolean hasLatentDamage;
+
+  DiskLossFaults(
+      SimulatedCluster cluster, RandomGenerator random, TransientFaults transientFaults) {
+    this.cluster = cluster;
+    this.random = random;
+    this.transientFaults = transientFaults;
+    scheduler = cluster.getScheduler();
+  }
+
+  /** Returns whether every earlier loss has been repaired. */
+  boolean canLoseDisk() {
+    isRebuildPending =
+        isRebuildPending && new ReplicaCensus(cluster).findReplicationProblem() != null;
+    return !isRebuildPending && !hasLatentDamage;
+  }
+
+  void wipe(SimulatedNode node) {
+    node.kill();
+    node.getDisk().getStorage().wipe();
+    isRebuildPending = true;
+    transientFaults.scheduleRepair("wipe of " + node, node::start);
+  }
+
+  /** Takes a backup of {@code node} if there is none, and otherwise restores the oldest one. */
+  void backUpOrRestore(SimulatedNode node) {
+    if (backups.isEmpty()) {
+      scheduler.trace(() -> "backup of " + node);
+      backups.put(node, node.getDisk().getStorage().copy());
+      return;
+    }
+    SimulatedNode victim = backups.keySet().iterator().next();
+    transientFaults.repairAll();
+    cluster.waitUntilReplicated();
+    scheduler.trace(() -> "FAULT rollback of " + victim);
+    victim.allowQuarantine();
+    victim.kill();
+    victim.getDisk().getStorage().restore(requireNonNull(backups.remove(victim)));
+    scheduler.runFor(random.nextLong(SECOND));
+    victim.start();
+    scheduler.runFor(SECOND);
+    cluster.waitUntilReplicated();
+  }
+
+  void corrupt(SimulatedNode node) {
+    if (!node.isServing()) {
+      return;
+    }
+    hasLatentDamage = true;
+    node.allowQuarantine();
+    MemoryStorage storage = node.getDisk().getStorage();
+    if (random.nextInt(4) == 0) {
+      scheduler.trace(() -> "FAULT corrupt store of " + node);
+      storage.corruptStore();
+    } else {
+      scheduler.trace(() -> "FAULT bit flips in the log of " + node);
+      // Damage after the last mark is outside the fault model.
+      storage.commitAll();
+      for (int i = 1 << random.nextInt(7); i > 0; i--) {
+        storage.flipBit();
+      }
+    }
+    if (random.nextBoolean()) {
+      transientFaults.crash(node, random.nextBoolean());
+    }
+  }
+}

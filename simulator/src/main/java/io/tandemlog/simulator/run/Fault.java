@@ -1,0 +1,37 @@
+package io.tandemlog.simulator.run;
+
+/** A kind of fault, with the percentage of seeds that use it. */
+enum Fault {
+  KILL(60),
+  POWER_LOSS(60),
+  POWER_LOSS_OF_ALL(25),
+  CRASH_OF_TWO_LEADERS(40),
+  GRACEFUL_STOP(25),
+  PAUSE(40),
+  CONNECTION_RESET(60),
+  NETWORK_DELAY(40),
+  ISOLATION(40),
+  RANDOM_PARTITION(30),
+  LINK_CUT(30),
+  ONE_WAY_CUT(30),
+  CLIENT_CUT(30),
+  MINORITY(12),
+  SLOW_DISK(30),
+  HUNG_DISK(20),
+  FULL_DISK(12),
+  SYNC_FAILURE(12),
+  CLOCK_SKEW(50),
+  CLOCK_JUMP(25),
+  WIPE(20),
+  ROLLBACK(12),
+  BIT_FLIP(10),
+  NODE_ADDITION(12),
+  NODE_DRAIN(10),
+  NODE_REMOVAL(12);
+
+  final int percent;
+
+  Fault(int percent) {
+    this.percent = percent;
+  }
+}

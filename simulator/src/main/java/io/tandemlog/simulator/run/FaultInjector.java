@@ -1,0 +1,223 @@
+package io.tandemlog.simulator.run;
+
+import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+
+import io.tandemlog.checker.history.History;
+import io.tandemlog.server.core.Targets;
+import io.tandemlog.simulator.cluster.SimulatedCluster;
+import io.tandemlog.simulator.cluster.SimulatedNode;
+import io.tandemlog.simulator.runtime.Scheduler;
+import io.tandemlog.simulator.runtime.SimulatedHost;
+import io.tandemlog.simulator.workload.RecordingClient;
+import io.tandemlog.simulator.workload.Workload;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Injects one seed's faults, each while a burst of transactions is at a random protocol step. */
+final class FaultInjector {
+  /** P8's limit for a cut-off node to start refusing writes. */
+  private static final long MINORITY_DETECTION_NANOS = 2 * SECOND;
+
+  private final SimulatedCluster cluster;
+  private final Scheduler scheduler;
+  private final Workload workload;
+  private final RandomGenerator random;
+  private final List<Fault> faults = new ArrayList<>();
+  private final TransientFaults transientFaults;
+  private final DiskLossFaults diskLossFaults;
+  private final MembershipChanges membershipChanges;
+  private final Map<String, Long> counts = new TreeMap<>();
+
+  FaultInjector(
+      SimulatedCluster cluster,
+      Workload workload,
+      Administrator administrator,
+      Set<Fault> allowedFaults) {
+    this.cluster = cluster;
+    this.workload = workload;
+    scheduler = cluster.getScheduler();
+    random = scheduler.splitRandom();
+    for (Fault fault : Fault.values()) {
+      if (random.nextInt(100) < fault.percent && allowedFaults.contains(fault)) {
+        faults.add(fault);
+      }
+    }
+    transientFaults = new TransientFaults(cluster, random);
+    diskLossFaults = new DiskLossFaults(cluster, random, transientFaults);
+    membershipChanges = new MembershipChanges(cluster, random, administrator);
+  }
+
+  Map<String, Long> getCounts() {
+    return counts;
+  }
+
+  /** Runs the simulation under faults for about {@code durationNanos}, and then ends them. */
+  void runFaults(long durationNanos) {
+    scheduler.trace(() -> "faults " + faults);
+    long endNanos = scheduler.getNanos() + durationNanos;
+    long meanGapNanos = 200 * MILLISECOND << random.nextInt(4);
+    while (scheduler.getNanos() < endNanos) {
+      scheduler.runFor(random.nextLong(2 * meanGapNanos));
+      runIntoBurst();
+      if (!faults.isEmpty()) {
+        inject(faults.get(random.nextInt(faults.size())));
+      }
+    }
+    transientFaults.repairAll();
+  }
+
+  @Nullable String findPendingMembershipChange() {
+    return membershipChanges.getPendingChange();
+  }
+
+  private void runIntoBurst() {
+    workload.issueBurst();
+    scheduler.runFor(random.nextLong(2 * workload.getCommitNanos()));
+  }
+
+  private void inject(Fault fault) {
+    counts.merge("fault." + fault, 1L, Long::sum);
+    SimulatedNode node = pickNode();
+    List<SimulatedHost> nodeHost = List.of(node.getHost());
+    switch (fault) {
+      case KILL -> transientFaults.crash(node, false);
+      case POWER_LOSS -> transientFaults.crash(node, true);
+      case POWER_LOSS_OF_ALL ->
+          cluster.getNodes().forEach(each -> transientFaults.crash(each, true));
+      case CRASH_OF_TWO_LEADERS -> {
+        transientFaults.crash(pickLeader(), random.nextBoolean());
+        scheduler.runFor(random.nextLong(workload.getCommitNanos()));
+        transientFaults.crash(pickLeader(), random.nextBoolean());
+      }
+      case GRACEFUL_STOP -> transientFaults.stopGracefully(node);
+      case PAUSE -> transientFaults.pause(node);
+      case CONNECTION_RESET -> {
+        scheduler.trace(() -> "FAULT connection resets");
+        for (int i = 1 << random.nextInt(4); i > 0; i--) {
+          cluster.getNetwork().resetRandomConnection();
+          scheduler.runFor(random.nextLong(workload.getCommitNanos()));
+        }
+      }
+      case NETWORK_DELAY -> transientFaults.delayNetwork(node.getHost());
+      case ISOLATION -> transientFaults.partition(List.of(node));
+      case RANDOM_PARTITION -> transientFaults.partition(pickNodes(cluster.getNodes().size() - 1));
+      case LINK_CUT -> transientFaults.cut(nodeHost, pickNodeHosts(2), false);
+      case ONE_WAY_CUT -> {
+        List<SimulatedHost> others = pickNodeHosts(cluster.getNodes().size());
+        boolean isOutgoing = random.nextBoolean();
+        transientFaults.cut(isOutgoing ? nodeHost : others, isOutgoing ? others : nodeHost, true);
+      }
+      case CLIENT_CUT -> cutClient();
+      case MINORITY -> isolateMinority();
+      case SLOW_DISK -> transientFaults.slowDisk(node);
+      case HUNG_DISK -> transientFaults.hangDisk(node);
+      case FULL_DISK -> transientFaults.fillDisk(node);
+      case SYNC_FAILURE -> node.failNextSync();
+      case CLOCK_SKEW -> transientFaults.skewClocks();
+      case CLOCK_JUMP -> transientFaults.jumpClock();
+      case WIPE, ROLLBACK, BIT_FLIP -> loseDisk(fault, node);
+      case NODE_ADDITION -> membershipChanges.addNode();
+      case NODE_DRAIN -> membershipChanges.drainNode();
+      case NODE_REMOVAL -> membershipChanges.removeNode();
+    }
+  }
+
+  private void loseDisk(Fault fault, SimulatedNode node) {
+    if (!diskLossFaults.canLoseDisk()) {
+      return;
+    }
+    if (fault == Fault.ROLLBACK) {
+      diskLossFaults.backUpOrRestore(node);
+    } else if (fault == Fault.BIT_FLIP) {
+      diskLossFaults.corrupt(node);
+    } else if (random.nextBoolean()) {
+      diskLossFaults.wipe(node);
+    } else {
+      wipeWhileReplicaLags();
+    }
+  }
+
+  /** Leaves a lagging replica and an empty one, which together must not elect a leader. */
+  private void wipeWhileReplicaLags() {
+    SimulatedNode leader = pickLeader();
+    SimulatedNode laggingNode = pickNode();
+    transientFaults.crash(laggingNode, false);
+    runIntoBurst();
+    scheduler.runFor(4 * workload.getCommitNanos());
+    SimulatedNode wipedNode = pickNodes(1).getFirst();
+    diskLossFaults.wipe(wipedNode);
+    transientFaults.crash(leader, false);
+    laggingNode.start();
+    wipedNode.start();
+  }
+
+  private void cutClient() {
+    List<SimulatedHost> client = List.of(pickClient().getProcess().getHost());
+    List<SimulatedHost> nodes = pickNodeHosts(cluster.getNodes().size());
+    boolean isOutgoing = random.nextBoolean();
+    transientFaults.cut(
+        isOutgoing ? client : nodes, isOutgoing ? nodes : client, random.nextBoolean());
+  }
+
+  /** Puts every client on the side of a minority of the nodes. */
+  private void isolateMinority() {
+    transientFaults.repairAll();
+    cluster.waitUntilNoProblem(membershipChanges::getPendingChange);
+    cluster.waitUntilReplicated();
+    List<SimulatedNode> side = pickNodes((cluster.getNodes().size() - 1) / 2);
+    scheduler.trace(() -> "FAULT minority " + side);
+    cluster.partition(side);
+    List<RecordingClient> clients = workload.getClients();
+    cluster
+        .getNetwork()
+        .partition(
+            clients.stream().map(client -> client.getProcess().getHost()).toList(),
+            cluster.getNodes().stream()
+                .filter(node -> !side.contains(node))
+                .map(SimulatedNode::getHost)
+                .toList());
+    scheduler.runFor(MINORITY_DETECTION_NANOS);
+    History history = workload.getHistory();
+    long startTime = history.advanceTime();
+    workload.issueBurst();
+    scheduler.runFor(SECOND / 2);
+    clients.forEach(client -> history.endMinorityPeriod(client.getClientId(), startTime));
+    cluster.getNetwork().heal();
+  }
+
+  private RecordingClient pickClient() {
+    List<RecordingClient> clients = workload.getClients();
+    return clients.get(random.nextInt(clients.size()));
+  }
+
+  private SimulatedNode pickNode() {
+    return random.nextInt(3) == 0 ? pickLeader() : pickNodes(1).getFirst();
+  }
+
+  /** Returns the leader of a random group, or any node if that group has none. */
+  private SimulatedNode pickLeader() {
+    int groupId =
+        random.nextInt(8) == 0
+            ? Targets.CONTROLLER_GROUP
+            : random.nextInt(cluster.getSettings().partitionCount());
+    SimulatedNode leader = cluster.findLeader(groupId);
+    return leader != null ? leader : pickNodes(1).getFirst();
+  }
+
+  private List<SimulatedNode> pickNodes(int maxCount) {
+    List<SimulatedNode> nodes = new ArrayList<>(cluster.getNodes());
+    Collections.shuffle(nodes, random);
+    return nodes.subList(0, 1 + random.nextInt(maxCount));
+  }
+
+  private List<SimulatedHost> pickNodeHosts(int maxCount) {
+    return pickNodes(maxCount).stream().map(SimulatedNode::getHost).toList();
+  }
+}

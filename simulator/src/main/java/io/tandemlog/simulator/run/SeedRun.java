@@ -1,0 +1,175 @@
+package io.tandemlog.simulator.run;
+
+import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+
+import io.tandemlog.checker.history.HistoryChecker;
+import io.tandemlog.checker.history.Request;
+import io.tandemlog.checker.history.SeenState;
+import io.tandemlog.checker.history.Violation;
+import io.tandemlog.simulator.cluster.ClusterSettings;
+import io.tandemlog.simulator.cluster.ReplicaCensus;
+import io.tandemlog.simulator.cluster.SimulatedCluster;
+import io.tandemlog.simulator.cluster.SimulatedNode;
+import io.tandemlog.simulator.runtime.Scheduler;
+import io.tandemlog.simulator.runtime.SimulatedHost;
+import io.tandemlog.simulator.workload.Workload;
+import io.tandemlog.simulator.workload.WorkloadSettings;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+
+/** One seed: faults under load, then a period without faults in which everything must finish. */
+public final class SeedRun {
+  private static final long MAX_EVENT_COUNT = 30_000_000;
+  private static final int MAX_FINAL_READ_COUNT = 50;
+  private static final int MAX_REPORTED_VIOLATION_COUNT = 5;
+
+  private final Scheduler scheduler;
+  private final SimulatedCluster cluster;
+  private final Administrator administrator;
+  private final Map<String, Long> counts = new TreeMap<>();
+
+  private SeedRun(Scheduler scheduler) {
+    this.scheduler = scheduler;
+    cluster = new SimulatedCluster(scheduler, ClusterSettings.createRandom(scheduler.getRandom()));
+    administrator = new Administrator(cluster);
+  }
+
+  /** Runs {@code seed} with every kind of fault allowed. */
+  public static SeedResult runSeed(long seed) {
+    return runSeed(seed, new Scheduler(seed), EnumSet.allOf(Fault.class));
+  }
+
+  static SeedResult runSeed(long seed, Scheduler scheduler, Set<Fault> allowedFaults) {
+    scheduler.setMaxEventCount(MAX_EVENT_COUNT);
+    SeedRun run = new SeedRun(scheduler);
+    Throwable failure = null;
+    try {
+      run.runPhases(allowedFaults);
+    } catch (RuntimeException | AssertionError | StackOverflowError e) {
+      failure = e;
+    }
+    run.counts.putAll(run.cluster.getCounts());
+    return new SeedResult(
+        seed,
+        failure,
+        scheduler.getTraceHash(),
+        scheduler.getEventCount(),
+        scheduler.getNanos(),
+        run.counts);
+  }
+
+  private void runPhases(Set<Fault> allowedFaults) {
+    RandomGenerator random = scheduler.getRandom();
+    WorkloadSettings workloadSettings = WorkloadSettings.createRandom(random);
+    scheduler.trace(() -> cluster.getSettings() + "\n" + workloadSettings);
+    cluster.initialize();
+    cluster.waitUntilReplicated();
+    Workload workload = new Workload(cluster, workloadSettings);
+    FaultInjector injector = new FaultInjector(cluster, workload, administrator, allowedFaults);
+    workload.start(workloadSettings.burstSize() * (5 * MILLISECOND << random.nextInt(3)));
+    injector.runFaults(random.nextLong(2 * SECOND, 12 * SECOND));
+
+    scheduler.trace(() -> "faults have ended");
+    workload.stop();
+    cluster.waitUntilNoProblem(injector::findPendingMembershipChange);
+    cluster.waitUntilReplicated();
+    cluster.waitUntilNoProblem(workload::findPendingCall);
+    workload.issueProbes();
+    cluster.waitUntilNoProblem(workload::findPendingCall);
+    recordConnectionCounts(workload);
+    checkHistory(workload);
+    cluster.waitUntilNoProblem(administrator::findStatusProblem);
+    waitUntilQuiescent();
+    checkBuffers(workload);
+    counts.putAll(workload.getCounts());
+    counts.putAll(injector.getCounts());
+  }
+
+  /** Waits until no transaction is in doubt and each partition's replicas have equal states. */
+  private void waitUntilQuiescent() {
+    for (int i = 0; i < cluster.getSettings().partitionCount(); i++) {
+      int partitionId = i;
+      cluster.waitUntilNoProblem(
+          () -> new ReplicaCensus(cluster).findQuiescenceProblem(partitionId));
+    }
+  }
+
+  private void checkHistory(Workload workload) {
+    Request finalRead = readUntilStable(workload);
+    List<Violation> violations = HistoryChecker.findViolations(workload.getHistory(), finalRead);
+    if (!violations.isEmpty()) {
+      throw new AssertionError(
+          violations.stream()
+              .limit(MAX_REPORTED_VIOLATION_COUNT)
+              .map(Violation::toString)
+              .collect(Collectors.joining("\n")));
+    }
+  }
+
+  /**
+   * Reads all streams until two reads agree, with follows catching up in between. A transaction
+   * whose caller timed out can commit at any time, and retention can trim at any time.
+   */
+  private Request readUntilStable(Workload workload) {
+    List<SeenState> previousStates = List.of();
+    for (int i = 1; ; i++) {
+      waitUntilQuiescent();
+      List<SeenState> states = new ArrayList<>();
+      Request read = workload.readAllStreams(states::addAll);
+      cluster.waitUntilNoProblem(workload::findPendingCall);
+      if (states.isEmpty()) {
+        if (i >= MAX_FINAL_READ_COUNT) {
+          throw new IllegalStateException("the final read failed " + i + " times");
+        }
+      } else if (states.equals(previousStates)
+          && (workload.isCoveredBy(states) || i >= MAX_FINAL_READ_COUNT)) {
+        return read;
+      } else {
+        // The checker reports a follow that is still incomplete, after any violation that explains
+        // it.
+        cluster.pollUntilNoProblem(() -> workload.findIncompleteFollow(states));
+        previousStates = states;
+      }
+    }
+  }
+
+  /** Takes the lower of two samples: a pair that dials at once has two until the tie is broken. */
+  private void recordConnectionCounts(Workload workload) {
+    Map<String, Integer> earlierCounts = countConnections();
+    if (earlierCounts.values().stream().anyMatch(count -> count > 1)) {
+      scheduler.runFor(SECOND);
+    }
+    countConnections()
+        .forEach(
+            (owner, count) ->
+                workload
+                    .getHistory()
+                    .addConnectionCount(
+                        owner, Math.min(count, earlierCounts.getOrDefault(owner, 0))));
+  }
+
+  private Map<String, Integer> countConnections() {
+    List<SimulatedHost> nodeHosts =
+        cluster.getNodes().stream().map(SimulatedNode::getHost).toList();
+    Map<String, Integer> connectionCounts = new TreeMap<>();
+    for (SimulatedHost host : nodeHosts) {
+      for (SimulatedHost peer : cluster.getNetwork().getConnectedHosts(host)) {
+        connectionCounts.merge(
+            nodeHosts.contains(peer) ? host + " to " + peer : peer.getName(), 1, Integer::sum);
+      }
+    }
+    return connectionCounts;
+  }
+
+  /** Closes the clients, which must then hold no buffer. */
+  private void checkBuffers(Workload workload) {
+    workload.closeClients();
+  }
+}

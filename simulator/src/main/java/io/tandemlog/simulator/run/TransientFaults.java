@@ -1,0 +1,151 @@
+package io.tandemlog.simulator.run;
+
+import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+
+import io.tandemlog.simulator.cluster.SimulatedCluster;
+import io.tandemlog.simulator.cluster.SimulatedNode;
+import io.tandemlog.simulator.runtime.Scheduler;
+import io.tandemlog.simulator.runtime.SimulatedHost;
+import io.tandemlog.simulator.runtime.SimulatedNetwork;
+import io.tandemlog.simulator.runtime.SimulatedProcess;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/** Faults that destroy no synced data. Any number may overlap, and each ends by itself. */
+final class TransientFaults {
+  private final SimulatedCluster cluster;
+  private final Scheduler scheduler;
+  private final SimulatedNetwork network;
+  private final RandomGenerator random;
+  private final Set<Runnable> pendingRepairs = new LinkedHashSet<>();
+
+  /** The design tolerates one clock that is far off, so every jump hits this node. */
+  private final SimulatedNode wrongClockNode;
+
+  TransientFaults(SimulatedCluster cluster, RandomGenerator random) {
+    this.cluster = cluster;
+    this.random = random;
+    scheduler = cluster.getScheduler();
+    network = cluster.getNetwork();
+    wrongClockNode = cluster.getNode(random.nextInt(cluster.getNodes().size()));
+  }
+
+  /** Ends every fault now. Clocks stay wrong. */
+  void repairAll() {
+    List.copyOf(pendingRepairs).forEach(this::runRepair);
+  }
+
+  void crash(SimulatedNode node, boolean isPowerLoss) {
+    if (isPowerLoss) {
+      node.powerOff();
+    } else {
+      node.kill();
+    }
+    scheduleRepair("crash of " + node, node::start);
+  }
+
+  void stopGracefully(SimulatedNode node) {
+    if (node.isServing()) {
+      node.stop();
+      SimulatedProcess process = node.getProcess();
+      scheduleRepair(
+          "graceful stop of " + node,
+          () -> {
+            if (process.isAlive()) {
+              node.kill();
+            }
+            node.start();
+          });
+    }
+  }
+
+  void pause(SimulatedNode node) {
+    node.getProcess().pause();
+    scheduleRepair("pause of " + node, node.getProcess()::resume);
+  }
+
+  void delayNetwork(SimulatedHost host) {
+    long delayNanos = MILLISECOND << random.nextInt(9);
+    network.setExtraDelay(host, delayNanos);
+    scheduleRepair(
+        "network delay of " + delayNanos + " ns at " + host, () -> network.setExtraDelay(host, 0));
+  }
+
+  void partition(List<SimulatedNode> side) {
+    cluster.partition(side);
+    scheduleRepair("partition around " + side, network::heal);
+  }
+
+  void cut(List<SimulatedHost> sources, List<SimulatedHost> destinations, boolean isOneWay) {
+    for (SimulatedHost source : sources) {
+      for (SimulatedHost destination : destinations) {
+        if (source.equals(destination)) {
+          continue;
+        }
+        network.cutOneWay(source, destination);
+        if (!isOneWay) {
+          network.cutOneWay(destination, source);
+        }
+      }
+    }
+    scheduleRepair(
+        "cut of " + sources + (isOneWay ? " to " : " and ") + destinations, network::heal);
+  }
+
+  void slowDisk(SimulatedNode node) {
+    long delayNanos = 5 * MILLISECOND << random.nextInt(7);
+    node.getDisk().setExtraSyncDelayNanos(delayNanos);
+    scheduleRepair(
+        "sync delay of " + delayNanos + " ns at " + node,
+        () -> node.getDisk().setExtraSyncDelayNanos(0));
+  }
+
+  void hangDisk(SimulatedNode node) {
+    node.getDisk().setHung(true);
+    scheduleRepair("hung disk of " + node, () -> node.getDisk().setHung(false));
+  }
+
+  void fillDisk(SimulatedNode node) {
+    node.getDisk().setNearlyFull(true);
+    scheduleRepair("full disk of " + node, () -> node.getDisk().setNearlyFull(false));
+  }
+
+  void skewClocks() {
+    long maxSkewMicros = 1000L << random.nextInt(9);
+    scheduler.trace(() -> "FAULT clock skew up to " + maxSkewMicros + " us");
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.getHost().setClockOffsetMicros(random.nextLong(-maxSkewMicros, maxSkewMicros));
+    }
+  }
+
+  void jumpClock() {
+    long maxOffsetMicros = SECOND / 1000 << random.nextInt(26);
+    long offsetMicros = random.nextLong(-maxOffsetMicros, maxOffsetMicros);
+    scheduler.trace(
+        () -> "FAULT clock of " + wrongClockNode + " is off by " + offsetMicros + " us");
+    wrongClockNode.getHost().setClockOffsetMicros(offsetMicros);
+  }
+
+  /** Runs {@code action} after 1 ms to 8 s, so that some faults end before anyone notices. */
+  void scheduleRepair(String description, Runnable action) {
+    scheduler.trace(() -> "FAULT " + description);
+    Runnable repair =
+        () -> {
+          scheduler.trace(() -> "REPAIR " + description);
+          action.run();
+        };
+    pendingRepairs.add(repair);
+    long maxDurationNanos =
+        random.nextInt(4) == 0 ? 50 * MILLISECOND : SECOND / 2 << random.nextInt(5);
+    scheduler.schedule(random.nextLong(MILLISECOND, maxDurationNanos), () -> runRepair(repair));
+  }
+
+  private void runRepair(Runnable repair) {
+    if (pendingRepairs.remove(repair)) {
+      repair.run();
+    }
+  }
+}

@@ -1,0 +1,355 @@
+package io.tandemlog.simulator.workload;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tandemlog.checker.history.Content;
+import io.tandemlog.checker.history.FollowLog;
+import io.tandemlog.checker.history.History;
+import io.tandemlog.checker.history.Outcome;
+import io.tandemlog.checker.history.Request;
+import io.tandemlog.checker.history.SeenRecord;
+import io.tandemlog.checker.history.SeenState;
+import io.tandemlog.checker.history.Start;
+import io.tandemlog.checker.history.Submission;
+import io.tandemlog.client.CommitResult;
+import io.tandemlog.client.Follow;
+import io.tandemlog.client.FollowHandler;
+import io.tandemlog.client.FollowOptions;
+import io.tandemlog.client.Position;
+import io.tandemlog.client.StreamRecord;
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.TandemException;
+import io.tandemlog.client.Transaction;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.StreamState;
+import io.tandemlog.simulator.cluster.SimulatedClient;
+import io.tandemlog.simulator.runtime.Scheduler;
+import io.tandemlog.simulator.runtime.SimulatedProcess;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Makes calls on one client, and records each with its result in the history. */
+public final class RecordingClient {
+  private static final String CURSOR_CONDITION_PREFIX = "cursor:";
+
+  /** The errors that valid calls may get in a faulty cluster, besides the retryable ones. */
+  private static final Set<ErrorCode> EXPECTED_ERRORS =
+      EnumSet.of(
+          ErrorCode.CONDITION_FAILED,
+          ErrorCode.KEY_MISMATCH,
+          ErrorCode.STREAM_DELETED,
+          ErrorCode.OFFSET_TRIMMED,
+          ErrorCode.EXPIRED,
+          ErrorCode.CLIENT_CLOSED);
+
+  final TandemClient client;
+  final List<OpenFollow> follows = new ArrayList<>();
+  private final SimulatedProcess process;
+  private final Scheduler scheduler;
+  private final History history;
+  private final ContentGenerator generator;
+  private final Map<String, Long> counts;
+  private final Map<Long, Object> pendingCalls = new TreeMap<>();
+  private long nextCallNumber;
+
+  RecordingClient(
+      SimulatedClient simulatedClient,
+      Scheduler scheduler,
+      History history,
+      ContentGenerator generator,
+      Map<String, Long> counts) {
+    this.scheduler = scheduler;
+    this.history = history;
+    this.generator = generator;
+    this.counts = counts;
+    client = simulatedClient.client();
+    process = simulatedClient.process();
+  }
+
+  public SimulatedProcess getProcess() {
+    return process;
+  }
+
+  public long getClientId() {
+    return client.getClientId();
+  }
+
+  Collection<Object> getPendingCalls() {
+    return pendingCalls.values();
+  }
+
+  void commit(
+      Content content, Transaction transaction, Duration timeout, Consumer<Outcome> callback) {
+    Submission submission = history.startCommit(getClientId(), content);
+    Consumer<Outcome> finisher =
+        outcome -> {
+          submission.finish(outcome);
+          noteOutcome(content, outcome);
+          callback.accept(outcome);
+        };
+    track(
+        content,
+        client.commit(transaction, timeout),
+        result -> finisher.accept(toOutcome(result)),
+        error -> finisher.accept(toOutcome(error)));
+  }
+
+  void stat(List<String> streams) {
+    Request request = history.startRequest(getClientId());
+    track(
+        "stat " + streams,
+        client.stat(streams),
+        states -> request.finish(toSeenStates(streams, states)),
+        _ -> {});
+  }
+
+  Request read(List<String> streams, Start start, long limit, Consumer<List<SeenState>> callback) {
+    Request request = history.startRequest(getClientId());
+    track(
+        "read " + streams + " from " + start,
+        client.read(
+            streams,
+            toPosition(start),
+            limit,
+            record -> request.addRecord(noteRecord(record, false))),
+        snapshot -> {
+          List<SeenState> states =
+              toSeenStates(streams, streams.stream().map(snapshot.states()::get).toList());
+          request.finishRead(start, limit, snapshot.timestamp(), states);
+          callback.accept(states);
+        },
+        _ -> {});
+    return request;
+  }
+
+  void trim(String stream, long offset) {
+    Request request = history.startTrim(getClientId(), stream, offset);
+    trackTruncation(
+        "trim " + stream + " to " + offset, request, stream, client.trim(stream, offset));
+  }
+
+  void delete(String stream) {
+    Request request = history.startDelete(getClientId(), stream);
+    trackTruncation("delete " + stream, request, stream, client.delete(stream));
+  }
+
+  /**
+   * Makes a call whose result the history does not model. It must still finish without an error.
+   */
+  void trackUnchecked(String description, CompletableFuture<?> future) {
+    track(description, future, _ -> {}, _ -> {});
+  }
+
+  void follow(String stream, Start start, long demand, boolean isHeadersOnly, Runnable onTrimmed) {
+    FollowLog log = history.startFollow(getClientId(), stream, start, demand);
+    trace(() -> "starts " + log + " with demand " + demand);
+    FollowOptions options = new FollowOptions(toPosition(start), isHeadersOnly, demand);
+    Follow follow =
+        client.follow(stream, options, new RecordingHandler(log, isHeadersOnly, onTrimmed));
+    follows.add(new OpenFollow(follow, log, demand != Long.MAX_VALUE));
+  }
+
+  /** Ends the client's process without any message, or closes the client first. */
+  void end(boolean isClosing) {
+    trace(() -> isClosing ? "closes" : "crashes");
+    follows.forEach(follow -> follow.log.markClosed());
+    if (isClosing) {
+      client.close();
+    } else if (scheduler.getRandom().nextBoolean()) {
+      process.crash();
+    } else {
+      process.powerOff();
+    }
+  }
+
+  void trace(Supplier<String> event) {
+    scheduler.trace(() -> "%s (%x) %s".formatted(process.getHost(), getClientId(), event.get()));
+  }
+
+  private void trackTruncation(
+      String description, Request request, String stream, CompletableFuture<StreamState> future) {
+    track(
+        description,
+        future,
+        state -> request.finish(toSeenStates(List.of(stream), List.of(state))),
+        _ -> {});
+  }
+
+  private <T> void track(
+      Object call,
+      CompletableFuture<T> future,
+      Consumer<T> onResult,
+      Consumer<TandemException> onError) {
+    long callNumber = nextCallNumber++;
+    pendingCalls.put(callNumber, call);
+    trace(() -> "call " + callNumber + ": " + call);
+    var _ =
+        future.whenComplete(
+            (result, failure) -> {
+              try {
+                pendingCalls.remove(callNumber);
+                if (failure == null) {
+                  trace(() -> "call " + callNumber + " returns " + result);
+                  onResult.accept(result);
+                } else {
+                  TandemException error = TandemException.unwrap(failure);
+                  trace(() -> "call " + callNumber + " fails: " + error);
+                  checkError(call, error);
+                  onError.accept(error);
+                }
+              } catch (RuntimeException e) {
+                failRun(e);
+              }
+            });
+  }
+
+  private void checkError(Object call, TandemException error) {
+    counts.merge("client.error." + error.getCode(), 1L, Long::sum);
+    if (!error.isRetryable() && !EXPECTED_ERRORS.contains(error.getCode())) {
+      failRun(new IllegalStateException("unexpected error for " + call + ": " + error, error));
+    }
+  }
+
+  /** Throws outside the client, which would swallow an exception of a handler or a future. */
+  private void failRun(RuntimeException failure) {
+    scheduler.schedule(
+        0,
+        () -> {
+          throw failure;
+        });
+  }
+
+  private void noteOutcome(Content content, Outcome outcome) {
+    if (outcome instanceof Outcome.Committed result) {
+      counts.merge(result.isDuplicate() ? "client.duplicate" : "client.committed", 1L, Long::sum);
+      for (int i = 0; i < Math.min(content.appends().size(), result.offsets().size()); i++) {
+        generator.noteNextOffset(content.appends().get(i).stream(), result.offsets().get(i) + 1);
+      }
+      for (Content.CursorOperation cursor : content.cursors()) {
+        if (cursor.newValue() != null && !result.isDuplicate()) {
+          generator.noteCursorValue(cursor.stream(), cursor.name(), cursor.newValue());
+        }
+      }
+    } else if (outcome instanceof Outcome.ConditionFailed failure && failure.cursorName() != null) {
+      generator.noteCursorValue(failure.stream(), failure.cursorName(), failure.actualValue());
+    }
+  }
+
+  private SeenRecord noteRecord(StreamRecord record, boolean isHeadersOnly) {
+    generator.noteNextOffset(record.getStream(), record.getOffset() + 1);
+    return Payloads.toSeenRecord(record, isHeadersOnly);
+  }
+
+  private static Outcome toOutcome(CommitResult result) {
+    List<Long> offsets = Arrays.stream(result.getOffsets()).boxed().toList();
+    return new Outcome.Committed(result.getTimestamp(), offsets, result.isDuplicate());
+  }
+
+  private static Outcome toOutcome(TandemException error) {
+    if (!error.isOutcomeKnown()) {
+      return new Outcome.Unknown(error.toString());
+    }
+    String condition = error.getCondition();
+    return switch (error.getCode()) {
+      case KEY_MISMATCH ->
+          new Outcome.KeyMismatch(requireNonNull(error.getOriginalResult()).getTimestamp());
+      case STREAM_DELETED -> new Outcome.StreamDeleted(error.getStream());
+      case CONDITION_FAILED ->
+          new Outcome.ConditionFailed(
+              error.getStream(),
+              condition.startsWith(CURSOR_CONDITION_PREFIX)
+                  ? condition.substring(CURSOR_CONDITION_PREFIX.length())
+                  : null,
+              error.getActualValue());
+      default -> new Outcome.Refused(error.toString());
+    };
+  }
+
+  private static List<SeenState> toSeenStates(List<String> streams, List<StreamState> states) {
+    List<SeenState> seenStates = new ArrayList<>();
+    for (int i = 0; i < streams.size(); i++) {
+      StreamState state = states.get(i);
+      seenStates.add(
+          new SeenState(
+              streams.get(i),
+              state.firstOffset(),
+              state.nextOffset(),
+              state.isDeleted(),
+              state.cursors()));
+    }
+    return seenStates;
+  }
+
+  private static Position toPosition(Start start) {
+    return switch (start) {
+      case Start.Offset offset -> Position.offset(offset.offset());
+      case Start.Earliest _ -> Position.earliest();
+      case Start.Last last ->
+          last.recordCount() == 0 ? Position.tail() : Position.last(last.recordCount());
+      case Start.Cursor cursor -> Position.cursor(cursor.name());
+    };
+  }
+
+  record OpenFollow(Follow follow, FollowLog log, boolean isDemandManual) {}
+
+  private final class RecordingHandler implements FollowHandler {
+    private final FollowLog log;
+    private final boolean isHeadersOnly;
+    private final Runnable onTrimmed;
+
+    RecordingHandler(FollowLog log, boolean isHeadersOnly, Runnable onTrimmed) {
+      this.log = log;
+      this.isHeadersOnly = isHeadersOnly;
+      this.onTrimmed = onTrimmed;
+    }
+
+    @Override
+    public void onRecord(StreamRecord record) {
+      trace(() -> "receives " + record + " of " + record.getTransactionId());
+      log.addRecord(noteRecord(record, isHeadersOnly));
+    }
+
+    @Override
+    public void onOpened(String stream, long offset) {
+      log.markOpened(offset);
+      trace(() -> "opened " + log);
+    }
+
+    @Override
+    public void onCaughtUp(String stream) {
+      log.markCaughtUp();
+    }
+
+    @Override
+    public void onTrimmed(String stream, long firstOffset, TandemException error) {
+      trace(() -> "trimmed to " + firstOffset + ": " + log);
+      log.markTrimmed(firstOffset);
+      checkError(log, error);
+      onTrimmed.run();
+    }
+
+    @Override
+    public void onDeleted(String stream, TandemException error) {
+      trace(() -> "deleted: " + log);
+      log.markDeleted();
+      checkError(log, error);
+    }
+
+    @Override
+    public void onError(String stream, TandemException error) {
+      if (error.getCode() != ErrorCode.CLIENT_CLOSED) {
+        failRun(new IllegalStateException("unexpected end of " + log + ": " + error, error));
+      }
+    }
+  }
+}

@@ -1,0 +1,328 @@
+package io.tandemlog.simulator.workload;
+
+import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+
+import io.tandemlog.checker.history.Content;
+import io.tandemlog.checker.history.History;
+import io.tandemlog.checker.history.Outcome;
+import io.tandemlog.checker.history.Request;
+import io.tandemlog.checker.history.SeenState;
+import io.tandemlog.checker.history.Start;
+import io.tandemlog.client.ClientBuilder;
+import io.tandemlog.client.Transaction;
+import io.tandemlog.simulator.cluster.SimulatedCluster;
+import io.tandemlog.simulator.runtime.Scheduler;
+import io.tandemlog.simulator.workload.WorkloadSettings.Feature;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Issues random operations from several clients, in bursts. */
+public final class Workload {
+  /** Longer than any run, so that an operation which never finishes is reported as such. */
+  private static final Duration LONG_TIMEOUT = Duration.ofHours(1);
+
+  private static final long UNLIMITED = Long.MAX_VALUE;
+  private static final int MAX_PENDING_CALLS_PER_CLIENT = 100;
+  private static final int MAX_FOLLOWS_PER_CLIENT = 8;
+
+  private final SimulatedCluster cluster;
+  private final Scheduler scheduler;
+  private final WorkloadSettings settings;
+  private final RandomGenerator random;
+  private final History history;
+  private final ContentGenerator generator;
+  private final Map<String, Long> counts = new TreeMap<>();
+  private final List<RecordingClient> clients = new ArrayList<>();
+  private final List<Content> keyedContents = new ArrayList<>();
+
+  /** Follows every stream, so that few records are trimmed before anyone has seen them. */
+  private final RecordingClient auditor;
+
+  private int remainingDeleteCount;
+  private boolean isStopped;
+
+  public Workload(SimulatedCluster cluster, WorkloadSettings settings) {
+    this.cluster = cluster;
+    this.settings = settings;
+    scheduler = cluster.getScheduler();
+    random = scheduler.splitRandom();
+    history = new History(cluster.getSettings().data().keyWindow().toNanos() / 1000);
+    generator = new ContentGenerator(settings, random);
+    remainingDeleteCount = settings.has(Feature.DELETE) ? 1 + settings.streamCount() / 8 : 0;
+    auditor = createClient();
+    for (int i = 0; i < settings.clientCount(); i++) {
+      clients.add(createClient());
+    }
+    if (settings.has(Feature.TRIM) || settings.has(Feature.DELETE) || random.nextBoolean()) {
+      generator.getStreams().forEach(this::auditStream);
+    }
+  }
+
+  public History getHistory() {
+    return history;
+  }
+
+  public Map<String, Long> getCounts() {
+    return counts;
+  }
+
+  /** Returns the clients that are running. */
+  public List<RecordingClient> getClients() {
+    List<RecordingClient> allClients = new ArrayList<>(clients);
+    allClients.add(auditor);
+    return allClients;
+  }
+
+  /** Issues bursts, {@code meanGapNanos} apart on average, until {@link #stop}. */
+  public void start(long meanGapNanos) {
+    if (!isStopped) {
+      issueBurst();
+      scheduler.schedule(random.nextLong(2 * meanGapNanos), () -> start(meanGapNanos));
+    }
+  }
+
+  /** Issues operations that overlap, over about the duration of one commit. */
+  public void issueBurst() {
+    String sender = generator.pickStream();
+    int clientIndex = random.nextInt(clients.size());
+    boolean isPipeline = random.nextInt(3) == 0;
+    long spreadNanos = 1 + random.nextLong(2 * getCommitNanos());
+    for (int i = random.nextInt(settings.burstSize()); i >= 0; i--) {
+      scheduler.schedule(
+          random.nextLong(spreadNanos),
+          isPipeline && random.nextInt(4) != 0
+              ? () -> issueOperation(clientIndex, sender)
+              : () -> issueOperation(random.nextInt(clients.size()), generator.pickStream()));
+    }
+  }
+
+  /** Returns about how long a commit takes without faults. */
+  public long getCommitNanos() {
+    var clusterSettings = cluster.getSettings();
+    return 8 * (clusterSettings.network().delayNanos() + clusterSettings.wakeDelayNanos())
+        + 2 * clusterSettings.syncDelayNanos();
+  }
+
+  public void stop() {
+    isStopped = true;
+  }
+
+  /** Describes a call that has not returned, or returns null. */
+  public @Nullable String findPendingCall() {
+    for (RecordingClient client : getClients()) {
+      Collection<Object> calls = client.getPendingCalls();
+      if (!calls.isEmpty()) {
+        return "%d calls of %s, first %s"
+            .formatted(calls.size(), client.getProcess().getHost(), calls.iterator().next());
+      }
+    }
+    return null;
+  }
+
+  /** Has every client commit once more. Only a definite answer about the content may stop it. */
+  public void issueProbes() {
+    for (RecordingClient client : clients) {
+      issueProbe(client, generator.createContent(generator.pickStream(), null));
+    }
+  }
+
+  /** Reads every stream. {@code callback} is not called if the read meets a concurrent trim. */
+  public Request readAllStreams(Consumer<List<SeenState>> callback) {
+    return auditor.read(generator.getStreams(), new Start.Earliest(), UNLIMITED, callback);
+  }
+
+  /**
+   * Describes a follow that owes events, given the {@code states} of all streams, or returns null.
+   */
+  public @Nullable String findIncompleteFollow(List<SeenState> states) {
+    for (RecordingClient client : getClients()) {
+      for (RecordingClient.OpenFollow follow : client.follows) {
+        SeenState state = states.get(generator.getStreams().indexOf(follow.log().getStream()));
+        if (!follow.log().isComplete(state)) {
+          return follow.log() + " of " + client.getProcess().getHost() + " to reach " + state;
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether no client has seen a record beyond {@code states}. */
+  public boolean isCoveredBy(List<SeenState> states) {
+    return states.stream()
+        .allMatch(state -> generator.getNextOffset(state.stream()) <= state.nextOffset());
+  }
+
+  public void closeClients() {
+    getClients().forEach(client -> client.end(true));
+  }
+
+  private RecordingClient createClient() {
+    return new RecordingClient(
+        cluster.addClient(this::configureClient), scheduler, history, generator, counts);
+  }
+
+  private void configureClient(ClientBuilder builder) {
+    builder.requestTimeout(LONG_TIMEOUT);
+    if (generator.isChosen(Feature.SMALL_BUFFERS, 2)) {
+      builder.submissionBufferBytes(8 << 10).deliveryBudgetBytes(1 << 10 << random.nextInt(5));
+    }
+  }
+
+  private void auditStream(String stream) {
+    auditor.follow(stream, new Start.Earliest(), UNLIMITED, false, () -> auditStream(stream));
+  }
+
+  private void issueOperation(int clientIndex, String stream) {
+    RecordingClient client = clients.get(clientIndex);
+    if (isStopped || client.getPendingCalls().size() >= MAX_PENDING_CALLS_PER_CLIENT) {
+      return;
+    }
+    if (generator.isChosen(Feature.READS, 8)) {
+      issueRead(client, stream);
+    } else if (generator.isChosen(Feature.FOLLOWS, 8)) {
+      changeFollows(client, stream);
+    } else if (generator.isChosen(Feature.KEYS, 10) && !keyedContents.isEmpty()) {
+      repeatKey(client);
+    } else if (generator.isChosen(Feature.TRIM, 40)) {
+      client.trim(stream, random.nextLong(generator.getNextOffset(stream) + 1));
+    } else if (remainingDeleteCount > 0 && random.nextInt(200) == 0) {
+      remainingDeleteCount--;
+      client.delete(generator.getStreams().get(random.nextInt(settings.streamCount())));
+    } else if (generator.isChosen(Feature.RETENTION, 150)) {
+      setRetention(client);
+    } else if (generator.isChosen(Feature.CLIENT_CRASHES, 80)) {
+      client.end(random.nextInt(4) == 0);
+      clients.set(clientIndex, createClient());
+    } else if (generator.isChosen(Feature.RECONNECTS, 60)) {
+      client.trace(() -> "reconnects");
+      client.client.reconnect();
+    } else if (generator.isChosen(Feature.PAUSED_SOCKETS, 100)) {
+      client.trace(() -> "stops reading");
+      client.client.setReading(false);
+      scheduler.schedule(random.nextLong(3 * SECOND), () -> client.client.setReading(true));
+    } else {
+      commitNew(client, generator.createContent(stream, null));
+    }
+  }
+
+  private void commitNew(RecordingClient client, Content content) {
+    if (content.key() != null) {
+      keyedContents.add(content);
+    }
+    commit(client, content, toTransaction(content));
+  }
+
+  private void commit(RecordingClient client, Content content, Transaction transaction) {
+    Duration timeout =
+        !isStopped && generator.isChosen(Feature.SHORT_TIMEOUTS, 2)
+            ? Duration.ofNanos(MILLISECOND << random.nextInt(12))
+            : LONG_TIMEOUT;
+    client.commit(
+        content,
+        transaction,
+        timeout,
+        outcome -> {
+          if (isRetryable(outcome) && random.nextBoolean()) {
+            scheduler.schedule(
+                random.nextLong(500 * MILLISECOND),
+                () -> {
+                  if (!isStopped && clients.contains(client)) {
+                    commit(client, content, transaction);
+                  }
+                });
+          }
+        });
+  }
+
+  private void issueProbe(RecordingClient client, Content content) {
+    client.commit(
+        content,
+        toTransaction(content),
+        LONG_TIMEOUT,
+        outcome -> {
+          if (isRetryable(outcome)) {
+            scheduler.schedule(
+                0,
+                () -> {
+                  throw new IllegalStateException(
+                      "a healthy cluster answered " + content + " with " + outcome);
+                });
+          }
+        });
+  }
+
+  private static boolean isRetryable(Outcome outcome) {
+    return outcome instanceof Outcome.Unknown || outcome instanceof Outcome.Refused;
+  }
+
+  /** Submits a recent key again. Equal content may commit twice once a short key window passes. */
+  private void repeatKey(RecordingClient client) {
+    int age = random.nextInt(Math.min(keyedContents.size(), random.nextBoolean() ? 3 : 100));
+    Content original = keyedContents.get(keyedContents.size() - 1 - age);
+    boolean isKeyWindowShort = cluster.getSettings().data().keyWindow().compareTo(LONG_TIMEOUT) < 0;
+    if (isKeyWindowShort || random.nextInt(5) == 0) {
+      commitNew(client, generator.createContent(original.sender(), original.key()));
+    } else {
+      commit(client, original, toTransaction(original));
+    }
+  }
+
+  private Transaction toTransaction(Content content) {
+    return Payloads.toTransaction(content, settings.has(Feature.HEADERS));
+  }
+
+  private void issueRead(RecordingClient client, String stream) {
+    List<String> streams = generator.pickStreams(stream, random.nextInt(1, 5));
+    switch (random.nextInt(12)) {
+      case 0 -> client.trackUnchecked("explain " + stream, client.client.explain(stream));
+      case 1 -> client.trackUnchecked("list streams", client.client.listStreams("s", "", 5));
+      case 2, 3, 4, 5 -> client.stat(streams);
+      default ->
+          client.read(streams, generator.createStart(stream), random.nextInt(1, 20), _ -> {});
+    }
+  }
+
+  private void changeFollows(RecordingClient client, String stream) {
+    int index = random.nextInt(MAX_FOLLOWS_PER_CLIENT);
+    if (index >= client.follows.size()) {
+      long demand = random.nextInt(3) == 0 ? random.nextInt(5) : UNLIMITED;
+      client.follow(
+          stream,
+          generator.createStart(stream),
+          demand,
+          generator.isChosen(Feature.HEADERS, 4),
+          () -> {});
+      return;
+    }
+    RecordingClient.OpenFollow follow = client.follows.get(index);
+    if (follow.isDemandManual() && random.nextInt(4) != 0) {
+      int recordCount = 1 << random.nextInt(7);
+      client.trace(() -> "requests " + recordCount + " for " + follow.log());
+      follow.log().addDemand(recordCount);
+      follow.follow().request(recordCount);
+    } else {
+      client.trace(() -> "closes " + follow.log());
+      follow.log().markClosed();
+      follow.follow().close();
+      client.follows.remove(index);
+    }
+  }
+
+  private void setRetention(RecordingClient client) {
+    String limit =
+        random.nextBoolean()
+            ? "\"max_age_s\":2"
+            : "\"max_bytes\":" + (4 << 10 << random.nextInt(5));
+    String arguments = "{\"prefix\":\"\"," + limit + "}";
+    history.startRetention();
+    client.trackUnchecked("retention " + arguments, client.client.admin("retention", arguments));
+  }
+}

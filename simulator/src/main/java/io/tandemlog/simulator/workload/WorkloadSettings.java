@@ -1,0 +1,68 @@
+package io.tandemlog.simulator.workload;
+
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/**
+ * One seed's mix of operations. Each seed leaves some features out, so that the others meet often.
+ *
+ * @param maxWidth the most streams in one transaction
+ * @param maxDataBytes the size limit of the rare large records
+ * @param burstSize the most operations that are issued at one instant
+ */
+public record WorkloadSettings(
+    int streamCount,
+    int clientCount,
+    int maxWidth,
+    int maxDataBytes,
+    int burstSize,
+    Set<Feature> features) {
+
+  public static WorkloadSettings createRandom(RandomGenerator random) {
+    Set<Feature> features = EnumSet.noneOf(Feature.class);
+    for (Feature feature : Feature.values()) {
+      if (random.nextInt(100) < feature.percent) {
+        features.add(feature);
+      }
+    }
+    int streamCount = random.nextInt(2, 4 << random.nextInt(5));
+    return new WorkloadSettings(
+        streamCount,
+        random.nextInt(1, 6),
+        random.nextInt(4) == 0 ? streamCount : Math.min(3, streamCount),
+        random.nextInt(8) == 0 ? 80 << 10 : 4 << 10,
+        4 << random.nextInt(4),
+        features);
+  }
+
+  boolean has(Feature feature) {
+    return features.contains(feature);
+  }
+
+  /** A part of the client's interface, with the percentage of seeds that use it. */
+  public enum Feature {
+    HEADERS(50),
+    UNORDERED(40),
+    FOREIGN_SENDERS(30),
+    KEYS(50),
+    EXPECTED_OFFSETS(50),
+    CURSORS(50),
+    SHORT_TIMEOUTS(35),
+    SMALL_BUFFERS(30),
+    READS(80),
+    FOLLOWS(80),
+    TRIM(35),
+    DELETE(25),
+    RETENTION(10),
+    CLIENT_CRASHES(50),
+    RECONNECTS(40),
+    PAUSED_SOCKETS(25);
+
+    private final int percent;
+
+    Feature(int percent) {
+      this.percent = percent;
+    }
+  }
+}
