@@ -130,6 +130,7 @@ public record ClusterSettings(
         isRetryWindowShort && random.nextBoolean() ? Duration.ofSeconds(6) : defaults.keyWindow(),
         random.nextInt(4) == 0 ? 32 << 10 << random.nextInt(4) : defaults.admissionBytes(),
         random.nextBoolean() ? random.nextInt(1, 8) : defaults.cachedStreamCount(),
-        random.nextBoolean() ? 8 << random.nextInt(5) : defaults.recentRecordCount());
+        random.nextBoolean() ? 8 << random.nextInt(5) : defaults.recentRecordCount(),
+        random.nextInt(4) == 0 ? defaults.maintenanceInterval() : Duration.ofMillis(200));
   }
 }
