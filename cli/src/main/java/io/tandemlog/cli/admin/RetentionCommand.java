@@ -5,6 +5,10 @@ import io.tandemlog.cli.io.ClientOptions;
 import io.tandemlog.cli.io.Console;
 import io.tandemlog.cli.io.DurationConverter;
 import java.time.Duration;
+import java.util.function.LongFunction;
+import io.tandemlog.cli.io.Table;
+import io.tandemlog.cli.io.ResultWriter;
+import tools.jackson.databind.JsonNode;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -16,14 +20,62 @@ import tools.jackson.databind.node.ObjectNode;
 @Command(
     name = "retention",
     description = "Configure automatic trimming, which is off by default.",
-    subcommands = RetentionCommand.SetCommand.class)
+    subcommands = {RetentionCommand.SetCommand.class, RetentionCommand.ListCommand.class})
 public final class RetentionCommand {
   private RetentionCommand() {}
 
-  @Command(name = "set", description = "Set or remove the retention rule of a name prefix.")
-  static final class SetCommand implements Callable<Integer> {
+  /** A command that prints the resulting rules. */
+  abstract static class RetentionOperation implements Callable<Integer> {
     private final Console console;
 
+    @Option(names = "--json", description = "Print the rules as one JSON object.")
+    private boolean isJson;
+
+    @Mixin private final ClientOptions clientOptions = new ClientOptions();
+
+    RetentionOperation(Console console) {
+      this.console = console;
+    }
+
+    int printRules(ObjectNode arguments) {
+      JsonNode result = AdminClient.executeOnce(clientOptions, "retention", arguments);
+      if (isJson) {
+        console.printResult(result.toString());
+        return ExitCode.OK;
+      }
+      Table table = new Table("PREFIX", "MAX AGE", "MAX BYTES", "MAX STREAM BYTES");
+      for (JsonNode rule : result.path("rules")) {
+        table.addRow(
+            '"' + rule.path("prefix").asString() + '"',
+            formatLimit(rule.path("max_age_s"), seconds -> seconds + " s"),
+            formatLimit(rule.path("max_bytes"), ByteSizes::formatSize),
+            formatLimit(rule.path("max_stream_bytes"), ByteSizes::formatSize));
+      }
+      try (ResultWriter writer = new ResultWriter(console)) {
+        table.writeTo(writer);
+      }
+      return ExitCode.OK;
+    }
+
+    private static String formatLimit(JsonNode limit, LongFunction<String> formatter) {
+      return limit.asLong(0) == 0 ? "-" : formatter.apply(limit.asLong());
+    }
+  }
+
+  @Command(name = "list", description = "Print the retention rules.")
+  static final class ListCommand extends RetentionOperation {
+    ListCommand(Console console) {
+      super(console);
+    }
+
+    @Override
+    public Integer call() {
+      return printRules(AdminClient.createArguments());
+    }
+  }
+
+  @Command(name = "set", description = "Set or remove the retention rule of a name prefix.")
+  static final class SetCommand extends RetentionOperation {
     @Option(names = "--prefix", paramLabel = "PREFIX", description = "Default: all streams.")
     private String prefix = "";
 
@@ -38,31 +90,35 @@ public final class RetentionCommand {
         names = "--max-bytes",
         paramLabel = "SIZE",
         converter = ByteSizes.class,
-        description = "Trim the oldest records beyond this size, such as 512MiB or 10GB.")
+        description = "Limit all matching streams together to this size, such as 10GB.")
     private long maxBytes;
+
+    @Option(
+        names = "--max-stream-bytes",
+        paramLabel = "SIZE",
+        converter = ByteSizes.class,
+        description = "Limit each matching stream to this size, such as 512MiB.")
+    private long maxStreamBytes;
 
     @Option(names = "--off", description = "Remove the rule.")
     private boolean isOff;
 
-    @Mixin private final ClientOptions clientOptions = new ClientOptions();
 
     SetCommand(Console console) {
-      this.console = console;
+      super(console);
     }
 
     @Override
     public Integer call() {
-      if (isOff == (!maxAge.isZero() || maxBytes != 0)) {
-        throw new BadInputException("expected --max-age, --max-bytes or both, or else --off");
+      if (isOff == (!maxAge.isZero() || maxBytes != 0 || maxStreamBytes != 0)) {
+        throw new BadInputException("expected --max-age, --max-bytes or --max-stream-bytes, or else --off");
       }
       ObjectNode arguments =
           AdminClient.createArguments()
               .put("prefix", prefix)
               .put("max_age_s", Math.ceilDiv(maxAge.toMillis(), 1000))
-              .put("max_bytes", maxBytes);
-      console.printResult(
-          AdminClient.executeOnce(clientOptions, "retention", arguments).toString());
-      return ExitCode.OK;
+              .put("max_bytes", maxBytes).put("max_stream_bytes", maxStreamBytes);
+      return printRules(arguments);
     }
   }
 }
