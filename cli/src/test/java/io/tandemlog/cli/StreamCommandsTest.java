@@ -162,7 +162,8 @@ class StreamCommandsTest {
     appendRecords("permanent", 2);
     appendRecords("expiring-1", 2);
     cluster.runSuccessfully("retention", "set", "--prefix", "expiring-", "--max-age", "1s");
-    assertThat(cluster.runSuccessfully("retention", "list").output()).contains("\"expiring-\"  1 s");
+    assertThat(cluster.runSuccessfully("retention", "list").output())
+        .contains("\"expiring-\"  1 s");
     while (cluster
             .runSuccessfully("stat", "expiring-1", "--json")
             .parseJson()

@@ -2,6 +2,7 @@ package io.tandemlog.cli.admin;
 
 import io.tandemlog.cli.io.Console;
 import java.io.PrintWriter;
+import java.util.Optional;
 
 /** Shows progress on standard error: redrawn on a terminal, and one line per change elsewhere. */
 final class ProgressBar implements AutoCloseable {
@@ -14,7 +15,11 @@ final class ProgressBar implements AutoCloseable {
 
   ProgressBar(Console console) {
     error = console.error();
-    isTerminal = console.isProcessOutput() && System.console() != null;
+    isTerminal =
+        console.isProcessOutput()
+            && Optional.ofNullable(System.console())
+                .filter(java.io.Console::isTerminal)
+                .isPresent();
   }
 
   /** Shows {@code remainingCount} as a share of the highest count so far. */

@@ -4,16 +4,16 @@ import io.tandemlog.cli.io.BadInputException;
 import io.tandemlog.cli.io.ClientOptions;
 import io.tandemlog.cli.io.Console;
 import io.tandemlog.cli.io.DurationConverter;
-import java.time.Duration;
-import java.util.function.LongFunction;
-import io.tandemlog.cli.io.Table;
 import io.tandemlog.cli.io.ResultWriter;
-import tools.jackson.databind.JsonNode;
+import io.tandemlog.cli.io.Table;
+import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.function.LongFunction;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The {@code retention} commands. */
@@ -103,7 +103,6 @@ public final class RetentionCommand {
     @Option(names = "--off", description = "Remove the rule.")
     private boolean isOff;
 
-
     SetCommand(Console console) {
       super(console);
     }
@@ -111,13 +110,15 @@ public final class RetentionCommand {
     @Override
     public Integer call() {
       if (isOff == (!maxAge.isZero() || maxBytes != 0 || maxStreamBytes != 0)) {
-        throw new BadInputException("expected --max-age, --max-bytes or --max-stream-bytes, or else --off");
+        throw new BadInputException(
+            "expected --max-age, --max-bytes or --max-stream-bytes, or else --off");
       }
       ObjectNode arguments =
           AdminClient.createArguments()
               .put("prefix", prefix)
               .put("max_age_s", Math.ceilDiv(maxAge.toMillis(), 1000))
-              .put("max_bytes", maxBytes).put("max_stream_bytes", maxStreamBytes);
+              .put("max_bytes", maxBytes)
+              .put("max_stream_bytes", maxStreamBytes);
       return printRules(arguments);
     }
   }
