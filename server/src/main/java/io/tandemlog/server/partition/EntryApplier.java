@@ -53,6 +53,7 @@ public final class EntryApplier {
   }
 
   /** Drops the announcement of this entry, and those of earlier entries that were overwritten. */
+  @SuppressWarnings("ReferenceEquality") // The replica passes the array that it announced.
   private void dropAnnouncements(byte[] operations) {
     if (upcomingEntries.contains(operations)) {
       while (upcomingEntries.element() != operations) {

@@ -134,7 +134,7 @@ final class RetentionPass {
   /** Returns the rule with the longest prefix that matches {@code name}. */
   private @Nullable RuleState enterStream(StreamName name) {
     chunkCount++;
-    if (!name.equals(stream)) {
+    if (stream == null || !name.equals(stream)) {
       stream = name;
       streamBytes = 0;
       streamRule =

@@ -50,7 +50,7 @@ public final class IndexWalk {
 
   private boolean visitEntry(byte[] key, byte[] value) {
     StreamName name = PartitionKeys.getChunkStream(key);
-    if (!name.equals(stream)) {
+    if (stream == null || !name.equals(stream)) {
       stream = name;
       streamFirstOffset = PartitionKeys.readFirstOffset(store, partitionId, name);
     }
