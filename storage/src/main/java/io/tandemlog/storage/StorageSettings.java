@@ -11,7 +11,8 @@ import java.util.concurrent.TimeUnit;
  *     its own.
  * @param reserveBytes the free space below which {@link SharedLog#isNearlyFull} is true
  * @param maxLogBytes a quota that the log treats as the size of its disk
- * @param syncIntervalNanos the mean time between group commits under load; 0 never delays one
+ * @param syncIntervalNanos the time between group commits under heavy load. Light load waits less,
+ *     an idle log does not wait, and 0 never delays a commit.
  * @param storeMemoryBytes the budget for the store's write buffers, filters and block cache
  */
 public record StorageSettings(
@@ -44,7 +45,7 @@ public record StorageSettings(
         segmentBytes,
         4L * ringBytes,
         UNLIMITED,
-        TimeUnit.MILLISECONDS.toNanos(1),
+        TimeUnit.MILLISECONDS.toNanos(4),
         Math.clamp(memoryBytes / 12, 16L << 20, 512L << 20));
   }
 

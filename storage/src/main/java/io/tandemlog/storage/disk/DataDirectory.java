@@ -190,6 +190,7 @@ public final class DataDirectory implements NodeStorage {
     Path root = path.resolve(INCOMPLETE);
     FileTrees.deleteTree(root);
     Files.createDirectories(root.resolve(LOG));
+    Files.createDirectories(root.resolve(STORE));
     FormatFile.writeVersion(root, FormatFile.VERSION);
     new RocksStore(root.resolve(STORE), settings.storeMemoryBytes(), true).close();
     SegmentedLog.create(

@@ -3,22 +3,19 @@ package io.tandemlog.storage.disk;
 import io.tandemlog.storage.StorageSettings;
 import io.tandemlog.storage.file.BlockDirectory;
 import io.tandemlog.storage.log.SegmentedLog;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs a {@link SegmentedLog} on real threads. Writer threads take turns to wait for a request and
- * write a batch, and each then syncs its own batch while the next one writes. A maintenance thread
- * allocates segments ahead and samples the free space.
+ * Runs a {@link SegmentedLog} on real threads. The writer thread writes and syncs one batch after
+ * another. A maintenance thread allocates segments ahead and samples the free space.
  */
 public final class LogDriver implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogDriver.class);
@@ -31,17 +28,15 @@ public final class LogDriver implements AutoCloseable {
   /** Smaller rings belong to small nodes, where an idle node's resident memory matters more. */
   private static final int MIN_POPULATED_RING_BYTES = 128 << 20;
 
-  private static final int WRITER_COUNT = Integer.getInteger("writers", 1);
-
   private final SegmentedLog log;
   private final SyncPacer pacer;
   private final Consumer<Throwable> failureHandler;
   private final Runnable periodicTask;
-  private final ReentrantLock turnLock = new ReentrantLock();
+
   private final List<Thread> threads = new ArrayList<>();
   private final Thread maintenanceThread;
 
-  /** The thread to wake on a sync request. Null while no writer would react to one. */
+  /** The writer while it waits for a request. Otherwise null, which saves a useless wake-up. */
   private volatile @Nullable Thread idleWriter;
 
   private volatile boolean isStopped;
@@ -63,10 +58,12 @@ public final class LogDriver implements AutoCloseable {
     this.pacer = new SyncPacer(settings.syncIntervalNanos(), System.nanoTime());
     this.periodicTask = periodicTask;
     this.failureHandler = failureHandler;
-    this.maintenanceThread = addThread("log-maintenance", () -> runMaintenance(ringMemory));
-    for (int index = 0; index < WRITER_COUNT; index++) {
-      addThread("log-writer-" + index, this::runWriter);
+    this.maintenanceThread = addThread("log-maintenance", this::runMaintenance);
+    if (ringMemory.capacity() >= MIN_POPULATED_RING_BYTES) {
+      // Takes the first lap's page faults off the event loops.
+      addThread("ring-populator", () -> Libc.populateMemory(ringMemory));
     }
+    addThread("log-writer", this::runWriter);
     threads.forEach(Thread::start);
   }
 
@@ -90,14 +87,7 @@ public final class LogDriver implements AutoCloseable {
 
   private void runWriter() {
     while (!isStopped) {
-      boolean hasWritten;
-      turnLock.lock();
-      try {
-        hasWritten = writeNextBatch();
-      } finally {
-        turnLock.unlock();
-      }
-      if (hasWritten) {
+      if (writeNextBatch()) {
         if (log.needsSegment()) {
           LockSupport.unpark(maintenanceThread);
         }
@@ -108,20 +98,19 @@ public final class LogDriver implements AutoCloseable {
 
   private boolean writeNextBatch() {
     if (!awaitRequest(MARK_DELAY_NANOS)) {
-      if (isStopped || log.writeMark()) {
-        return !isStopped;
+      // Records that nobody asked to sync are written too, because their batch carries the mark.
+      if (!isStopped && (log.writeMark() || log.writeBatch())) {
+        return true;
       }
-      // While a batch is unsynced or unrequested, the mark is only postponed.
-      if (log.getSyncedPosition() != log.getEndPosition() || !awaitRequest(Long.MAX_VALUE)) {
+      if (!awaitRequest(Long.MAX_VALUE)) {
         return false;
       }
     }
-    long startNanos = System.nanoTime();
-    long delayNanos = pacer.reserveSync(startNanos);
-    for (long remaining = delayNanos; remaining > 0 && !isStopped; ) {
-      LockSupport.parkNanos(remaining);
-      remaining = delayNanos - (System.nanoTime() - startNanos);
+    for (long delayNanos;
+        (delayNanos = pacer.getDelayNanos(System.nanoTime())) > 0 && !isStopped; ) {
+      LockSupport.parkNanos(delayNanos);
     }
+    pacer.chargeSync(System.nanoTime(), log.getUnsealedBytes());
     return log.writeBatch();
   }
 
@@ -138,22 +127,11 @@ public final class LogDriver implements AutoCloseable {
     return log.isSyncRequested() && !isStopped;
   }
 
-  private void runMaintenance(ByteBuffer ringMemory) {
-    if (ringMemory.capacity() >= MIN_POPULATED_RING_BYTES) {
-      Libc.populateMemory(ringMemory);
-    }
+  private void runMaintenance() {
     while (!isStopped) {
       log.refreshFreeSpace();
       periodicTask.run();
-      try {
-        log.prepareSegment();
-      } catch (UncheckedIOException e) {
-        if (!log.isNearlyFull()) {
-          throw e;
-        }
-        // Retention may free space before the writer needs the segment.
-        LOGGER.debug("Cannot allocate the next log segment", e);
-      }
+      log.prepareSegment();
       LockSupport.parkNanos(MAINTENANCE_INTERVAL_NANOS);
     }
   }

@@ -34,6 +34,8 @@ final class RocksOptions implements AutoCloseable {
             .setPinTopLevelIndexAndFilter(true);
     options
         .setCreateIfMissing(createsStore)
+        // RocksDB tests recovery to a prefix without its write-ahead log only in this mode.
+        .setAtomicFlush(true)
         .setTableFormatConfig(table)
         .setWriteBufferSize(writeBufferBytes)
         .setMaxWriteBufferNumber(WRITE_BUFFER_COUNT)

@@ -2,8 +2,10 @@ package io.tandemlog.storage.disk;
 
 import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.KeyValueStore;
+import io.tandemlog.storage.file.RedundantFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -29,9 +31,18 @@ import org.rocksdb.WriteOptions;
  * crash keeps a prefix of the writes.
  */
 final class RocksStore implements KeyValueStore, AutoCloseable {
+  private static final String FLUSH_MARK = "flush-mark";
+
   private final Path path;
   private final RocksOptions options;
   private final RocksDB database;
+
+  /**
+   * The sequence number of the last flush. RocksDB takes a damaged end of its MANIFEST for a torn
+   * write, and would open an older state without an error.
+   */
+  private final RedundantFile flushMark;
+
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
   private final ReadOptions latestReadOptions = new ReadOptions();
   private final Set<RocksSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
@@ -45,18 +56,30 @@ final class RocksStore implements KeyValueStore, AutoCloseable {
     T run() throws RocksDBException;
   }
 
-  /** Opens the store at {@code path}, after {@link RocksLibrary#load}. */
+  /** Opens the store in the existing directory {@code path}, after {@link RocksLibrary#load}. */
   RocksStore(Path path, long memoryBytes, boolean createsStore) {
     this.path = path;
     if (!createsStore && !Files.exists(path.resolve("CURRENT"))) {
       throw new CorruptionException("the store in " + path + " is missing");
     }
+    LocalDirectory directory = new LocalDirectory(path, false);
+    this.flushMark =
+        createsStore
+            ? RedundantFile.create(directory, FLUSH_MARK, Long.BYTES, new byte[Long.BYTES])
+            : RedundantFile.open(directory, FLUSH_MARK, Long.BYTES);
     this.options = new RocksOptions(memoryBytes, createsStore);
     try {
       this.database = RocksDB.open(options.getOptions(), path.toString());
     } catch (RocksDBException e) {
       closeOptions();
       throw translateFailure(e);
+    }
+    long sequence = database.getLatestSequenceNumber();
+    if (sequence < getFlushedSequence()) {
+      close();
+      throw new CorruptionException(
+          "the store in %s ends at sequence number %d, but had been flushed up to %d"
+              .formatted(path, sequence, getFlushedSequence()));
     }
   }
 
@@ -77,9 +100,11 @@ final class RocksStore implements KeyValueStore, AutoCloseable {
   public void flush() {
     runOperation(
         () -> {
+          long sequence = database.getLatestSequenceNumber();
           try (FlushOptions flushOptions = new FlushOptions()) {
             database.flush(flushOptions.setWaitForFlush(true).setAllowWriteStall(true));
           }
+          advanceFlushMark(sequence);
           return true;
         });
   }
@@ -121,6 +146,16 @@ final class RocksStore implements KeyValueStore, AutoCloseable {
       }
     } finally {
       closeLock.unlockWrite(stamp);
+    }
+  }
+
+  private long getFlushedSequence() {
+    return ByteBuffer.wrap(flushMark.getValue()).getLong();
+  }
+
+  private synchronized void advanceFlushMark(long sequence) {
+    if (sequence > getFlushedSequence()) {
+      flushMark.writeValue(ByteBuffer.allocate(Long.BYTES).putLong(sequence).array());
     }
   }
 

@@ -1,27 +1,38 @@
 package io.tandemlog.storage.disk;
 
 /**
- * Decides when the next group commit may start: a token bucket. An idle log has tokens for the
- * consecutive syncs of one transaction, so none of them waits. Under load the bucket is empty and
- * syncs are one interval apart, which makes batches large. Not thread-safe.
+ * Decides when the next group commit may start: a token bucket whose unit is time. A sync costs far
+ * more CPU than its bytes do, so a busy log syncs once per interval. A small batch is charged less,
+ * which keeps a sequential client fast, and an idle log has credit for the consecutive syncs of one
+ * transaction. See journal/group-commit.md. Not thread-safe.
  */
 final class SyncPacer {
-  static final int BURST_SYNC_COUNT = 4;
+  /** The batch size that is charged the whole interval. */
+  static final int FULL_BATCH_BYTES = 64 << 10;
+
+  /** A batch is padded to a block, so a smaller one is no cheaper. */
+  private static final int MIN_BATCH_BYTES = 4 << 10;
 
   private final long intervalNanos;
-
-  /** The time at which the bucket holds one token. */
   private long nextSyncNanos;
 
   SyncPacer(long intervalNanos, long nowNanos) {
     this.intervalNanos = intervalNanos;
-    this.nextSyncNanos = nowNanos - BURST_SYNC_COUNT * intervalNanos;
+    this.nextSyncNanos = nowNanos - intervalNanos;
   }
 
-  /** Takes a token, and returns how long the sync must wait for it. */
-  long reserveSync(long nowNanos) {
-    long delayNanos = Math.max(nextSyncNanos - nowNanos, -(BURST_SYNC_COUNT - 1) * intervalNanos);
-    nextSyncNanos = nowNanos + delayNanos + intervalNanos;
-    return Math.max(0, delayNanos);
+  long getDelayNanos(long nowNanos) {
+    return Math.max(0, nextSyncNanos - nowNanos);
+  }
+
+  /** Accounts for a batch that is sealed now. */
+  void chargeSync(long nowNanos, long batchBytes) {
+    // A longer wait makes the next batch larger. Under a square root that feedback settles at a
+    // wait proportional to the byte rate; a linear charge would jump between the two extremes.
+    double share =
+        Math.sqrt(
+            (double) Math.clamp(batchBytes, MIN_BATCH_BYTES, FULL_BATCH_BYTES) / FULL_BATCH_BYTES);
+    long creditNanos = Math.min(nowNanos - nextSyncNanos, intervalNanos);
+    nextSyncNanos = nowNanos - creditNanos + (long) (share * intervalNanos);
   }
 }

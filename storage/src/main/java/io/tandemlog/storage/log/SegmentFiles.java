@@ -29,6 +29,7 @@ final class SegmentFiles {
 
   private volatile Manifest manifest;
   private volatile long unallocatedBytes;
+  private volatile boolean isClosed;
 
   SegmentFiles(BlockDirectory directory, StorageSettings settings) {
     this.directory = directory;
@@ -52,6 +53,7 @@ final class SegmentFiles {
   }
 
   BlockFile openSegment(long segment) {
+    checkOpen();
     return directory.openFile(getFileName(segment));
   }
 
@@ -94,6 +96,17 @@ final class SegmentFiles {
     sampleFreeSpace();
   }
 
+  /** Returns whether a segment can be added, with a margin for other writers to the disk. */
+  synchronized boolean hasSpaceForSegment() {
+    return !pool.isEmpty() || directory.getFreeBytes() >= 2L * manifest.segmentBytes();
+  }
+
+  /** Refuses later use: after a quarantine, the same file names belong to another log. */
+  synchronized void close() {
+    isClosed = true;
+    pool.clear();
+  }
+
   private synchronized void sampleFreeSpace() {
     long pooledBytes = (long) pool.size() * manifest.segmentBytes();
     long quotaBytes = Math.max(0, settings.maxLogBytes() - getAllocatedBytes());
@@ -111,6 +124,7 @@ final class SegmentFiles {
     if (manifest.getAllocatedEnd() >= position) {
       return;
     }
+    checkOpen();
     String name = getFileName(manifest.endSegment());
     String pooledName = pool.poll();
     if (pooledName != null) {
@@ -125,7 +139,14 @@ final class SegmentFiles {
     sampleFreeSpace();
   }
 
+  private void checkOpen() {
+    if (isClosed) {
+      throw new IllegalStateException("the log is closed");
+    }
+  }
+
   private void updateManifest(UnaryOperator<Manifest> change) {
+    checkOpen();
     Manifest changed = change.apply(manifest);
     manifestFile.writeValue(changed.encode());
     manifest = changed;

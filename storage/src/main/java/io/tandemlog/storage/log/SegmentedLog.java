@@ -193,7 +193,8 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
 
   /** Allocates a segment ahead of the writer, which otherwise has to do that itself. */
   public void prepareSegment() {
-    if (needsSegment()) {
+    // On a full disk, retention may still free space before the writer needs the segment.
+    if (needsSegment() && files.hasSpaceForSegment()) {
       files.allocateUpTo(writtenPosition + files.getManifest().segmentBytes());
     }
   }
@@ -302,6 +303,7 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
   @Override
   public void close() {
     failure = new IllegalStateException("the log is closed");
+    files.close();
     writer.close();
     reader.close();
   }

@@ -75,13 +75,13 @@ final class MemoryFile {
   }
 
   int countWrittenBlocks() {
-    return (int) Arrays.stream(blocks).filter(block -> block != UNWRITTEN).count();
+    return (int) Arrays.stream(blocks).filter(MemoryFile::isWritten).count();
   }
 
   /** Flips a bit in the written block with the given rank. */
   void flipBit(int rank, int bitIndex) {
     for (int index = 0, remaining = rank; ; index++) {
-      if (blocks[index] != UNWRITTEN && remaining-- == 0) {
+      if (isWritten(blocks[index]) && remaining-- == 0) {
         blocks[index] = blocks[index].clone();
         blocks[index][bitIndex / 8] ^= (byte) (1 << (bitIndex % 8));
         return;
@@ -94,6 +94,11 @@ final class MemoryFile {
     copy.blocks = blocks.clone();
     copy.isSizeDurable = true;
     return copy;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A written block may hold zeros too.
+  private static boolean isWritten(byte[] block) {
+    return block != UNWRITTEN;
   }
 
   private static int getFirstBlock(long offset, ByteBuffer buffer) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
@@ -25,7 +26,7 @@ public final class MemoryStore implements KeyValueStore {
     }
   }
 
-  private TreeMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
+  private NavigableMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
 
   /** The open snapshots that refer to {@link #entries}. A write clones the map if there are any. */
   private int sharerCount;
@@ -97,7 +98,7 @@ public final class MemoryStore implements KeyValueStore {
     return value == null ? entries.remove(key) : entries.put(key, value);
   }
 
-  private byte @Nullable [] readValue(TreeMap<byte[], byte[]> source, byte[] key) {
+  private byte @Nullable [] readValue(NavigableMap<byte[], byte[]> source, byte[] key) {
     checkIntact();
     byte[] value = source.get(key);
     return value == null ? null : value.clone();
@@ -110,7 +111,7 @@ public final class MemoryStore implements KeyValueStore {
   }
 
   private static Map<byte[], byte[]> selectRange(
-      TreeMap<byte[], byte[]> source, byte[] startKey, byte[] endKey) {
+      NavigableMap<byte[], byte[]> source, byte[] startKey, byte[] endKey) {
     return source.subMap(
         startKey, Arrays.compareUnsigned(startKey, endKey) < 0 ? endKey : startKey);
   }
@@ -149,10 +150,10 @@ public final class MemoryStore implements KeyValueStore {
   }
 
   private final class MemorySnapshot implements Snapshot {
-    private final TreeMap<byte[], byte[]> view;
+    private final NavigableMap<byte[], byte[]> view;
     private boolean isClosed;
 
-    MemorySnapshot(TreeMap<byte[], byte[]> view) {
+    MemorySnapshot(NavigableMap<byte[], byte[]> view) {
       this.view = view;
     }
 

@@ -13,6 +13,8 @@ import io.tandemlog.storage.TestRecords;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
@@ -111,6 +113,28 @@ class DataDirectoryTest extends StorageContract {
     assertStoreIsCorrupt();
     Files.delete(table);
     assertStoreIsCorrupt();
+  }
+
+  @Test
+  void truncatedStoreManifestNeverLosesAFlushedWriteSilently() throws Exception {
+    List<String> messages = new ArrayList<>();
+    for (int removedBytes = 1; removedBytes < 200; removedBytes += 20) {
+      putKeys(1);
+      storage.getStore().flush();
+      storage.close();
+      Path store = path.resolve("tandem/store");
+      Path manifest = store.resolve(Files.readString(store.resolve("CURRENT")).strip());
+      byte[] bytes = Files.readAllBytes(manifest);
+      Files.write(manifest, Arrays.copyOf(bytes, bytes.length - removedBytes));
+      try {
+        restart(0);
+        assertThat(scanKeys(storage.getStore(), 0, 9)).containsExactly(1);
+      } catch (CorruptionException e) {
+        messages.add(e.getMessage());
+      }
+      storage.quarantine();
+    }
+    assertThat(messages).anyMatch(message -> message.contains("had been flushed"));
   }
 
   @Test
