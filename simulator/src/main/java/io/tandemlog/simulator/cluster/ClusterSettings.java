@@ -33,7 +33,8 @@ public record ClusterSettings(
     SessionSettings sessions,
     ReplicationSettings replication,
     DataSettings data) {
-  static final long HEAP_BYTES = 256 << 20;
+  /** Log entries grow with the heap, and this size keeps them within the simulated log buffer. */
+  private static final long HEAP_BYTES = 32 << 20;
 
   /** Returns production settings, apart from a small log buffer and small segments. */
   public static ClusterSettings createDefault(int nodeCount, int partitionCount) {

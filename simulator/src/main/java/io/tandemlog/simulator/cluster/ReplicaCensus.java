@@ -56,7 +56,7 @@ public final class ReplicaCensus {
    *
    * @throws IllegalStateException if replicas differ at one applied index
    */
-  public @Nullable String findQuiescenceProblem(int partitionId) {
+  @Nullable String findQuiescenceProblem(int partitionId) {
     Member leader = findLeaderMember(partitionId);
     if (leader == null) {
       return "a leader of partition " + partitionId + ": " + getMembers(partitionId);

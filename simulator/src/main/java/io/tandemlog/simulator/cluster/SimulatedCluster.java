@@ -145,6 +145,14 @@ public final class SimulatedCluster {
     waitUntilNoProblem(() -> new ReplicaCensus(this).findReplicationProblem());
   }
 
+  /** Runs until every transaction has finished, and checks that replicas have equal states. */
+  public void waitUntilQuiescent() {
+    for (int i = 0; i < settings.partitionCount(); i++) {
+      int partitionId = i;
+      waitUntilNoProblem(() -> new ReplicaCensus(this).findQuiescenceProblem(partitionId));
+    }
+  }
+
   /** Returns the node with the active leader of {@code groupId} in the highest term, or null. */
   public @Nullable SimulatedNode findLeader(int groupId) {
     return new ReplicaCensus(this).findLeader(groupId);

@@ -8,7 +8,6 @@ import io.tandemlog.checker.history.Request;
 import io.tandemlog.checker.history.SeenState;
 import io.tandemlog.checker.history.Violation;
 import io.tandemlog.simulator.cluster.ClusterSettings;
-import io.tandemlog.simulator.cluster.ReplicaCensus;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.simulator.runtime.Scheduler;
@@ -86,19 +85,10 @@ public final class SeedRun {
     recordConnectionCounts(workload);
     checkHistory(workload);
     cluster.waitUntilNoProblem(administrator::findStatusProblem);
-    waitUntilQuiescent();
+    cluster.waitUntilQuiescent();
     checkBuffers(workload);
     counts.putAll(workload.getCounts());
     counts.putAll(injector.getCounts());
-  }
-
-  /** Waits until no transaction is in doubt and each partition's replicas have equal states. */
-  private void waitUntilQuiescent() {
-    for (int i = 0; i < cluster.getSettings().partitionCount(); i++) {
-      int partitionId = i;
-      cluster.waitUntilNoProblem(
-          () -> new ReplicaCensus(cluster).findQuiescenceProblem(partitionId));
-    }
   }
 
   private void checkHistory(Workload workload) {
@@ -120,7 +110,7 @@ public final class SeedRun {
   private Request readUntilStable(Workload workload) {
     List<SeenState> previousStates = List.of();
     for (int i = 1; ; i++) {
-      waitUntilQuiescent();
+      cluster.waitUntilQuiescent();
       List<SeenState> states = new ArrayList<>();
       Request read = workload.readAllStreams(states::addAll);
       cluster.waitUntilNoProblem(workload::findPendingCall);

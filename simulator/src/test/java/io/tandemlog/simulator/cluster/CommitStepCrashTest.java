@@ -1,0 +1,115 @@
+package io.tandemlog.simulator.cluster;
+
+import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tandemlog.client.CommitResult;
+import io.tandemlog.client.Position;
+import io.tandemlog.client.StreamRecord;
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.Transaction;
+import io.tandemlog.protocol.Names;
+import io.tandemlog.simulator.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Cuts the power of an exchange's gateway, coordinator and participant, alone and in pairs, after
+ * each frame from its submission until it has settled. One seed gives the same frames every time.
+ */
+class CommitStepCrashTest {
+  private static final long SEED = 1;
+  private static final int PARTITION_COUNT = 5;
+  private static final long SETTLE_NANOS = 120 * MILLISECOND;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "gateway",
+        "coordinator",
+        "participant",
+        "gateway coordinator",
+        "gateway participant",
+        "coordinator participant"
+      })
+  void exchangeCommitsExactlyOnce(String roles) {
+    int stepCount = 0;
+    while (new Exchange().runWithCrash(List.of(roles.split(" ")), stepCount)) {
+      stepCount++;
+    }
+    assertThat(stepCount).isGreaterThan(20);
+  }
+
+  private static final class Exchange {
+    private final SimulatedCluster cluster =
+        SimulatedCluster.start(SEED, ClusterSettings.createDefault(5, PARTITION_COUNT));
+    private final Scheduler scheduler = cluster.getScheduler();
+    private final TandemClient client = cluster.addClient().client();
+    private final Map<String, SimulatedNode> nodesByRole = new HashMap<>();
+    private final List<StreamRecord> followedRecords = new ArrayList<>();
+    private int frameCount;
+
+    /** Returns false, without a crash, if the exchange settles within {@code step} frames. */
+    boolean runWithCrash(List<String> roles, int step) {
+      cluster.waitFor(client.whenConnected());
+      nodesByRole.put(
+          "gateway",
+          cluster.getNodes().stream()
+              .filter(node -> node.getAddress().equals(client.getGatewayAddress()))
+              .findFirst()
+              .orElseThrow());
+      List<String> streams = List.of(pickStream("coordinator"), pickStream("participant"));
+      TandemClient follower = cluster.addClient().client();
+      streams.forEach(stream -> follower.follow(stream, 0, followedRecords::add));
+      cluster.waitFor(client.commit(createExchange(streams)));
+      scheduler.runFor(SETTLE_NANOS);
+
+      cluster.getNetwork().setFrameObserver((_, _, _, _) -> frameCount++);
+      CompletableFuture<CommitResult> commit = client.commit(createExchange(streams));
+      if (!scheduler.runUntil(() -> frameCount >= step, SETTLE_NANOS)) {
+        return false;
+      }
+      roles.forEach(role -> nodesByRole.get(role).powerOff());
+      scheduler.runFor(SECOND);
+      cluster.getNodes().forEach(SimulatedNode::start);
+
+      assertThat(cluster.waitFor(commit).getOffsets()).as("step %d", step).containsExactly(1, 1);
+      cluster.waitUntilQuiescent();
+      cluster.waitUntil("both follows", () -> followedRecords.size() >= 4);
+      List<StreamRecord> records = cluster.waitFor(client.readAll(streams, Position.earliest()));
+      assertThat(records)
+          .as("step %d", step)
+          .extracting(StreamRecord::getOffset)
+          .containsExactly(0L, 1L, 0L, 1L);
+      assertThat(followedRecords).as("step %d", step).hasSize(4);
+      return true;
+    }
+
+    /** Returns a stream whose leader has no other role yet, and gives that leader {@code role}. */
+    private String pickStream(String role) {
+      for (int i = 0; ; i++) {
+        String stream = "agent-" + i;
+        SimulatedNode leader =
+            cluster.findLeader(Names.getPartition(stream.getBytes(UTF_8), PARTITION_COUNT));
+        if (!nodesByRole.containsValue(leader)) {
+          nodesByRole.put(role, leader);
+          return stream;
+        }
+      }
+    }
+
+    private static Transaction createExchange(List<String> streams) {
+      return Transaction.builder()
+          .append(streams.get(0), "receipt")
+          .append(streams.get(1), "result")
+          .build();
+    }
+  }
+}
