@@ -1,5 +1,7 @@
 package io.tandemlog.cli.server;
 
+import io.tandemlog.server.replication.ReplicationSettings;
+import io.tandemlog.server.cluster.ControlSettings;
 import io.tandemlog.cli.admin.ByteSizes;
 import io.tandemlog.cli.io.BadInputException;
 import io.tandemlog.cli.io.DurationConverter;
@@ -124,7 +126,7 @@ final class ServerOptions {
             zone,
             secret,
             sessions.toSettings(heapBytes),
-            data.toDataSettings(heapBytes)));
+            data.toDataSettings(heapBytes), ReplicationSettings.createDefault(heapBytes), ControlSettings.createDefault()));
   }
 
   private void checkExposure() {

@@ -32,9 +32,7 @@ public interface ClusterView {
   boolean isPeerAlive(int nodeId);
 
   /** Returns whether the node, a live replica peer, reports that its disk is nearly full. */
-  default boolean isPeerDiskNearlyFull(int nodeId) {
-    return false;
-  }
+  boolean isPeerDiskNearlyFull(int nodeId);
 
   /** Tells {@code nodeId}, which sent a message for a partition not led here, what is known. */
   void reportMisrouted(int nodeId, int partitionId);

@@ -1,19 +1,92 @@
 package io.tandemlog.server.node;
 
+import io.tandemlog.server.cleaner.Cleaner;
+import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.transport.ConnectionHandler;
+import io.tandemlog.server.cluster.ClusterJoiner;
+import io.tandemlog.server.cluster.CommandException;
+import io.tandemlog.server.cluster.CommandHandler;
+import io.tandemlog.server.cluster.ControlPlane;
+import io.tandemlog.server.cluster.JsonObject;
+import io.tandemlog.server.cluster.Membership;
+import io.tandemlog.server.cluster.NodeServices;
+import io.tandemlog.server.controller.NodeDescription;
 import io.tandemlog.server.core.AdminService;
+import io.tandemlog.server.core.ClusterView;
 import io.tandemlog.server.core.Counters;
+import io.tandemlog.server.core.LoopContext;
 import io.tandemlog.server.core.NodeLoop;
 import io.tandemlog.server.data.DataPlane;
 import io.tandemlog.server.replication.ReplicaStatus;
+import io.tandemlog.server.replication.ReplicationHost;
+import io.tandemlog.server.replication.ReplicationNode;
+import io.tandemlog.server.session.ConnectionAcceptor;
+import io.tandemlog.server.session.NodeIdentity;
+import io.tandemlog.server.session.SessionLayer;
 import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.NodeStorage;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** One node: its storage, sessions, replicas, data planes and control plane. */
-@SuppressWarnings("UnusedVariable")
+import java.util.stream.IntStream;
+
+/**
+ * One node, the same in production and in simulation. It starts in four steps: recover the disk,
+ * join a cluster if the disk belongs to none, check with other nodes that the disk is not an old
+ * copy, and open the replicas.
+ *
+ * <p>The host owns the loops and the storage. If an exception stops the node and {@link
+ * #requiresQuarantine} is true for it, the host sets the data aside and starts a new node.
+ */
 public final class Node {
-  public Node(List<? extends NodeLoop> loops, NodeStorage storage, NodeSettings settings) {}
+  private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
+
+  /** Bounds a graceful stop, which a stalled disk would otherwise block. */
+  private static final long STOP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** Lets the last acknowledgements and route updates leave before the sessions close. */
+  private static final long STOP_LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final List<? extends NodeLoop> loops;
+  private final NodeLoop controlLoop;
+  private final NodeStorage storage;
+  private final NodeSettings settings;
+  private final List<Counters> counters;
+  private final List<DataPlane> dataPlanes;
+  private final ConnectionAcceptor acceptor;
+
+  /** Each element is read and written only on its own loop. */
+  private final @Nullable ReplicationHost[] hosts;
+
+  // The remaining fields belong to loop 0.
+  private @Nullable CommandHandler commands;
+  private @Nullable ControlPlane controlPlane;
+  private int nodeId;
+  private int openLoopCount;
+  private boolean isStopping;
+
+  public Node(List<? extends NodeLoop> loops, NodeStorage storage, NodeSettings settings) {
+    this.loops = List.copyOf(loops);
+    this.storage = storage;
+    this.settings = settings;
+    controlLoop = loops.getFirst();
+    counters = loops.stream().map(_ -> new Counters()).toList();
+    dataPlanes = loops.stream().map(loop -> new DataPlane(loop, loops.size(), getAdminService(), settings.data())).toList();
+    hosts = new ReplicationHost[loops.size()];
+    acceptor =
+        new ConnectionAcceptor(
+            loops,
+            counters,
+            settings.sessions(),
+            settings.authenticator(),
+            (loopIndex, connection, identity) -> dataPlanes.get(loopIndex).acceptClient(connection, identity));
+  }
 
   /**
    * Returns whether {@code failure}, which stopped a node, means that its data is unusable. The
@@ -28,37 +101,191 @@ public final class Node {
     return false;
   }
 
-  public void start() {}
+  /** Starts the node in the background. May be called on any thread. */
+  public void start() {
+    controlLoop.execute(
+        () -> {
+          long runId = controlLoop.getRandom().nextLong();
+          runStartStep(
+              () -> RecoveredDisk.recoverDisk(storage, loops.size(), settings.replication(), runId), this::onRecovered);
+        });
+  }
 
+  /**
+   * Sends the clients away, hands over the leaderships, and runs {@code onStopped} on loop 0. The
+   * host then closes the loops and the storage. May be called on any thread.
+   */
   public void stop(Runnable onStopped) {
-    onStopped.run();
+    controlLoop.execute(
+        () -> {
+          isStopping = true;
+          boolean[] isStopped = {false};
+          Runnable finishOnce =
+              () -> {
+                if (!isStopped[0]) {
+                  isStopped[0] = true;
+                  onStopped.run();
+                }
+              };
+          controlLoop.schedule(STOP_TIMEOUT_NANOS, finishOnce);
+          Runnable linger = () -> controlLoop.schedule(STOP_LINGER_NANOS, finishOnce);
+          ReplicationHost host = hosts[0];
+          if (controlPlane == null || host == null) {
+            linger.run();
+          } else {
+            // The checkpoint only shortens the next start.
+            controlPlane.stop(() -> host.checkpointNode(linger));
+          }
+          runOnEachLoop(index -> dataPlanes.get(index).dismissClients("the node is stopping"));
+        });
   }
 
+  /** Returns the handler of a connection that the loop has accepted. Called on that loop. */
   public ConnectionHandler createConnectionHandler(int loopIndex) {
-    throw new UnsupportedOperationException("not implemented");
+    return acceptor.createHandler(loopIndex);
   }
 
+  /** Returns the node's id, or 0 while it has none. Called on loop 0. */
   public int getNodeId() {
-    return 0;
+    return nodeId;
   }
 
+  /** Returns whether every loop has opened its replicas. Called on loop 0. */
   public boolean isServing() {
-    return false;
+    return openLoopCount == loops.size();
   }
 
   public AdminService getAdminService() {
-    throw new UnsupportedOperationException("not implemented");
+    return (command, argumentsJson, reply) ->
+        controlLoop.execute(() -> CommandException.runStep(reply, () -> executeCommand(command, argumentsJson, reply)));
   }
 
+  /** Returns a loop's view of the cluster, or null while the node has no id. Called on loop 0. */
+  public @Nullable ClusterView getClusterView(int loopIndex) {
+    return controlPlane == null ? null : controlPlane.getView(loopIndex);
+  }
+
+  /** The result belongs to that loop. */
   public Counters getCounters(int loopIndex) {
-    throw new UnsupportedOperationException("not implemented");
+    return counters.get(loopIndex);
   }
 
+  /** The result belongs to that loop. */
   public DataPlane getDataPlane(int loopIndex) {
-    throw new UnsupportedOperationException("not implemented");
+    return dataPlanes.get(loopIndex);
   }
 
+  /** Called on that loop. */
   public List<ReplicaStatus> getReplicaStatuses(int loopIndex) {
-    return List.of();
+    ReplicationHost host = hosts[loopIndex];
+    return host == null ? List.of() : host.getStatuses();
+  }
+
+  private void executeCommand(String command, String argumentsJson, AdminService.Reply reply) {
+    if (commands == null) {
+      throw new CommandException(ErrorCode.UNAVAILABLE, "the node is recovering its data");
+    }
+    commands.executeCommand(command, JsonObject.parse(argumentsJson), reply);
+  }
+
+  private void onRecovered(RecoveredDisk disk) {
+    NodeServices services =
+        new NodeServices(
+            loops,
+            counters,
+            storage,
+            new NodeDescription(disk.identity().diskId(), settings.advertisedAddress(), settings.zone()),
+            settings.authenticator().getOwnCredential());
+    Membership membership = disk.membership();
+    if (membership != null) {
+      startMember(services, disk, membership);
+      return;
+    }
+    ClusterJoiner joiner =
+        new ClusterJoiner(
+            services,
+            settings.joinAddresses(),
+            (assignedId, metadata, onDurable) ->
+                runStartStep(
+                    () -> disk.storeMembership(storage, assignedId, metadata),
+                    memberDisk -> {
+                      onDurable.run();
+                      onRecovered(memberDisk);
+                    }));
+    commands = joiner;
+    joiner.start();
+  }
+
+  private void startMember(NodeServices services, RecoveredDisk disk, Membership membership) {
+    nodeId = membership.nodeId();
+    LOGGER.info("Starting as node {} of cluster {}", nodeId, membership.metadata().formatClusterId());
+    SessionLayer sessions =
+        new SessionLayer(
+            loops,
+            counters,
+            new NodeIdentity(membership.metadata().clusterId(), nodeId, settings.advertisedAddress()),
+            settings.sessions(),
+            settings.authenticator());
+    ControlPlane control = new ControlPlane(services, settings.control(), sessions, membership);
+    controlPlane = control;
+    commands = control.getCommands();
+    control.start(
+        () ->
+            runStartStep(
+                () -> disk.countStart(storage),
+                _ -> runOnEachLoop(index -> openLoop(index, control, sessions, disk.replication()))));
+    acceptor.attachSessions(sessions);
+  }
+
+  private void openLoop(int index, ControlPlane control, SessionLayer sessions, ReplicationNode replication) {
+    LoopContext context =
+        new LoopContext(
+            loops.get(index),
+            sessions.getMessenger(index),
+            control.getView(index),
+            storage.getLog(),
+            storage.getStore(),
+            counters.get(index));
+    DataPlane dataPlane = dataPlanes.get(index);
+    ReplicationHost host = control.openReplicas(context, replication, dataPlane, dataPlane.start(context));
+    hosts[index] = host;
+    if (index == 0) {
+      dataPlane.startCleaner(new LogOwner(replication, host));
+    }
+    controlLoop.execute(
+        () -> {
+          openLoopCount++;
+          if (isServing()) {
+            LOGGER.info("Node {} is serving", nodeId);
+            control.onServing();
+          }
+        });
+  }
+
+  private record LogOwner(ReplicationNode replication, ReplicationHost host) implements Cleaner.LogOwner {
+    @Override
+    public long getLowestNeededPosition() {
+      return replication.getLowestNeededPosition();
+    }
+
+    @Override
+    public void checkpointNode(Runnable onDurable) {
+      host.checkpointNode(onDurable);
+    }
+  }
+
+  private <T> void runStartStep(Supplier<T> work, Consumer<T> nextStep) {
+    controlLoop.runBlocking(
+        NodeLoop.WorkClass.MAINTENANCE,
+        work,
+        result -> {
+          if (!isStopping) {
+            nextStep.accept(result);
+          }
+        });
+  }
+
+  private void runOnEachLoop(IntConsumer task) {
+    IntStream.range(0, loops.size()).forEach(index -> loops.get(index).execute(() -> task.accept(index)));
   }
 }

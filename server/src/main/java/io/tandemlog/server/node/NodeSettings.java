@@ -1,5 +1,7 @@
 package io.tandemlog.server.node;
 
+import io.tandemlog.server.replication.ReplicationSettings;
+import io.tandemlog.server.cluster.ControlSettings;
 import io.tandemlog.server.data.DataSettings;
 import io.tandemlog.server.session.Authenticator;
 import io.tandemlog.server.session.SessionSettings;
@@ -19,7 +21,7 @@ public record NodeSettings(
     String zone,
     Authenticator authenticator,
     SessionSettings sessions,
-    DataSettings data) {
+    DataSettings data, ReplicationSettings replication, ControlSettings control) {
 
   /** Returns settings without credentials for a node whose maximum heap is {@code heapBytes}. */
   public static NodeSettings createDefault(
@@ -30,6 +32,6 @@ public record NodeSettings(
         zone,
         SharedSecret.NONE,
         SessionSettings.createDefault(),
-        DataSettings.createDefault(heapBytes));
+        DataSettings.createDefault(heapBytes), ReplicationSettings.createDefault(heapBytes), ControlSettings.createDefault());
   }
 }

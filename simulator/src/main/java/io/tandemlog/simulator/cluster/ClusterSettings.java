@@ -1,5 +1,6 @@
 package io.tandemlog.simulator.cluster;
 
+import io.tandemlog.server.cluster.ControlSettings;
 import static io.tandemlog.simulator.runtime.Scheduler.MICROSECOND;
 
 import io.tandemlog.server.data.DataSettings;
@@ -87,7 +88,7 @@ public record ClusterSettings(
 
   NodeSettings createNodeSettings(int nodeIndex, String address, List<String> joinAddresses) {
     String zone = zoneCount == 0 ? "" : "zone-" + nodeIndex % zoneCount;
-    return new NodeSettings(address, joinAddresses, zone, SharedSecret.NONE, sessions, data);
+    return new NodeSettings(address, joinAddresses, zone, SharedSecret.NONE, sessions, data, replication, ControlSettings.createDefault());
   }
 
   private ClusterSettings withStateMachines(

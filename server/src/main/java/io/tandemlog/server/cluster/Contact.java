@@ -1,0 +1,43 @@
+package io.tandemlog.server.cluster;
+
+import java.util.concurrent.TimeUnit;
+
+/** What this node knows of whether another node answers probes. */
+final class Contact {
+  /** How long a probe may be unanswered before its node counts as down. */
+  static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(650);
+
+  final int nodeId;
+
+  /** Whether an answer is outstanding, since {@link #awaitedSinceNanos}. */
+  boolean isAwaited;
+
+  long awaitedSinceNanos;
+  long lastProbeNanos;
+
+  /** The probes sent since the last answer. */
+  int attemptCount;
+
+  /** Whether messages were lost since the last probe, so that both sides must repeat claims. */
+  boolean needsProbe;
+
+  /** Whether an answer is overdue, or none has come since this node started. */
+  boolean isDown;
+
+  /** Whether it has answered, or a session to it has failed, since this node started. */
+  boolean isResolved;
+
+  boolean isQueued;
+  boolean isAnswerRequested;
+
+  Contact(int nodeId) {
+    this.nodeId = nodeId;
+  }
+
+  void awaitAnswer(long nowNanos) {
+    if (!isAwaited) {
+      isAwaited = true;
+      awaitedSinceNanos = nowNanos;
+    }
+  }
+}

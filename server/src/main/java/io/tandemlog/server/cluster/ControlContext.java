@@ -1,0 +1,35 @@
+package io.tandemlog.server.cluster;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.server.core.ClusterView;
+import io.tandemlog.server.core.Counters;
+import io.tandemlog.server.core.Lane;
+import io.tandemlog.server.core.Messenger;
+import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.server.core.Targets;
+import java.util.function.Consumer;
+
+/** The services of loop 0 that the parts of the control plane share. */
+record ControlContext(int nodeId, NodeLoop loop, Messenger messenger, Counters counters) {
+  long getNanos() {
+    return loop.getNanos();
+  }
+
+  /** Sends a message to the control plane of {@code destinationId}, unless that is no node. */
+  void sendMessage(int destinationId, int messageType, Consumer<ByteBuf> writer) {
+    if (destinationId != ClusterView.NO_NODE) {
+      writer.accept(
+          messenger.begin(destinationId, Lane.CONTROL, messageType, Targets.CONTROL_LOOP));
+      messenger.end();
+    }
+  }
+
+  void runPeriodically(long intervalNanos, Runnable task) {
+    loop.schedule(
+        intervalNanos,
+        () -> {
+          task.run();
+          runPeriodically(intervalNanos, task);
+        });
+  }
+}

@@ -1,0 +1,311 @@
+package io.tandemlog.server.cluster;
+
+import io.tandemlog.server.controller.ClusterMetadata;
+import io.tandemlog.server.controller.ControllerStorage;
+import io.tandemlog.server.controller.NodeRecord;
+import io.tandemlog.server.controller.NodeState;
+import io.tandemlog.server.core.ClusterView;
+import io.tandemlog.server.core.LoopContext;
+import io.tandemlog.server.core.Messenger;
+import io.tandemlog.server.core.Targets;
+import io.tandemlog.server.data.DataPlane;
+import io.tandemlog.server.replication.ReplicationHost;
+import io.tandemlog.server.replication.ReplicationNode;
+import io.tandemlog.server.replication.StateMachine;
+import io.tandemlog.server.session.LinkListener;
+import io.tandemlog.server.session.SessionLayer;
+import io.tandemlog.storage.CorruptionException;
+import io.tandemlog.storage.NodeStorage;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+import java.util.Collections;
+
+/** Wires the control plane of a member, and decides whether the node accepts writes. */
+public final class ControlPlane {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ControlPlane.class);
+  private static final int MAX_GATEWAY_ADDRESSES = 32;
+
+  /** How long the start waits for a witness that neither answers nor refuses the connection. */
+  private static final long WITNESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private static final long WITNESS_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  private final NodeServices services;
+  private final ControlSettings settings;
+  private final SessionLayer sessions;
+  private final ControlContext context;
+  private final LoopViews views;
+  private final MetadataService metadata;
+  private final DiskWitness witness;
+  private final RouteTable routes;
+  private final ProbeService probes;
+  private final PeerMonitor peers;
+  private final MinorityDetector minority;
+  private final ControllerService controller;
+  private final LocalReplicas replicas;
+  private final StatusCollector collector;
+  private final MemberCommands commands;
+  private final Map<Integer, String> addresses = new TreeMap<>();
+  private List<String> upAddresses = List.of();
+  private BitSet peerIds = new BitSet();
+  private boolean isServing;
+  private boolean isStopping;
+  private boolean isDiskWorking = true;
+  private boolean isAcceptingWrites;
+
+  public ControlPlane(
+      NodeServices services, ControlSettings settings, SessionLayer sessions, Membership membership) {
+    this.services = services;
+    this.settings = settings;
+    this.sessions = sessions;
+    int nodeId = membership.nodeId();
+    context = new ControlContext(nodeId, services.getControlLoop(), sessions.getMessenger(0), services.counters().getFirst());
+    views =
+        new LoopViews(
+            services.loops().stream()
+                .map(loop -> new LoopView(loop, nodeId, membership.metadata(), this::onMisrouted))
+                .toList());
+    metadata = new MetadataService(context, services.storage().getStore(), membership.metadata());
+    witness = new DiskWitness(context, services.storage(), membership.recovered(), membership.witnessedStamps());
+    routes =
+        new RouteTable(
+            membership.metadata().getPartitionCount(),
+            changes -> views.publishUpdate(view -> view.setRoutes(changes)));
+    probes = new ProbeService(context, routes, metadata, witness, this::onContactRestored);
+    peers = new PeerMonitor(context, settings, views, metadata, witness, probes::onContactLost);
+    minority = new MinorityDetector(context, probes);
+    controller = new ControllerService(context, services, settings, metadata, routes, probes);
+    replicas = new LocalReplicas(services, probes, this::updatePeers);
+    collector = new StatusCollector(context, metadata, probes, this::collectReport);
+    commands = new MemberCommands(nodeId, services.self(), metadata, controller, collector);
+  }
+
+  /**
+   * Contacts the other nodes, and runs {@code onDiskChecked} once every replica peer and controller
+   * member that can be reached has confirmed that this disk is not an old copy.
+   */
+  public void start(Runnable onDiskChecked) {
+    SessionEvents events = new SessionEvents();
+    context.messenger().addListener(events);
+    sessions.addLinkListener(events);
+    context
+        .messenger()
+        .register(MessageTypes.MOVE_PERMIT, (_, _, body) -> replicas.advanceMove(body.readInt(), body.readLong()));
+    metadata.addListener(this::onMetadataChanged);
+    context.runPeriodically(PeerMonitor.INTERVAL_NANOS, this::onTick);
+    awaitWitnesses(context.getNanos() + WITNESS_TIMEOUT_NANOS, onDiskChecked);
+  }
+
+  /** Returns the view of a loop. May be called on that loop. */
+  public ClusterView getView(int loopIndex) {
+    return views.views().get(loopIndex);
+  }
+
+  public CommandHandler getCommands() {
+    return commands;
+  }
+
+  /**
+   * Opens a loop's replicas, on that loop.
+   *
+   * @param partitions what {@code dataPlane} returned when it was started with {@code loopContext}
+   */
+  public ReplicationHost openReplicas(
+      LoopContext loopContext, ReplicationNode replication, DataPlane dataPlane, StateMachine.Factory partitions) {
+    StateMachine.Factory controllerStorage = new ControllerStorage(controller);
+    ReplicationHost host =
+        replication.startHost(
+            loopContext,
+            groupId -> groupId == Targets.CONTROLLER_GROUP ? controllerStorage : partitions,
+            replicas.createListener());
+    int loopIndex = loopContext.loop().getIndex();
+    replicas.startManager(
+        loopIndex,
+        new ReplicaManager(
+            views.views().get(loopIndex),
+            services.loops().size(),
+            host,
+            dataPlane,
+            loopContext.counters(),
+            (placement, isFinished) -> context.loop().execute(() -> controller.reportMove(placement, isFinished))));
+    return host;
+  }
+
+  /** The incremented start count is durable, and every loop has opened its replicas. */
+  public void onServing() {
+    isServing = true;
+    witness.onStartDurable();
+    updateOwnState();
+    probes.getContacts().stream().filter(this::isWitness).forEach(probes::requestProbe);
+  }
+
+  /** Refuses new writes, hands over the leaderships, and then runs {@code onDone}. */
+  public void stop(Runnable onDone) {
+    isStopping = true;
+    updateOwnState();
+    replicas.handOverLeaderships(onDone);
+  }
+
+  private void awaitWitnesses(long deadlineNanos, Runnable onDiskChecked) {
+    if (probes.getContacts().stream().allMatch(contact -> contact.isResolved || !isWitness(contact))
+        || context.getNanos() - deadlineNanos >= 0) {
+      onDiskChecked.run();
+    } else {
+      context.loop().schedule(WITNESS_POLL_NANOS, () -> awaitWitnesses(deadlineNanos, onDiskChecked));
+    }
+  }
+
+  private boolean isWitness(Contact contact) {
+    return peerIds.get(contact.nodeId)
+        || metadata.getMetadata().getPlacement(Targets.CONTROLLER_GROUP).isHostedBy(contact.nodeId);
+  }
+
+  private void onMetadataChanged(ClusterMetadata current) {
+    if (current.isRetired(context.nodeId())) {
+      if (current.findNodeAt(services.self().address()) != null) {
+        throw new CorruptionException(
+            "node " + context.nodeId() + " was replaced by another disk at " + services.self().address());
+      }
+      LOGGER.warn("Node {} was removed from the cluster. Stop it; empty its data directory to join again", context.nodeId());
+    }
+    for (int nodeId : List.copyOf(addresses.keySet())) {
+      if (current.isRetired(nodeId)) {
+        addresses.remove(nodeId);
+        sessions.forgetNode(nodeId);
+      }
+    }
+    for (NodeRecord node : current.nodes().values()) {
+      if (node.id() != context.nodeId()
+          && !current.isRetired(node.id())
+          && !node.getAddress().equals(addresses.put(node.id(), node.getAddress()))) {
+        sessions.setAddress(node.id(), node.getAddress());
+      }
+    }
+    views.publishUpdate(view -> view.setMetadata(current));
+    witness.onMetadataChanged(current);
+    probes.onMetadataChanged(current);
+    replicas.reconcileReplicas();
+    updatePeers();
+  }
+
+  private void updatePeers() {
+    ClusterMetadata current = metadata.getMetadata();
+    BitSet memberIds = new BitSet();
+    replicas.addMembers(current, context.nodeId(), memberIds);
+    peerIds = new BitSet();
+    memberIds.stream().filter(id -> id != context.nodeId() && !current.isRetired(id)).forEach(peerIds::set);
+    peers.setRequiredPeers(peerIds);
+  }
+
+  private void onTick() {
+    boolean isWorking = services.storage().getSyncDelayNanos(context.getNanos()) < settings.diskTimeout().toNanos();
+    if (isWorking != isDiskWorking) {
+      isDiskWorking = isWorking;
+      LOGGER.warn(isWorking ? "The disk completes syncs again" : "The disk has stalled");
+      context.counters().increment(isWorking ? "cluster.disk_resumed" : "cluster.disk_stalled");
+      views.publishUpdate(view -> view.setPeerState(context.nodeId(), new NodeCondition(isWorking, false, false)));
+    }
+    peers.onTick();
+    minority.onTick(metadata.getMetadata(), probes.checkTimeouts());
+    updateOwnState();
+    updateGatewayAddresses();
+    if (isServing) {
+      controller.onTick();
+    }
+  }
+
+  private void onContactRestored() {
+    if (!isAcceptingWrites) {
+      updateOwnState();
+    }
+  }
+
+  private void updateOwnState() {
+    peers.setOwnCondition(new NodeCondition(isServing && isDiskWorking, isStopping, services.storage().getLog().isNearlyFull()));
+    ClusterMetadata current = metadata.getMetadata();
+    boolean isAccepting =
+        isServing && !isStopping && !current.isRetired(context.nodeId()) && minority.isInMajority(current);
+    if (isAccepting != isAcceptingWrites) {
+      isAcceptingWrites = isAccepting;
+      if (!isAccepting && !isStopping) {
+        LOGGER.warn("Refusing writes: node {} reaches under half of its cluster, or was removed", context.nodeId());
+        context.counters().increment("cluster.writes_refused");
+      }
+      updateGatewayAddresses();
+      views.publishUpdate(view -> view.setAcceptingWrites(isAccepting));
+    }
+  }
+
+  /** Each node offers its own random sample, so that clients spread over all gateways. */
+  private void updateGatewayAddresses() {
+    List<String> current = new ArrayList<>();
+    for (NodeRecord node : metadata.getMetadata().nodes().values()) {
+      boolean isUsable = node.id() == context.nodeId() ? isAcceptingWrites : probes.isUp(node.id());
+      if (isUsable && node.state().isExpectedUp() && node.state() != NodeState.REMOVING) {
+        current.add(node.getAddress());
+      }
+    }
+    if (!current.equals(upAddresses)) {
+      upAddresses = List.copyOf(current);
+      Collections.shuffle(current, context.loop().getRandom());
+      List<String> sample = List.copyOf(current.subList(0, Math.min(current.size(), MAX_GATEWAY_ADDRESSES)));
+      views.publishUpdate(view -> view.setGatewayAddresses(sample));
+    }
+  }
+
+  /** Called on any loop. */
+  private void onMisrouted(int nodeId) {
+    context
+        .loop()
+        .execute(
+            () -> {
+              context.counters().increment("cluster.misrouted");
+              probes.sendClaims(nodeId);
+            });
+  }
+
+  private void collectReport(Consumer<NodeReport> consumer) {
+    NodeStorage storage = services.storage();
+    String disk = !isDiskWorking ? NodeReport.DISK_STALLED : storage.getLog().isNearlyFull() ? "nearly_full" : "ok";
+    replicas.collectReport(
+        loops ->
+            consumer.accept(
+                new NodeReport(
+                    metadata.getLatestVersion(),
+                    isAcceptingWrites,
+                    routes.countUnrouted(),
+                    disk,
+                    storage.getDiskUsage(),
+                    loops)));
+  }
+
+  private final class SessionEvents implements Messenger.Listener, LinkListener {
+    @Override
+    public void onPeerReset(int nodeId) {
+      probes.onContactLost(nodeId);
+    }
+
+    @Override
+    public void onConnected(int nodeId, String advertisedAddress) {
+      probes.onConnected(nodeId);
+    }
+
+    @Override
+    public void onDisconnected(int nodeId, Cause cause) {
+      // A direct dial can fail while a relayed session works.
+      if (!sessions.isConnected(nodeId)) {
+        peers.onSessionLost(nodeId);
+      probes.onContactLost(nodeId);
+      collector.onSessionLost(nodeId);
+}
+    }
+  }
+}

@@ -1,0 +1,214 @@
+package io.tandemlog.server.cluster;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.controller.ClusterMetadata;
+import io.tandemlog.server.controller.Controller;
+import io.tandemlog.server.controller.NodeDescription;
+import io.tandemlog.server.controller.NodeRecord;
+import io.tandemlog.server.controller.NodeState;
+import io.tandemlog.server.controller.Placement;
+import io.tandemlog.server.core.Targets;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Connects this node to the controller: as a requester, and as its leader when it is one. */
+final class ControllerService implements Controller.Environment {
+  private static final int MAX_OUTSTANDING_CALLS = 64;
+  private static final long INVITE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final ControlContext context;
+  private final NodeServices services;
+  private final MetadataService metadata;
+  private final RouteTable routes;
+  private final ProbeService probes;
+  private final long rebuildDelayNanos;
+  private final Set<String> calledAddresses = new HashSet<>();
+  private @Nullable Controller controller;
+  private long nextChangeNanos;
+  private long nextConfirmNanos;
+
+  ControllerService(
+      ControlContext context,
+      NodeServices services,
+      ControlSettings settings,
+      MetadataService metadata,
+      RouteTable routes,
+      ProbeService probes) {
+    this.context = context;
+    this.services = services;
+    this.metadata = metadata;
+    this.routes = routes;
+    this.probes = probes;
+    rebuildDelayNanos = settings.rebuildDelay().toNanos();
+    nextChangeNanos = context.getNanos();
+    nextConfirmNanos = context.getNanos();
+    registerRequest(MessageTypes.ADD_NODE, (leader, _, body) -> verifyNode(leader, NodeDescription.read(body)));
+    registerRequest(
+        MessageTypes.CONFIRM_NODE,
+        (leader, sourceId, body) -> leader.confirmNode(sourceId, NodeDescription.read(body)));
+    registerRequest(
+        MessageTypes.SET_NODE_STATE,
+        (leader, _, body) -> leader.setNodeState(Wire.readVarintAsInt(body), NodeState.read(body)));
+    registerRequest(MessageTypes.MOVE_PROGRESS, this::onMoveProgress);
+    context.runPeriodically(INVITE_INTERVAL_NANOS, this::inviteOneAddress);
+  }
+
+  void requestAdmission(NodeDescription node) {
+    sendRequest(MessageTypes.ADD_NODE, node::write);
+  }
+
+  void requestNodeState(int nodeId, NodeState state) {
+    sendRequest(
+        MessageTypes.SET_NODE_STATE,
+        body -> {
+          Wire.writeVarint(body, nodeId);
+          state.write(body);
+        });
+  }
+
+  void reportMove(Placement placement, boolean isFinished) {
+    sendRequest(
+        MessageTypes.MOVE_PROGRESS,
+        body -> body.writeInt(placement.groupId()).writeLong(placement.version()).writeBoolean(isFinished));
+  }
+
+  /** Called periodically while this node serves. */
+  void onTick() {
+    long nowNanos = context.getNanos();
+    NodeRecord record = metadata.getMetadata().getNode(context.nodeId());
+    if (record != null
+        && (record.state() == NodeState.JOINING || !record.description().equals(services.self()))
+        && nowNanos - nextConfirmNanos >= 0) {
+      nextConfirmNanos = nowNanos + 2 * PeerMonitor.INTERVAL_NANOS;
+      sendRequest(MessageTypes.CONFIRM_NODE, services.self()::write);
+    }
+    if (controller != null && nowNanos - nextChangeNanos >= 0) {
+      controller.proposeChanges();
+    }
+  }
+
+  @Override
+  public ClusterMetadata getKnownMetadata() {
+    return metadata.getMetadata();
+  }
+
+  @Override
+  public void onOpened(Controller opened) {
+    controller = opened;
+    metadata.offerMetadata(opened.getMetadata());
+  }
+
+  @Override
+  public void onCommitted(ClusterMetadata committed, boolean isLeader) {
+    if (isLeader && committed.version() > 1) {
+      context.counters().increment("controller.metadata_changed");
+      metadata.pushDelta(committed, probes::isUp);
+      // A change costs a message to each node, so this limits them to 1,000 a second.
+      nextChangeNanos = context.getNanos() + TimeUnit.MILLISECONDS.toNanos(committed.nodes().size());
+    }
+    metadata.offerMetadata(committed);
+  }
+
+  @Override
+  public boolean isUp(int nodeId) {
+    return probes.isUp(nodeId);
+  }
+
+  @Override
+  public boolean isLost(int nodeId) {
+    Contact contact = probes.getContact(nodeId);
+    return contact != null
+        && contact.isDown
+        && contact.isAwaited
+        && context.getNanos() - contact.awaitedSinceNanos > rebuildDelayNanos;
+  }
+
+  private void sendRequest(int messageType, Consumer<ByteBuf> writer) {
+    context.sendMessage(routes.getLeader(Targets.CONTROLLER_GROUP), messageType, writer);
+  }
+
+  private void registerRequest(int messageType, RequestHandler handler) {
+    context
+        .messenger()
+        .register(
+            messageType,
+            (sourceId, _, body) -> {
+              if (controller != null && controller.isActive()) {
+                handler.handleRequest(controller, sourceId, body);
+              } else {
+                probes.sendClaims(sourceId);
+              }
+            });
+  }
+
+  /**
+   * Admits a node only if its disk answers at its address. Otherwise a delayed request, or a second
+   * process with the same advertised address, would replace a working member.
+   */
+  private void verifyNode(Controller leader, NodeDescription node) {
+    callOnce(
+        node.address(),
+        JoinProtocol.IDENTIFY,
+        answer -> {
+          if (!answer.getBoolean(JoinProtocol.IS_MEMBER) && JoinProtocol.decodeNode(answer).equals(node)) {
+            leader.addNode(node);
+          } else {
+            context.counters().increment("controller.admission_refused");
+          }
+        });
+  }
+
+  /** Finds a node whose disk was emptied and whose own join addresses lead nowhere. */
+  private void inviteOneAddress() {
+    if (controller == null || !controller.isActive()) {
+      return;
+    }
+    List<Contact> down = probes.getContacts().stream().filter(contact -> contact.isDown).toList();
+    if (!down.isEmpty()) {
+      int nodeId = down.get(context.loop().getRandom().nextInt(down.size())).nodeId;
+      NodeRecord node = metadata.getMetadata().getNode(nodeId);
+      if (node != null) {
+        callOnce(node.getAddress(), JoinProtocol.INVITE, _ -> {});
+      }
+    }
+  }
+
+  private void callOnce(String address, String command, Consumer<JsonObject> onResult) {
+    String key = command + " " + address;
+    if (calledAddresses.size() < MAX_OUTSTANDING_CALLS && calledAddresses.add(key)) {
+      AdminCall.startCall(
+          services,
+          address,
+          command,
+          JoinProtocol.encodeNode(services.self()),
+          answer -> {
+            calledAddresses.remove(key);
+            onResult.accept(answer);
+          },
+          _ -> calledAddresses.remove(key));
+    }
+  }
+
+  /** A leader changes its group only with a permit, so stale metadata cannot undo a later move. */
+  private void onMoveProgress(Controller leader, int sourceId, ByteBuf body) {
+    int groupId = body.readInt();
+    long placementVersion = body.readLong();
+    if (leader.getMetadata().getPlacement(groupId).version() != placementVersion) {
+      probes.sendClaims(sourceId);
+    } else if (body.readBoolean()) {
+      leader.finishMove(groupId, placementVersion);
+    } else {
+      context.sendMessage(
+          sourceId, MessageTypes.MOVE_PERMIT, permit -> permit.writeInt(groupId).writeLong(placementVersion));
+    }
+  }
+
+  private interface RequestHandler {
+    void handleRequest(Controller leader, int sourceId, ByteBuf body);
+  }
+}

@@ -1,0 +1,77 @@
+package io.tandemlog.server.cluster;
+
+import io.tandemlog.server.controller.ClusterMetadata;
+import io.tandemlog.server.controller.NodeDescription;
+
+import java.util.Base64;
+
+/** The administrative commands through which nodes find each other, and their shared fields. */
+final class JoinProtocol {
+  /** A node without an id announces itself. The answer is its id, or where to ask next. */
+  static final String REGISTER = "join.register";
+
+  /** Asks which disk answers at an address, and whether it is a member. */
+  static final String IDENTIFY = "join.identify";
+
+  /** An {@code init} that was forwarded to the node that decides it. */
+  static final String FORM = "join.form";
+
+  /** A member gives its address to an empty node at the address of a member that is down. */
+  static final String INVITE = "join.invite";
+
+  static final String IS_MEMBER = "member";
+  static final String NODE_ID = "node_id";
+  static final String NEXT_ADDRESS = "next";
+  static final String RETRY_MILLIS = "retry_ms";
+  static final String ADDRESS = "address";
+
+  private static final String METADATA = "metadata";
+  private static final int MAX_TEXT_LENGTH = 255;
+
+  private JoinProtocol() {}
+
+  static JsonObject encodeNode(NodeDescription node) {
+    return new JsonObject()
+        .put("disk", node.diskId())
+        .put(ADDRESS, node.address())
+        .put("zone", node.zone());
+  }
+
+  static NodeDescription decodeNode(JsonObject object) {
+    return new NodeDescription(
+        object.getLong("disk"), getShortText(object, ADDRESS), getShortText(object, "zone"));
+  }
+
+  static String getShortText(JsonObject object, String name) {
+    String text = object.getString(name);
+    if (text.length() > MAX_TEXT_LENGTH) {
+      throw CommandException.ofInvalid(
+          "\"%s\" has %d characters, the limit is %d".formatted(name, text.length(), MAX_TEXT_LENGTH));
+    }
+    return text;
+  }
+
+  static void putAdmission(JsonObject answer, int nodeId, ClusterMetadata metadata) {
+    answer.put(NODE_ID, nodeId);
+    answer.put(METADATA, Base64.getEncoder().encodeToString(metadata.encodeDelta(0)));
+  }
+
+  static ClusterMetadata decodeMetadata(JsonObject answer) {
+    try {
+      return ClusterMetadata.decode(Base64.getDecoder().decode(answer.getString(METADATA)));
+    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+      throw CommandException.ofInvalid("the metadata is malformed: " + e.getMessage());
+    }
+  }
+
+  /** Returns the result of {@code init}. */
+  static String describeCluster(ClusterMetadata metadata, boolean isCreated) {
+    return new JsonObject()
+        .put("cluster_id", metadata.formatClusterId())
+        .put("created", isCreated)
+        .put("partitions", metadata.getPartitionCount())
+        .put("replicas", metadata.getPlacement(0).target().size())
+        .put("nodes", metadata.nodes().keySet().stream().filter(id -> !metadata.isRetired(id)).count())
+        .toString();
+  }
+}

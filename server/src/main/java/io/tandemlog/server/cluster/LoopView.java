@@ -1,0 +1,173 @@
+package io.tandemlog.server.cluster;
+
+import io.tandemlog.server.controller.ClusterMetadata;
+import io.tandemlog.server.core.ClusterView;
+import io.tandemlog.server.core.NodeLoop;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.Collections;
+
+/** One loop's copy of what the control plane knows. Every method is called on that loop. */
+final class LoopView implements ClusterView {
+  private final NodeLoop loop;
+  private final int localNodeId;
+  private final IntConsumer misrouteHandler;
+  private final List<Listener> listeners = new ArrayList<>();
+  private final int[] leaders;
+  private final BitSet alivePeers = new BitSet();
+  private final BitSet nearlyFullPeers = new BitSet();
+  private final BitSet misrouteSenders = new BitSet();
+  private final Int2LongOpenHashMap leadableSinceNanos = new Int2LongOpenHashMap();
+  private ClusterMetadata metadata;
+  private List<String> gatewayAddresses = List.of();
+  private long clockOffsetMicros;
+  private boolean isAcceptingWrites;
+
+  /** {@code misrouteHandler} is called on this loop, at most once per node and iteration. */
+  LoopView(NodeLoop loop, int localNodeId, ClusterMetadata metadata, IntConsumer misrouteHandler) {
+    this.loop = loop;
+    this.localNodeId = localNodeId;
+    this.metadata = metadata;
+    this.misrouteHandler = misrouteHandler;
+    leaders = new int[metadata.placements().size()];
+    alivePeers.set(localNodeId);
+  }
+
+  @Override
+  public int getLocalNodeId() {
+    return localNodeId;
+  }
+
+  @Override
+  public long getClusterId() {
+    return metadata.clusterId();
+  }
+
+  @Override
+  public int getPartitionCount() {
+    return leaders.length - 1;
+  }
+
+  @Override
+  public long getClusterMicros() {
+    return loop.getNanos() / 1000 + clockOffsetMicros;
+  }
+
+  @Override
+  public int getLeader(int partitionId) {
+    return leaders[ClusterMetadata.getGroupIndex(partitionId, getPartitionCount())];
+  }
+
+  @Override
+  public boolean isAcceptingWrites() {
+    return isAcceptingWrites;
+  }
+
+  @Override
+  public List<String> getGatewayAddresses() {
+    List<String> addresses = new ArrayList<>(gatewayAddresses);
+    Collections.shuffle(addresses, loop.getRandom());
+    return addresses;
+  }
+
+  @Override
+  public boolean isPeerAlive(int nodeId) {
+    return alivePeers.get(nodeId);
+  }
+
+  @Override
+  public boolean isPeerDiskNearlyFull(int nodeId) {
+    return nearlyFullPeers.get(nodeId);
+  }
+
+  @Override
+  public void reportMisrouted(int nodeId, int partitionId) {
+    if (misrouteSenders.isEmpty()) {
+      loop.deferWork(
+          () -> {
+            misrouteSenders.stream().forEach(misrouteHandler);
+            misrouteSenders.clear();
+          });
+    }
+    misrouteSenders.set(nodeId);
+  }
+
+  @Override
+  public void addListener(Listener listener) {
+    listeners.add(listener);
+  }
+
+  NodeLoop getLoop() {
+    return loop;
+  }
+
+  ClusterMetadata getMetadata() {
+    return metadata;
+  }
+
+  /** Returns whether the peer has been alive and not stopping for {@code durationNanos}. */
+  boolean canLead(int nodeId, long durationNanos) {
+    return leadableSinceNanos.containsKey(nodeId)
+        && loop.getNanos() - leadableSinceNanos.get(nodeId) >= durationNanos;
+  }
+
+  void setMetadata(ClusterMetadata newMetadata) {
+    metadata = newMetadata;
+  }
+
+  /** Applies pairs of group index and leader. Each pair with a leader is a route reset. */
+  void setRoutes(int[] routes) {
+    for (int i = 0; i < routes.length; i += 2) {
+      leaders[routes[i]] = routes[i + 1];
+    }
+    for (int i = 0; i < routes.length; i += 2) {
+      if (routes[i + 1] != NO_NODE && routes[i] < getPartitionCount()) {
+        int partitionId = routes[i];
+        notifyListeners(listener -> listener.onRouteReset(partitionId));
+      }
+    }
+  }
+
+  void setPeerState(int nodeId, NodeCondition condition) {
+    boolean isAlive = condition.isWorking();
+    nearlyFullPeers.set(nodeId, isAlive && condition.isDiskNearlyFull());
+    if (isAlive && !condition.isStopping() && nodeId != localNodeId) {
+      leadableSinceNanos.putIfAbsent(nodeId, loop.getNanos());
+    } else {
+      leadableSinceNanos.remove(nodeId);
+    }
+    if (alivePeers.get(nodeId) != isAlive) {
+      alivePeers.set(nodeId, isAlive);
+      notifyListeners(listener -> listener.onPeerLivenessChanged(nodeId));
+    }
+  }
+
+  void setAcceptingWrites(boolean isAccepting) {
+    boolean isNewlyRefusing = isAcceptingWrites && !isAccepting;
+    isAcceptingWrites = isAccepting;
+    if (isNewlyRefusing) {
+      notifyListeners(Listener::onWritesRefused);
+    }
+  }
+
+  void setGatewayAddresses(List<String> addresses) {
+    gatewayAddresses = addresses;
+  }
+
+  /** Sets cluster time minus monotonic time. */
+  void setClockOffset(long offsetMicros) {
+    clockOffsetMicros = offsetMicros;
+  }
+
+  private void notifyListeners(Consumer<Listener> event) {
+    // A listener may add another.
+    for (int i = 0; i < listeners.size(); i++) {
+      event.accept(listeners.get(i));
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package io.tandemlog.server.cluster;
+
+import io.tandemlog.server.controller.ClusterMetadata;
+import io.tandemlog.server.controller.NodeDescription;
+import io.tandemlog.server.controller.NodeRecord;
+import io.tandemlog.server.controller.NodeState;
+import io.tandemlog.server.controller.Placement;
+import io.tandemlog.server.core.AdminService;
+import io.tandemlog.server.core.ClusterView;
+import io.tandemlog.server.core.SafetyRule;
+import io.tandemlog.server.core.Targets;
+import java.util.List;
+
+/** The administrative commands of a node that belongs to a cluster. */
+final class MemberCommands implements CommandHandler {
+  private final int localNodeId;
+  private final NodeDescription self;
+  private final MetadataService metadata;
+  private final ControllerService controller;
+  private final StatusCollector collector;
+
+  MemberCommands(
+      int localNodeId,
+      NodeDescription self,
+      MetadataService metadata,
+      ControllerService controller,
+      StatusCollector collector) {
+    this.localNodeId = localNodeId;
+    this.self = self;
+    this.metadata = metadata;
+    this.controller = controller;
+    this.collector = collector;
+  }
+
+  @Override
+  public void executeCommand(String command, JsonObject arguments, AdminService.Reply reply) {
+    switch (command) {
+      case "init", JoinProtocol.FORM -> reply.succeed(JoinProtocol.describeCluster(metadata.getMetadata(), false));
+      case JoinProtocol.IDENTIFY, JoinProtocol.INVITE -> reply.succeed(describeSelf().toString());
+      case JoinProtocol.REGISTER -> reply.succeed(registerNode(JoinProtocol.decodeNode(arguments)).toString());
+      case "status" -> {
+        boolean includesCounters = arguments.getBoolean("counters");
+        collector.collectStatus(
+            includesCounters,
+            status -> reply.succeed(StatusDocument.describeCluster(status, localNodeId, includesCounters).toString()));
+      }
+      case "drain" -> {
+        NodeState state = arguments.getBoolean("leaders_only") ? NodeState.DRAINING_LEADERS : NodeState.DRAINING;
+        changeState(resolveNode(arguments), arguments.getBoolean("cancel") ? NodeState.ACTIVE : state, reply);
+      }
+      case "remove" -> changeState(resolveNode(arguments), NodeState.REMOVING, reply);
+      case "safe-to-stop" -> {
+        int nodeId = resolveNode(arguments);
+        collector.collectStatus(
+            false,
+            status -> {
+              List<String> risks = status.findStopRisks(nodeId);
+              reply.succeed(
+                  new JsonObject().put("node", nodeId).put("safe", risks.isEmpty()).put("reasons", risks).toString());
+            });
+      }
+      default ->
+          throw CommandException.ofInvalid(
+              "unknown command \"" + command + "\"; expected init, status, drain, remove, safe-to-stop or retention");
+    }
+  }
+
+  private JsonObject describeSelf() {
+    return JoinProtocol.encodeNode(self).put(JoinProtocol.IS_MEMBER, true);
+  }
+
+  private JsonObject registerNode(NodeDescription node) {
+    ClusterMetadata current = metadata.getMetadata();
+    NodeRecord record = current.findNode(other -> other.diskId() == node.diskId());
+    if (record == null && SafetyRule.EMPTY_DISK_IS_NEW_MEMBER.isRemoved()) {
+      record = current.findNodeAt(node.address());
+    }
+    JsonObject answer = describeSelf();
+    if (record == null) {
+      controller.requestAdmission(node);
+    } else {
+      JoinProtocol.putAdmission(answer, record.id(), current);
+    }
+    return answer;
+  }
+
+  /** Returns the id that the argument {@code node}, an id or an advertised address, names. */
+  private int resolveNode(JsonObject arguments) {
+    ClusterMetadata current = metadata.getMetadata();
+    String name = String.valueOf(arguments.get("node"));
+    NodeRecord node = current.findNodeAt(name);
+    int nodeId = node != null ? node.id() : name.matches("[0-9]{1,9}") ? Integer.parseInt(name) : 0;
+    if (nodeId == 0 || nodeId >= current.nextNodeId()) {
+      throw CommandException.ofInvalid("\"node\" is " + name + ", which is not the id or address of a member");
+    }
+    return nodeId;
+  }
+
+  private void changeState(int nodeId, NodeState state, AdminService.Reply reply) {
+    ClusterMetadata current = metadata.getMetadata();
+    if (current.isRetired(nodeId)) {
+      if (state != NodeState.REMOVING) {
+        throw CommandException.ofInvalid("node " + nodeId + " is no longer a member");
+      }
+    } else if (!current.hasState(nodeId, state)) {
+      checkCapacity(current, nodeId, state);
+      controller.requestNodeState(nodeId, state);
+    }
+    collector.collectStatus(false, status -> CommandException.runStep(reply, () -> reply.succeed(describeProgress(status, nodeId, state).toString())));
+  }
+
+  private static void checkCapacity(ClusterMetadata current, int nodeId, NodeState state) {
+    List<NodeRecord> others = current.nodes().values().stream().filter(node -> node.id() != nodeId).toList();
+    long stayingCount = others.stream().filter(node -> !node.state().isVacating()).count();
+    int requiredCount = current.getPlacement(0).target().size();
+    Placement controllerPlacement = current.getPlacement(Targets.CONTROLLER_GROUP);
+    if (controllerPlacement.isHostedBy(nodeId)) {
+      requiredCount = Math.max(requiredCount, Math.min(3, controllerPlacement.target().size()));
+    }
+    if (state.isVacating() && stayingCount < requiredCount) {
+      throw CommandException.ofInvalid(
+          "without node %d, %d nodes would remain for groups of %d replicas; add a node first"
+              .formatted(nodeId, stayingCount, requiredCount));
+    } else if (state == NodeState.DRAINING_LEADERS
+        && others.stream().noneMatch(node -> node.state() == NodeState.ACTIVE)) {
+      throw CommandException.ofInvalid("no node other than " + nodeId + " accepts leaders");
+    }
+  }
+
+  private static JsonObject describeProgress(ClusterStatus status, int nodeId, NodeState state) {
+    ClusterMetadata current = status.getMetadata();
+    boolean isRecorded = current.hasState(nodeId, state) || current.isRetired(nodeId);
+    if (!isRecorded && status.getLeader(Targets.CONTROLLER_GROUP) == ClusterView.NO_NODE) {
+      throw CommandException.ofUnavailable("the controller has no leader");
+    }
+    long replicaCount =
+        state.isVacating() ? current.placements().stream().filter(placement -> placement.isHostedBy(nodeId)).count() : 0;
+    long leaderCount =
+        state == NodeState.ACTIVE
+            ? 0
+            : current.placements().stream().filter(placement -> status.getLeader(placement.groupId()) == nodeId).count();
+    boolean isDone =
+        state == NodeState.REMOVING ? current.getNode(nodeId) == null : isRecorded && replicaCount == 0 && leaderCount == 0;
+    return new JsonObject()
+        .put("node", nodeId)
+        .put("done", isDone)
+        .put("remaining_replicas", replicaCount)
+        .put("remaining_leaders", leaderCount);
+  }
+}

@@ -1,0 +1,23 @@
+package io.tandemlog.server.cluster;
+
+
+/** The control plane's messages. All go to loop 0 on the control lane, unless noted. */
+final class MessageTypes {
+  static final int HEARTBEAT = 32;
+  static final int PROBE = 33;
+  static final int METADATA_REQUEST = 34;
+  static final int METADATA_DELTA = 35;
+  static final int STATUS_REQUEST = 36;
+  static final int STATUS_REPORT = 37;
+
+  // Requests to the controller's leader.
+  static final int ADD_NODE = 40;
+  static final int CONFIRM_NODE = 41;
+  static final int SET_NODE_STATE = 42;
+  static final int MOVE_PROGRESS = 43;
+
+  /** The controller's answer to {@link #MOVE_PROGRESS}. It goes to the group's loop. */
+  static final int MOVE_PERMIT = 44;
+
+  private MessageTypes() {}
+}

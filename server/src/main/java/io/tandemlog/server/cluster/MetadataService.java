@@ -1,0 +1,119 @@
+package io.tandemlog.server.cluster;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.controller.ClusterMetadata;
+import io.tandemlog.storage.KeyValueStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * This node's copy of the metadata. The controller's leader pushes each delta to every node. A node
+ * that missed one sees a higher version in a heartbeat or a probe, and pulls from that node.
+ *
+ * <p>A version is published only once it is durable here, so a restart never undoes a version that
+ * this node has acted on.
+ */
+final class MetadataService {
+  private static final long PULL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  private final ControlContext context;
+  private final KeyValueStore store;
+  private final List<Consumer<ClusterMetadata>> listeners = new ArrayList<>();
+  private ClusterMetadata published;
+  private ClusterMetadata latest;
+  private boolean isSaving;
+  private long nextPullNanos;
+
+  MetadataService(ControlContext context, KeyValueStore store, ClusterMetadata stored) {
+    this.context = context;
+    this.store = store;
+    published = stored;
+    latest = stored;
+    nextPullNanos = context.getNanos();
+    context.messenger().register(MessageTypes.METADATA_REQUEST, this::onRequest);
+    context.messenger().register(MessageTypes.METADATA_DELTA, this::onDelta);
+  }
+
+  ClusterMetadata getMetadata() {
+    return published;
+  }
+
+  long getLatestVersion() {
+    return latest.version();
+  }
+
+  /** Calls {@code listener} now and after every change. */
+  void addListener(Consumer<ClusterMetadata> listener) {
+    listeners.add(listener);
+    listener.accept(published);
+  }
+
+  /** Notes that {@code nodeId} has {@code version}. */
+  void onVersionSeen(int nodeId, long version) {
+    if (version > latest.version() && context.getNanos() - nextPullNanos >= 0) {
+      nextPullNanos = context.getNanos() + PULL_INTERVAL_NANOS;
+      context.counters().increment("cluster.metadata_pulled");
+      context.sendMessage(
+          nodeId, MessageTypes.METADATA_REQUEST, body -> body.writeLong(latest.version()));
+    }
+  }
+
+  /** Adopts committed metadata, unless it is older than this node's. */
+  void offerMetadata(ClusterMetadata metadata) {
+    if (metadata.version() > latest.version()) {
+      latest = metadata;
+      saveLatest();
+    }
+  }
+
+  /** Sends the last change of {@code metadata} to the other nodes that match {@code filter}. */
+  void pushDelta(ClusterMetadata metadata, java.util.function.IntPredicate filter) {
+    byte[] delta = metadata.encodeDelta(metadata.version() - 1);
+    for (int nodeId : metadata.nodes().keySet()) {
+      if (nodeId != context.nodeId() && filter.test(nodeId)) {
+        sendDelta(nodeId, delta);
+      }
+    }
+  }
+
+  private void onRequest(int sourceId, int target, ByteBuf body) {
+    long baseVersion = body.readLong();
+    if (baseVersion < latest.version()) {
+      sendDelta(sourceId, latest.encodeDelta(baseVersion));
+    }
+  }
+
+  private void sendDelta(int nodeId, byte[] delta) {
+    context.sendMessage(nodeId, MessageTypes.METADATA_DELTA, body -> Wire.writeBytes(body, delta));
+  }
+
+  private void onDelta(int sourceId, int target, ByteBuf body) {
+    ClusterMetadata next = latest.applyDelta(Wire.readBytes(body));
+    if (next == null) {
+      onVersionSeen(sourceId, Long.MAX_VALUE);
+    } else {
+      offerMetadata(next);
+    }
+  }
+
+  private void saveLatest() {
+    if (isSaving || latest.version() == published.version()) {
+      return;
+    }
+    isSaving = true;
+    ClusterMetadata saved = latest;
+    StoredValue.METADATA.writeAsync(
+        context.loop(),
+        store,
+        () -> saved.encodeDelta(0),
+        () -> {
+          isSaving = false;
+          published = saved;
+          listeners.forEach(listener -> listener.accept(saved));
+          saveLatest();
+        });
+  }
+}

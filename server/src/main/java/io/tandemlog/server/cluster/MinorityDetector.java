@@ -1,0 +1,74 @@
+package io.tandemlog.server.cluster;
+
+import io.tandemlog.server.controller.ClusterMetadata;
+import io.tandemlog.server.controller.NodeRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides whether this node reaches at least half of the cluster. It probes a bounded random
+ * sample, and all nodes only when the sample's failures suggest a large cut.
+ *
+ * <p>The worst case is one sample interval and two probe timeouts, each rounded up to a tick: 1.9
+ * s.
+ */
+final class MinorityDetector {
+  private static final int SAMPLE_SIZE = 10;
+  private static final int TICKS_PER_SAMPLE = 3;
+  private static final long SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A sample from a side with under half of the nodes exceeds this about once in 100 times. */
+  private static final double SUSPICIOUS_FRACTION = 0.85;
+
+  private final ControlContext context;
+  private final ProbeService probes;
+  private long nextSweepNanos;
+  private long tickCount;
+
+  MinorityDetector(ControlContext context, ProbeService probes) {
+    this.context = context;
+    this.probes = probes;
+    nextSweepNanos = context.getNanos();
+  }
+
+  boolean isInMajority(ClusterMetadata metadata) {
+    return getUpFraction(metadata) >= 0.5;
+  }
+
+  /** {@code timedOutCount} is the number of probes that have timed out in this tick. */
+  void onTick(ClusterMetadata metadata, int timedOutCount) {
+    if (timedOutCount > 0
+        && context.getNanos() - nextSweepNanos >= 0
+        && getUpFraction(metadata) * (1 - (double) timedOutCount / SAMPLE_SIZE)
+            < SUSPICIOUS_FRACTION) {
+      nextSweepNanos = context.getNanos() + SWEEP_INTERVAL_NANOS;
+      context.counters().increment("cluster.all_nodes_probed");
+      probeSample(Integer.MAX_VALUE);
+    } else if (tickCount++ % TICKS_PER_SAMPLE == 0) {
+      probeSample(SAMPLE_SIZE);
+    }
+  }
+
+  private double getUpFraction(ClusterMetadata metadata) {
+    int memberCount = 0;
+    int upCount = 0;
+    for (NodeRecord node : metadata.nodes().values()) {
+      if (node.state().isExpectedUp()) {
+        memberCount++;
+        upCount += probes.isUp(node.id()) ? 1 : 0;
+      }
+    }
+    return (double) upCount / memberCount;
+  }
+
+  private void probeSample(int sampleSize) {
+    List<Contact> candidates = new ArrayList<>(probes.getContacts());
+    candidates.removeIf(contact -> contact.isAwaited);
+    for (int count = 0; count < sampleSize && !candidates.isEmpty(); count++) {
+      int index = context.loop().getRandom().nextInt(candidates.size());
+      java.util.Collections.swap(candidates, index, candidates.size() - 1);
+      probes.requestProbe(candidates.removeLast());
+    }
+  }
+}

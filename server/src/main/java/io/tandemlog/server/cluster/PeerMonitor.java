@@ -1,0 +1,198 @@
+package io.tandemlog.server.cluster;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
+
+import java.util.OptionalLong;
+
+/**
+ * Exchanges heartbeats with replica peers: one per node pair, whatever the number of groups.
+ *
+ * <p>A heartbeat echoes the send time of the last one received. A peer is alive while its echo is
+ * recent, so both ends detect a one-way cut at the same time, and heartbeats that waited in a queue
+ * prove nothing.
+ */
+final class PeerMonitor {
+  static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** A longer gap between two ticks means that this node was paused. */
+  static final long PAUSE_NANOS = 3 * INTERVAL_NANOS;
+
+  /** How long a node that is not a peer by this node's metadata is answered. */
+  private static final long GUEST_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private static final int REQUESTS_HEARTBEATS = 1;
+  private static final int HAS_ECHO = 2;
+
+  private final ControlContext context;
+  private final LoopViews views;
+  private final MetadataService metadata;
+  private final DiskWitness witness;
+  private final IntConsumer silenceHandler;
+  private final long timeoutNanos;
+  private final ClusterClock clock;
+  private final Map<Integer, Peer> peers = new TreeMap<>();
+  private BitSet requiredIds = new BitSet();
+  private long lastTickNanos;
+  private NodeCondition ownCondition = NodeCondition.DOWN;
+
+  private static final class Peer {
+    final int nodeId;
+    /** The peer's clock in its last heartbeat of this session. */
+    OptionalLong receivedNanos = OptionalLong.empty();
+    /** This node's clock when it sent the latest heartbeat that the peer has echoed. */
+    long confirmedNanos;
+    long requestedNanos;
+    boolean isResponsive;
+NodeCondition reported = NodeCondition.DOWN;
+NodeCondition published = NodeCondition.DOWN;
+
+    Peer(int nodeId, long nowNanos) {
+      this.nodeId = nodeId;
+      confirmedNanos = nowNanos;
+      requestedNanos = nowNanos - GUEST_NANOS;
+    }
+  }
+
+  /** {@code silenceHandler} is told of a peer that stopped answering while its session is open. */
+  PeerMonitor(
+      ControlContext context,
+      ControlSettings settings,
+      LoopViews views,
+      MetadataService metadata,
+      DiskWitness witness,
+      IntConsumer silenceHandler) {
+    this.context = context;
+    this.views = views;
+    this.metadata = metadata;
+    this.witness = witness;
+    this.silenceHandler = silenceHandler;
+    timeoutNanos = settings.peerTimeout().toNanos();
+    lastTickNanos = context.getNanos();
+    clock =
+        new ClusterClock(
+            context.loop(), offset -> views.publishUpdate(view -> view.setClockOffset(offset)));
+    context.messenger().register(MessageTypes.HEARTBEAT, this::onHeartbeat);
+  }
+
+  void setRequiredPeers(BitSet nodeIds) {
+    requiredIds = nodeIds;
+    nodeIds.stream()
+        .filter(nodeId -> !peers.containsKey(nodeId))
+        .forEach(nodeId -> sendHeartbeat(getOrCreatePeer(nodeId)));
+  }
+
+  void setOwnCondition(NodeCondition condition) {
+    if (!condition.equals(ownCondition)) {
+      ownCondition = condition;
+      peers.values().forEach(this::sendHeartbeat);
+    }
+  }
+
+  void onSessionLost(int nodeId) {
+    Peer peer = peers.get(nodeId);
+    if (peer != null) {
+      peer.receivedNanos = OptionalLong.empty();
+      peer.isResponsive = false;
+      publishState(peer);
+    }
+  }
+
+  /** Called every {@link #INTERVAL_NANOS}. */
+  void onTick() {
+    long nowNanos = context.getNanos();
+    boolean wasPaused = nowNanos - lastTickNanos > PAUSE_NANOS;
+    lastTickNanos = nowNanos;
+    if (wasPaused) {
+      context.counters().increment("cluster.own_pause_detected");
+    }
+    for (Peer peer : List.copyOf(peers.values())) {
+      if (!requiredIds.get(peer.nodeId) && nowNanos - peer.requestedNanos >= GUEST_NANOS) {
+        onSessionLost(peer.nodeId);
+        peers.remove(peer.nodeId);
+        clock.removePeer(peer.nodeId);
+        continue;
+      }
+      if (peer.isResponsive && wasPaused) {
+        // The peer had nothing to echo, so its timeout starts again.
+        peer.confirmedNanos = nowNanos;
+      } else if (peer.isResponsive && nowNanos - peer.confirmedNanos > timeoutNanos) {
+        context.counters().increment("cluster.peer_timed_out");
+        peer.isResponsive = false;
+        publishState(peer);
+        silenceHandler.accept(peer.nodeId);
+      }
+      sendHeartbeat(peer);
+    }
+    clock.updateMedian();
+  }
+
+  private void sendHeartbeat(Peer peer) {
+    int flags =
+        (requiredIds.get(peer.nodeId) ? REQUESTS_HEARTBEATS : 0)
+            
+            | (peer.receivedNanos.isPresent() ? HAS_ECHO : 0);
+    context.sendMessage(
+        peer.nodeId,
+        MessageTypes.HEARTBEAT,
+        body -> {
+          body.writeByte(flags).writeLong(context.getNanos());
+          body.writeLong(peer.receivedNanos.orElse(0)).writeLong(context.loop().getWallMicros());
+          ownCondition.write(body);
+Wire.writeVarint(body, metadata.getLatestVersion());
+          witness.getOwnStamp().write(body);
+        });
+  }
+
+  private void onHeartbeat(int sourceId, int target, ByteBuf body) {
+    int flags = body.readUnsignedByte();
+    long sentNanos = body.readLong();
+    long echoNanos = body.readLong();
+    long wallMicros = body.readLong();
+    NodeCondition condition = NodeCondition.read(body);
+metadata.onVersionSeen(sourceId, Wire.readVarint(body));
+    boolean isRequest = (flags & REQUESTS_HEARTBEATS) != 0;
+    if (metadata.getMetadata().isRetired(sourceId) || (!isRequest && !peers.containsKey(sourceId))) {
+      return;
+    }
+    witness.recordStamp(sourceId, DiskStamp.read(body), true);
+    long nowNanos = context.getNanos();
+    Peer peer = getOrCreatePeer(sourceId);
+    boolean isFirstOfSession = peer.receivedNanos.isEmpty();
+    peer.receivedNanos = OptionalLong.of(sentNanos);
+    peer.reported = condition;
+    if (isRequest) {
+      peer.requestedNanos = nowNanos;
+    }
+    long echoAgeNanos = (flags & HAS_ECHO) == 0 ? -1 : nowNanos - echoNanos;
+    if (echoAgeNanos >= 0 && echoAgeNanos < timeoutNanos / 2) {
+      peer.isResponsive = true;
+      clock.recordSample(sourceId, wallMicros);
+    }
+    if (echoAgeNanos >= 0 && echoNanos - peer.confirmedNanos > 0) {
+      peer.confirmedNanos = echoNanos;
+    }
+    publishState(peer);
+    if (isFirstOfSession) {
+      sendHeartbeat(peer);
+    }
+  }
+
+  private Peer getOrCreatePeer(int nodeId) {
+    return peers.computeIfAbsent(nodeId, _ -> new Peer(nodeId, context.getNanos()));
+  }
+
+  private void publishState(Peer peer) {
+    NodeCondition condition = peer.isResponsive ? peer.reported : NodeCondition.DOWN;
+    if (!condition.equals(peer.published)) {
+      peer.published = condition;
+      views.publishUpdate(view -> view.setPeerState(peer.nodeId, condition));
+    }
+  }
+}

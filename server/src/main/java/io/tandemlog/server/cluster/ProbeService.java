@@ -1,0 +1,265 @@
+package io.tandemlog.server.cluster;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.controller.ClusterMetadata;
+import io.tandemlog.server.controller.NodeRecord;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Exchanges probes with every other node. One message serves four purposes: it lists the groups
+ * that its sender leads, tests reachability, carries the metadata version, and says what its sender
+ * remembers of the receiver's disk.
+ *
+ * <p>A probe goes to every node when this node starts or gains a leadership, and to one node after
+ * any loss of messages, with backoff, until it is answered. So an announcement is never lost for
+ * good, and both ends of a reset session learn each other's claims again.
+ */
+final class ProbeService {
+  private static final int SENDS_PER_BATCH = 64;
+  private static final long BATCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+  private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long REPEAT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** With more nodes down, the backoff grows, so that redials stay at this many a second. */
+  private static final int MAX_REDIALS_PER_SECOND = 20;
+
+  private static final int REQUESTS_ANSWER = 1;
+  private static final int IS_ANSWER = 2;
+
+  private final ControlContext context;
+  private final RouteTable routes;
+  private final MetadataService metadata;
+  private final DiskWitness witness;
+  private final Runnable changeListener;
+  private final Map<Integer, Contact> contacts = new TreeMap<>();
+  private final Map<Integer, Long> ownClaims = new TreeMap<>();
+  private final ArrayDeque<Contact> sendQueue = new ArrayDeque<>();
+  private boolean isSendScheduled;
+  private boolean hasMetadata;
+  private long lastTickNanos;
+  private int downCount;
+
+  /** {@code changeListener} runs when a contact that was down answers. */
+  ProbeService(
+      ControlContext context,
+      RouteTable routes,
+      MetadataService metadata,
+      DiskWitness witness,
+      Runnable changeListener) {
+    this.context = context;
+    this.routes = routes;
+    this.metadata = metadata;
+    this.witness = witness;
+    this.changeListener = changeListener;
+    lastTickNanos = context.getNanos();
+    context.messenger().register(MessageTypes.PROBE, this::onProbe);
+  }
+
+  Collection<Contact> getContacts() {
+    return contacts.values();
+  }
+
+  @Nullable Contact getContact(int nodeId) {
+    return contacts.get(nodeId);
+  }
+
+  boolean isUp(int nodeId) {
+    Contact contact = contacts.get(nodeId);
+    return nodeId == context.nodeId() || (contact != null && !contact.isDown);
+  }
+
+
+  void onMetadataChanged(ClusterMetadata newMetadata) {
+    for (int nodeId : List.copyOf(contacts.keySet())) {
+      if (newMetadata.isRetired(nodeId)) {
+        contacts.remove(nodeId);
+        routes.clearRoutesTo(nodeId);
+      }
+    }
+    for (NodeRecord node : newMetadata.nodes().values()) {
+      int nodeId = node.id();
+      if (nodeId != context.nodeId() && node.state().isExpectedUp() && !contacts.containsKey(nodeId)) {
+        Contact contact = new Contact(nodeId);
+        // A node that the controller has just heard from is presumed up.
+        contact.isDown = !hasMetadata;
+        contacts.put(nodeId, contact);
+        requestProbe(contact);
+      }
+    }
+    hasMetadata = true;
+  }
+
+  void onLeaderStart(int groupId, long term) {
+    ownClaims.put(groupId, term);
+    routes.applyClaims(context.nodeId(), ownClaims);
+    // A contact that needs a probe gets the claims with it.
+    contacts.values().stream().filter(contact -> !contact.needsProbe).forEach(this::enqueueContact);
+  }
+
+  /** Other nodes learn of it from the next leader, or when they send a misrouted message. */
+  void onLeaderStop(int groupId) {
+    ownClaims.remove(groupId);
+    routes.applyClaims(context.nodeId(), ownClaims);
+  }
+
+  void sendClaims(int nodeId) {
+    Contact contact = contacts.get(nodeId);
+    if (contact != null) {
+      enqueueContact(contact);
+    }
+  }
+
+  /** Messages to or from the node were lost, or it has gone silent. */
+  void onContactLost(int nodeId) {
+    Contact contact = contacts.get(nodeId);
+    if (contact == null) {
+      return;
+    }
+    routes.clearRoutesTo(nodeId);
+    contact.isResolved = true;
+    contact.needsProbe = true;
+    contact.awaitAnswer(context.getNanos());
+    if (contact.attemptCount == 0) {
+      requestProbe(contact);
+    }
+  }
+
+  void onConnected(int nodeId) {
+    Contact contact = contacts.get(nodeId);
+    if (contact != null && contact.needsProbe) {
+      requestProbe(contact);
+    }
+  }
+
+  void requestProbe(Contact contact) {
+    contact.isAnswerRequested = true;
+    enqueueContact(contact);
+  }
+
+  /** Repeats probes that are due, and returns how many contacts have just timed out. */
+  int checkTimeouts() {
+    long nowNanos = context.getNanos();
+    boolean wasPaused = nowNanos - lastTickNanos > PeerMonitor.PAUSE_NANOS;
+    lastTickNanos = nowNanos;
+    long maxBackoffNanos = MAX_BACKOFF_NANOS * Math.max(1, downCount / MAX_REDIALS_PER_SECOND);
+    int timedOutCount = 0;
+    downCount = 0;
+    for (Contact contact : contacts.values()) {
+      if (contact.isAwaited && !contact.isDown) {
+        if (wasPaused) {
+          contact.awaitedSinceNanos = nowNanos;
+        } else if (nowNanos - contact.awaitedSinceNanos > Contact.TIMEOUT_NANOS) {
+          contact.isDown = true;
+          timedOutCount++;
+        }
+      }
+      downCount += contact.isDown ? 1 : 0;
+      long delayNanos =
+          contact.needsProbe
+              ? Math.min(MIN_BACKOFF_NANOS << Math.min(contact.attemptCount, 16), maxBackoffNanos)
+              : REPEAT_NANOS + maxBackoffNanos;
+      if ((contact.needsProbe || contact.isAwaited)
+          && nowNanos - contact.lastProbeNanos >= delayNanos) {
+        requestProbe(contact);
+      }
+    }
+    return timedOutCount;
+  }
+
+  private void enqueueContact(Contact contact) {
+    if (!contact.isQueued) {
+      contact.isQueued = true;
+      sendQueue.add(contact);
+    }
+    if (!isSendScheduled) {
+      isSendScheduled = true;
+      context.loop().deferWork(this::sendBatch);
+    }
+  }
+
+  /** Pacing keeps a broadcast from delaying the loop, and merges the claims of close elections. */
+  private void sendBatch() {
+    isSendScheduled = !sendQueue.isEmpty();
+    if (isSendScheduled) {
+      context.loop().schedule(BATCH_INTERVAL_NANOS, this::sendBatch);
+    }
+    for (int count = 0; count < SENDS_PER_BATCH && !sendQueue.isEmpty(); count++) {
+      Contact contact = sendQueue.remove();
+      contact.isQueued = false;
+      if (contacts.containsKey(contact.nodeId)) {
+        sendProbe(contact.nodeId, contact.isAnswerRequested ? startAttempt(contact) : 0);
+      }
+    }
+  }
+
+  /** Returns the flag that requests an answer. */
+  private int startAttempt(Contact contact) {
+    contact.isAnswerRequested = false;
+    contact.needsProbe = false;
+    contact.attemptCount++;
+    contact.lastProbeNanos = context.getNanos();
+    contact.awaitAnswer(context.getNanos());
+    return REQUESTS_ANSWER;
+  }
+
+  private void sendProbe(int nodeId, int flags) {
+    context.sendMessage(
+        nodeId,
+        MessageTypes.PROBE,
+        body -> {
+          body.writeByte(flags);
+          Wire.writeVarint(body, metadata.getLatestVersion());
+          witness.getStamp(nodeId).write(body);
+          witness.getOwnStamp().write(body);
+          Wire.writeVarint(body, ownClaims.size());
+          ownClaims.forEach(
+              (groupId, term) -> {
+                Wire.writeVarint(body, groupId);
+                Wire.writeVarint(body, term);
+              });
+        });
+  }
+
+  private void onProbe(int sourceId, int target, ByteBuf body) {
+    int flags = body.readUnsignedByte();
+    metadata.onVersionSeen(sourceId, Wire.readVarint(body));
+    witness.checkOwnDisk(sourceId, DiskStamp.read(body));
+    if (metadata.getMetadata().isRetired(sourceId)) {
+      // The answer's metadata version makes the node find out.
+      if ((flags & REQUESTS_ANSWER) != 0) {
+        sendProbe(sourceId, IS_ANSWER);
+      }
+      return;
+    }
+    witness.recordStamp(sourceId, DiskStamp.read(body), false);
+    Map<Integer, Long> claims = new LinkedHashMap<>();
+    for (int count = Wire.readLength(body); count > 0; count--) {
+      claims.put(Wire.readVarintAsInt(body), Wire.readVarint(body));
+    }
+    routes.applyClaims(sourceId, claims);
+
+    Contact contact = contacts.computeIfAbsent(sourceId, Contact::new);
+    boolean wasDown = contact.isDown;
+    if ((flags & IS_ANSWER) != 0) {
+      contact.isAwaited = false;
+      contact.isDown = false;
+      contact.isResolved = true;
+      contact.attemptCount = 0;
+    }
+    if ((flags & REQUESTS_ANSWER) != 0) {
+      sendProbe(sourceId, IS_ANSWER | (contact.needsProbe ? startAttempt(contact) : 0));
+    }
+    if (wasDown && !contact.isDown) {
+      changeListener.run();
+    }
+  }
+}

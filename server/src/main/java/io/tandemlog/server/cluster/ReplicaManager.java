@@ -1,0 +1,234 @@
+package io.tandemlog.server.cluster;
+
+import io.tandemlog.server.controller.ClusterMetadata;
+import io.tandemlog.server.controller.NodeState;
+import io.tandemlog.server.controller.Placement;
+import io.tandemlog.server.core.ClusterView;
+import io.tandemlog.server.core.Counters;
+import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.server.core.Targets;
+import io.tandemlog.server.data.DataPlane;
+import io.tandemlog.server.replication.ReplicaStatus;
+import io.tandemlog.server.replication.ReplicationHost;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+
+import io.tandemlog.raft.ChangeResult;
+import io.tandemlog.raft.Configuration;
+
+/**
+ * Makes one loop's replicas match the placement: it creates and removes replicas, and for the
+ * groups led here it changes members and hands leadership over. Runs on that loop.
+ */
+final class ReplicaManager {
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** How long a preferred leader must be alive first, so that a flapping node gets no leaders. */
+  private static final long STABLE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final LoopView view;
+  private final int loopCount;
+  private final ReplicationHost host;
+  private final DataPlane dataPlane;
+  private final Counters counters;
+  private final BiConsumer<Placement, Boolean> moveReporter;
+  private final int nodeId;
+  private long reconciledVersion;
+  private boolean isStopping;
+
+  /** {@code moveReporter} tells the controller whether a group has reached its placement. */
+  ReplicaManager(
+      LoopView view,
+      int loopCount,
+      ReplicationHost host,
+      DataPlane dataPlane,
+      Counters counters,
+      BiConsumer<Placement, Boolean> moveReporter) {
+    this.view = view;
+    this.loopCount = loopCount;
+    this.host = host;
+    this.dataPlane = dataPlane;
+    this.counters = counters;
+    this.moveReporter = moveReporter;
+    nodeId = view.getLocalNodeId();
+  }
+
+  void start() {
+    reconcileReplicas();
+    view.getLoop().schedule(TICK_NANOS, this::onTick);
+  }
+
+  NodeLoop getLoop() {
+    return view.getLoop();
+  }
+
+  void reconcileReplicas() {
+    ClusterMetadata metadata = view.getMetadata();
+    for (Placement placement : metadata.placements()) {
+      int groupId = placement.groupId();
+      if (placement.version() <= reconciledVersion
+          || Targets.getLoopIndex(groupId, loopCount) != view.getLoop().getIndex()) {
+        continue;
+      }
+      if (placement.isHostedBy(nodeId)) {
+        if (placement.founders().contains(nodeId)) {
+          host.createGroup(groupId, placement.founders().toIntArray());
+        }
+        host.createLearner(groupId);
+      } else if (host.hasReplica(groupId)) {
+        counters.increment("cluster.replica_removed");
+        host.removeReplica(groupId);
+      }
+    }
+    reconciledVersion = metadata.version();
+  }
+
+  /** Takes the next step towards the placement, which the controller has confirmed as current. */
+  void advanceMove(int groupId, long placementVersion) {
+    Placement placement = view.getMetadata().getPlacement(groupId);
+    ReplicaStatus status = host.getStatus(groupId);
+    if (placement.version() == placementVersion
+        && status != null
+        && status.isActiveLeader()
+        && status.isConfigurationCommitted()
+        && changeOneMember(status, placement.target()) == ChangeResult.STARTED) {
+      counters.increment("cluster.move_step_started");
+    }
+  }
+
+  /** Starts to hand over every leadership, and returns whether any can still be handed over. */
+  boolean handOverLeaderships() {
+    isStopping = true;
+    boolean isWaiting = false;
+    for (ReplicaStatus status : host.getStatuses()) {
+      if (status.isActiveLeader()) {
+        isWaiting |= status.configuration().voters().stream().anyMatch(id -> view.canLead(id, 0));
+        transferTo(status, chooseSuccessor(status));
+      }
+    }
+    return isWaiting;
+  }
+
+  NodeReport.LoopPart createReport() {
+    List<ReplicaReport> replicas = new ArrayList<>();
+    for (ReplicaStatus status : host.getStatuses()) {
+      boolean isPartition = status.groupId() != Targets.CONTROLLER_GROUP;
+      replicas.add(
+          ReplicaReport.fromStatus(
+              status,
+              isPartition ? dataPlane.getInDoubtCount(status.groupId()) : 0,
+              isPartition ? dataPlane.getPublishedCount(status.groupId()) : 0));
+    }
+    Map<String, Long> counts = new TreeMap<>();
+    counters.addTo(counts);
+    return new NodeReport.LoopPart(replicas, counts);
+  }
+
+  private void onTick() {
+    view.getLoop().schedule(TICK_NANOS, this::onTick);
+    // One transfer per tick, because each stops its partition for a few round trips.
+    boolean hasTransferred = isStopping;
+    for (ReplicaStatus status : host.getStatuses()) {
+      if (!status.isActiveLeader()) {
+        continue;
+      }
+      Placement placement = view.getMetadata().getPlacement(status.groupId());
+      boolean isInPlace = status.isConfigurationCommitted() && matchesTarget(status.configuration(), placement.target());
+      if (placement.isMoving() || !isInPlace) {
+        moveReporter.accept(placement, isInPlace);
+      } else if (!hasTransferred) {
+        hasTransferred = transferTo(status, choosePreferredLeader(status, placement)) == ChangeResult.STARTED;
+      }
+    }
+  }
+
+  static boolean matchesTarget(Configuration configuration, List<Integer> target) {
+    return configuration.learners().isEmpty()
+        && configuration.voters().size() == target.size()
+        && configuration.voters().containsAll(target);
+  }
+
+  private ChangeResult changeOneMember(ReplicaStatus status, List<Integer> target) {
+    int groupId = status.groupId();
+    Configuration configuration = status.configuration();
+    for (int learnerId : configuration.learners()) {
+      if (!target.contains(learnerId)) {
+        return host.removeMember(groupId, learnerId);
+      }
+    }
+    for (int memberId : target) {
+      if (!configuration.isMember(memberId)) {
+        return host.addLearner(groupId, memberId);
+      }
+    }
+    List<Integer> surplus = new ArrayList<>(configuration.voters());
+    surplus.removeAll(target);
+    surplus.sort(Comparator.comparing(view::isPeerAlive).thenComparing(id -> id == nodeId));
+    boolean isOversized = configuration.voters().size() > target.size();
+    if (!isOversized || surplus.isEmpty()) {
+      for (int learnerId : configuration.learners()) {
+        if (isCaughtUp(status, learnerId)) {
+          // A dead voter goes first: with it and the new voter, the quorum would grow, and the
+          // loss of the new disk would then stop the group for good.
+          boolean isReplacingDeadVoter =
+              !surplus.isEmpty()
+                  && !view.isPeerAlive(surplus.getFirst())
+                  && configuration.voters().size() == target.size();
+          return isReplacingDeadVoter
+              ? host.removeMember(groupId, surplus.getFirst())
+              : host.promoteLearner(groupId, learnerId);
+        }
+      }
+      return ChangeResult.NOT_CAUGHT_UP;
+    }
+    return surplus.getFirst() == nodeId
+        ? transferTo(status, chooseSuccessor(status))
+        : host.removeMember(groupId, surplus.getFirst());
+  }
+
+  private int choosePreferredLeader(ReplicaStatus status, Placement placement) {
+    if (!isWilling(nodeId)) {
+      int successorId = chooseSuccessor(status);
+      return isWilling(successorId) ? successorId : ClusterView.NO_NODE;
+    }
+    int preferredId = placement.target().getInt(0);
+    boolean isReady =
+        isWilling(preferredId) && view.canLead(preferredId, STABLE_NANOS) && isCaughtUp(status, preferredId);
+    return isReady ? preferredId : ClusterView.NO_NODE;
+  }
+
+  /** Returns a voter that can take over now. Successors rotate by group, to spread the load. */
+  private int chooseSuccessor(ReplicaStatus status) {
+    List<Integer> candidates = new ArrayList<>(view.getMetadata().getPlacement(status.groupId()).target());
+    candidates.removeIf(
+        id -> !status.configuration().isVoter(id) || !view.canLead(id, 0) || !isCaughtUp(status, id));
+    if (candidates.stream().anyMatch(this::isWilling)) {
+      candidates.removeIf(id -> !isWilling(id));
+    }
+    return candidates.isEmpty() ? ClusterView.NO_NODE : candidates.get(status.groupId() % candidates.size());
+  }
+
+  private boolean isWilling(int memberId) {
+    return view.getMetadata().hasState(memberId, NodeState.ACTIVE);
+  }
+
+  private ChangeResult transferTo(ReplicaStatus status, int successorId) {
+    if (successorId == ClusterView.NO_NODE) {
+      return ChangeResult.UNCHANGED;
+    }
+    ChangeResult result = host.transferLeadership(status.groupId(), successorId);
+    if (result == ChangeResult.STARTED) {
+      counters.increment("cluster.leader_transfer_started");
+    }
+    return result;
+  }
+
+  private static boolean isCaughtUp(ReplicaStatus status, int memberId) {
+    return status.followers().stream().anyMatch(follower -> follower.nodeId() == memberId && follower.isCaughtUp());
+  }
+}

@@ -1,0 +1,66 @@
+package io.tandemlog.server.cluster;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.controller.NodeIds;
+import io.tandemlog.server.replication.ReplicaStatus;
+
+import io.tandemlog.raft.Configuration;
+
+/**
+ * One replica's part of a status report.
+ *
+ * @param lag on a leader, how many committed entries its slowest member lacks
+ * @param isCaughtUp on a leader, also that every member is caught up and no change is uncommitted
+ */
+record ReplicaReport(
+    int groupId,
+    boolean isLeader,
+    boolean isCaughtUp,
+    long term,
+    Configuration configuration,
+    long lag,
+    int inDoubtCount,
+    long publishedCount) {
+
+  static ReplicaReport fromStatus(ReplicaStatus status, int inDoubtCount, long publishedCount) {
+    long lag = 0;
+    boolean isCaughtUp = status.isActiveLeader() ? status.isConfigurationCommitted() : status.isCaughtUp();
+    for (ReplicaStatus.Follower follower : status.followers()) {
+      lag = Math.max(lag, status.commitIndex() - follower.matchIndex());
+      isCaughtUp &= follower.isCaughtUp();
+    }
+    return new ReplicaReport(
+        status.groupId(),
+        status.isActiveLeader(),
+        isCaughtUp,
+        status.term(),
+        status.configuration(),
+        lag,
+        inDoubtCount,
+        publishedCount);
+  }
+
+  static ReplicaReport read(ByteBuf input) {
+    return new ReplicaReport(
+        Wire.readVarintAsInt(input),
+        input.readBoolean(),
+        input.readBoolean(),
+        Wire.readVarint(input),
+        new Configuration(NodeIds.read(input), NodeIds.read(input)),
+        Wire.readVarint(input),
+        Wire.readVarintAsInt(input),
+        Wire.readVarint(input));
+  }
+
+  void write(ByteBuf output) {
+    Wire.writeVarint(output, groupId);
+    output.writeBoolean(isLeader).writeBoolean(isCaughtUp);
+    Wire.writeVarint(output, term);
+    NodeIds.write(output, configuration.voters());
+    NodeIds.write(output, configuration.learners());
+    Wire.writeVarint(output, lag);
+    Wire.writeVarint(output, inDoubtCount);
+    Wire.writeVarint(output, publishedCount);
+  }
+}

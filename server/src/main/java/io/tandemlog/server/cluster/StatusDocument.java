@@ -1,0 +1,122 @@
+package io.tandemlog.server.cluster;
+
+import io.tandemlog.server.controller.ClusterMetadata;
+import io.tandemlog.server.controller.NodeDescription;
+import io.tandemlog.server.controller.NodeRecord;
+import io.tandemlog.server.controller.NodeState;
+import io.tandemlog.server.controller.Placement;
+import io.tandemlog.server.core.Targets;
+import io.tandemlog.storage.DiskUsage;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the JSON result of {@code status}. */
+final class StatusDocument {
+  private StatusDocument() {}
+
+  /** Describes the nodes that wait for {@code init}. */
+  static JsonObject describeRoster(List<NodeDescription> roster) {
+    return new JsonObject()
+        .put("cluster_id", null)
+        .put("healthy", false)
+        .put("problems", List.of("this node belongs to no cluster yet"))
+        .put("nodes", roster.stream().map(node -> describeNode(0, "joining", node, 0, 0)).toList())
+        .put("partitions", List.of());
+  }
+
+  static JsonObject describeCluster(ClusterStatus status, int localNodeId, boolean includesCounters) {
+    ClusterMetadata metadata = status.getMetadata();
+    List<JsonObject> partitions = new ArrayList<>();
+    int[] replicaCounts = new int[metadata.nextNodeId()];
+    long inDoubtCount = 0;
+    for (Placement placement : metadata.placements().subList(0, metadata.getPartitionCount())) {
+      JsonObject partition = describePartition(status, placement);
+      inDoubtCount += partition.getLong("in_doubt");
+      partitions.add(partition);
+      placement.streamHosts().forEach(nodeId -> replicaCounts[nodeId]++);
+    }
+    int[] leaderCounts = status.countLeaders();
+    List<JsonObject> nodes = new ArrayList<>();
+    for (NodeRecord node : metadata.nodes().values()) {
+      NodeReport report = status.getReport(node.id());
+      JsonObject description =
+          describeNode(
+              node.id(),
+              formatState(node.state(), report != null),
+              node.description(),
+              leaderCounts[node.id()],
+              replicaCounts[node.id()]);
+      nodes.add(addReport(description, report, includesCounters));
+    }
+    List<String> problems = status.findProblems();
+    return new JsonObject()
+        .put("cluster_id", metadata.formatClusterId())
+        .put("node_id", localNodeId)
+        .put("healthy", problems.isEmpty())
+        .put("problems", problems)
+        .put("metadata_version", metadata.version())
+        .put(
+            "controller",
+            new JsonObject()
+                .put("leader", status.getLeader(Targets.CONTROLLER_GROUP))
+                .put("members", metadata.getPlacement(Targets.CONTROLLER_GROUP).target()))
+        .put("partition_count", metadata.getPartitionCount())
+        .put("replication_factor", metadata.replicationFactor())
+        .put("in_doubt", inDoubtCount)
+        .put("nodes", nodes)
+        .put("partitions", partitions);
+  }
+
+  private static JsonObject describeNode(
+      int nodeId, String state, NodeDescription node, int leaderCount, int replicaCount) {
+    return new JsonObject()
+        .put("id", nodeId)
+        .put("state", state)
+        .put("address", node.address())
+        .put("zone", node.zone())
+        .put("leader_count", leaderCount)
+        .put("replica_count", replicaCount);
+  }
+
+  private static JsonObject addReport(JsonObject node, @Nullable NodeReport report, boolean includesCounters) {
+    DiskUsage usage = report == null ? DiskUsage.UNKNOWN : report.usage();
+    node.put("disk", report == null ? "unknown" : report.disk())
+        .put("log_bytes", usage.usedBytes())
+        .put("free_bytes", usage.freeBytes())
+        .put("written_bytes", usage.writtenBytes())
+        .put("sync_count", usage.syncCount());
+    if (includesCounters && report != null) {
+      JsonObject counters = new JsonObject();
+      report.loops().counters().forEach(counters::put);
+      node.put("counters", counters);
+    }
+    return node;
+  }
+
+  private static JsonObject describePartition(ClusterStatus status, Placement placement) {
+    int leaderId = status.getLeader(placement.groupId());
+    ReplicaReport leader = status.getReplica(placement.groupId(), leaderId);
+    return new JsonObject()
+        .put("id", placement.groupId())
+        .put("leader", leaderId)
+        .put("term", leader == null ? 0 : leader.term())
+        .put("replicas", leader == null ? placement.target() : leader.configuration().voters())
+        .put("learners", leader == null ? List.of() : leader.configuration().learners())
+        .put("target", placement.target())
+        .put("lag", leader == null ? 0 : leader.lag())
+        .put("in_doubt", leader == null ? 0L : (long) leader.inDoubtCount())
+        .put("published", leader == null ? 0 : leader.publishedCount())
+        .put("healthy", status.findGroupProblem(placement) == null);
+  }
+
+  private static String formatState(NodeState state, boolean hasAnswered) {
+    return switch (state) {
+      case JOINING -> "joining";
+      case REPLACED -> "replaced";
+      case REMOVING -> "removing";
+      case ACTIVE -> hasAnswered ? "up" : "down";
+      case DRAINING, DRAINING_LEADERS -> hasAnswered ? "draining" : "down";
+    };
+  }
+}

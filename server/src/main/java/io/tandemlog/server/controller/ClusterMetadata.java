@@ -1,0 +1,165 @@
+package io.tandemlog.server.controller;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.MalformedFrameException;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.core.Targets;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+import java.util.Collections;
+import java.util.SortedMap;
+
+/**
+ * One immutable version of the cluster's membership and placement.
+ *
+ * <p>Each record carries the version that last changed it, so any node can compute the delta from
+ * any older version without keeping a history. The delta from version 0 is the whole metadata.
+ *
+ * @param replicationFactor the requested replicas per partition; a smaller cluster has fewer
+ * @param nextNodeId above every id that was ever assigned
+ * @param placements each partition's at its index, and the controller's last
+ */
+public record ClusterMetadata(
+    long clusterId,
+    long version,
+    int replicationFactor,
+    int nextNodeId,
+    SortedMap<Integer, NodeRecord> nodes,
+    List<Placement> placements) {
+
+  /** The state before version 1, to which a whole copy is applied as a delta. */
+  public static final ClusterMetadata EMPTY =
+      new ClusterMetadata(0, 0, 0, 1, Collections.emptySortedMap(), List.of());
+
+  private static final int FORMAT_VERSION = 1;
+
+  public int getPartitionCount() {
+    return placements.size() - 1;
+  }
+
+  /** Returns the index of a group in {@link #placements}. */
+  public static int getGroupIndex(int groupId, int partitionCount) {
+    return groupId == Targets.CONTROLLER_GROUP ? partitionCount : groupId;
+  }
+
+  public Placement getPlacement(int groupId) {
+    return placements.get(getGroupIndex(groupId, getPartitionCount()));
+  }
+
+  public @Nullable NodeRecord getNode(int nodeId) {
+    return nodes.get(nodeId);
+  }
+
+  public boolean hasState(int nodeId, NodeState state) {
+    NodeRecord node = nodes.get(nodeId);
+    return node != null && node.state() == state;
+  }
+
+  /** Returns whether the id was assigned and no longer stands for a member. */
+  public boolean isRetired(int nodeId) {
+    return nodeId < nextNodeId
+        && (!nodes.containsKey(nodeId) || hasState(nodeId, NodeState.REPLACED));
+  }
+
+  /** Returns the first member that matches {@code predicate} and has not been replaced. */
+  public @Nullable NodeRecord findNode(Predicate<NodeDescription> predicate) {
+    for (NodeRecord node : nodes.values()) {
+      if (node.state() != NodeState.REPLACED && predicate.test(node.description())) {
+        return node;
+      }
+    }
+    return null;
+  }
+
+  public @Nullable NodeRecord findNodeAt(String address) {
+    return findNode(description -> description.address().equals(address));
+  }
+
+  /** Returns the cluster id as users see it. */
+  public String formatClusterId() {
+    return java.util.HexFormat.of().toHexDigits(clusterId);
+  }
+
+  /** Returns the delta that brings {@code baseVersion}, or any later version, up to this one. */
+  public byte[] encodeDelta(long baseVersion) {
+    ByteBuf output = Unpooled.buffer();
+    output.writeByte(FORMAT_VERSION).writeLong(clusterId).writeLong(baseVersion).writeLong(version);
+    Wire.writeVarint(output, replicationFactor);
+    Wire.writeVarint(output, nextNodeId);
+    BitSet memberIds = new BitSet();
+    nodes.keySet().forEach(memberIds::set);
+    Wire.writeBytes(output, memberIds.toByteArray());
+
+    List<NodeRecord> changedNodes =
+        nodes.values().stream().filter(node -> node.version() > baseVersion).toList();
+    Wire.writeVarint(output, changedNodes.size());
+    changedNodes.forEach(node -> node.write(output));
+
+    List<Placement> changedPlacements =
+        placements.stream().filter(placement -> placement.version() > baseVersion).toList();
+    Wire.writeVarint(output, changedPlacements.size());
+    changedPlacements.forEach(placement -> placement.write(output));
+    return ByteBufUtil.getBytes(output);
+  }
+
+  /**
+   * Returns the metadata after {@code delta}: this object if the delta is not newer, and null if
+   * its base version is newer than this version.
+   */
+  public @Nullable ClusterMetadata applyDelta(byte[] delta) {
+    ByteBuf input = Unpooled.wrappedBuffer(delta);
+    int formatVersion = input.readUnsignedByte();
+    if (formatVersion != FORMAT_VERSION) {
+      throw new MalformedFrameException(
+          "cluster metadata has format version " + formatVersion + ", expected " + FORMAT_VERSION);
+    }
+    long newClusterId = input.readLong();
+    long baseVersion = input.readLong();
+    long newVersion = input.readLong();
+    if (version != 0 && newClusterId != clusterId) {
+      throw new MalformedFrameException(
+          "metadata has cluster id %016x, expected %016x".formatted(newClusterId, clusterId));
+    } else if (newVersion <= version) {
+      return this;
+    } else if (baseVersion > version) {
+      return null;
+    }
+    int newReplicationFactor = Wire.readVarintAsInt(input);
+    int newNextNodeId = Wire.readVarintAsInt(input);
+    BitSet memberIds = BitSet.valueOf(Wire.readBytes(input));
+
+    SortedMap<Integer, NodeRecord> newNodes = new TreeMap<>(nodes);
+    newNodes.keySet().removeIf(id -> !memberIds.get(id));
+    for (int count = Wire.readLength(input); count > 0; count--) {
+      NodeRecord node = NodeRecord.read(input);
+      newNodes.put(node.id(), node);
+    }
+    List<Placement> newPlacements = new ArrayList<>(placements);
+    for (int count = Wire.readLength(input); count > 0; count--) {
+      Placement placement = Placement.read(input);
+      if (version == 0) {
+        newPlacements.add(placement);
+      } else {
+        newPlacements.set(getGroupIndex(placement.groupId(), getPartitionCount()), placement);
+      }
+    }
+    return new ClusterMetadata(
+        newClusterId, newVersion, newReplicationFactor, newNextNodeId, newNodes, newPlacements);
+  }
+
+  /** Decodes the result of {@code encodeDelta(0)}. */
+  public static ClusterMetadata decode(byte[] bytes) {
+    ClusterMetadata metadata = EMPTY.applyDelta(bytes);
+    if (metadata == null) {
+      throw new MalformedFrameException("expected whole cluster metadata, got a delta");
+    }
+    return metadata;
+  }
+}

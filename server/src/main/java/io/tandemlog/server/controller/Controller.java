@@ -1,0 +1,161 @@
+package io.tandemlog.server.controller;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tandemlog.server.replication.Replica;
+import io.tandemlog.server.replication.StateMachine;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * The state machine of the controller's Raft group. Runs on loop 0.
+ *
+ * <p>The leader collects requests, applies them to a copy of the metadata together with the next
+ * planned moves, and logs the delta. One delta is outstanding at a time. Requests are idempotent
+ * and unanswered: a requester repeats its own until the metadata shows the effect.
+ */
+public final class Controller implements StateMachine {
+  private static final int MAX_PENDING_EDITS = 4096;
+
+  private final Replica replica;
+  private final Environment environment;
+  private final Map<String, Consumer<MetadataEditor>> pendingEdits = new LinkedHashMap<>();
+  private ClusterMetadata metadata;
+  private boolean isLeader;
+  private boolean isProposalOutstanding;
+  private long plannedVersion;
+  private BitSet plannedHealth = new BitSet();
+
+  /** What the controller needs from the node that it runs on. */
+  public interface Environment extends NodeHealth {
+    /** Returns this node's copy of the metadata. */
+    ClusterMetadata getKnownMetadata();
+
+    void onOpened(Controller controller);
+
+    void onCommitted(ClusterMetadata metadata, boolean isLeader);
+  }
+
+  Controller(Replica replica, Environment environment, ClusterMetadata metadata) {
+    this.replica = replica;
+    this.environment = environment;
+    this.metadata = metadata;
+  }
+
+  /** Returns whether this is the active leader and {@link #getMetadata} is current. */
+  public boolean isActive() {
+    return isLeader && metadata.version() > 0;
+  }
+
+  public ClusterMetadata getMetadata() {
+    return metadata;
+  }
+
+  /** Admits a disk that was just seen to answer at its address. */
+  public void addNode(NodeDescription description) {
+    addEdit("add " + description.address(), editor -> editor.addNode(description));
+  }
+
+  public void confirmNode(int nodeId, NodeDescription description) {
+    addEdit("confirm " + nodeId, editor -> editor.confirmNode(nodeId, description));
+  }
+
+  public void setNodeState(int nodeId, NodeState state) {
+    addEdit("state " + nodeId, editor -> editor.setNodeState(nodeId, state));
+  }
+
+  public void finishMove(int groupId, long placementVersion) {
+    addEdit("finish " + groupId, editor -> editor.finishMove(groupId, placementVersion));
+  }
+
+  /** Proposes the pending requests and the next moves, if there are any. */
+  public void proposeChanges() {
+    if (!isLeader || isProposalOutstanding) {
+      return;
+    }
+    if (metadata.version() == 0) {
+      // Every later version comes from this log, so each node still knows only version 1.
+      propose(environment.getKnownMetadata());
+      return;
+    }
+    BitSet health = sampleHealth();
+    if (pendingEdits.isEmpty()
+        && plannedVersion == metadata.version()
+        && health.equals(plannedHealth)) {
+      return;
+    }
+    MetadataEditor editor = new MetadataEditor(metadata);
+    pendingEdits.values().forEach(edit -> edit.accept(editor));
+    pendingEdits.clear();
+    Rebalancer.planMoves(editor, environment);
+    editor.deleteVacatedNodes();
+    if (editor.getResult().version() == metadata.version()) {
+      plannedVersion = metadata.version();
+      plannedHealth = health;
+    } else {
+      propose(editor.getResult());
+    }
+  }
+
+  @Override
+  public boolean apply(long index, byte[] operations, long payloadPosition) {
+    ClusterMetadata next = metadata.applyDelta(operations);
+    if (next == null) {
+      throw new IllegalStateException(
+          "controller entry " + index + " does not follow metadata version " + metadata.version());
+    }
+    metadata = next;
+    isProposalOutstanding = false;
+    environment.onCommitted(metadata, isLeader);
+    return true;
+  }
+
+  @Override
+  public void onLeaderStart() {
+    isLeader = true;
+    isProposalOutstanding = false;
+  }
+
+  @Override
+  public void onLeaderStop() {
+    isLeader = false;
+    pendingEdits.clear();
+  }
+
+  @Override
+  public void onProposeReady() {
+    // The next periodic call of proposeChanges retries.
+  }
+
+  @Override
+  public Checkpoint startCheckpoint() {
+    return ControllerStorage.createCheckpoint(metadata);
+  }
+
+  @Override
+  public void close() {
+    onLeaderStop();
+  }
+
+  private void addEdit(String key, Consumer<MetadataEditor> edit) {
+    if (isActive() && pendingEdits.size() < MAX_PENDING_EDITS) {
+      pendingEdits.put(key, edit);
+    }
+  }
+
+  private void propose(ClusterMetadata next) {
+    ByteBuf delta = Unpooled.wrappedBuffer(next.encodeDelta(metadata.version()));
+    isProposalOutstanding = replica.propose(delta, Unpooled.EMPTY_BUFFER);
+  }
+
+  private BitSet sampleHealth() {
+    BitSet health = new BitSet();
+    for (int nodeId : metadata.nodes().keySet()) {
+      health.set(2 * nodeId, environment.isUp(nodeId));
+      health.set(2 * nodeId + 1, environment.isLost(nodeId));
+    }
+    return health;
+  }
+}

@@ -1,0 +1,103 @@
+package io.tandemlog.server.controller;
+
+import io.tandemlog.server.core.ClusterView;
+import io.tandemlog.server.core.Targets;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+import it.unimi.dsi.fastutil.ints.IntImmutableList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.stream.IntStream;
+
+/**
+ * Creates version 1 of the metadata.
+ *
+ * <p>The nodes form a ring in which zones alternate. A node's copyset is the node and its nearest
+ * successors in other zones, so there are as many copysets as nodes, and with 3 replicas a node has
+ * 4 replica peers at any cluster size. See {@code journal/placement.md}.
+ */
+public final class InitialPlacement {
+  private InitialPlacement() {}
+
+  public static int getDefaultPartitionCount(int nodeCount) {
+    return Math.max(48, 4 * nodeCount);
+  }
+
+  static int getControllerSize(int nodeCount) {
+    return nodeCount >= 5 ? 5 : nodeCount >= 3 ? 3 : 1;
+  }
+
+  /** Assigns ids from 1 in the order of {@code founders}, and places every group. */
+  public static ClusterMetadata createMetadata(
+      long clusterId, List<NodeDescription> founders, int partitionCount, int replicationFactor) {
+    TreeMap<Integer, NodeRecord> nodes = new TreeMap<>();
+    for (NodeDescription founder : founders) {
+      int nodeId = nodes.size() + 1;
+      nodes.put(nodeId, new NodeRecord(nodeId, 1, NodeState.ACTIVE, founder));
+    }
+    int[] ring = buildRing(nodes.values());
+    int replicaCount = Math.min(replicationFactor, ring.length);
+    ZoneRule zoneRule = new ZoneRule(nodes, replicaCount);
+
+    // A loop owns a contiguous range of this order, whatever the loop count. Dealing the
+    // partitions in turn therefore spreads each node's leaders and replicas over its loops.
+    List<Integer> partitionIds =
+        IntStream.range(0, partitionCount)
+            .boxed()
+            .sorted(Comparator.comparingInt(id -> Targets.getLoopIndex(id, 1 << 30)))
+            .toList();
+    Placement[] placements = new Placement[partitionCount + 1];
+    int fullRoundCount = partitionCount - partitionCount % ring.length;
+    for (int rank = 0; rank < partitionCount; rank++) {
+      // The copysets of an incomplete last round are spaced, so that they overlap least.
+      int ringIndex =
+          rank < fullRoundCount
+              ? rank % ring.length
+              : (rank - fullRoundCount) * ring.length / (partitionCount - fullRoundCount);
+      int partitionId = partitionIds.get(rank);
+      placements[partitionId] = placeGroup(partitionId, ring, ringIndex, replicaCount, zoneRule);
+    }
+    int controllerSize = getControllerSize(ring.length);
+    placements[partitionCount] =
+        placeGroup(
+            Targets.CONTROLLER_GROUP, ring, 0, controllerSize, new ZoneRule(nodes, controllerSize));
+    return new ClusterMetadata(
+        clusterId, 1, replicationFactor, ring.length + 1, nodes, List.of(placements));
+  }
+
+  /** Orders the nodes so that each zone's members are evenly spaced. */
+  private static int[] buildRing(Collection<NodeRecord> nodes) {
+    record Position(double fraction, String zone, int nodeId) {}
+    Map<String, List<NodeRecord>> zones = new TreeMap<>();
+    nodes.forEach(node -> zones.computeIfAbsent(node.getZone(), _ -> new ArrayList<>()).add(node));
+    List<Position> positions = new ArrayList<>();
+    zones.forEach(
+        (zone, members) -> {
+          for (int i = 0; i < members.size(); i++) {
+            positions.add(new Position((i + 0.5) / members.size(), zone, members.get(i).id()));
+          }
+        });
+    return positions.stream()
+        .sorted(Comparator.comparingDouble(Position::fraction).thenComparing(Position::zone))
+        .mapToInt(Position::nodeId)
+        .toArray();
+  }
+
+  private static Placement placeGroup(
+      int groupId, int[] ring, int startIndex, int replicaCount, ZoneRule zoneRule) {
+    IntList members = new IntArrayList();
+    for (int step = 0; members.size() < replicaCount; step++) {
+      int nodeId = ring[(startIndex + step) % ring.length];
+      if (zoneRule.canAdd(members, ClusterView.NO_NODE, nodeId)) {
+        members.add(nodeId);
+      }
+    }
+    IntList target = new IntImmutableList(members);
+    return new Placement(groupId, 1, target, IntList.of(), IntList.of(), target);
+  }
+}

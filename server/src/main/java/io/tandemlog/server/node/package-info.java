@@ -1,0 +1,5 @@
+/** Assembles a node from its storage, sessions, replicas, data planes and control plane. */
+@NullMarked
+package io.tandemlog.server.node;
+
+import org.jspecify.annotations.NullMarked;
