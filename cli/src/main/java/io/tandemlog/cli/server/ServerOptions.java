@@ -1,14 +1,14 @@
 package io.tandemlog.cli.server;
 
-import io.tandemlog.server.replication.ReplicationSettings;
-import io.tandemlog.server.cluster.ControlSettings;
 import io.tandemlog.cli.admin.ByteSizes;
 import io.tandemlog.cli.io.BadInputException;
 import io.tandemlog.cli.io.DurationConverter;
 import io.tandemlog.cli.io.SecretOption;
 import io.tandemlog.protocol.transport.netty.Addresses;
+import io.tandemlog.server.cluster.ControlSettings;
 import io.tandemlog.server.core.NodeLoop;
 import io.tandemlog.server.node.NodeSettings;
+import io.tandemlog.server.replication.ReplicationSettings;
 import io.tandemlog.server.runtime.ServerSettings;
 import io.tandemlog.server.session.SharedSecret;
 import java.net.InetSocketAddress;
@@ -126,7 +126,9 @@ final class ServerOptions {
             zone,
             secret,
             sessions.toSettings(heapBytes),
-            data.toDataSettings(heapBytes), ReplicationSettings.createDefault(heapBytes), ControlSettings.createDefault()));
+            data.toDataSettings(heapBytes),
+            ReplicationSettings.createDefault(heapBytes),
+            ControlSettings.createDefault()));
   }
 
   private void checkExposure() {

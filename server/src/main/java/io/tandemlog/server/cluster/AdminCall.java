@@ -84,7 +84,8 @@ final class AdminCall implements ConnectionHandler {
   public void onFrame(int frameType, ByteBuf body) {
     if (frameType == FrameType.CONNECTION_ERROR) {
       ErrorDetail error = ErrorDetail.read(body);
-      failCall(ErrorDetail.of(error.code(), address + " refused the connection: " + error.message()));
+      failCall(
+          ErrorDetail.of(error.code(), address + " refused the connection: " + error.message()));
     } else if (frameType == FrameType.RESPONSE) {
       Wire.readVarint(body);
       if (body.readBoolean()) {

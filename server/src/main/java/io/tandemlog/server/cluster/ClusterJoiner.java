@@ -1,5 +1,8 @@
 package io.tandemlog.server.cluster;
 
+import static io.tandemlog.server.cluster.JoinProtocol.IS_MEMBER;
+import static io.tandemlog.server.cluster.JoinProtocol.NEXT_ADDRESS;
+
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.server.controller.ClusterMetadata;
@@ -16,17 +19,14 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-import static io.tandemlog.server.cluster.JoinProtocol.IS_MEMBER;
-import static io.tandemlog.server.cluster.JoinProtocol.NEXT_ADDRESS;
-
 /**
  * The behaviour of a node that belongs to no cluster: it registers with its join addresses until a
  * member admits it, or until {@code init} forms a cluster.
  *
- * <p>Each node points to the lowest of its join addresses. Following the pointers from any node ends
- * at one <em>root</em>: a node that points nowhere, or the lowest disk id of a cycle. Nodes register
- * along that path, and only the root forms a cluster, by one durable write. So concurrent or
- * repeated {@code init} commands need no agreement protocol. See {@code journal/bootstrap.md}.
+ * <p>Each node points to the lowest of its join addresses. Following the pointers from any node
+ * ends at one <em>root</em>: a node that points nowhere, or the lowest disk id of a cycle. Nodes
+ * register along that path, and only the root forms a cluster, by one durable write. So concurrent
+ * or repeated {@code init} commands need no agreement protocol. See {@code journal/bootstrap.md}.
  */
 public final class ClusterJoiner implements CommandHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterJoiner.class);
@@ -64,12 +64,16 @@ public final class ClusterJoiner implements CommandHandler {
     roster = new Roster(loop, services.self());
     String ownAddress = services.self().address();
     nextAddress =
-        joinAddresses.stream().min(Comparator.naturalOrder()).filter(a -> !a.equals(ownAddress)).orElse(null);
+        joinAddresses.stream()
+            .min(Comparator.naturalOrder())
+            .filter(a -> !a.equals(ownAddress))
+            .orElse(null);
     otherAddresses = joinAddresses.stream().distinct().filter(a -> !a.equals(ownAddress)).toList();
   }
 
   public void start() {
-    LOGGER.info("This node belongs to no cluster; waiting for init or for admission by {}", otherAddresses);
+    LOGGER.info(
+        "This node belongs to no cluster; waiting for init or for admission by {}", otherAddresses);
     runRound();
   }
 
@@ -87,7 +91,8 @@ public final class ClusterJoiner implements CommandHandler {
                 .put(JoinProtocol.RETRY_MILLIS, roster.getRetryMillis())
                 .toString());
       }
-      case JoinProtocol.IDENTIFY -> reply.succeed(JoinProtocol.encodeNode(services.self()).toString());
+      case JoinProtocol.IDENTIFY ->
+          reply.succeed(JoinProtocol.encodeNode(services.self()).toString());
       case JoinProtocol.INVITE -> {
         memberAddress = JoinProtocol.getShortText(arguments, JoinProtocol.ADDRESS);
         reply.succeed("{}");
@@ -109,7 +114,9 @@ public final class ClusterJoiner implements CommandHandler {
     // The other addresses take turns, which finds a cluster whose first address is down.
     if (!isOtherCallOutstanding && (memberAddress != null || !otherAddresses.isEmpty())) {
       String address =
-          memberAddress != null ? memberAddress : otherAddresses.get(roundCount++ % otherAddresses.size());
+          memberAddress != null
+              ? memberAddress
+              : otherAddresses.get(roundCount++ % otherAddresses.size());
       isOtherCallOutstanding = true;
       registerAt(
           address,
@@ -157,9 +164,12 @@ public final class ClusterJoiner implements CommandHandler {
           int cycleStart = path.indexOf(node);
           if (cycleStart >= 0) {
             List<NodeDescription> cycle = path.subList(cycleStart, path.size());
-            onRoot.accept(java.util.Collections.min(cycle, Comparator.comparingLong(NodeDescription::diskId)));
+            onRoot.accept(
+                java.util.Collections.min(
+                    cycle, Comparator.comparingLong(NodeDescription::diskId)));
           } else if (path.size() == MAX_PATH_LENGTH) {
-            throw CommandException.ofInvalid("the chain of join addresses exceeds " + MAX_PATH_LENGTH + " nodes");
+            throw CommandException.ofInvalid(
+                "the chain of join addresses exceeds " + MAX_PATH_LENGTH + " nodes");
           } else {
             path.add(node);
             String next = answer.get(NEXT_ADDRESS) == null ? null : answer.getString(NEXT_ADDRESS);
@@ -169,7 +179,8 @@ public final class ClusterJoiner implements CommandHandler {
         onError);
   }
 
-  private void registerAt(String address, Consumer<JsonObject> onAnswer, Consumer<ErrorDetail> onError) {
+  private void registerAt(
+      String address, Consumer<JsonObject> onAnswer, Consumer<ErrorDetail> onError) {
     AdminCall.startCall(
         services,
         address,
@@ -262,7 +273,9 @@ public final class ClusterJoiner implements CommandHandler {
           InitialPlacement.createMetadata(
               loop.getRandom().nextLong(1, Long.MAX_VALUE),
               nodes,
-              partitionCount == 0 ? InitialPlacement.getDefaultPartitionCount(nodes.size()) : partitionCount,
+              partitionCount == 0
+                  ? InitialPlacement.getDefaultPartitionCount(nodes.size())
+                  : partitionCount,
               replicaCount);
       listener.onAdmitted(
           nodes.indexOf(services.self()) + 1,
@@ -272,7 +285,12 @@ public final class ClusterJoiner implements CommandHandler {
 
     void forwardTo(String address) {
       AdminCall.startCall(
-          services, address, JoinProtocol.FORM, arguments, result -> reply.succeed(result.toString()), this::fail);
+          services,
+          address,
+          JoinProtocol.FORM,
+          arguments,
+          result -> reply.succeed(result.toString()),
+          this::fail);
     }
 
     void fail(ErrorDetail error) {

@@ -23,7 +23,9 @@ final class ClusterStatus {
     reports.forEach(
         (nodeId, report) -> {
           for (ReplicaReport replica : report.loops().replicas()) {
-            replicasByGroup.computeIfAbsent(replica.groupId(), _ -> new TreeMap<>()).put(nodeId, replica);
+            replicasByGroup
+                .computeIfAbsent(replica.groupId(), _ -> new TreeMap<>())
+                .put(nodeId, replica);
           }
         });
   }
@@ -72,10 +74,12 @@ final class ClusterStatus {
         return "no answer from the replica on node " + nodeId;
       }
     }
-    if (placement.isMoving() || !ReplicaManager.matchesTarget(leader.configuration(), placement.target())) {
+    if (placement.isMoving()
+        || !ReplicaManager.matchesTarget(leader.configuration(), placement.target())) {
       return "a replica move in progress";
     }
-    boolean isCaughtUp = placement.target().intStream().allMatch(nodeId -> isCaughtUp(groupId, nodeId));
+    boolean isCaughtUp =
+        placement.target().intStream().allMatch(nodeId -> isCaughtUp(groupId, nodeId));
     return isCaughtUp ? null : "a replica that is catching up";
   }
 
@@ -88,10 +92,13 @@ final class ClusterStatus {
       if (problem != null && placement.groupId() == Targets.CONTROLLER_GROUP) {
         problems.add("the controller has " + problem);
       } else if (problem != null) {
-        partitionsByProblem.computeIfAbsent(problem, _ -> new ArrayList<>()).add(placement.groupId());
+        partitionsByProblem
+            .computeIfAbsent(problem, _ -> new ArrayList<>())
+            .add(placement.groupId());
       }
     }
-    partitionsByProblem.forEach((problem, ids) -> problems.add(formatProblem(problem, "partition", ids)));
+    partitionsByProblem.forEach(
+        (problem, ids) -> problems.add(formatProblem(problem, "partition", ids)));
 
     Map<String, List<Integer>> nodesByProblem = new TreeMap<>();
     reports.forEach(
@@ -113,7 +120,10 @@ final class ClusterStatus {
       int groupId = placement.groupId();
       ReplicaReport leader = getReplica(groupId, getLeader(groupId));
       boolean keepsQuorum =
-          leader != null && leader.configuration().hasQuorum(id -> id != nodeId && hasWorkingReplica(groupId, id));
+          leader != null
+              && leader
+                  .configuration()
+                  .hasQuorum(id -> id != nodeId && hasWorkingReplica(groupId, id));
       if (placement.isHostedBy(nodeId) && !keepsQuorum) {
         if (groupId == Targets.CONTROLLER_GROUP) {
           risks.add("the controller would have no majority of caught-up voters");
@@ -123,9 +133,11 @@ final class ClusterStatus {
       }
     }
     if (!partitionIds.isEmpty()) {
-      risks.add(formatProblem("no majority of caught-up voters would remain", "partition", partitionIds));
+      risks.add(
+          formatProblem("no majority of caught-up voters would remain", "partition", partitionIds));
     }
-    long memberCount = metadata.nodes().values().stream().filter(node -> node.state().isExpectedUp()).count();
+    long memberCount =
+        metadata.nodes().values().stream().filter(node -> node.state().isExpectedUp()).count();
     long remainingCount = reports.keySet().stream().filter(id -> id != nodeId).count();
     if (2 * remainingCount < memberCount) {
       risks.add(remainingCount + " of " + memberCount + " nodes would remain, which refuse writes");

@@ -18,6 +18,7 @@ import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.NodeStorage;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,8 +26,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
-import java.util.Collections;
 
 /** Wires the control plane of a member, and decides whether the node accepts writes. */
 public final class ControlPlane {
@@ -62,19 +61,29 @@ public final class ControlPlane {
   private boolean isAcceptingWrites;
 
   public ControlPlane(
-      NodeServices services, ControlSettings settings, SessionLayer sessions, Membership membership) {
+      NodeServices services,
+      ControlSettings settings,
+      SessionLayer sessions,
+      Membership membership) {
     this.services = services;
     this.settings = settings;
     this.sessions = sessions;
     int nodeId = membership.nodeId();
-    context = new ControlContext(nodeId, services.getControlLoop(), sessions.getMessenger(0), services.counters().getFirst());
+    context =
+        new ControlContext(
+            nodeId,
+            services.getControlLoop(),
+            sessions.getMessenger(0),
+            services.counters().getFirst());
     views =
         new LoopViews(
             services.loops().stream()
                 .map(loop -> new LoopView(loop, nodeId, membership.metadata(), this::onMisrouted))
                 .toList());
     metadata = new MetadataService(context, services.storage().getStore(), membership.metadata());
-    witness = new DiskWitness(context, services.storage(), membership.recovered(), membership.witnessedStamps());
+    witness =
+        new DiskWitness(
+            context, services.storage(), membership.recovered(), membership.witnessedStamps());
     routes =
         new RouteTable(
             membership.metadata().getPartitionCount(),
@@ -98,7 +107,9 @@ public final class ControlPlane {
     sessions.addLinkListener(events);
     context
         .messenger()
-        .register(MessageTypes.MOVE_PERMIT, (_, _, body) -> replicas.advanceMove(body.readInt(), body.readLong()));
+        .register(
+            MessageTypes.MOVE_PERMIT,
+            (_, _, body) -> replicas.advanceMove(body.readInt(), body.readLong()));
     metadata.addListener(this::onMetadataChanged);
     context.runPeriodically(PeerMonitor.INTERVAL_NANOS, this::onTick);
     awaitWitnesses(context.getNanos() + WITNESS_TIMEOUT_NANOS, onDiskChecked);
@@ -119,7 +130,10 @@ public final class ControlPlane {
    * @param partitions what {@code dataPlane} returned when it was started with {@code loopContext}
    */
   public ReplicationHost openReplicas(
-      LoopContext loopContext, ReplicationNode replication, DataPlane dataPlane, StateMachine.Factory partitions) {
+      LoopContext loopContext,
+      ReplicationNode replication,
+      DataPlane dataPlane,
+      StateMachine.Factory partitions) {
     StateMachine.Factory controllerStorage = new ControllerStorage(controller);
     ReplicationHost host =
         replication.startHost(
@@ -135,7 +149,8 @@ public final class ControlPlane {
             host,
             dataPlane,
             loopContext.counters(),
-            (placement, isFinished) -> context.loop().execute(() -> controller.reportMove(placement, isFinished))));
+            (placement, isFinished) ->
+                context.loop().execute(() -> controller.reportMove(placement, isFinished))));
     return host;
   }
 
@@ -159,7 +174,9 @@ public final class ControlPlane {
         || context.getNanos() - deadlineNanos >= 0) {
       onDiskChecked.run();
     } else {
-      context.loop().schedule(WITNESS_POLL_NANOS, () -> awaitWitnesses(deadlineNanos, onDiskChecked));
+      context
+          .loop()
+          .schedule(WITNESS_POLL_NANOS, () -> awaitWitnesses(deadlineNanos, onDiskChecked));
     }
   }
 
@@ -172,9 +189,14 @@ public final class ControlPlane {
     if (current.isRetired(context.nodeId())) {
       if (current.findNodeAt(services.self().address()) != null) {
         throw new CorruptionException(
-            "node " + context.nodeId() + " was replaced by another disk at " + services.self().address());
+            "node "
+                + context.nodeId()
+                + " was replaced by another disk at "
+                + services.self().address());
       }
-      LOGGER.warn("Node {} was removed from the cluster. Stop it; empty its data directory to join again", context.nodeId());
+      LOGGER.warn(
+          "Node {} was removed from the cluster. Stop it; empty its data directory to join again",
+          context.nodeId());
     }
     for (int nodeId : List.copyOf(addresses.keySet())) {
       if (current.isRetired(nodeId)) {
@@ -201,17 +223,21 @@ public final class ControlPlane {
     BitSet memberIds = new BitSet();
     replicas.addMembers(current, context.nodeId(), memberIds);
     peerIds = new BitSet();
-    memberIds.stream().filter(id -> id != context.nodeId() && !current.isRetired(id)).forEach(peerIds::set);
+    memberIds.stream()
+        .filter(id -> id != context.nodeId() && !current.isRetired(id))
+        .forEach(peerIds::set);
     peers.setRequiredPeers(peerIds);
   }
 
   private void onTick() {
-    boolean isWorking = services.storage().getSyncDelayNanos(context.getNanos()) < settings.diskTimeout().toNanos();
+    boolean isWorking =
+        services.storage().getSyncDelayNanos(context.getNanos()) < settings.diskTimeout().toNanos();
     if (isWorking != isDiskWorking) {
       isDiskWorking = isWorking;
       LOGGER.warn(isWorking ? "The disk completes syncs again" : "The disk has stalled");
       context.counters().increment(isWorking ? "cluster.disk_resumed" : "cluster.disk_stalled");
-      views.publishUpdate(view -> view.setPeerState(context.nodeId(), new NodeCondition(isWorking, false, false)));
+      views.publishUpdate(
+          view -> view.setPeerState(context.nodeId(), new NodeCondition(isWorking, false, false)));
     }
     peers.onTick();
     minority.onTick(metadata.getMetadata(), probes.checkTimeouts());
@@ -229,14 +255,21 @@ public final class ControlPlane {
   }
 
   private void updateOwnState() {
-    peers.setOwnCondition(new NodeCondition(isServing && isDiskWorking, isStopping, services.storage().getLog().isNearlyFull()));
+    peers.setOwnCondition(
+        new NodeCondition(
+            isServing && isDiskWorking, isStopping, services.storage().getLog().isNearlyFull()));
     ClusterMetadata current = metadata.getMetadata();
     boolean isAccepting =
-        isServing && !isStopping && !current.isRetired(context.nodeId()) && minority.isInMajority(current);
+        isServing
+            && !isStopping
+            && !current.isRetired(context.nodeId())
+            && minority.isInMajority(current);
     if (isAccepting != isAcceptingWrites) {
       isAcceptingWrites = isAccepting;
       if (!isAccepting && !isStopping) {
-        LOGGER.warn("Refusing writes: node {} reaches under half of its cluster, or was removed", context.nodeId());
+        LOGGER.warn(
+            "Refusing writes: node {} reaches under half of its cluster, or was removed",
+            context.nodeId());
         context.counters().increment("cluster.writes_refused");
       }
       updateGatewayAddresses();
@@ -256,7 +289,8 @@ public final class ControlPlane {
     if (!current.equals(upAddresses)) {
       upAddresses = List.copyOf(current);
       Collections.shuffle(current, context.loop().getRandom());
-      List<String> sample = List.copyOf(current.subList(0, Math.min(current.size(), MAX_GATEWAY_ADDRESSES)));
+      List<String> sample =
+          List.copyOf(current.subList(0, Math.min(current.size(), MAX_GATEWAY_ADDRESSES)));
       views.publishUpdate(view -> view.setGatewayAddresses(sample));
     }
   }
@@ -274,7 +308,10 @@ public final class ControlPlane {
 
   private void collectReport(Consumer<NodeReport> consumer) {
     NodeStorage storage = services.storage();
-    String disk = !isDiskWorking ? NodeReport.DISK_STALLED : storage.getLog().isNearlyFull() ? "nearly_full" : "ok";
+    String disk =
+        !isDiskWorking
+            ? NodeReport.DISK_STALLED
+            : storage.getLog().isNearlyFull() ? "nearly_full" : "ok";
     replicas.collectReport(
         loops ->
             consumer.accept(
@@ -303,9 +340,9 @@ public final class ControlPlane {
       // A direct dial can fail while a relayed session works.
       if (!sessions.isConnected(nodeId)) {
         peers.onSessionLost(nodeId);
-      probes.onContactLost(nodeId);
-      collector.onSessionLost(nodeId);
-}
+        probes.onContactLost(nodeId);
+        collector.onSessionLost(nodeId);
+      }
     }
   }
 }

@@ -47,7 +47,8 @@ final class ControllerService implements Controller.Environment {
     rebuildDelayNanos = settings.rebuildDelay().toNanos();
     nextChangeNanos = context.getNanos();
     nextConfirmNanos = context.getNanos();
-    registerRequest(MessageTypes.ADD_NODE, (leader, _, body) -> verifyNode(leader, NodeDescription.read(body)));
+    registerRequest(
+        MessageTypes.ADD_NODE, (leader, _, body) -> verifyNode(leader, NodeDescription.read(body)));
     registerRequest(
         MessageTypes.CONFIRM_NODE,
         (leader, sourceId, body) -> leader.confirmNode(sourceId, NodeDescription.read(body)));
@@ -74,7 +75,10 @@ final class ControllerService implements Controller.Environment {
   void reportMove(Placement placement, boolean isFinished) {
     sendRequest(
         MessageTypes.MOVE_PROGRESS,
-        body -> body.writeInt(placement.groupId()).writeLong(placement.version()).writeBoolean(isFinished));
+        body ->
+            body.writeInt(placement.groupId())
+                .writeLong(placement.version())
+                .writeBoolean(isFinished));
   }
 
   /** Called periodically while this node serves. */
@@ -109,7 +113,8 @@ final class ControllerService implements Controller.Environment {
       context.counters().increment("controller.metadata_changed");
       metadata.pushDelta(committed, probes::isUp);
       // A change costs a message to each node, so this limits them to 1,000 a second.
-      nextChangeNanos = context.getNanos() + TimeUnit.MILLISECONDS.toNanos(committed.nodes().size());
+      nextChangeNanos =
+          context.getNanos() + TimeUnit.MILLISECONDS.toNanos(committed.nodes().size());
     }
     metadata.offerMetadata(committed);
   }
@@ -155,7 +160,8 @@ final class ControllerService implements Controller.Environment {
         node.address(),
         JoinProtocol.IDENTIFY,
         answer -> {
-          if (!answer.getBoolean(JoinProtocol.IS_MEMBER) && JoinProtocol.decodeNode(answer).equals(node)) {
+          if (!answer.getBoolean(JoinProtocol.IS_MEMBER)
+              && JoinProtocol.decodeNode(answer).equals(node)) {
             leader.addNode(node);
           } else {
             context.counters().increment("controller.admission_refused");
@@ -204,7 +210,9 @@ final class ControllerService implements Controller.Environment {
       leader.finishMove(groupId, placementVersion);
     } else {
       context.sendMessage(
-          sourceId, MessageTypes.MOVE_PERMIT, permit -> permit.writeInt(groupId).writeLong(placementVersion));
+          sourceId,
+          MessageTypes.MOVE_PERMIT,
+          permit -> permit.writeInt(groupId).writeLong(placementVersion));
     }
   }
 

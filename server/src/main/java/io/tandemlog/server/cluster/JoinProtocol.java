@@ -2,7 +2,6 @@ package io.tandemlog.server.cluster;
 
 import io.tandemlog.server.controller.ClusterMetadata;
 import io.tandemlog.server.controller.NodeDescription;
-
 import java.util.Base64;
 
 /** The administrative commands through which nodes find each other, and their shared fields. */
@@ -46,7 +45,8 @@ final class JoinProtocol {
     String text = object.getString(name);
     if (text.length() > MAX_TEXT_LENGTH) {
       throw CommandException.ofInvalid(
-          "\"%s\" has %d characters, the limit is %d".formatted(name, text.length(), MAX_TEXT_LENGTH));
+          "\"%s\" has %d characters, the limit is %d"
+              .formatted(name, text.length(), MAX_TEXT_LENGTH));
     }
     return text;
   }
@@ -71,7 +71,9 @@ final class JoinProtocol {
         .put("created", isCreated)
         .put("partitions", metadata.getPartitionCount())
         .put("replicas", metadata.getPlacement(0).target().size())
-        .put("nodes", metadata.nodes().keySet().stream().filter(id -> !metadata.isRetired(id)).count())
+        .put(
+            "nodes",
+            metadata.nodes().keySet().stream().filter(id -> !metadata.isRetired(id)).count())
         .toString();
   }
 }

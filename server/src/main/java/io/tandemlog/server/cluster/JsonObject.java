@@ -1,13 +1,13 @@
 package io.tandemlog.server.cluster;
 
 import static java.util.Objects.requireNonNull;
+
+import java.io.StringWriter;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-
-import java.io.StringWriter;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
@@ -32,7 +32,8 @@ public final class JsonObject {
    */
   public static JsonObject parse(String json) {
     JsonObject object = new JsonObject();
-    try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), json.isBlank() ? "{}" : json)) {
+    try (JsonParser parser =
+        FACTORY.createParser(ObjectReadContext.empty(), json.isBlank() ? "{}" : json)) {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
         throw CommandException.ofInvalid("the arguments must be a JSON object");
       }
@@ -40,7 +41,8 @@ public final class JsonObject {
         object.put(parser.currentName(), readValue(parser));
       }
     } catch (JacksonException e) {
-      throw CommandException.ofInvalid("the arguments are not valid JSON: " + e.getOriginalMessage());
+      throw CommandException.ofInvalid(
+          "the arguments are not valid JSON: " + e.getOriginalMessage());
     }
     return object;
   }
@@ -92,7 +94,8 @@ public final class JsonObject {
   private <T> T getField(String name, Class<T> type, String expected) {
     Object value = get(name);
     if (!type.isInstance(value)) {
-      throw CommandException.ofInvalid("\"%s\" is %s, expected %s".formatted(name, value, expected));
+      throw CommandException.ofInvalid(
+          "\"%s\" is %s, expected %s".formatted(name, value, expected));
     }
     return type.cast(requireNonNull(value));
   }

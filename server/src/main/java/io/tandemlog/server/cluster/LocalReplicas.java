@@ -1,5 +1,6 @@
 package io.tandemlog.server.cluster;
 
+import io.tandemlog.raft.Configuration;
 import io.tandemlog.server.controller.ClusterMetadata;
 import io.tandemlog.server.controller.Placement;
 import io.tandemlog.server.core.NodeLoop;
@@ -12,8 +13,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-
-import io.tandemlog.raft.Configuration;
 
 /**
  * The control plane's access to the replicas of all loops. Its methods are called on loop 0 unless
@@ -54,7 +53,8 @@ final class LocalReplicas {
       }
 
       @Override
-      public void onConfigurationChanged(int groupId, Configuration configuration, boolean isCommitted) {
+      public void onConfigurationChanged(
+          int groupId, Configuration configuration, boolean isCommitted) {
         controlLoop.execute(
             () -> {
               if (!configuration.equals(configurations.put(groupId, configuration))) {
@@ -73,8 +73,12 @@ final class LocalReplicas {
 
   /** Adds the members of the groups hosted here, by the placement and by their configurations. */
   void addMembers(ClusterMetadata metadata, int localNodeId, BitSet memberIds) {
-    configurations.keySet().removeIf(groupId -> !metadata.getPlacement(groupId).isHostedBy(localNodeId));
-    configurations.values().forEach(configuration -> configuration.getMembers().forEach(memberIds::set));
+    configurations
+        .keySet()
+        .removeIf(groupId -> !metadata.getPlacement(groupId).isHostedBy(localNodeId));
+    configurations
+        .values()
+        .forEach(configuration -> configuration.getMembers().forEach(memberIds::set));
     for (Placement placement : metadata.placements()) {
       if (placement.isHostedBy(localNodeId)) {
         placement.streamHosts().forEach(memberIds::set);
@@ -83,10 +87,12 @@ final class LocalReplicas {
   }
 
   void reconcileReplicas() {
-    visitManagers((manager, done) -> {
-      manager.reconcileReplicas();
-      done.run();
-    }, () -> {});
+    visitManagers(
+        (manager, done) -> {
+          manager.reconcileReplicas();
+          done.run();
+        },
+        () -> {});
   }
 
   void advanceMove(int groupId, long placementVersion) {
@@ -122,7 +128,9 @@ final class LocalReplicas {
     }
   }
 
-  /** Runs {@code visitor} on each loop, and {@code onDone} once each has run its second argument. */
+  /**
+   * Runs {@code visitor} on each loop, and {@code onDone} once each has run its second argument.
+   */
   private void visitManagers(BiConsumer<ReplicaManager, Runnable> visitor, Runnable onDone) {
     int[] remainingCount = {managers.length};
     Runnable countDown =
@@ -136,7 +144,8 @@ final class LocalReplicas {
     }
   }
 
-  private void visitManager(int loopIndex, BiConsumer<ReplicaManager, Runnable> visitor, Runnable done) {
+  private void visitManager(
+      int loopIndex, BiConsumer<ReplicaManager, Runnable> visitor, Runnable done) {
     services
         .loops()
         .get(loopIndex)

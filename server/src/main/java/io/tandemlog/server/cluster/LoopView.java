@@ -3,14 +3,13 @@ package io.tandemlog.server.cluster;
 import io.tandemlog.server.controller.ClusterMetadata;
 import io.tandemlog.server.core.ClusterView;
 import io.tandemlog.server.core.NodeLoop;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import java.util.Collections;
 
 /** One loop's copy of what the control plane knows. Every method is called on that loop. */
 final class LoopView implements ClusterView {

@@ -35,18 +35,27 @@ final class MemberCommands implements CommandHandler {
   @Override
   public void executeCommand(String command, JsonObject arguments, AdminService.Reply reply) {
     switch (command) {
-      case "init", JoinProtocol.FORM -> reply.succeed(JoinProtocol.describeCluster(metadata.getMetadata(), false));
+      case "init", JoinProtocol.FORM ->
+          reply.succeed(JoinProtocol.describeCluster(metadata.getMetadata(), false));
       case JoinProtocol.IDENTIFY, JoinProtocol.INVITE -> reply.succeed(describeSelf().toString());
-      case JoinProtocol.REGISTER -> reply.succeed(registerNode(JoinProtocol.decodeNode(arguments)).toString());
+      case JoinProtocol.REGISTER ->
+          reply.succeed(registerNode(JoinProtocol.decodeNode(arguments)).toString());
       case "status" -> {
         boolean includesCounters = arguments.getBoolean("counters");
         collector.collectStatus(
             includesCounters,
-            status -> reply.succeed(StatusDocument.describeCluster(status, localNodeId, includesCounters).toString()));
+            status ->
+                reply.succeed(
+                    StatusDocument.describeCluster(status, localNodeId, includesCounters)
+                        .toString()));
       }
       case "drain" -> {
-        NodeState state = arguments.getBoolean("leaders_only") ? NodeState.DRAINING_LEADERS : NodeState.DRAINING;
-        changeState(resolveNode(arguments), arguments.getBoolean("cancel") ? NodeState.ACTIVE : state, reply);
+        NodeState state =
+            arguments.getBoolean("leaders_only") ? NodeState.DRAINING_LEADERS : NodeState.DRAINING;
+        changeState(
+            resolveNode(arguments),
+            arguments.getBoolean("cancel") ? NodeState.ACTIVE : state,
+            reply);
       }
       case "remove" -> changeState(resolveNode(arguments), NodeState.REMOVING, reply);
       case "safe-to-stop" -> {
@@ -56,12 +65,18 @@ final class MemberCommands implements CommandHandler {
             status -> {
               List<String> risks = status.findStopRisks(nodeId);
               reply.succeed(
-                  new JsonObject().put("node", nodeId).put("safe", risks.isEmpty()).put("reasons", risks).toString());
+                  new JsonObject()
+                      .put("node", nodeId)
+                      .put("safe", risks.isEmpty())
+                      .put("reasons", risks)
+                      .toString());
             });
       }
       default ->
           throw CommandException.ofInvalid(
-              "unknown command \"" + command + "\"; expected init, status, drain, remove, safe-to-stop or retention");
+              "unknown command \""
+                  + command
+                  + "\"; expected init, status, drain, remove, safe-to-stop or retention");
     }
   }
 
@@ -91,7 +106,8 @@ final class MemberCommands implements CommandHandler {
     NodeRecord node = current.findNodeAt(name);
     int nodeId = node != null ? node.id() : name.matches("[0-9]{1,9}") ? Integer.parseInt(name) : 0;
     if (nodeId == 0 || nodeId >= current.nextNodeId()) {
-      throw CommandException.ofInvalid("\"node\" is " + name + ", which is not the id or address of a member");
+      throw CommandException.ofInvalid(
+          "\"node\" is " + name + ", which is not the id or address of a member");
     }
     return nodeId;
   }
@@ -106,11 +122,16 @@ final class MemberCommands implements CommandHandler {
       checkCapacity(current, nodeId, state);
       controller.requestNodeState(nodeId, state);
     }
-    collector.collectStatus(false, status -> CommandException.runStep(reply, () -> reply.succeed(describeProgress(status, nodeId, state).toString())));
+    collector.collectStatus(
+        false,
+        status ->
+            CommandException.runStep(
+                reply, () -> reply.succeed(describeProgress(status, nodeId, state).toString())));
   }
 
   private static void checkCapacity(ClusterMetadata current, int nodeId, NodeState state) {
-    List<NodeRecord> others = current.nodes().values().stream().filter(node -> node.id() != nodeId).toList();
+    List<NodeRecord> others =
+        current.nodes().values().stream().filter(node -> node.id() != nodeId).toList();
     long stayingCount = others.stream().filter(node -> !node.state().isVacating()).count();
     int requiredCount = current.getPlacement(0).target().size();
     Placement controllerPlacement = current.getPlacement(Targets.CONTROLLER_GROUP);
@@ -134,13 +155,21 @@ final class MemberCommands implements CommandHandler {
       throw CommandException.ofUnavailable("the controller has no leader");
     }
     long replicaCount =
-        state.isVacating() ? current.placements().stream().filter(placement -> placement.isHostedBy(nodeId)).count() : 0;
+        state.isVacating()
+            ? current.placements().stream()
+                .filter(placement -> placement.isHostedBy(nodeId))
+                .count()
+            : 0;
     long leaderCount =
         state == NodeState.ACTIVE
             ? 0
-            : current.placements().stream().filter(placement -> status.getLeader(placement.groupId()) == nodeId).count();
+            : current.placements().stream()
+                .filter(placement -> status.getLeader(placement.groupId()) == nodeId)
+                .count();
     boolean isDone =
-        state == NodeState.REMOVING ? current.getNode(nodeId) == null : isRecorded && replicaCount == 0 && leaderCount == 0;
+        state == NodeState.REMOVING
+            ? current.getNode(nodeId) == null
+            : isRecorded && replicaCount == 0 && leaderCount == 0;
     return new JsonObject()
         .put("node", nodeId)
         .put("done", isDone)

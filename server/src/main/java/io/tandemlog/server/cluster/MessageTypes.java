@@ -1,6 +1,5 @@
 package io.tandemlog.server.cluster;
 
-
 /** The control plane's messages. All go to loop 0 on the control lane, unless noted. */
 final class MessageTypes {
   static final int HEARTBEAT = 32;

@@ -5,11 +5,10 @@ import io.tandemlog.protocol.Wire;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
-
-import java.util.OptionalLong;
 
 /**
  * Exchanges heartbeats with replica peers: one per node pair, whatever the number of groups.
@@ -44,14 +43,17 @@ final class PeerMonitor {
 
   private static final class Peer {
     final int nodeId;
+
     /** The peer's clock in its last heartbeat of this session. */
     OptionalLong receivedNanos = OptionalLong.empty();
+
     /** This node's clock when it sent the latest heartbeat that the peer has echoed. */
     long confirmedNanos;
+
     long requestedNanos;
     boolean isResponsive;
-NodeCondition reported = NodeCondition.DOWN;
-NodeCondition published = NodeCondition.DOWN;
+    NodeCondition reported = NodeCondition.DOWN;
+    NodeCondition published = NodeCondition.DOWN;
 
     Peer(int nodeId, long nowNanos) {
       this.nodeId = nodeId;
@@ -136,7 +138,6 @@ NodeCondition published = NodeCondition.DOWN;
   private void sendHeartbeat(Peer peer) {
     int flags =
         (requiredIds.get(peer.nodeId) ? REQUESTS_HEARTBEATS : 0)
-            
             | (peer.receivedNanos.isPresent() ? HAS_ECHO : 0);
     context.sendMessage(
         peer.nodeId,
@@ -145,7 +146,7 @@ NodeCondition published = NodeCondition.DOWN;
           body.writeByte(flags).writeLong(context.getNanos());
           body.writeLong(peer.receivedNanos.orElse(0)).writeLong(context.loop().getWallMicros());
           ownCondition.write(body);
-Wire.writeVarint(body, metadata.getLatestVersion());
+          Wire.writeVarint(body, metadata.getLatestVersion());
           witness.getOwnStamp().write(body);
         });
   }
@@ -156,9 +157,10 @@ Wire.writeVarint(body, metadata.getLatestVersion());
     long echoNanos = body.readLong();
     long wallMicros = body.readLong();
     NodeCondition condition = NodeCondition.read(body);
-metadata.onVersionSeen(sourceId, Wire.readVarint(body));
+    metadata.onVersionSeen(sourceId, Wire.readVarint(body));
     boolean isRequest = (flags & REQUESTS_HEARTBEATS) != 0;
-    if (metadata.getMetadata().isRetired(sourceId) || (!isRequest && !peers.containsKey(sourceId))) {
+    if (metadata.getMetadata().isRetired(sourceId)
+        || (!isRequest && !peers.containsKey(sourceId))) {
       return;
     }
     witness.recordStamp(sourceId, DiskStamp.read(body), true);

@@ -77,7 +77,6 @@ final class ProbeService {
     return nodeId == context.nodeId() || (contact != null && !contact.isDown);
   }
 
-
   void onMetadataChanged(ClusterMetadata newMetadata) {
     for (int nodeId : List.copyOf(contacts.keySet())) {
       if (newMetadata.isRetired(nodeId)) {
@@ -87,7 +86,9 @@ final class ProbeService {
     }
     for (NodeRecord node : newMetadata.nodes().values()) {
       int nodeId = node.id();
-      if (nodeId != context.nodeId() && node.state().isExpectedUp() && !contacts.containsKey(nodeId)) {
+      if (nodeId != context.nodeId()
+          && node.state().isExpectedUp()
+          && !contacts.containsKey(nodeId)) {
         Contact contact = new Contact(nodeId);
         // A node that the controller has just heard from is presumed up.
         contact.isDown = !hasMetadata;

@@ -1,5 +1,7 @@
 package io.tandemlog.server.cluster;
 
+import io.tandemlog.raft.ChangeResult;
+import io.tandemlog.raft.Configuration;
 import io.tandemlog.server.controller.ClusterMetadata;
 import io.tandemlog.server.controller.NodeState;
 import io.tandemlog.server.controller.Placement;
@@ -17,9 +19,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-
-import io.tandemlog.raft.ChangeResult;
-import io.tandemlog.raft.Configuration;
 
 /**
  * Makes one loop's replicas match the placement: it creates and removes replicas, and for the
@@ -138,11 +137,14 @@ final class ReplicaManager {
         continue;
       }
       Placement placement = view.getMetadata().getPlacement(status.groupId());
-      boolean isInPlace = status.isConfigurationCommitted() && matchesTarget(status.configuration(), placement.target());
+      boolean isInPlace =
+          status.isConfigurationCommitted()
+              && matchesTarget(status.configuration(), placement.target());
       if (placement.isMoving() || !isInPlace) {
         moveReporter.accept(placement, isInPlace);
       } else if (!hasTransferred) {
-        hasTransferred = transferTo(status, choosePreferredLeader(status, placement)) == ChangeResult.STARTED;
+        hasTransferred =
+            transferTo(status, choosePreferredLeader(status, placement)) == ChangeResult.STARTED;
       }
     }
   }
@@ -198,19 +200,25 @@ final class ReplicaManager {
     }
     int preferredId = placement.target().getInt(0);
     boolean isReady =
-        isWilling(preferredId) && view.canLead(preferredId, STABLE_NANOS) && isCaughtUp(status, preferredId);
+        isWilling(preferredId)
+            && view.canLead(preferredId, STABLE_NANOS)
+            && isCaughtUp(status, preferredId);
     return isReady ? preferredId : ClusterView.NO_NODE;
   }
 
   /** Returns a voter that can take over now. Successors rotate by group, to spread the load. */
   private int chooseSuccessor(ReplicaStatus status) {
-    List<Integer> candidates = new ArrayList<>(view.getMetadata().getPlacement(status.groupId()).target());
+    List<Integer> candidates =
+        new ArrayList<>(view.getMetadata().getPlacement(status.groupId()).target());
     candidates.removeIf(
-        id -> !status.configuration().isVoter(id) || !view.canLead(id, 0) || !isCaughtUp(status, id));
+        id ->
+            !status.configuration().isVoter(id) || !view.canLead(id, 0) || !isCaughtUp(status, id));
     if (candidates.stream().anyMatch(this::isWilling)) {
       candidates.removeIf(id -> !isWilling(id));
     }
-    return candidates.isEmpty() ? ClusterView.NO_NODE : candidates.get(status.groupId() % candidates.size());
+    return candidates.isEmpty()
+        ? ClusterView.NO_NODE
+        : candidates.get(status.groupId() % candidates.size());
   }
 
   private boolean isWilling(int memberId) {
@@ -229,6 +237,7 @@ final class ReplicaManager {
   }
 
   private static boolean isCaughtUp(ReplicaStatus status, int memberId) {
-    return status.followers().stream().anyMatch(follower -> follower.nodeId() == memberId && follower.isCaughtUp());
+    return status.followers().stream()
+        .anyMatch(follower -> follower.nodeId() == memberId && follower.isCaughtUp());
   }
 }

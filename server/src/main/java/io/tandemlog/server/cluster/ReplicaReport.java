@@ -2,10 +2,9 @@ package io.tandemlog.server.cluster;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.raft.Configuration;
 import io.tandemlog.server.controller.NodeIds;
 import io.tandemlog.server.replication.ReplicaStatus;
-
-import io.tandemlog.raft.Configuration;
 
 /**
  * One replica's part of a status report.
@@ -25,7 +24,8 @@ record ReplicaReport(
 
   static ReplicaReport fromStatus(ReplicaStatus status, int inDoubtCount, long publishedCount) {
     long lag = 0;
-    boolean isCaughtUp = status.isActiveLeader() ? status.isConfigurationCommitted() : status.isCaughtUp();
+    boolean isCaughtUp =
+        status.isActiveLeader() ? status.isConfigurationCommitted() : status.isCaughtUp();
     for (ReplicaStatus.Follower follower : status.followers()) {
       lag = Math.max(lag, status.commitIndex() - follower.matchIndex());
       isCaughtUp &= follower.isCaughtUp();

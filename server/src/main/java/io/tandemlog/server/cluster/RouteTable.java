@@ -1,12 +1,12 @@
 package io.tandemlog.server.cluster;
 
+import static io.tandemlog.server.core.ClusterView.NO_NODE;
+
 import io.tandemlog.server.controller.ClusterMetadata;
 import io.tandemlog.server.core.Targets;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Map;
 import java.util.function.Consumer;
-
-import static io.tandemlog.server.core.ClusterView.NO_NODE;
 
 /**
  * The leader of every group. A route comes only from the leader's own claim, never from a third
@@ -42,7 +42,8 @@ final class RouteTable {
     IntArrayList changes = new IntArrayList();
     for (int index = 0; index < leaders.length; index++) {
       if (leaders[index] == nodeId
-          && !termsByGroup.containsKey(index == partitionCount ? Targets.CONTROLLER_GROUP : index)) {
+          && !termsByGroup.containsKey(
+              index == partitionCount ? Targets.CONTROLLER_GROUP : index)) {
         setRoute(index, NO_NODE, changes);
       }
     }

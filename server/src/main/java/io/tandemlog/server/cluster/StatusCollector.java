@@ -60,7 +60,8 @@ final class StatusCollector {
 
   void collectStatus(boolean includesCounters, Consumer<ClusterStatus> waiter) {
     if (nextRound.waiters.size() >= MAX_WAITER_COUNT) {
-      throw new CommandException(ErrorCode.OVERLOADED, MAX_WAITER_COUNT + " status requests are already waiting");
+      throw new CommandException(
+          ErrorCode.OVERLOADED, MAX_WAITER_COUNT + " status requests are already waiting");
     }
     nextRound.waiters.add(waiter);
     nextRound.includesCounters |= includesCounters;

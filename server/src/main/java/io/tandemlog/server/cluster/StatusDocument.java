@@ -25,7 +25,8 @@ final class StatusDocument {
         .put("partitions", List.of());
   }
 
-  static JsonObject describeCluster(ClusterStatus status, int localNodeId, boolean includesCounters) {
+  static JsonObject describeCluster(
+      ClusterStatus status, int localNodeId, boolean includesCounters) {
     ClusterMetadata metadata = status.getMetadata();
     List<JsonObject> partitions = new ArrayList<>();
     int[] replicaCounts = new int[metadata.nextNodeId()];
@@ -79,7 +80,8 @@ final class StatusDocument {
         .put("replica_count", replicaCount);
   }
 
-  private static JsonObject addReport(JsonObject node, @Nullable NodeReport report, boolean includesCounters) {
+  private static JsonObject addReport(
+      JsonObject node, @Nullable NodeReport report, boolean includesCounters) {
     DiskUsage usage = report == null ? DiskUsage.UNKNOWN : report.usage();
     node.put("disk", report == null ? "unknown" : report.disk())
         .put("log_bytes", usage.usedBytes())

@@ -8,13 +8,12 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.core.Targets;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-
-import java.util.Collections;
-import java.util.SortedMap;
 
 /**
  * One immutable version of the cluster's membership and placement.

@@ -1,13 +1,12 @@
 package io.tandemlog.server.controller;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-
-import it.unimi.dsi.fastutil.ints.IntList;
 
 /**
  * Evens out the counts of preferred leaders by reordering targets, which moves no data.

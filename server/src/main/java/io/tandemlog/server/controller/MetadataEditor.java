@@ -1,11 +1,10 @@
 package io.tandemlog.server.controller;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.TreeMap;
-
-import it.unimi.dsi.fastutil.ints.IntList;
 
 /** Builds the next version of the metadata. Every edit is idempotent. */
 final class MetadataEditor {

@@ -1,6 +1,5 @@
 package io.tandemlog.server.controller;
 
-
 /** The controller leader's knowledge of which nodes answer. */
 public interface NodeHealth {
   boolean isUp(int nodeId);

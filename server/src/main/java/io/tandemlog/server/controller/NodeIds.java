@@ -2,11 +2,10 @@ package io.tandemlog.server.controller;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
-import java.util.Arrays;
-import java.util.List;
-
 import it.unimi.dsi.fastutil.ints.IntImmutableList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
+import java.util.List;
 
 /** Encodes short lists of node ids. */
 public final class NodeIds {

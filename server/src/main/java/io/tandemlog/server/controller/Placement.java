@@ -2,7 +2,6 @@ package io.tandemlog.server.controller;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
-
 import it.unimi.dsi.fastutil.ints.IntImmutableList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.stream.IntStream;

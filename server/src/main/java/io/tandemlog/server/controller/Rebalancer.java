@@ -1,16 +1,15 @@
 package io.tandemlog.server.controller;
 
+import static io.tandemlog.server.core.ClusterView.NO_NODE;
 import static java.util.Objects.requireNonNull;
+
 import io.tandemlog.server.core.Targets;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
-
-import static io.tandemlog.server.core.ClusterView.NO_NODE;
-
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.stream.IntStream;
 
 /**
@@ -82,7 +81,8 @@ final class Rebalancer {
     for (int memberId : target.toIntArray()) {
       NodeRecord member = requireNonNull(editor.getResult().getNode(memberId));
       boolean mustMove = member.state().isVacating() || health.isLost(memberId);
-      boolean isInCrowdedZone = isSettled(placement) && !zoneRule.canAdd(target, memberId, memberId);
+      boolean isInCrowdedZone =
+          isSettled(placement) && !zoneRule.canAdd(target, memberId, memberId);
       if (mustMove || isInCrowdedZone) {
         int destinationId = chooseReplacement(member, target, zoneRule);
         if (destinationId != NO_NODE) {
@@ -147,7 +147,10 @@ final class Rebalancer {
     IntList receiverIds = new IntArrayList(destinationIds);
     while (!receiverIds.isEmpty() && moveCount < MAX_MOVES_PER_PLAN) {
       int receiverId =
-          receiverIds.intStream().reduce((a, b) -> replicaCounts[b] < replicaCounts[a] ? b : a).orElseThrow();
+          receiverIds
+              .intStream()
+              .reduce((a, b) -> replicaCounts[b] < replicaCounts[a] ? b : a)
+              .orElseThrow();
       int maxCount = IntStream.of(destinationIds).map(id -> replicaCounts[id]).max().orElseThrow();
       if (replicaCounts[receiverId] >= mean || maxCount - replicaCounts[receiverId] <= 1) {
         return;

@@ -1,11 +1,11 @@
 package io.tandemlog.server.controller;
 
 import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
-
-import it.unimi.dsi.fastutil.ints.IntList;
 
 /** Spreads a group's replicas over the zones as evenly as the zones' sizes allow. */
 final class ZoneRule {

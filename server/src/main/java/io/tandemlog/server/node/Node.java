@@ -1,8 +1,8 @@
 package io.tandemlog.server.node;
 
-import io.tandemlog.server.cleaner.Cleaner;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.transport.ConnectionHandler;
+import io.tandemlog.server.cleaner.Cleaner;
 import io.tandemlog.server.cluster.ClusterJoiner;
 import io.tandemlog.server.cluster.CommandException;
 import io.tandemlog.server.cluster.CommandHandler;
@@ -30,11 +30,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
-import java.util.stream.IntStream;
 
 /**
  * One node, the same in production and in simulation. It starts in four steps: recover the disk,
@@ -77,7 +76,10 @@ public final class Node {
     this.settings = settings;
     controlLoop = loops.getFirst();
     counters = loops.stream().map(_ -> new Counters()).toList();
-    dataPlanes = loops.stream().map(loop -> new DataPlane(loop, loops.size(), getAdminService(), settings.data())).toList();
+    dataPlanes =
+        loops.stream()
+            .map(loop -> new DataPlane(loop, loops.size(), getAdminService(), settings.data()))
+            .toList();
     hosts = new ReplicationHost[loops.size()];
     acceptor =
         new ConnectionAcceptor(
@@ -85,7 +87,8 @@ public final class Node {
             counters,
             settings.sessions(),
             settings.authenticator(),
-            (loopIndex, connection, identity) -> dataPlanes.get(loopIndex).acceptClient(connection, identity));
+            (loopIndex, connection, identity) ->
+                dataPlanes.get(loopIndex).acceptClient(connection, identity));
   }
 
   /**
@@ -107,7 +110,8 @@ public final class Node {
         () -> {
           long runId = controlLoop.getRandom().nextLong();
           runStartStep(
-              () -> RecoveredDisk.recoverDisk(storage, loops.size(), settings.replication(), runId), this::onRecovered);
+              () -> RecoveredDisk.recoverDisk(storage, loops.size(), settings.replication(), runId),
+              this::onRecovered);
         });
   }
 
@@ -157,7 +161,10 @@ public final class Node {
 
   public AdminService getAdminService() {
     return (command, argumentsJson, reply) ->
-        controlLoop.execute(() -> CommandException.runStep(reply, () -> executeCommand(command, argumentsJson, reply)));
+        controlLoop.execute(
+            () ->
+                CommandException.runStep(
+                    reply, () -> executeCommand(command, argumentsJson, reply)));
   }
 
   /** Returns a loop's view of the cluster, or null while the node has no id. Called on loop 0. */
@@ -194,7 +201,8 @@ public final class Node {
             loops,
             counters,
             storage,
-            new NodeDescription(disk.identity().diskId(), settings.advertisedAddress(), settings.zone()),
+            new NodeDescription(
+                disk.identity().diskId(), settings.advertisedAddress(), settings.zone()),
             settings.authenticator().getOwnCredential());
     Membership membership = disk.membership();
     if (membership != null) {
@@ -218,12 +226,14 @@ public final class Node {
 
   private void startMember(NodeServices services, RecoveredDisk disk, Membership membership) {
     nodeId = membership.nodeId();
-    LOGGER.info("Starting as node {} of cluster {}", nodeId, membership.metadata().formatClusterId());
+    LOGGER.info(
+        "Starting as node {} of cluster {}", nodeId, membership.metadata().formatClusterId());
     SessionLayer sessions =
         new SessionLayer(
             loops,
             counters,
-            new NodeIdentity(membership.metadata().clusterId(), nodeId, settings.advertisedAddress()),
+            new NodeIdentity(
+                membership.metadata().clusterId(), nodeId, settings.advertisedAddress()),
             settings.sessions(),
             settings.authenticator());
     ControlPlane control = new ControlPlane(services, settings.control(), sessions, membership);
@@ -233,11 +243,14 @@ public final class Node {
         () ->
             runStartStep(
                 () -> disk.countStart(storage),
-                _ -> runOnEachLoop(index -> openLoop(index, control, sessions, disk.replication()))));
+                _ ->
+                    runOnEachLoop(
+                        index -> openLoop(index, control, sessions, disk.replication()))));
     acceptor.attachSessions(sessions);
   }
 
-  private void openLoop(int index, ControlPlane control, SessionLayer sessions, ReplicationNode replication) {
+  private void openLoop(
+      int index, ControlPlane control, SessionLayer sessions, ReplicationNode replication) {
     LoopContext context =
         new LoopContext(
             loops.get(index),
@@ -247,7 +260,8 @@ public final class Node {
             storage.getStore(),
             counters.get(index));
     DataPlane dataPlane = dataPlanes.get(index);
-    ReplicationHost host = control.openReplicas(context, replication, dataPlane, dataPlane.start(context));
+    ReplicationHost host =
+        control.openReplicas(context, replication, dataPlane, dataPlane.start(context));
     hosts[index] = host;
     if (index == 0) {
       dataPlane.startCleaner(new LogOwner(replication, host));
@@ -262,7 +276,8 @@ public final class Node {
         });
   }
 
-  private record LogOwner(ReplicationNode replication, ReplicationHost host) implements Cleaner.LogOwner {
+  private record LogOwner(ReplicationNode replication, ReplicationHost host)
+      implements Cleaner.LogOwner {
     @Override
     public long getLowestNeededPosition() {
       return replication.getLowestNeededPosition();
@@ -286,6 +301,7 @@ public final class Node {
   }
 
   private void runOnEachLoop(IntConsumer task) {
-    IntStream.range(0, loops.size()).forEach(index -> loops.get(index).execute(() -> task.accept(index)));
+    IntStream.range(0, loops.size())
+        .forEach(index -> loops.get(index).execute(() -> task.accept(index)));
   }
 }

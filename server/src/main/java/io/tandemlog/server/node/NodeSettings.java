@@ -1,8 +1,8 @@
 package io.tandemlog.server.node;
 
-import io.tandemlog.server.replication.ReplicationSettings;
 import io.tandemlog.server.cluster.ControlSettings;
 import io.tandemlog.server.data.DataSettings;
+import io.tandemlog.server.replication.ReplicationSettings;
 import io.tandemlog.server.session.Authenticator;
 import io.tandemlog.server.session.SessionSettings;
 import io.tandemlog.server.session.SharedSecret;
@@ -21,7 +21,9 @@ public record NodeSettings(
     String zone,
     Authenticator authenticator,
     SessionSettings sessions,
-    DataSettings data, ReplicationSettings replication, ControlSettings control) {
+    DataSettings data,
+    ReplicationSettings replication,
+    ControlSettings control) {
 
   /** Returns settings without credentials for a node whose maximum heap is {@code heapBytes}. */
   public static NodeSettings createDefault(
@@ -32,6 +34,8 @@ public record NodeSettings(
         zone,
         SharedSecret.NONE,
         SessionSettings.createDefault(),
-        DataSettings.createDefault(heapBytes), ReplicationSettings.createDefault(heapBytes), ControlSettings.createDefault());
+        DataSettings.createDefault(heapBytes),
+        ReplicationSettings.createDefault(heapBytes),
+        ControlSettings.createDefault());
   }
 }

@@ -1,8 +1,8 @@
 package io.tandemlog.simulator.cluster;
 
-import io.tandemlog.server.cluster.ControlSettings;
 import static io.tandemlog.simulator.runtime.Scheduler.MICROSECOND;
 
+import io.tandemlog.server.cluster.ControlSettings;
 import io.tandemlog.server.data.DataSettings;
 import io.tandemlog.server.node.NodeSettings;
 import io.tandemlog.server.replication.ReplicationSettings;
@@ -88,7 +88,15 @@ public record ClusterSettings(
 
   NodeSettings createNodeSettings(int nodeIndex, String address, List<String> joinAddresses) {
     String zone = zoneCount == 0 ? "" : "zone-" + nodeIndex % zoneCount;
-    return new NodeSettings(address, joinAddresses, zone, SharedSecret.NONE, sessions, data, replication, ControlSettings.createDefault());
+    return new NodeSettings(
+        address,
+        joinAddresses,
+        zone,
+        SharedSecret.NONE,
+        sessions,
+        data,
+        replication,
+        ControlSettings.createDefault());
   }
 
   private ClusterSettings withStateMachines(
