@@ -6,6 +6,8 @@ import io.tandemlog.cli.admin.ClusterCommand;
 import io.tandemlog.cli.admin.NodeCommand;
 import io.tandemlog.cli.admin.RetentionCommand;
 import io.tandemlog.cli.admin.StatusCommand;
+import io.tandemlog.cli.bench.BenchCommand;
+import io.tandemlog.cli.bench.DemoCommand;
 import io.tandemlog.cli.commit.AppendCommand;
 import io.tandemlog.cli.commit.CommitCommand;
 import io.tandemlog.cli.io.BadInputException;
@@ -76,6 +78,8 @@ public final class TandemCommand {
           ServerCommand.class,
 
           // Benchmarks
+          DemoCommand.class,
+          BenchCommand.class,
 
           // Help
           HelpCommand.class);

@@ -1,5 +1,7 @@
 package io.tandemlog.bench.driver;
 
+import java.util.Map;
+
 /** Creates the clients of one system under test. Thread-safe. */
 public interface Driver extends AutoCloseable {
   /**
@@ -11,6 +13,12 @@ public interface Driver extends AutoCloseable {
 
   /** Returns how many clients have been created and not closed. */
   int getOpenClientCount();
+
+  /** Returns how many transmissions the cluster has refused, and the clients have retried. */
+  long getRefusalCount();
+
+  /** Returns the clients' own counts of retries and recoveries so far, by name. */
+  Map<String, Long> getRetryCounts();
 
   /** Closes all clients. */
   @Override

@@ -1,15 +1,19 @@
 package io.tandemlog.bench.driver;
 
 import io.tandemlog.client.ClientBuilder;
+import io.tandemlog.client.ClientStatistics;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.protocol.transport.netty.NettyEventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 
 /** Drives Tandem through its public client. The clients share a few event loops. */
@@ -33,7 +37,7 @@ public final class TandemDriver implements Driver {
   private final long submissionBufferBytes;
   private final List<NettyEventLoop> loops = new ArrayList<>();
   private final Set<TandemDriverClient> openClients = ConcurrentHashMap.newKeySet();
-  private final AtomicInteger createdClientCount = new AtomicInteger();
+  private final List<ClientStatistics> statistics = new CopyOnWriteArrayList<>();
 
   /** {@code failureHandler} gets exceptions that escape a client or a listener. */
   public TandemDriver(
@@ -53,8 +57,8 @@ public final class TandemDriver implements Driver {
   }
 
   @Override
-  public TandemDriverClient createClient(boolean hasSlowListeners) {
-    int clientNumber = createdClientCount.getAndIncrement();
+  public synchronized TandemDriverClient createClient(boolean hasSlowListeners) {
+    int clientNumber = statistics.size();
     List<String> addresses = new ArrayList<>(endpoints.addresses());
     Collections.rotate(addresses, -clientNumber);
     ClientBuilder builder =
@@ -70,12 +74,31 @@ public final class TandemDriver implements Driver {
         new TandemDriverClient(
             builder, loops.get(clientNumber % loops.size()), hasSlowListeners, openClients::remove);
     openClients.add(client);
+    statistics.add(client.getStatistics());
     return client;
   }
 
   @Override
   public int getOpenClientCount() {
     return openClients.size();
+  }
+
+  @Override
+  public long getRefusalCount() {
+    return sumCounter(ClientStatistics.Counter.REFUSALS);
+  }
+
+  @Override
+  public Map<String, Long> getRetryCounts() {
+    Map<String, Long> counts = new TreeMap<>();
+    for (ClientStatistics.Counter counter : ClientStatistics.Counter.values()) {
+      counts.put(counter.name().toLowerCase(Locale.ROOT), sumCounter(counter));
+    }
+    return counts;
+  }
+
+  private long sumCounter(ClientStatistics.Counter counter) {
+    return statistics.stream().mapToLong(each -> each.getCount(counter)).sum();
   }
 
   @Override

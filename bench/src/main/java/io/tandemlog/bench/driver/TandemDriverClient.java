@@ -2,6 +2,7 @@ package io.tandemlog.bench.driver;
 
 import io.tandemlog.checker.digest.DeliveredRecord;
 import io.tandemlog.client.ClientBuilder;
+import io.tandemlog.client.ClientStatistics;
 import io.tandemlog.client.CommitResult;
 import io.tandemlog.client.FollowHandler;
 import io.tandemlog.client.FollowOptions;
@@ -23,18 +24,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Adapts one {@link TandemClient} to {@link DriverClient}. */
 public final class TandemDriverClient implements DriverClient {
-  private final SeverableLoop loop;
+
   private final @Nullable ExecutorService listenerExecutor;
   private final TandemClient client;
   private final Consumer<TandemDriverClient> closeListener;
 
   TandemDriverClient(
       ClientBuilder builder,
-      EventLoop sharedLoop,
+      EventLoop loop,
       boolean hasSlowListeners,
       Consumer<TandemDriverClient> closeListener) {
     this.closeListener = closeListener;
-    loop = new SeverableLoop(sharedLoop);
+
     // The client's delivery budget bounds the queue.
     listenerExecutor =
         hasSlowListeners
@@ -52,6 +53,10 @@ public final class TandemDriverClient implements DriverClient {
             .eventLoop(loop)
             .handlerExecutor(listenerExecutor == null ? Runnable::run : listenerExecutor)
             .build();
+  }
+
+  ClientStatistics getStatistics() {
+    return client.getStatistics();
   }
 
   /** Runs an administrative command, and returns its JSON result. */
@@ -132,7 +137,8 @@ public final class TandemDriverClient implements DriverClient {
 
   @Override
   public void crash() {
-    loop.sever(() -> Thread.startVirtualThread(this::close));
+    client.abort();
+    close();
   }
 
   @Override

@@ -128,7 +128,8 @@ final class AgentHost {
         return intendedMicros;
       }
       PendingExchange pending = new PendingExchange(context, this, exchange);
-      if (!trySubmit(pending, current, true)) {
+      // Resubmissions that cannot be sent hold back new exchanges, which bounds their queue.
+      if (isResubmissionOverdue(nowMicros) || !trySubmit(pending, current, true)) {
         lastRefusalMicros = nowMicros;
         return nowMicros + RETRY_MICROS;
       }
@@ -143,10 +144,6 @@ final class AgentHost {
         resubmissions.add(new Resubmission(nowMicros + exchange.getResubmitDelayMicros(), pending));
       }
       nextExchange = source.createNextExchange();
-      // Resubmissions that cannot be sent hold back new exchanges, which bounds their queue.
-      if (isResubmissionOverdue(nowMicros)) {
-        return nowMicros;
-      }
     }
     return Long.MAX_VALUE;
   }

@@ -1,5 +1,7 @@
 package io.tandemlog.bench.report;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tandemlog.bench.workload.Workload;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,7 +21,7 @@ public final class Metrics {
   private final List<Window> windows;
   private final long[] windowStartsMicros;
   private final long endMicros;
-  private final LongAdder[] counters = new LongAdder[Counter.values().length];
+  private final Map<Counter, LongAdder> counters = new EnumMap<>(Counter.class);
   private final Recorder recentAckMicros = new Recorder(PROGRESS_SIGNIFICANT_DIGITS);
   private final List<String> errors = new ArrayList<>();
 
@@ -27,15 +29,17 @@ public final class Metrics {
     windows = Window.createWindows(workload.phases());
     windowStartsMicros = windows.stream().mapToLong(window -> window.startMicros).toArray();
     endMicros = workload.getDurationMicros();
-    Arrays.setAll(counters, _ -> new LongAdder());
+    for (Counter counter : Counter.values()) {
+      counters.put(counter, new LongAdder());
+    }
   }
 
   public void add(Counter counter, long amount) {
-    counters[counter.ordinal()].add(amount);
+    requireNonNull(counters.get(counter)).add(amount);
   }
 
   public long getCount(Counter counter) {
-    return counters[counter.ordinal()].sum();
+    return requireNonNull(counters.get(counter)).sum();
   }
 
   /** Counts an exchange. {@code isRefused} means that it waited for room in its client. */
@@ -46,6 +50,11 @@ public final class Metrics {
     if (isRefused) {
       window.refusedCount.increment();
     }
+  }
+
+  /** Counts transmissions that the cluster refused at about {@code micros}. */
+  public void recordClusterRefusals(long micros, long count) {
+    findWindow(micros).refusedCount.add(count);
   }
 
   public void recordAcknowledged(long intendedMicros, long nowMicros) {
@@ -70,7 +79,7 @@ public final class Metrics {
 
   /** Records a failure that violates no promise, but makes the run fail. */
   public synchronized void addError(String message) {
-    if (errors.size() < MAX_ERROR_COUNT) {
+    if (errors.size() < MAX_ERROR_COUNT && !errors.contains(message)) {
       errors.add(message);
     }
   }

@@ -20,6 +20,11 @@ public record PartialReport(
     List<String> errors,
     @Nullable ResourceLog servers) {
 
+  public PartialReport withoutServers() {
+    return new PartialReport(
+        run, shardIndex, windows, counts, check, generator, faults, errors, null);
+  }
+
   /** What all partial reports of one run have in common. */
   public record RunIdentity(
       String workloadName, long seed, String streamPrefix, int shardCount, int streamCount) {}
@@ -40,6 +45,7 @@ public record PartialReport(
       double openFollowsSeconds,
       double drainSeconds,
       int connectionsPerClientMax,
+      Map<String, Long> retryCounts,
       ResourceLog resources) {}
 
   /** A fault as it was applied. {@code targets} are node indexes, or client indexes. */

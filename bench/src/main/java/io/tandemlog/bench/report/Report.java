@@ -9,7 +9,9 @@ import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
@@ -179,6 +181,13 @@ public final class Report {
             .put("drain_s", round(getMax(PartialReport.Generator::drainSeconds)))
             .put("clock_error_ms", round(getMax(PartialReport.Generator::clockErrorMillis)));
     putPercentiles(generator, "lag_ms", Latency.GENERATOR_LAG);
+    Map<String, Long> retryCounts = new TreeMap<>();
+    for (PartialReport part : parts) {
+      part.generator()
+          .retryCounts()
+          .forEach((name, count) -> retryCounts.merge(name, count, Long::sum));
+    }
+    json.putPOJO("client_retries", retryCounts);
   }
 
   private double getMax(ToDoubleFunction<PartialReport.Generator> figure) {
@@ -214,6 +223,11 @@ public final class Report {
   /** Returns the violation examples and the errors. The run has passed if there is none. */
   public List<String> getProblems() {
     return Stream.concat(violations.getExamples().stream(), errors.stream()).toList();
+  }
+
+  /** Returns a percentile of the scored phases, in milliseconds. */
+  public double getLatencyMillis(Latency latency, double percentile) {
+    return getMillis(scoredTotal.getHistogram(latency), percentile);
   }
 
   public String formatJson() {

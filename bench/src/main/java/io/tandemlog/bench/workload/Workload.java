@@ -112,6 +112,14 @@ public record Workload(
     return faults.stream().anyMatch(fault -> fault.action() == action);
   }
 
+  /** Returns the expected number of exchanges in all phases. */
+  public double estimateExchangeCount() {
+    return phases.stream()
+            .mapToDouble(phase -> phase.ratePerSecond() * (double) phase.durationMicros())
+            .sum()
+        / MICROS_PER_SECOND;
+  }
+
   /** Returns an upper bound of the mean payload bytes of one exchange. */
   public double estimateExchangeBytes() {
     List<ReceiverCount> choices = transactions.receiverCounts();

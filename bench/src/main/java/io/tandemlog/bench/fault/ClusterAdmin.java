@@ -1,0 +1,74 @@
+package io.tandemlog.bench.fault;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tandemlog.bench.driver.TandemDriverClient;
+import io.tandemlog.bench.report.Json;
+import io.tandemlog.client.TandemException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/** The administrative requests of a run. Thread-safe. */
+public final class ClusterAdmin {
+  private final TandemDriverClient client;
+
+  public ClusterAdmin(TandemDriverClient client) {
+    this.client = client;
+  }
+
+  /** Limits the bytes of one replica of all streams together. */
+  public void setSizeRetention(long maxBytes, Duration timeout)
+      throws IOException, InterruptedException {
+    runCommand("retention", "{\"prefix\":\"\",\"max_bytes\":" + maxBytes + "}", timeout);
+  }
+
+  public boolean isHealthy(Duration timeout) throws IOException, InterruptedException {
+    return runCommand("status", "{}", timeout).path("healthy").asBoolean(false);
+  }
+
+  public List<String> getNodeAddresses(Duration timeout) throws IOException, InterruptedException {
+    return runCommand("status", "{}", timeout)
+        .path("nodes")
+        .valueStream()
+        .map(node -> node.path("address").asString())
+        .toList();
+  }
+
+  /** Returns the addresses of the controller's members, its leader first. */
+  List<String> getControllerAddresses(Duration timeout) throws IOException, InterruptedException {
+    JsonNode status = runCommand("status", "{}", timeout);
+    JsonNode controller = status.path("controller");
+    Map<JsonNode, String> addressesById = new HashMap<>();
+    for (JsonNode node : status.path("nodes")) {
+      addressesById.put(node.path("id"), node.path("address").asString());
+    }
+    return Stream.concat(
+            Stream.of(controller.path("leader")), controller.path("members").valueStream())
+        .distinct()
+        .filter(addressesById::containsKey)
+        .map(id -> requireNonNull(addressesById.get(id)))
+        .toList();
+  }
+
+  private JsonNode runCommand(String command, String argumentsJson, Duration timeout)
+      throws IOException, InterruptedException {
+    try {
+      return Json.MAPPER.readTree(
+          client
+              .runAdminCommand(command, argumentsJson)
+              .get(timeout.toMillis(), TimeUnit.MILLISECONDS));
+    } catch (ExecutionException e) {
+      throw new IOException(command + " failed: " + TandemException.unwrap(e).getMessage(), e);
+    } catch (TimeoutException e) {
+      throw new IOException(command + " got no answer in " + timeout.toMillis() + " ms", e);
+    }
+  }
+}

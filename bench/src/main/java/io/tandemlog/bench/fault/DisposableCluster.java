@@ -1,0 +1,145 @@
+package io.tandemlog.bench.fault;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.tandemlog.bench.cluster.CpuList;
+import io.tandemlog.bench.cluster.LocalCluster;
+import io.tandemlog.bench.cluster.LocalClusterOptions;
+import io.tandemlog.bench.driver.TandemDriver;
+import io.tandemlog.bench.resources.ProcessFiles;
+import io.tandemlog.bench.resources.ServerProcess;
+import io.tandemlog.bench.resources.TcpSocket;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A local cluster in a new directory, which is removed at the end, also after Ctrl-C. */
+public final class DisposableCluster implements AutoCloseable {
+  private static final int LOG_TAIL_LINES = 40;
+
+  /**
+   * Where and how the nodes run.
+   *
+   * @param parentDirectory where the cluster's directory is created; null for the temporary one
+   * @param keepsFiles whether to leave the data and the logs for inspection
+   */
+  public record Settings(
+      int nodeCount, @Nullable Path parentDirectory, @Nullable CpuList cpus, boolean keepsFiles) {}
+
+  private final Settings settings;
+  private final Consumer<String> progress;
+  private final Path directory;
+  private final LocalCluster nodes;
+  private final @Nullable IsolatingProxy proxy;
+  private final Thread shutdownHook = new Thread(this::removeCluster, "bench-cleanup");
+
+  /** With {@code needsProxy}, nodes reach each other through an {@link IsolatingProxy}. */
+  public DisposableCluster(Settings settings, boolean needsProxy, Consumer<String> progress)
+      throws IOException {
+    this.settings = settings;
+    this.progress = progress;
+    Path parent = settings.parentDirectory();
+    directory =
+        parent == null
+            ? Files.createTempDirectory("tandem-bench-")
+            : Files.createTempDirectory(Files.createDirectories(parent), "tandem-bench-");
+    LocalClusterOptions options =
+        new LocalClusterOptions(directory, settings.nodeCount())
+            .cpus(settings.cpus())
+            .progressListener(progress);
+    if (needsProxy) {
+      options.advertisedAddresses(node -> getProxy().getAddress(node));
+    }
+    nodes = new LocalCluster(options);
+    proxy =
+        needsProxy
+            ? new IsolatingProxy(settings.nodeCount(), nodes::getAddress, this::findDialingNode)
+            : null;
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
+  }
+
+  public LocalCluster getNodes() {
+    return nodes;
+  }
+
+  public Path getDirectory() {
+    return directory;
+  }
+
+  IsolatingProxy getProxy() {
+    return requireNonNull(proxy, "the cluster was started without a proxy");
+  }
+
+  /** Returns how clients reach the nodes: directly, even if their peers use the proxy. */
+  public TandemDriver.Endpoints getEndpoints() {
+    return new TandemDriver.Endpoints(nodes.getAddresses(), "", proxy != null);
+  }
+
+  public boolean isProxyPort(int localPort) {
+    return proxy != null && proxy.isUpstreamPort(localPort);
+  }
+
+  public List<ServerProcess> listProcesses() {
+    List<ServerProcess> processes = new ArrayList<>();
+    for (int node = 0; node < nodes.getNodeCount(); node++) {
+      int port = Addresses.parseAddress(nodes.getAdvertisedAddress(node)).getPort();
+      Path dataDirectory = nodes.getDataDirectory(node);
+      nodes
+          .getPid(node)
+          .ifPresent(pid -> processes.add(new ServerProcess(pid, port, dataDirectory)));
+    }
+    return processes;
+  }
+
+  private int findDialingNode(int localPort) {
+    for (TcpSocket socket : TcpSocket.readTable()) {
+      for (int node = 0; socket.localPort() == localPort && node < nodes.getNodeCount(); node++) {
+        if (nodes.getPid(node).stream()
+            .anyMatch(pid -> ProcessFiles.ownsSocket(pid, socket.inode()))) {
+          return node;
+        }
+      }
+    }
+    return -1;
+  }
+
+  /** Passes the end of a node's log to the progress listener, because the log will be removed. */
+  void printLogTail(int node) throws IOException {
+    List<String> lines =
+        new String(Files.readAllBytes(nodes.getLogFile(node)), UTF_8).lines().toList();
+    lines
+        .subList(Math.max(0, lines.size() - LOG_TAIL_LINES), lines.size())
+        .forEach(line -> progress.accept("node " + node + " | " + line.replace('\t', ' ')));
+  }
+
+  private synchronized void removeCluster() {
+    nodes.close();
+    try {
+      if (proxy != null) {
+        proxy.close();
+      }
+      if (settings.keepsFiles()) {
+        progress.accept("the cluster's files are in " + directory);
+      } else {
+        LocalCluster.deleteRecursively(directory);
+      }
+    } catch (IOException e) {
+      progress.accept("cannot remove " + directory + ": " + e);
+    }
+  }
+
+  @Override
+  public void close() {
+    removeCluster();
+    try {
+      Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    } catch (IllegalStateException e) {
+      // The JVM is shutting down, and running the hook again is harmless.
+    }
+  }
+}

@@ -1,0 +1,180 @@
+package io.tandemlog.bench.fault;
+
+import io.tandemlog.bench.cluster.LocalCluster;
+import io.tandemlog.bench.load.RunClock;
+import io.tandemlog.bench.report.Metrics;
+import io.tandemlog.bench.report.PartialReport;
+import io.tandemlog.bench.resources.ServerMonitor;
+import io.tandemlog.bench.workload.Fault;
+import io.tandemlog.bench.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+
+/** Applies and undoes a workload's node faults at their times. Thread-safe. */
+public final class FaultInjector implements AutoCloseable {
+  private interface NodeAction {
+    void apply(int node) throws IOException, InterruptedException;
+  }
+
+  private final DisposableCluster cluster;
+  private final LocalCluster nodes;
+  private final ServerMonitor monitor;
+  private final TargetSelector selector;
+  private final Metrics metrics;
+  private final Consumer<String> progress;
+  private final ExecutorService executor =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("bench-fault").daemon().factory());
+  private final List<Future<?>> runningFaults = new ArrayList<>();
+  private final List<PartialReport.FaultEvent> events = new CopyOnWriteArrayList<>();
+
+  public FaultInjector(
+      DisposableCluster cluster,
+      ServerMonitor monitor,
+      ClusterAdmin admin,
+      Metrics metrics,
+      Consumer<String> progress) {
+    this.cluster = cluster;
+    this.nodes = cluster.getNodes();
+    this.monitor = monitor;
+    this.selector = new TargetSelector(nodes, monitor, admin);
+    this.metrics = metrics;
+    this.progress = progress;
+  }
+
+  public void start(Workload workload, RunClock clock) {
+    Random seeds = new Random(workload.seed());
+    for (Fault fault : workload.faults()) {
+      Random random = new Random(seeds.nextLong());
+      if (fault.action() != Fault.Action.CRASH_CLIENT) {
+        runningFaults.add(
+            executor.submit(
+                () -> {
+                  runFault(fault, clock, random);
+                  return true;
+                }));
+      }
+    }
+  }
+
+  private void runFault(Fault fault, RunClock clock, Random random)
+      throws IOException, InterruptedException {
+    clock.sleepUntil(fault.startMicros());
+    List<String> notes = new CopyOnWriteArrayList<>();
+    List<Integer> targets = selector.reserveTargets(fault, random, notes);
+    // What a process used since the last sample cannot be read after its death.
+    monitor.takeSample();
+    long startMicros = clock.getMicros();
+    applyToAll(targets, node -> beginFault(fault.action(), node, random, notes));
+    PartialReport.FaultEvent event =
+        PartialReport.FaultEvent.create(
+            fault,
+            (double) startMicros / Workload.MICROS_PER_SECOND,
+            targets,
+            notes.isEmpty() ? null : String.join("; ", notes));
+    events.add(event);
+    progress.accept(
+        "fault: %s, nodes %s, for %s s %s"
+            .formatted(event.action(), targets, event.forS(), String.join("; ", notes))
+            .strip());
+    clock.sleepUntil(startMicros + fault.durationMicros());
+    applyToAll(targets, node -> endFault(fault.action(), node));
+    selector.releaseTargets(targets);
+    if (!targets.isEmpty()) {
+      progress.accept("fault ended: nodes " + targets + " run again");
+    }
+  }
+
+  private void beginFault(Fault.Action action, int node, Random random, List<String> notes)
+      throws IOException, InterruptedException {
+    switch (action) {
+      case KILL -> nodes.killNode(node);
+      case PAUSE -> nodes.pauseNode(node);
+      case ISOLATE -> cluster.getProxy().setIsolated(node, true);
+      case WIPE -> nodes.wipeNode(node);
+      case ROLLBACK -> {
+        // A copy of a paused node is a state that a crash could have left.
+        nodes.pauseNode(node);
+        DiskFaults.copyDirectory(nodes.getDataDirectory(node), getCopyDirectory(node));
+        nodes.resumeNode(node);
+      }
+      case CORRUPT -> {
+        nodes.killNode(node);
+        notes.add("flipped bits in " + DiskFaults.flipBits(nodes.getDataDirectory(node), random));
+      }
+      case CRASH_CLIENT -> throw new IllegalStateException(action + " has no target node");
+    }
+  }
+
+  private void endFault(Fault.Action action, int node) throws IOException, InterruptedException {
+    switch (action) {
+      case KILL, WIPE, CORRUPT -> nodes.restartNode(node);
+      case PAUSE -> nodes.resumeNode(node);
+      case ISOLATE -> cluster.getProxy().setIsolated(node, false);
+      case ROLLBACK -> {
+        monitor.takeSample();
+        nodes.wipeNode(node);
+        Files.move(getCopyDirectory(node), nodes.getDataDirectory(node));
+        nodes.restartNode(node);
+      }
+      case CRASH_CLIENT -> throw new IllegalStateException(action + " has no target node");
+    }
+  }
+
+  private Path getCopyDirectory(int node) {
+    return nodes.getDataDirectory(node).resolveSibling("earlier-data");
+  }
+
+  // In parallel, so that a fault on all nodes leaves none time to react to the others.
+  private void applyToAll(List<Integer> targets, NodeAction action) throws InterruptedException {
+    List<Callable<Boolean>> tasks = new ArrayList<>();
+    for (int node : targets) {
+      tasks.add(
+          () -> {
+            action.apply(node);
+            return true;
+          });
+    }
+    awaitAll(executor.invokeAll(tasks));
+  }
+
+  private void awaitAll(List<? extends Future<?>> futures) throws InterruptedException {
+    for (Future<?> future : futures) {
+      try {
+        future.get();
+      } catch (ExecutionException e) {
+        metrics.addError("cannot apply a fault: " + e.getCause());
+      }
+    }
+  }
+
+  /** Fails the run for each node that has exited by itself. Such a node stays down. */
+  public void reportExitedNodes() throws IOException {
+    for (int node : selector.reserveExitedNodes()) {
+      metrics.addError("node " + node + " exited by itself");
+      progress.accept("node " + node + " exited by itself; its log ends with:");
+      cluster.printLogTail(node);
+    }
+  }
+
+  /** Waits until every fault has been undone, and returns them. */
+  public List<PartialReport.FaultEvent> awaitFaults() throws InterruptedException {
+    awaitAll(runningFaults);
+    return List.copyOf(events);
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+  }
+}

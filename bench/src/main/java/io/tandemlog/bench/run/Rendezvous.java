@@ -1,0 +1,121 @@
+package io.tandemlog.bench.run;
+
+import io.tandemlog.bench.load.Shard;
+import io.tandemlog.bench.report.Json;
+import io.tandemlog.bench.report.PartialReport;
+import io.tandemlog.bench.run.ControlChannel.Kind;
+import io.tandemlog.bench.run.ControlChannel.Message;
+import io.tandemlog.bench.workload.Workload;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Lets the shards of a run start together, share shard 0's clock, finish together and merge their
+ * reports. One thread calls the methods, in the order in which they are declared.
+ */
+final class Rendezvous {
+  private static final long START_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final int CLOCK_SAMPLE_COUNT = 32;
+  private static final int REPORT_CHUNK_CHARS = 256 << 10;
+
+  /** Shard 0's clock minus this one's, and the bound of that figure's error. */
+  private record ClockOffset(long nanos, long errorNanos) {}
+
+  private final ControlChannel channel;
+  private final Shard shard;
+  private final String fingerprint;
+  private ClockOffset initialOffset = new ClockOffset(0, 0);
+
+  Rendezvous(ControlChannel channel, Shard shard, Workload workload) {
+    this.channel = channel;
+    this.shard = shard;
+    fingerprint = shard.count() + "/" + Integer.toHexString(workload.toString().hashCode());
+  }
+
+  /** Waits for all shards, and returns the start of the first phase in local nanoTime. */
+  long agreeOnStart() throws IOException, InterruptedException {
+    initialOffset = measureClockOffset();
+    return awaitAllShards() - initialOffset.nanos();
+  }
+
+  /**
+   * Waits until all shards have drained, and returns the bound of the clock's error during the run,
+   * in milliseconds. A second measurement shows how far the clock has drifted.
+   */
+  double awaitDrained() throws IOException, InterruptedException {
+    awaitAllShards();
+    ClockOffset finalOffset = measureClockOffset();
+    long driftNanos = Math.abs(finalOffset.nanos() - initialOffset.nanos());
+    return (double) Math.max(initialOffset.errorNanos(), driftNanos + finalOffset.errorNanos())
+        / 1e6;
+  }
+
+  /** Returns all partial reports on shard 0. The other shards send theirs and return only that. */
+  List<PartialReport> gatherReports(PartialReport own) throws IOException, InterruptedException {
+    List<PartialReport> reports = new ArrayList<>(List.of(own));
+    if (shard.index() != 0) {
+      String json = Json.MAPPER.writeValueAsString(own) + "\n";
+      for (int start = 0; start < json.length(); start += REPORT_CHUNK_CHARS) {
+        String chunk = json.substring(start, Math.min(json.length(), start + REPORT_CHUNK_CHARS));
+        if (!channel.sendAndConfirm(0, Kind.REPORT_CHUNK, 0, chunk).join()) {
+          throw new IOException("cannot send the partial report to shard 0");
+        }
+      }
+      return reports;
+    }
+    Map<Integer, String> textByShard = new HashMap<>();
+    while (reports.size() < shard.count()) {
+      Message chunk = channel.receiveMessage();
+      String text = textByShard.merge(chunk.senderIndex(), chunk.text(), String::concat);
+      if (text.endsWith("\n")) {
+        reports.add(Json.MAPPER.readValue(text, PartialReport.class));
+        textByShard.remove(chunk.senderIndex());
+      }
+    }
+    return reports;
+  }
+
+  // Shard 0 read its clock at some time within the round trip, so the fastest one bounds the error.
+  private ClockOffset measureClockOffset() throws IOException, InterruptedException {
+    ClockOffset best = new ClockOffset(0, shard.index() == 0 ? 0 : Long.MAX_VALUE);
+    for (int sample = 0; shard.index() != 0 && sample < CLOCK_SAMPLE_COUNT; sample++) {
+      long sentNanos = System.nanoTime();
+      channel.sendMessage(0, Kind.CLOCK_REQUEST, 0, "");
+      long remoteNanos = channel.receiveMessage().nanos();
+      long errorNanos = (System.nanoTime() - sentNanos) / 2;
+      if (errorNanos < best.errorNanos()) {
+        best = new ClockOffset(remoteNanos - sentNanos - errorNanos, errorNanos);
+      }
+    }
+    return best;
+  }
+
+  /** Returns a time shortly after the last shard arrived, on shard 0's clock. */
+  private long awaitAllShards() throws IOException, InterruptedException {
+    if (shard.index() != 0) {
+      channel.sendMessage(0, Kind.ARRIVAL, 0, fingerprint);
+      return channel.receiveMessage().nanos();
+    }
+    Set<Integer> arrivedShards = new HashSet<>(List.of(0));
+    while (arrivedShards.size() < shard.count()) {
+      Message arrival = channel.receiveMessage();
+      if (!arrival.text().equals(fingerprint) || !arrivedShards.add(arrival.senderIndex())) {
+        String problem =
+            "shard "
+                + arrival.senderIndex()
+                + " runs twice, or has another workload, rate or shard count";
+        channel.sendAndConfirm(ControlChannel.BROADCAST, Kind.FAILURE, 0, problem).join();
+        throw new IOException(problem);
+      }
+    }
+    long releaseNanos = System.nanoTime() + START_DELAY_NANOS;
+    channel.sendMessage(ControlChannel.BROADCAST, Kind.RELEASE, releaseNanos, "");
+    return releaseNanos;
+  }
+}
