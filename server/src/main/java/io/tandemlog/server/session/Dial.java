@@ -14,7 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One attempt to reach a peer, from connect to the answer to its HELLO. It has one outcome. */
 final class Dial implements ConnectionHandler {
+  /** A later close is the transport's own timeout, which is no evidence of a dead process. */
+  private static final long MAX_REFUSAL_NANOS = 1_000_000_000;
+
   private final SessionShard shard;
+  private final long startNanos;
   private final PeerHandshake handshake;
   private final Outcome outcome;
   private @Nullable Connection connection;
@@ -23,6 +27,7 @@ final class Dial implements ConnectionHandler {
   /** Creates the dial and starts its timeout. The caller opens a connection with it as handler. */
   Dial(SessionShard shard, PeerHandshake handshake, Outcome outcome) {
     this.shard = shard;
+    this.startNanos = shard.loop.getNanos();
     this.handshake = handshake;
     this.outcome = outcome;
     Duration timeout = shard.layer.settings.handshakeTimeout();
@@ -90,7 +95,8 @@ final class Dial implements ConnectionHandler {
 
   @Override
   public void onClosed(String reason) {
-    fail(Cause.REFUSED, reason);
+    boolean isLate = shard.loop.getNanos() - startNanos > MAX_REFUSAL_NANOS;
+    fail(isLate ? Cause.TIMED_OUT : Cause.REFUSED, reason);
   }
 
   private void fail(Cause cause, String reason) {

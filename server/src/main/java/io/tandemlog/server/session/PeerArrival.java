@@ -13,11 +13,17 @@ final class PeerArrival implements ConnectionHandler {
   private final SessionShard shard;
   private final @Nullable PeerHandshake validatedHandshake;
   private @Nullable Connection connection;
+  private boolean isAnswered;
 
   /** {@code validatedHandshake} is null for a tunnel, whose first packet is still to be read. */
   PeerArrival(SessionShard shard, @Nullable PeerHandshake validatedHandshake) {
     this.shard = shard;
     this.validatedHandshake = validatedHandshake;
+  }
+
+  /** Returns whether a tunnel's HELLO has been passed to its session. */
+  boolean isAnswered() {
+    return isAnswered;
   }
 
   @Override
@@ -42,6 +48,7 @@ final class PeerArrival implements ConnectionHandler {
               + " arrived from node "
               + tunnel.route.peerNodeId());
     }
+    isAnswered = true;
     shard.accept(tunnel, handshake);
   }
 

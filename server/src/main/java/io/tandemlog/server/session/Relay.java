@@ -22,6 +22,8 @@ final class Relay implements Messenger.Listener {
   /** A packet from the relay node to an endpoint: {@code origin_id:u32 packet}. */
   private static final int DELIVER = 241;
 
+  private static final int PACKET_HEADER_BYTES = Integer.BYTES + 2 * Long.BYTES;
+
   static final Lane LANE = Lane.COMMIT;
 
   private final SessionShard shard;
@@ -32,10 +34,8 @@ final class Relay implements Messenger.Listener {
   Relay(SessionShard shard, Messenger messenger) {
     this.shard = shard;
     this.messenger = messenger;
-    messenger.register(
-        FORWARD, (sourceNodeId, _, body) -> forward(sourceNodeId, body.readInt(), body));
-    messenger.register(
-        DELIVER, (sourceNodeId, _, body) -> deliver(sourceNodeId, body.readInt(), body));
+    registerPacketHandler(FORWARD, this::forward);
+    registerPacketHandler(DELIVER, this::deliver);
     messenger.addListener(this);
   }
 
@@ -73,6 +73,24 @@ final class Relay implements Messenger.Listener {
   @Override
   public void onDrained(int nodeId, Lane lane) {
     findTunnelsThrough(nodeId).forEach(Tunnel::notifyWritable);
+  }
+
+  /** {@code handler} gets the id of the tunnel's other end in place of the target. */
+  private void registerPacketHandler(int messageType, Messenger.Handler handler) {
+    messenger.register(
+        messageType,
+        (sourceNodeId, target, body) -> {
+          int otherEndNodeId = body.isReadable(PACKET_HEADER_BYTES) ? body.readInt() : 0;
+          if (otherEndNodeId > 0
+              && otherEndNodeId != shard.layer.identity.nodeId()
+              && otherEndNodeId != sourceNodeId
+              && target == SessionLayer.getSessionTarget(otherEndNodeId)) {
+            handler.onMessage(sourceNodeId, otherEndNodeId, body);
+          } else {
+            shard.counters.increment("session.malformed_frame");
+            shard.layer.closeSession(sourceNodeId, "it sent a malformed relay packet");
+          }
+        });
   }
 
   private List<Tunnel> findTunnelsThrough(int relayNodeId) {
@@ -129,9 +147,14 @@ final class Relay implements Messenger.Listener {
     long sequence = packet.readLong();
     Tunnel tunnel = tunnelsById.get(route.tunnelId());
     if (tunnel == null && sequence == Tunnel.FIRST_SEQUENCE) {
-      tunnel = openTunnel(route, new PeerArrival(shard, null));
-    }
-    if (tunnel != null) {
+      PeerArrival arrival = new PeerArrival(shard, null);
+      tunnel = openTunnel(route, arrival);
+      tunnel.receive(sequence, packet);
+      // The first packet holds the whole HELLO, so a tunnel needs no handshake timeout.
+      if (!arrival.isAnswered()) {
+        tunnel.close();
+      }
+    } else if (tunnel != null && tunnel.route.equals(route)) {
       tunnel.receive(sequence, packet);
     } else if (sequence != Tunnel.CLOSE) {
       send(route, Tunnel.CLOSE, Unpooled.EMPTY_BUFFER);

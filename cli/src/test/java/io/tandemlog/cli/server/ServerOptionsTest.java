@@ -1,0 +1,95 @@
+package io.tandemlog.cli.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tandemlog.cli.io.BadInputException;
+import io.tandemlog.server.runtime.ServerSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+class ServerOptionsTest {
+  @TempDir Path directory;
+
+  @Test
+  void flagOverridesVariableWhichOverridesConfigFile() throws IOException {
+    Path config =
+        writeFile(
+            "# comment\r\ndata-dir = /data\nzone = file\nloops = 2\nkey-window=2h\nno-relay = true\n");
+    ServerSettings settings =
+        parseSettings(
+            Map.of(
+                "TANDEM_CONFIG", config.toString(), "TANDEM_ZONE", "variable", "TANDEM_LOOPS", "3"),
+            "--loops",
+            "4",
+            "--join",
+            "a:1,b:2",
+            "--join",
+            "[::1]:3");
+
+    assertThat(settings.dataDirectory()).isEqualTo(Path.of("/data"));
+    assertThat(settings.loopCount()).isEqualTo(4);
+    assertThat(settings.node().zone()).isEqualTo("variable");
+    assertThat(settings.node().joinAddresses()).containsExactly("a:1", "b:2", "[::1]:3");
+    assertThat(settings.node().advertisedAddress()).isEqualTo("127.0.0.1:7400");
+    assertThat(settings.node().data().keyWindow()).isEqualTo(Duration.ofHours(2));
+    assertThat(settings.node().sessions().isRelayEnabled()).isFalse();
+  }
+
+  @Test
+  void errorsNameTheirSource() throws IOException {
+    assertRejected(
+        "line 2: unknown key 'lsiten'", Map.of(), "--config=" + writeFile("zone=a\nlsiten=x"));
+    assertRejected(
+        "line 2: key 'zone' is set twice", Map.of(), "--config=" + writeFile("zone=a\nzone=b"));
+    assertRejected(
+        "line 1: Invalid value for option '--loops'", Map.of(), "--config=" + writeFile("loops=x"));
+    assertRejected("TANDEM_LOOPS: Invalid value", Map.of("TANDEM_LOOPS", "many"));
+    assertRejected("--data-dir is required", Map.of());
+    assertRejected("--loops is 32, expected 1 to 31", Map.of(), "--data-dir=d", "--loops=32");
+    assertRejected("--join: address \"host\"", Map.of(), "--data-dir=d", "--join=host");
+    assertRejected("power of two", Map.of(), "--data-dir=d", "--log-buffer=100MB");
+  }
+
+  @Test
+  void addressOtherThanLoopbackNeedsASecretOrInsecure() throws IOException {
+    Map<String, String> environment =
+        Map.of("TANDEM_DATA_DIR", "d", "TANDEM_LISTEN", "0.0.0.0:7400");
+    assertRejected("not a loopback address", environment, "--advertise=node:7400");
+    assertRejected(
+        "not a loopback address", environment, "--config=" + writeFile("insecure = false"));
+    assertRejected("--advertise is required", environment, "--insecure");
+    assertThat(parseSettings(environment, "--insecure", "--advertise=node:7400").listenAddress())
+        .isEqualTo("0.0.0.0:7400");
+
+    ServerSettings settings =
+        parseSettings(
+            environment, "--advertise=node:7400", "--secret-file=" + writeFile("hunter2\n"));
+    assertThat(settings.node().authenticator().getOwnCredential()).isEqualTo("hunter2");
+    assertThat(settings.toString()).doesNotContain("hunter2");
+  }
+
+  private Path writeFile(String content) throws IOException {
+    return Files.writeString(Files.createTempFile(directory, "server", ".conf"), content);
+  }
+
+  private static ServerSettings parseSettings(
+      Map<String, String> environment, String... arguments) {
+    return SettingSources.merge(
+            new CommandLine(new ServerCommand()).parseArgs(arguments), environment)
+        .toSettings(1L << 30);
+  }
+
+  private static void assertRejected(
+      String messagePart, Map<String, String> environment, String... arguments) {
+    assertThatThrownBy(() -> parseSettings(environment, arguments))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining(messagePart);
+  }
+}

@@ -1,0 +1,106 @@
+package io.tandemlog.protocol.transport.netty;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.transport.Connection;
+import io.tandemlog.protocol.transport.ConnectionHandler;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class NettyEventLoopTest implements ConnectionHandler {
+  private static final int FRAME_BYTES = 64 << 10;
+
+  private final BlockingQueue<String> events = new LinkedBlockingQueue<>();
+  private final NettyEventLoop loop =
+      NettyEventLoop.start("test-loop", failure -> events.add(failure.toString()));
+  private volatile int writtenBytes;
+
+  @AfterEach
+  void closeLoop() {
+    loop.close();
+  }
+
+  @Test
+  void phasesRunInOrder() throws InterruptedException {
+    loop.execute(
+        () -> {
+          loop.schedule(200_000, () -> events.add("late timer"));
+          loop.schedule(100_000, () -> events.add("early timer"));
+          loop.deferFlush(() -> loop.deferFlush(() -> events.add("flush")));
+          loop.deferWork(() -> loop.deferWork(() -> events.add("work")));
+          events.add("task");
+        });
+    for (String expected : List.of("task", "work", "flush", "early timer", "late timer")) {
+      assertThat(takeEvent()).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void failedConnectReportsOnlyAClose() throws Exception {
+    String address;
+    try (ServerSocket listener = listen()) {
+      address = "127.0.0.1:" + listener.getLocalPort();
+    }
+    loop.execute(() -> loop.connect(address, this));
+    assertThat(takeEvent()).startsWith("closed: cannot connect to " + address);
+    loop.execute(() -> loop.connect("no port", this));
+    assertThat(takeEvent()).contains("is not HOST:PORT");
+  }
+
+  @Test
+  void slowReaderMakesTheConnectionUnwritableUntilItReads() throws Exception {
+    try (ServerSocket listener = listen()) {
+      loop.execute(() -> loop.connect("127.0.0.1:" + listener.getLocalPort(), this));
+      try (Socket socket = listener.accept()) {
+        assertThat(takeEvent()).isEqualTo("unwritable");
+        socket.getInputStream().skipNBytes(writtenBytes);
+        assertThat(takeEvent()).isEqualTo("writable");
+      }
+      assertThat(takeEvent()).startsWith("closed");
+    }
+  }
+
+  private static ServerSocket listen() throws IOException {
+    return new ServerSocket(0, 1, InetAddress.getByAddress(new byte[] {127, 0, 0, 1}));
+  }
+
+  private String takeEvent() throws InterruptedException {
+    return events.poll(30, TimeUnit.SECONDS);
+  }
+
+  @Override
+  public void onOpen(Connection connection) {
+    int totalBytes = 0;
+    while (connection.isWritable()) {
+      connection.write(loop.getAllocator().buffer(FRAME_BYTES).writeZero(FRAME_BYTES));
+      totalBytes += FRAME_BYTES;
+    }
+    writtenBytes = totalBytes;
+    events.add("unwritable");
+  }
+
+  @Override
+  public void onFrame(int frameType, ByteBuf body) {}
+
+  @Override
+  public void onMalformedFrame(String description) {}
+
+  @Override
+  public void onWritable() {
+    events.add("writable");
+  }
+
+  @Override
+  public void onClosed(String reason) {
+    events.add("closed: " + reason);
+  }
+}

@@ -1,0 +1,286 @@
+package io.tandemlog.server.session;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.ClientIds;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.FrameType;
+import io.tandemlog.protocol.Hello;
+import io.tandemlog.server.core.Counters;
+import io.tandemlog.server.core.Lane;
+import io.tandemlog.server.core.Messenger;
+import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.server.core.Targets;
+import io.tandemlog.server.runtime.LoopGroup;
+import io.tandemlog.server.runtime.ServerSettings;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The acceptor and the session layer on real threads and loopback sockets. */
+class SocketSessionTest {
+  private static final long CLUSTER_ID = 5;
+  private static final String SECRET = "correct secret";
+  private static final byte[] IDENTITY = new byte[ClientIds.IDENTITY_BYTES];
+  private static final int TIMEOUT_SECONDS = 30;
+  private static final int MAX_CLIENTS_PER_LOOP = 2;
+  private static final int LOOP_COUNT = 3;
+
+  private final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
+  private final List<Socket> sockets = new ArrayList<>();
+  private TestNode first;
+  private TestNode second;
+
+  @BeforeEach
+  void startNodes() throws IOException {
+    first = new TestNode(1);
+    second = new TestNode(2);
+    first.sessions.setAddress(2, second.address);
+  }
+
+  @AfterEach
+  void stopNodes() throws IOException {
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+    first.group.close();
+    second.group.close();
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void messagesOfEverySizeArriveIntactAndInOrder() throws InterruptedException {
+    List<byte[]> payloads = new ArrayList<>();
+    Random random = new Random(1);
+    for (int size :
+        List.of(
+            0, 1, 1015, 1016, 65_525, 65_526, 65_527, 200_000, Messenger.MAX_MESSAGE_BYTES, 9)) {
+      byte[] payload = new byte[size];
+      random.nextBytes(payload);
+      payloads.add(payload);
+      first.send(2, payload);
+    }
+    for (byte[] payload : payloads) {
+      assertThat(Arrays.equals(second.messages.poll(TIMEOUT_SECONDS, SECONDS), payload))
+          .as("%d bytes", payload.length)
+          .isTrue();
+    }
+    second.send(1, new byte[] {4});
+    assertThat(first.messages.poll(TIMEOUT_SECONDS, SECONDS)).containsExactly(4);
+  }
+
+  @Test
+  void badHandshakesGetAnErrorThatNamesTheCause() throws Exception {
+    assertRefused(
+        sendHello(Hello.ofClient(0, "wrong", IDENTITY)), ErrorCode.UNAUTHENTICATED, "credential");
+    assertRefused(
+        sendHello(createPeerHandshake(2).toHello(CLUSTER_ID, "")),
+        ErrorCode.UNAUTHENTICATED,
+        "credential");
+    assertRefused(sendHello(Hello.ofClient(6, SECRET, IDENTITY)), ErrorCode.WRONG_CLUSTER, "0005");
+    assertRefused(
+        sendHello(createPeerHandshake(2).toHello(0, SECRET)), ErrorCode.WRONG_CLUSTER, "0005");
+    assertRefused(
+        sendHello(createPeerHandshake(3).toHello(CLUSTER_ID, SECRET)),
+        ErrorCode.INVALID_REQUEST,
+        "node 2");
+    assertRefused(
+        sendHello(new Hello(2, 3, 0, 0, 0, SECRET, IDENTITY)),
+        ErrorCode.UNSUPPORTED_VERSION,
+        "2 to 3");
+    assertRefused(
+        sendHello(Hello.ofClient(0, SECRET, new byte[3])), ErrorCode.MALFORMED_FRAME, "3 bytes");
+    assertRefused(
+        connect(Unpooled.copiedBuffer("GET / HTTP/1.1\r\n\r\n", UTF_8)),
+        ErrorCode.MALFORMED_FRAME,
+        "frame length");
+    assertRefused(connect(Unpooled.buffer().writeInt(0)), ErrorCode.MALFORMED_FRAME, "length is 0");
+    assertRefused(
+        connect(Unpooled.buffer().writeInt(3).writeByte(FrameType.HELLO).writeShort(1)),
+        ErrorCode.MALFORMED_FRAME,
+        "last field");
+    assertRefused(
+        connect(Unpooled.buffer().writeInt(1).writeByte(FrameType.PING)),
+        ErrorCode.MALFORMED_FRAME,
+        "expected HELLO");
+    assertSessionWorks();
+  }
+
+  @Test
+  void malformedSessionFramesCloseOnlyTheirSession() throws Exception {
+    assertSessionWorks();
+    List<ByteBuf> inputs =
+        List.of(
+            Unpooled.buffer().writeInt(1 << 20),
+            Unpooled.buffer().writeInt(1).writeByte(200),
+            Unpooled.buffer().writeInt(4).writeByte(PeerFrames.MESSAGES).writeMedium(0),
+            Unpooled.buffer().writeInt(10).writeByte(PeerFrames.MESSAGES).writeInt(50).writeZero(5),
+            Unpooled.buffer().writeInt(10).writeByte(PeerFrames.FRAGMENT).writeInt(-1).writeZero(5),
+            Unpooled.buffer().writeInt(6).writeByte(PeerFrames.CREDIT).writeByte(9).writeInt(1));
+    for (ByteBuf input : inputs) {
+      Socket socket = sendHello(createPeerHandshake(2).toHello(CLUSTER_ID, SECRET));
+      assertThat(readFrame(socket).readUnsignedByte()).isEqualTo((short) PeerFrames.ACCEPT);
+      socket.getOutputStream().write(ByteBufUtil.getBytes(input));
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+    assertSessionWorks();
+    assertThat(second.resetNodeIds).contains(9).doesNotContain(1);
+  }
+
+  @Test
+  void connectionLimitRefusesClientsButNotPeers() throws Exception {
+    for (int i = 0; i < LOOP_COUNT * MAX_CLIENTS_PER_LOOP; i++) {
+      assertThat(readFrame(sendHello(Hello.ofClient(0, SECRET, IDENTITY))).readByte())
+          .isEqualTo((byte) FrameType.WELCOME);
+    }
+    assertRefused(
+        sendHello(Hello.ofClient(0, SECRET, IDENTITY)), ErrorCode.OVERLOADED, "limit of 6");
+    assertSessionWorks();
+  }
+
+  @Test
+  void escapedExceptionStopsAllLoopsBeforeTheyFlush() throws Exception {
+    assertSessionWorks();
+    NodeLoop loop = first.group.getLoops().get(1);
+    loop.execute(
+        () -> {
+          first.sendOnLoop(2, new byte[1]);
+          throw new IllegalStateException("broken invariant");
+        });
+    assertThat(failures.poll(TIMEOUT_SECONDS, SECONDS)).hasMessage("broken invariant");
+    assertThat(second.resetNodeIds.poll(TIMEOUT_SECONDS, SECONDS)).isEqualTo(1);
+    assertThat(second.messages).isEmpty();
+  }
+
+  @Test
+  void addressInUseIsReported() {
+    assertThatThrownBy(() -> new LoopGroup(first.address, 1, Duration.ZERO, failures::add).close())
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("cannot listen on " + first.address);
+  }
+
+  private void assertSessionWorks() throws InterruptedException {
+    first.send(2, new byte[] {1, 2});
+    assertThat(second.messages.poll(TIMEOUT_SECONDS, SECONDS)).containsExactly(1, 2);
+  }
+
+  /**
+   * Returns the handshake of a node 9, whose address does not parse, so that it is never dialed.
+   */
+  private PeerHandshake createPeerHandshake(int targetNodeId) {
+    return new PeerHandshake(9, targetNodeId, 1, 1 + sockets.size(), false, 1 << 20, "none");
+  }
+
+  private Socket sendHello(Hello hello) throws IOException {
+    ByteBuf frame = Unpooled.buffer();
+    hello.writeFrame(frame);
+    return connect(frame);
+  }
+
+  private Socket connect(ByteBuf firstBytes) throws IOException {
+    Socket socket =
+        new Socket(InetAddress.getByAddress(new byte[] {127, 0, 0, 1}), second.group.getPort());
+    sockets.add(socket);
+    socket.setSoTimeout(TIMEOUT_SECONDS * 1000);
+    socket.getOutputStream().write(ByteBufUtil.getBytes(firstBytes));
+    return socket;
+  }
+
+  private static ByteBuf readFrame(Socket socket) throws IOException {
+    DataInputStream input = new DataInputStream(socket.getInputStream());
+    return Unpooled.wrappedBuffer(input.readNBytes(input.readInt()));
+  }
+
+  private static void assertRefused(Socket socket, ErrorCode code, String messagePart)
+      throws IOException {
+    ByteBuf frame = readFrame(socket);
+    assertThat(frame.readByte()).isEqualTo((byte) FrameType.CONNECTION_ERROR);
+    ErrorDetail error = ErrorDetail.read(frame);
+    assertThat(error.code()).isEqualTo(code);
+    assertThat(error.message()).contains(messagePart).doesNotContain(SECRET);
+    assertThat(socket.getInputStream().read()).isEqualTo(-1);
+  }
+
+  private final class TestNode {
+    final LoopGroup group =
+        new LoopGroup(
+            "127.0.0.1:0", LOOP_COUNT, ServerSettings.DEFAULT_LOOP_CADENCE, failures::add);
+    final String address = "127.0.0.1:" + group.getPort();
+    final BlockingQueue<byte[]> messages = new LinkedBlockingQueue<>();
+    final BlockingQueue<Integer> resetNodeIds = new LinkedBlockingQueue<>();
+    final SessionLayer sessions;
+
+    TestNode(int nodeId) throws IOException {
+      Duration timeout = Duration.ofSeconds(TIMEOUT_SECONDS);
+      SessionSettings settings =
+          new SessionSettings(
+              timeout,
+              timeout,
+              timeout,
+              Duration.ofMillis(4),
+              3000,
+              1 << 20,
+              1 << 20,
+              64 << 20,
+              LOOP_COUNT * MAX_CLIENTS_PER_LOOP,
+              false);
+      List<NodeLoop> loops = group.getLoops();
+      List<Counters> counters = loops.stream().map(_ -> new Counters()).toList();
+      SharedSecret secret = new SharedSecret(SECRET);
+      sessions =
+          new SessionLayer(
+              loops, counters, new NodeIdentity(CLUSTER_ID, nodeId, address), settings, secret);
+      sessions
+          .getMessenger(2)
+          .register(0, (_, _, body) -> messages.add(ByteBufUtil.getBytes(body)));
+      sessions
+          .getMessenger(2)
+          .addListener(
+              new Messenger.Listener() {
+                @Override
+                public void onPeerReset(int peerId) {
+                  resetNodeIds.add(peerId);
+                }
+              });
+      ConnectionAcceptor acceptor =
+          new ConnectionAcceptor(
+              loops,
+              counters,
+              settings,
+              secret,
+              (loopIndex, connection, _) ->
+                  PeerFrames.send(
+                      connection, loops.get(loopIndex).getAllocator(), FrameType.WELCOME, _ -> {}));
+      acceptor.attachSessions(sessions);
+      group.startAccepting(acceptor::createHandler);
+    }
+
+    void send(int nodeId, byte[] payload) {
+      group.getLoops().get(1).execute(() -> sendOnLoop(nodeId, payload));
+    }
+
+    void sendOnLoop(int nodeId, byte[] payload) {
+      Messenger messenger = sessions.getMessenger(1);
+      messenger.begin(nodeId, Lane.COMMIT, 0, Targets.ofLoop(2)).writeBytes(payload);
+      messenger.end();
+    }
+  }
+}
