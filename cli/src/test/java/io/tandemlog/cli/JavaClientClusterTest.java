@@ -1,6 +1,7 @@
 package io.tandemlog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tandemlog.bench.cluster.LocalCluster;
 import io.tandemlog.bench.cluster.LocalClusterOptions;
 import io.tandemlog.client.CommitResult;
@@ -21,18 +22,17 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-
-import java.util.concurrent.BlockingQueue;
-import java.util.stream.Collectors;
-import java.util.concurrent.LinkedBlockingQueue;
 
 /** Every feature of the Java client, against three real node processes. */
 @Timeout(180)
@@ -184,7 +184,9 @@ class JavaClientClusterTest {
         .returns(1L, TandemException::getActualValue);
 
     assertThat(commit(Transaction.builder().setCursor("checked", "c", 2)).getOffsets()).isEmpty();
-    assertThat(awaitError(client.commit(Transaction.builder().expectCursor("checked", "c", 1).build())))
+    assertThat(
+            awaitError(
+                client.commit(Transaction.builder().expectCursor("checked", "c", 1).build())))
         .returns("cursor:c", TandemException::getCondition)
         .returns(2L, TandemException::getActualValue);
     assertThat(readTexts("checked", Position.cursor("c"))).containsExactly("third");
