@@ -114,11 +114,13 @@ final class Election {
   }
 
   void onLivenessChanged(int memberId) {
-    if (!environment.isAlive(memberId)) {
-      suspectLeader(memberId);
-    } else if (role == Role.PRE_CANDIDATE && state.log.getConfiguration().isVoter(memberId)) {
+    if (role == Role.PRE_CANDIDATE && state.log.getConfiguration().isVoter(memberId)) {
+      // The other voters notice the same change, so their answers may differ now.
       attemptCount = 0;
-      startTimeout(Timing.PRE_VOTE_TIMEOUT_NANOS);
+      deadlineNanos =
+          Math.min(deadlineNanos, environment.getNanos() + Timing.PRE_VOTE_TIMEOUT_NANOS);
+    } else if (!environment.isAlive(memberId)) {
+      suspectLeader(memberId);
     }
   }
 
@@ -157,6 +159,10 @@ final class Election {
       yieldTo(senderId, request);
     } else if (role == Role.FOLLOWER && leaderId != Raft.NO_MEMBER) {
       environment.send(leaderId, new LeaderQuery(state.getTerm()));
+    } else if (role == Role.PRE_CANDIDATE
+        && request.lastEntry().compareTo(state.log.getLastEntry()) < 0) {
+      // The sender has no leader either and cannot win, so it would grant a pre-vote now.
+      environment.send(senderId, createVoteRequest(state.getTerm() + 1, true));
     }
   }
 
@@ -257,9 +263,11 @@ final class Election {
   }
 
   private void requestVotes(long term, boolean isPreVote) {
-    state.sendToOthers(
-        state.log.getConfiguration().voters(),
-        new VoteRequest(term, isPreVote, state.log.getLastEntry()));
+    state.sendToOthers(state.log.getConfiguration().voters(), createVoteRequest(term, isPreVote));
+  }
+
+  private VoteRequest createVoteRequest(long term, boolean isPreVote) {
+    return new VoteRequest(term, isPreVote, state.log.getLastEntry());
   }
 
   private void countVote(int voterId) {

@@ -18,6 +18,7 @@ final class BulkScheduler {
   private final double bytesPerNano;
   private final double burstBytes;
   private final ArrayDeque<Runnable> queue = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> urgentQueue = new ArrayDeque<>();
   private double availableBytes;
   private long refillNanos;
   private int runningCount;
@@ -30,19 +31,24 @@ final class BulkScheduler {
     this.refillNanos = loop.getNanos();
   }
 
-  /** Runs {@code work} on a worker, then {@code completion} on the loop with the bytes it read. */
-  void submit(Supplier<ByteBuf> work, Consumer<ByteBuf> completion) {
-    queue.add(
-        () ->
-            loop.runBlocking(
-                NodeLoop.WorkClass.READ,
-                work,
-                bytes -> {
-                  runningCount--;
-                  availableBytes -= bytes.readableBytes();
-                  completion.accept(bytes);
-                  startJobs();
-                }));
+  /**
+   * Runs {@code work} on a worker, then {@code completion} on the loop with the bytes it read.
+   *
+   * @param isUrgent whether commits wait for the job, which then goes first and at any rate
+   */
+  void submit(boolean isUrgent, Supplier<ByteBuf> work, Consumer<ByteBuf> completion) {
+    (isUrgent ? urgentQueue : queue)
+        .add(
+            () ->
+                loop.runBlocking(
+                    NodeLoop.WorkClass.READ,
+                    work,
+                    bytes -> {
+                      runningCount--;
+                      availableBytes -= isUrgent ? 0 : bytes.readableBytes();
+                      completion.accept(bytes);
+                      startJobs();
+                    }));
     startJobs();
   }
 
@@ -55,9 +61,10 @@ final class BulkScheduler {
     long nowNanos = loop.getNanos();
     availableBytes = Math.min(burstBytes, availableBytes + (nowNanos - refillNanos) * bytesPerNano);
     refillNanos = nowNanos;
-    while (!queue.isEmpty() && runningCount < MAX_RUNNING_COUNT && availableBytes >= 0) {
+    while (runningCount < MAX_RUNNING_COUNT
+        && (!urgentQueue.isEmpty() || (!queue.isEmpty() && availableBytes >= 0))) {
       runningCount++;
-      queue.removeFirst().run();
+      (urgentQueue.isEmpty() ? queue : urgentQueue).removeFirst().run();
     }
     if (!queue.isEmpty() && availableBytes < 0 && !isTimerScheduled) {
       isTimerScheduled = true;

@@ -95,11 +95,16 @@ final class CheckpointRounds {
     control
         .logSync
         .createQueue()
-        .runWhenSynced(replayPosition, () -> visitHost(hosts, 0, replayPosition, finish));
+        .runWhenSynced(
+            replayPosition, () -> visitHost(hosts, 0, replayPosition, replayPosition, finish));
   }
 
   private static void visitHost(
-      List<HostServices> hosts, int loopIndex, long neededPosition, LongConsumer finish) {
+      List<HostServices> hosts,
+      int loopIndex,
+      long replayPosition,
+      long neededPosition,
+      LongConsumer finish) {
     if (loopIndex == hosts.size()) {
       hosts.getFirst().loop.execute(() -> finish.accept(neededPosition));
       return;
@@ -108,7 +113,13 @@ final class CheckpointRounds {
     host.loop.execute(
         () ->
             host.checkpointer.checkpointAllGroups(
+                replayPosition,
                 position ->
-                    visitHost(hosts, loopIndex + 1, Math.min(neededPosition, position), finish)));
+                    visitHost(
+                        hosts,
+                        loopIndex + 1,
+                        replayPosition,
+                        Math.min(neededPosition, position),
+                        finish)));
   }
 }

@@ -76,8 +76,11 @@ final class Checkpointer {
   }
 
   /** Checkpoints every group, and passes on the lowest position that their checkpoints need. */
-  void checkpointAllGroups(LongConsumer onWritten) {
+  void checkpointAllGroups(long replayPosition, LongConsumer onWritten) {
     roundDeadlineNanos = UNCHANGED;
+    if (groups.stream().anyMatch(group -> group.state.endPosition > replayPosition)) {
+      noteChange();
+    }
     checkpointRemaining(new ArrayDeque<>(groups), Long.MAX_VALUE, onWritten);
   }
 

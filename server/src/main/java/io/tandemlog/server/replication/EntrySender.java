@@ -43,6 +43,10 @@ final class EntrySender {
     return follower.getMode() == Mode.REPLICATE && lane == Lane.BULK;
   }
 
+  boolean isReceivingRecentEntries() {
+    return follower.getMode() == Mode.REPLICATE && lane == Lane.COMMIT;
+  }
+
   void sendEntries() {
     if (epoch != follower.getEpoch()) {
       epoch = follower.getEpoch();
@@ -117,7 +121,8 @@ final class EntrySender {
     long index = follower.getNextIndex();
     return index >= locations.getFirstIndex()
         && host.log.getSyncedPosition() - locations.getPosition(index) - locations.getLength(index)
-            < RECENT_WINDOW_COUNT * host.settings.followerWindowBytes();
+            < RECENT_WINDOW_COUNT * host.settings.followerWindowBytes()
+        && host.log.readCached(locations.getPosition(index), 1, host.headerBuffer.clear());
   }
 
   private boolean acquireLane(Lane requiredLane) {
@@ -153,6 +158,7 @@ final class EntrySender {
             ? state.entries.locations.copyBatch(index, maxBytes)
             : null;
     host.bulkScheduler.submit(
+        member.isNeededForQuorum(follower),
         () -> {
           EntryLocations known =
               recent != null

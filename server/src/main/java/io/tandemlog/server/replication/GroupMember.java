@@ -94,6 +94,19 @@ final class GroupMember implements RaftEnvironment {
     scheduleUpdate();
   }
 
+  /** Returns whether the follower is a voter, and the voters that keep up are no majority. */
+  boolean isNeededForQuorum(Progress follower) {
+    Configuration configuration = state.raftLog.getConfiguration();
+    return configuration.isVoter(follower.getMemberId())
+        && !configuration.hasQuorum(
+            voterId ->
+                senders.stream()
+                    .noneMatch(
+                        sender ->
+                            sender.follower.getMemberId() == voterId
+                                && !sender.isReceivingRecentEntries()));
+  }
+
   /** Acts on all of this iteration's inputs at once, after them. */
   void scheduleUpdate() {
     if (!isUpdateScheduled) {

@@ -73,7 +73,8 @@ final class SnapshotSender {
         && !source.isFinished()
         && unacknowledged.size() < WINDOW_CHUNK_COUNT) {
       isBusy = true;
-      host.bulkScheduler.submit(source::readChunk, data -> onChunkRead(source, data));
+      host.bulkScheduler.submit(
+          member.isNeededForQuorum(follower), source::readChunk, data -> onChunkRead(source, data));
     }
   }
 

@@ -1,0 +1,83 @@
+package io.tandemlog.simulator.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tandemlog.server.core.LoopContext;
+import io.tandemlog.server.core.StoreKeys;
+import io.tandemlog.server.replication.Replica;
+import io.tandemlog.server.replication.StateMachine;
+import io.tandemlog.storage.CorruptionException;
+import io.tandemlog.storage.KeyValueReader;
+import io.tandemlog.storage.KeyValueStore;
+import io.tandemlog.storage.SharedLog;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
+import java.util.Iterator;
+import java.util.function.Function;
+
+/** Loads, exports and imports a {@link ListMachine}, whose store has one key per value. */
+record ListMachineFactory(TestCluster cluster, TestNode node, LoopContext context)
+    implements StateMachine.Factory {
+  private static final int TABLE = StoreKeys.FIRST_STATE_MACHINE_TABLE;
+
+  /** Few, so that a short list takes more chunks than one window holds. */
+  private static final int VALUES_PER_CHUNK = 16;
+
+  static void putValue(KeyValueStore.Batch batch, int groupId, int offset, long value) {
+    batch.put(
+        StoreKeys.allocateKey(groupId, TABLE, Integer.BYTES).putInt(offset).array(),
+        ByteBuffer.allocate(Long.BYTES).putLong(value).array());
+  }
+
+  static LongArrayList readValues(KeyValueReader store, int groupId) {
+    LongArrayList values = new LongArrayList();
+    store.scan(
+        StoreKeys.getTableStart(groupId, TABLE),
+        StoreKeys.getTableStart(groupId, TABLE + 1),
+        (_, value) -> values.add(ByteBuffer.wrap(value).getLong()));
+    return values;
+  }
+
+  @Override
+  public Function<Replica, StateMachine> load(int groupId, KeyValueReader store) {
+    LongArrayList values = readValues(store, groupId);
+    return replica -> {
+      ListMachine machine = new ListMachine(cluster, context, replica, values);
+      node.machines.put(groupId, machine);
+      return machine;
+    };
+  }
+
+  @Override
+  public StateMachine.SnapshotExporter openExporter(
+      int groupId, KeyValueReader store, SharedLog log) {
+    if (cluster.damagedExporters.contains(node)) {
+      throw new CorruptionException("injected damage in group " + groupId);
+    }
+    long startPosition = log.getStartPosition();
+    Iterator<Long> values = readValues(store, groupId).iterator();
+    return (_, output) -> {
+      assertThat(log.getStartPosition()).as("start of a pinned log").isEqualTo(startPosition);
+      for (int i = 0; i < VALUES_PER_CHUNK && values.hasNext(); i++) {
+        output.writeLong(values.next());
+      }
+      return values.hasNext();
+    };
+  }
+
+  @Override
+  public StateMachine.SnapshotImporter openImporter(int groupId) {
+    assertThat(readValues(context.store(), groupId).size()).as("values before an import").isZero();
+    int[] nextOffset = {0};
+    return (chunk, chunkPosition, batch) -> {
+      ByteBuf logged = Unpooled.buffer();
+      assertThat(context.log().read(chunkPosition, chunk.readableBytes(), logged)).isTrue();
+      assertThat(logged.equals(chunk)).as("chunk is in the log").isTrue();
+      while (chunk.isReadable()) {
+        putValue(batch, groupId, nextOffset[0]++, chunk.readLong());
+      }
+    };
+  }
+}

@@ -1,0 +1,261 @@
+package io.tandemlog.simulator.replication;
+
+import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tandemlog.server.core.ClusterView;
+import io.tandemlog.server.core.Counters;
+import io.tandemlog.server.core.LoopContext;
+import io.tandemlog.server.core.Messenger;
+import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.server.core.Targets;
+import io.tandemlog.server.replication.ReplicaStatus;
+import io.tandemlog.server.replication.ReplicationHost;
+import io.tandemlog.server.replication.ReplicationListener;
+import io.tandemlog.server.replication.ReplicationNode;
+import io.tandemlog.simulator.runtime.SimulatedHost;
+import io.tandemlog.simulator.runtime.SimulatedProcess;
+import io.tandemlog.storage.CorruptionException;
+import io.tandemlog.storage.SharedLog;
+import io.tandemlog.storage.StorageSettings;
+import io.tandemlog.storage.memory.MemoryStorage;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** A node that runs only replication, on simulated loops and a simulated disk. */
+final class TestNode {
+  final int id;
+  final MemoryStorage storage;
+  final Counters counters = new Counters();
+  final Map<Integer, ListMachine> machines = new TreeMap<>();
+  SimulatedProcess process;
+  ReplicationNode replication;
+  boolean isDiskHung;
+
+  /** The records below this position fail their checksum. */
+  long damagedPosition;
+
+  int replayedRecordCount;
+  private final TestCluster cluster;
+  private final SimulatedHost host;
+  private final List<Loop> loops = new ArrayList<>();
+
+  TestNode(TestCluster cluster, int id, SimulatedHost host) {
+    this.cluster = cluster;
+    this.id = id;
+    this.host = host;
+    StorageSettings settings = StorageSettings.forSimulation();
+    storage =
+        new MemoryStorage(
+            settings.withSizes(64 << 10, settings.segmentBytes()), cluster.random.nextLong());
+    storage.setSyncRequestListener(
+        () -> process.schedule(cluster.scheduler.drawDelay(MILLISECOND), this::writeBatch));
+  }
+
+  boolean isRunning() {
+    return process != null && process.isAlive();
+  }
+
+  boolean isResponsive() {
+    return isRunning() && !process.isPaused() && !isDiskHung;
+  }
+
+  /** Starts a process, whose loop count may differ from the last one's. */
+  void start() {
+    int loopCount = 1 + cluster.random.nextInt(3);
+    process = host.startProcess(loopCount);
+    isDiskHung = false;
+    machines.clear();
+    loops.clear();
+    SharedLog log = interceptLog(storage.getLog());
+    replication = ReplicationNode.recover(log, storage.getStore(), loopCount, cluster.settings);
+    for (NodeLoop eventLoop : process.getLoops()) {
+      loops.add(new Loop(eventLoop, log));
+    }
+    cluster.nodes.forEach(other -> cluster.network.resetSession(this, other));
+  }
+
+  /** Kills the process, so that its peers notice at once. */
+  void kill() {
+    process.crash();
+    storage.crashProcess();
+    for (TestNode other : cluster.nodes) {
+      if (!cluster.network.isCut(this, other)) {
+        cluster.scheduler.schedule(
+            cluster.scheduler.drawDelay(MILLISECOND),
+            () -> {
+              other.setPeerAlive(id, false);
+              cluster.network.resetSession(this, other);
+            });
+      }
+    }
+  }
+
+  void powerOff() {
+    process.powerOff();
+    storage.crash();
+  }
+
+  void releaseLog() {
+    storage.getLog().releaseBefore(replication.getLowestNeededPosition());
+  }
+
+  Loop getLoop(int groupId) {
+    return loops.get(Targets.getLoopIndex(groupId, loops.size()));
+  }
+
+  ReplicaStatus getStatus(int groupId) {
+    return isRunning() ? getLoop(groupId).host.getStatus(groupId) : null;
+  }
+
+  void runOnHost(int groupId, Consumer<ReplicationHost> action) {
+    if (isRunning()) {
+      Loop loop = getLoop(groupId);
+      loop.eventLoop.execute(() -> action.accept(loop.host));
+    }
+  }
+
+  void notifyMessengers(Consumer<Messenger.Listener> event) {
+    for (Loop loop : loops) {
+      loop.eventLoop.execute(() -> loop.endpoint.listeners.forEach(event));
+    }
+  }
+
+  void setPeerAlive(int nodeId, boolean isAlive) {
+    for (Loop loop : loops) {
+      if (loop.reportedAlive.get(nodeId) != isAlive) {
+        loop.reportedAlive.set(nodeId, isAlive);
+        loop.eventLoop.execute(
+            () -> {
+              loop.alive.set(nodeId, isAlive);
+              loop.listeners.forEach(listener -> listener.onPeerLivenessChanged(nodeId));
+            });
+      }
+    }
+  }
+
+  private void writeBatch() {
+    if (isDiskHung) {
+      process.schedule(10 * MILLISECOND, this::writeBatch);
+    } else if (storage.writeBatch()) {
+      process.schedule(cluster.scheduler.drawDelay(cluster.syncDelayNanos), storage::syncBatches);
+    }
+  }
+
+  private SharedLog interceptLog(SharedLog log) {
+    replayedRecordCount = 0;
+    return (SharedLog)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {SharedLog.class},
+            (_, method, arguments) -> {
+              if (method.getName().equals("readRecord") && (long) arguments[0] < damagedPosition) {
+                throw new CorruptionException("injected damage at position " + arguments[0]);
+              }
+              if (method.getName().equals("recover")) {
+                SharedLog.RecordVisitor visitor = (SharedLog.RecordVisitor) arguments[1];
+                arguments[1] =
+                    (SharedLog.RecordVisitor)
+                        (position, record) -> {
+                          replayedRecordCount++;
+                          visitor.visitRecord(position, record);
+                        };
+              }
+              try {
+                return method.invoke(log, arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            });
+  }
+
+  /** One loop, with a view of the cluster that supplies only liveness. */
+  final class Loop implements ClusterView {
+    final NodeLoop eventLoop;
+    final TestNetwork.Endpoint endpoint = cluster.network.new Endpoint(TestNode.this);
+    final ReplicationHost host;
+    private final BitSet alive = new BitSet();
+    private final BitSet reportedAlive = new BitSet();
+    private final List<Listener> listeners = new ArrayList<>();
+
+    Loop(NodeLoop eventLoop, SharedLog log) {
+      this.eventLoop = eventLoop;
+      alive.set(id);
+      reportedAlive.set(id);
+      LoopContext context =
+          new LoopContext(eventLoop, endpoint, this, log, storage.getStore(), counters);
+      ListMachineFactory factory = new ListMachineFactory(cluster, TestNode.this, context);
+      host =
+          replication.startHost(
+              context,
+              _ -> factory,
+              new ReplicationListener() {
+                @Override
+                public void onLeaderStart(int groupId, long term) {
+                  assertThat(cluster.getHistory(groupId).leadersByTerm.put(term, id))
+                      .as("earlier leader of term %d", term)
+                      .isNull();
+                }
+              });
+    }
+
+    @Override
+    public int getLocalNodeId() {
+      return id;
+    }
+
+    @Override
+    public boolean isPeerAlive(int nodeId) {
+      return alive.get(nodeId);
+    }
+
+    @Override
+    public void addListener(Listener listener) {
+      listeners.add(listener);
+    }
+
+    @Override
+    public boolean isPeerDiskNearlyFull(int nodeId) {
+      return false;
+    }
+
+    @Override
+    public long getClusterId() {
+      return 1;
+    }
+
+    @Override
+    public int getPartitionCount() {
+      return cluster.groupCount;
+    }
+
+    @Override
+    public long getClusterMicros() {
+      return eventLoop.getWallMicros();
+    }
+
+    @Override
+    public int getLeader(int partitionId) {
+      return NO_NODE;
+    }
+
+    @Override
+    public boolean isAcceptingWrites() {
+      return true;
+    }
+
+    @Override
+    public List<String> getGatewayAddresses() {
+      return List.of();
+    }
+
+    @Override
+    public void reportMisrouted(int nodeId, int partitionId) {}
+  }
+}
