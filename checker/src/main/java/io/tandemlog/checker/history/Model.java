@@ -45,6 +45,15 @@ final class Model {
     return requireNonNull(streams.get(name), () -> "finalStates lacks stream " + name);
   }
 
+  /** A retry may report what became of the client's earlier call, so it counts from that call. */
+  long findFirstStartTime(Submission submission) {
+    return requireNonNull(submissionsByContent.get(submission.content.id())).stream()
+        .filter(other -> other.clientId == submission.clientId)
+        .findFirst()
+        .orElseThrow()
+        .startTime;
+  }
+
   @SuppressWarnings("AnnotateFormatMethod")
   void report(Kind kind, String format, Object... arguments) {
     violations.add(new Violation(kind, format.formatted(arguments)));

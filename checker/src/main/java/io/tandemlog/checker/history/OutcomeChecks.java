@@ -144,7 +144,7 @@ final class OutcomeChecks {
   /** A repeat must return the original's result, and not fail on the state that it left. */
   private void checkNoOriginal(Submission submission) {
     Commit original = model.commits.get(submission.content.id());
-    if (original != null && original.knownTime < submission.startTime) {
+    if (original != null && original.knownTime < model.findFirstStartTime(submission)) {
       model.report(Kind.WRONG_KEY_RESULT, "%s is a repeat of %s", submission, original);
     }
   }
@@ -154,8 +154,9 @@ final class OutcomeChecks {
     StreamModel stream = model.getStream(failure.stream());
     Long actualValue = failure.actualValue();
     String cursorName = failure.cursorName();
+    long startTime = model.findFirstStartTime(submission);
     if (cursorName == null) {
-      return actualValue >= stream.getAcknowledgedOffset(submission.startTime)
+      return actualValue >= stream.getAcknowledgedOffset(startTime)
           && actualValue <= stream.getMaxNextOffset(submission.endTime)
           && submission.content.appends().stream()
               .filter(append -> append.stream().equals(stream.name))
@@ -163,9 +164,7 @@ final class OutcomeChecks {
     }
     return stream
             .getCursorValues(
-                cursorName,
-                commit -> commit.acknowledgedTime < submission.startTime,
-                submission.endTime)
+                cursorName, commit -> commit.acknowledgedTime < startTime, submission.endTime)
             .contains(actualValue)
         && submission.content.cursors().stream()
             .filter(

@@ -37,6 +37,9 @@ public record ClusterSettings(
   /** Log entries grow with the heap, and this size keeps them within the simulated log buffer. */
   private static final long HEAP_BYTES = 32 << 20;
 
+  /** Holds what refused transactions log, a block per sync, between two runs of the cleaner. */
+  private static final long RESERVE_BYTES = 8 << 20;
+
   /** Returns production settings, apart from a small log buffer and small segments. */
   public static ClusterSettings createDefault(int nodeCount, int partitionCount) {
     return new ClusterSettings(
@@ -70,7 +73,9 @@ public record ClusterSettings(
         100 * MICROSECOND << random.nextInt(8),
         10 * MICROSECOND << random.nextInt(7),
         NetworkSettings.createRandom(random),
-        StorageSettings.forSimulation().withSizes(256 << 10, 16 << 10 << random.nextInt(4)),
+        StorageSettings.forSimulation()
+            .withSizes(256 << 10, 16 << 10 << random.nextInt(4))
+            .withDiskLimits(RESERVE_BYTES, StorageSettings.UNLIMITED),
         createRandomSessionSettings(random),
         random.nextInt(4) == 0
             ? ReplicationSettings.createDefault(HEAP_BYTES)

@@ -30,6 +30,7 @@ public final class SimulatedNode {
   private final Map<String, Long> earlierCounts = new TreeMap<>();
   private @Nullable SimulatedProcess process;
   private @Nullable Node node;
+  private int diskGeneration;
   private boolean isRetired;
   private boolean isQuarantineAllowed;
   private boolean isSyncFailureExpected;
@@ -102,6 +103,18 @@ public final class SimulatedNode {
   /** Declares that the disk was damaged. Otherwise a node that discards its data fails the run. */
   public void allowQuarantine() {
     isQuarantineAllowed = true;
+  }
+
+  /** Kills the process and empties the disk. */
+  public void wipe() {
+    kill();
+    disk.getStorage().wipe();
+    diskGeneration++;
+  }
+
+  /** Returns how often the disk was wiped or quarantined. */
+  public int getDiskGeneration() {
+    return diskGeneration;
   }
 
   public boolean isRunning() {
@@ -190,8 +203,7 @@ public final class SimulatedNode {
       kill();
     } else if (isQuarantineAllowed && Node.requiresQuarantine(failure)) {
       earlierCounts.merge("node.quarantined", 1L, Long::sum);
-      kill();
-      disk.getStorage().quarantine();
+      wipe();
     } else {
       return false;
     }

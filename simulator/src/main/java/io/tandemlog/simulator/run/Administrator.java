@@ -18,13 +18,15 @@ final class Administrator {
     this.cluster = cluster;
   }
 
-  /** Passes the result to {@code callback}. An error fails the run. */
+  /** Passes the result to {@code callback}, or an object with the field {@code error}. */
   void execute(String command, String arguments, Consumer<JsonNode> callback) {
     CompletableFuture<String> future = send(command, arguments);
     var _ =
         future.whenComplete(
             (_, _) ->
-                cluster.getScheduler().schedule(0, () -> callback.accept(parseResult(future))));
+                cluster
+                    .getScheduler()
+                    .schedule(0, () -> callback.accept(parseResultOrError(future))));
   }
 
   /** Runs the simulation until {@code status} answers, and returns its problems or null. */
@@ -41,6 +43,12 @@ final class Administrator {
     }
     cluster.getScheduler().trace(() -> "ADMIN " + command + " " + arguments);
     return client.admin(command, arguments);
+  }
+
+  private JsonNode parseResultOrError(CompletableFuture<String> future) {
+    return future.isCompletedExceptionally()
+        ? JsonMapper.shared().createObjectNode().put("error", future.exceptionNow().toString())
+        : parseResult(future);
   }
 
   private JsonNode parseResult(CompletableFuture<String> future) {

@@ -44,8 +44,7 @@ final class DiskLossFaults {
   }
 
   void wipe(SimulatedNode node) {
-    node.kill();
-    node.getDisk().getStorage().wipe();
+    node.wipe();
     isRebuildPending = true;
     transientFaults.scheduleRepair("wipe of " + node, node::start);
   }

@@ -50,21 +50,22 @@ final class MembershipChanges {
       repeatUntilDone(
           "drain",
           target + ",\"leaders_only\":" + random.nextBoolean() + "}",
-          () ->
-              administrator.execute(
-                  "drain", target + ",\"cancel\":true}", _ -> pendingChange = null));
+          () -> repeatUntilDone("drain", target + ",\"cancel\":true}", () -> pendingChange = null));
     }
   }
 
   void removeNode() {
     SimulatedNode node = pickLeavingNode();
     if (node != null) {
-      node.allowQuarantine();
+      int diskGeneration = node.getDiskGeneration();
       repeatUntilDone(
           "remove",
           "{\"node\":" + node.getNode().getNodeId() + "}",
           () -> {
-            cluster.retireNode(node);
+            // With a new disk, the host has become another member.
+            if (node.getDiskGeneration() == diskGeneration) {
+              cluster.retireNode(node);
+            }
             pendingChange = null;
           });
     }
@@ -81,6 +82,7 @@ final class MembershipChanges {
     return node.isServing() ? node : null;
   }
 
+  /** Repeats after an error too: a gateway may not yet know a node that has just joined. */
   private void repeatUntilDone(String command, String arguments, Runnable onDone) {
     pendingChange = command + " " + arguments;
     administrator.execute(
