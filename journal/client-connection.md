@@ -13,6 +13,12 @@ second per address before it is back at its own. `pinGateway` turns the learned 
 case, and for commands that are meant for one node. It is off by default because failover is then
 limited to the given servers.
 
+## A gateway that is cut off
+
+The first version moved only on `GOAWAY`. A node sends that when it becomes cut off, so a client that
+connected to it afterwards was refused forever while the rest of the cluster worked. The client now also
+moves on a refusal that names no partition.
+
 ## Silence
 
 A gateway that is paused keeps its socket open, so only silence reveals it. Comparing clock readings

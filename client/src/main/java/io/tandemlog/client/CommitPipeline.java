@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class CommitPipeline {
   private static final int COMMITS_PER_TURN = 32;
 
+  /** The actual value of a refusal that concerns no particular partition. */
+  private static final long WHOLE_GATEWAY = -1;
+
   /** A scan for deadlines visits every transaction, so scans are spaced by this much for each. */
   private static final long SCAN_SPACING_NANOS_PER_COMMIT = 1000;
 
@@ -106,6 +109,7 @@ final class CommitPipeline {
           "COMMIT_RESULT for sequence " + sequence + ", which has no unanswered transmission");
     }
     SenderChain chain = requireNonNull(commit.chain);
+    ErrorDetail refusal = null;
     switch (status) {
       case CommitStatus.COMMITTED, CommitStatus.DUPLICATE, CommitStatus.KEY_MISMATCH ->
           onOffsets(commit, status, body.readLong(), Wire.readVarints(body));
@@ -113,7 +117,10 @@ final class CommitPipeline {
         context.statistics.increment(Counter.ABORTS);
         onAborted(chain, commit, ErrorDetail.read(body));
       }
-      case CommitStatus.REFUSED -> onRefused(chain, commit, ErrorDetail.read(body));
+      case CommitStatus.REFUSED -> {
+        refusal = ErrorDetail.read(body);
+        onRefused(chain, commit, refusal);
+      }
       case CommitStatus.RESEND -> resend(chain, commit, null);
       case CommitStatus.EXPIRED ->
           finishWithAnswer(
@@ -125,6 +132,12 @@ final class CommitPipeline {
     }
     chargedBytes -= commit.chargedBytes;
     queueToSend(chain);
+    // A node sends GOAWAY when it is cut off, which a client that connects later has missed.
+    if (refusal != null
+        && refusal.code() == ErrorCode.UNAVAILABLE
+        && refusal.actualValue() == WHOLE_GATEWAY) {
+      gateway.leaveRefusingGateway(refusal.message());
+    }
   }
 
   void deferSend() {

@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** Chooses the next node to connect to. Runs on the loop. */
 final class GatewayAddresses {
@@ -49,6 +50,11 @@ final class GatewayAddresses {
 
   boolean hasCandidates() {
     return !getCandidates().isEmpty();
+  }
+
+  boolean hasAlternativeTo(String address) {
+    return Stream.concat(seeds.stream(), learned.stream())
+        .anyMatch(other -> !other.equals(address));
   }
 
   /** Returns whether the cluster has more nodes than the application named. */

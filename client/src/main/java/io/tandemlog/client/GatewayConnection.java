@@ -160,6 +160,13 @@ final class GatewayConnection {
     }
   }
 
+  /** Moves to another node, if one is known, because this one refuses every write. */
+  void leaveRefusingGateway(String reason) {
+    if (attempt != null && addresses.hasAlternativeTo(attempt.address)) {
+      attempt.fail(ErrorCode.UNAVAILABLE, reason);
+    }
+  }
+
   /** Closes for good. Output of this loop iteration is dropped unless {@code isGraceful}. */
   void close(boolean isGraceful) {
     isClosed = true;

@@ -62,6 +62,15 @@ class ClientConnectionTest extends ScriptedClientFixture {
   }
 
   @Test
+  void leavesAGatewayThatWasCutOffBeforeItConnected() {
+    TandemClient client = connectToThreeNodes();
+    var unused = client.commit(createAppend("s", "a").build());
+    expectCommits("a:1<0").getFirst().answerRefused(-1);
+    assertMovesWithin(client, 30 * MILLISECOND);
+    expectCommits("a:2<0");
+  }
+
+  @Test
   void leavesASilentGatewayAfterAboutASecond() {
     TandemClient client = connectToThreeNodes();
     nodes.get(client.getGatewayAddress()).pause();
