@@ -27,7 +27,9 @@ public final class RandomFaults {
           Fault.Action.ROLLBACK,
           Fault.Action.CORRUPT);
 
-  private RandomFaults() {}
+  private static final List<Fault.Target> TARGETS = List.of(Fault.Target.values());
+
+private RandomFaults() {}
 
   /** Returns {@code workload} with further faults, which do not overlap each other. */
   public static Workload addRandomFaults(Workload workload, long seed, int nodeCount) {
@@ -42,7 +44,7 @@ public final class RandomFaults {
               startMicros,
               random.nextLong(MIN_DURATION_MICROS, MAX_DURATION_MICROS),
               action,
-              Fault.Target.values()[random.nextInt(Fault.Target.values().length)],
+              TARGETS.get(random.nextInt(TARGETS.size())),
               isMultiNode ? 1 + random.nextInt(nodeCount) : 1,
               action.destroysData());
       faults.add(fault);

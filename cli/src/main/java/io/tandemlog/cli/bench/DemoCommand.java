@@ -30,8 +30,15 @@ public final class DemoCommand implements Callable<Integer> {
   private static final int MAX_RATE = 5000;
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration REREAD_DURATION = Duration.ofSeconds(10);
-  private static final String WORKLOAD_TEMPLATE =
-      """
+
+  private final Console console;
+
+  DemoCommand(Console console) {
+    this.console = console;
+  }
+
+  private static Workload createWorkload(int rate) {
+String json = """
       {"name": "demo", "seed": 1, "agents": 2000, "clients": 4,
        "sender": {"distribution": "zipf", "exponent": 0.5},
        "receiver": {"distribution": "zipf", "exponent": 0.9},
@@ -40,19 +47,15 @@ public final class DemoCommand implements Callable<Integer> {
        "phases": [{"duration_s": 3, "rate_per_s": %d, "warmup": true},
                   {"duration_s": 15, "rate_per_s": %d}],
        "faults": [{"at_s": 7, "action": "kill", "target": "busiest", "for_s": 4}]}
-      """;
-
-  private final Console console;
-
-  DemoCommand(Console console) {
-    this.console = console;
-  }
+      """.formatted(rate / 2, rate);
+return WorkloadParser.parseWorkload(json.getBytes(UTF_8));
+}
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     int rate = Math.min(MAX_RATE, RATE_PER_CORE * Runtime.getRuntime().availableProcessors());
     Workload workload =
-        WorkloadParser.parseWorkload(WORKLOAD_TEMPLATE.formatted(rate / 2, rate).getBytes(UTF_8));
+        createWorkload(rate);
     console.printNotice(
         "%d agents will make %d exchanges a second on %d nodes, and one node will be killed"
             .formatted(workload.agents().count(), rate, NODE_COUNT));

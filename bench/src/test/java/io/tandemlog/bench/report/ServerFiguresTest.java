@@ -1,0 +1,48 @@
+package io.tandemlog.bench.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import io.tandemlog.bench.resources.ResourceLog;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.node.ObjectNode;
+
+class ServerFiguresTest {
+  private static final long START_MILLIS = 1_000_000;
+
+  @Test
+  void sumsMachinesOverScoredTimeOnly() {
+    ObjectNode json = evaluateLogs(createLog(0, List.of()), createLog(-400, List.of()));
+    assertThat(json.get("server_cpu_s").asDouble()).isEqualTo(20);
+    assertThat(json.get("exchanges_per_cpu_s").asLong()).isEqualTo(5);
+    assertThat(json.get("disk_bytes_per_exchange").asLong()).isEqualTo(100);
+    assertThat(json.get("network_bytes_per_exchange").asLong()).isEqualTo(300);
+  }
+
+  @Test
+  void countsOnlySessionsThatOverlap() {
+    ResourceLog dialer = createLog(0, List.of(new ResourceLog.Session("a-b", 0, 5000)));
+    ResourceLog later = createLog(0, List.of(new ResourceLog.Session("a-b", 5000, 9000)));
+    ResourceLog overlapping = createLog(0, List.of(new ResourceLog.Session("a-b", 3000, 9000)));
+    String field = "connections_per_node_pair_max";
+    assertThat(evaluateLogs(dialer, later).get(field).asInt()).isEqualTo(1);
+    assertThat(evaluateLogs(dialer, overlapping).get(field).asInt()).isEqualTo(2);
+  }
+
+  private static ObjectNode evaluateLogs(ResourceLog... logs) {
+    ObjectNode json = Json.MAPPER.createObjectNode();
+    new ServerFigures(List.of(logs), START_MILLIS)
+        .putTotals(json, List.of(new Window(2_000_000, 7_000_000, false)), 100);
+    return json;
+  }
+
+  /** Returns the log of a machine that uses 2 cores, 1,000 B/s of disk and 3,000 B/s of network. */
+  private static ResourceLog createLog(long shiftMillis, List<ResourceLog.Session> sessions) {
+    List<ResourceLog.Sample> samples = new ArrayList<>();
+    for (long second = 0; second < 10; second++) {
+      long epochMillis = START_MILLIS + shiftMillis + second * 1000;
+      samples.add(new ResourceLog.Sample(epochMillis, 2 * (double) second, 1000 * second, 3000 * second, 1, 1, 1));
+    }
+    return new ResourceLog(true, samples, sessions);
+  }
+}

@@ -1,0 +1,54 @@
+package io.tandemlog.bench.resources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class MonitorTest {
+  private static final int SENT_BYTES = 10_000;
+
+  @Test
+  void readsSocketsOfThisProcess() throws IOException {
+    try (ServerSocket listener = new ServerSocket(0, 2, InetAddress.getLoopbackAddress());
+        Socket first = new Socket(listener.getInetAddress(), listener.getLocalPort());
+        Socket accepted = listener.accept();
+        Socket _ = new Socket(listener.getInetAddress(), listener.getLocalPort())) {
+      ServerMonitor servers = new ServerMonitor(new ServerFinder(List.of(listener.getLocalPort())));
+      GeneratorMonitor generator = new GeneratorMonitor(() -> 1, _ -> false);
+      servers.takeSample();
+      generator.takeSample();
+      first.getOutputStream().write(new byte[SENT_BYTES]);
+      accepted.getInputStream().readNBytes(SENT_BYTES);
+      // The answer carries the TCP acknowledgement, which makes the bytes count.
+      accepted.getOutputStream().write(1);
+      assertThat(first.getInputStream().read()).isEqualTo(1);
+      servers.takeSample();
+      generator.takeSample();
+
+      List<ResourceLog.Sample> samples = servers.getLog().samples();
+      assertThat(samples.get(1).networkBytes() - samples.get(0).networkBytes()).isGreaterThanOrEqualTo(SENT_BYTES);
+      assertThat(samples.get(1).cpuSeconds()).isPositive();
+      assertThat(samples.get(1).rssBytesMax()).isPositive();
+      assertThat(servers.getLog().sessions()).hasSize(2);
+      assertThat(generator.getConnectionsPerClientMax()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void keepsTotalsOfEndedProcesses() throws IOException {
+    List<ServerProcess> processes =
+        new ArrayList<>(List.of(new ServerProcess(ProcessHandle.current().pid(), 1, null)));
+    ServerMonitor monitor = new ServerMonitor(() -> processes);
+    monitor.takeSample();
+    processes.clear();
+    monitor.takeSample();
+    List<ResourceLog.Sample> samples = monitor.getLog().samples();
+    assertThat(samples.get(1).cpuSeconds()).isPositive().isEqualTo(samples.get(0).cpuSeconds());
+    assertThat(samples.get(1).rssBytesMax()).isZero();
+  }
+}

@@ -1,0 +1,126 @@
+package io.tandemlog.bench.run;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.tandemlog.bench.driver.Driver;
+import io.tandemlog.bench.load.LoadSettings;
+import io.tandemlog.bench.load.Shard;
+import io.tandemlog.bench.report.Counter;
+import io.tandemlog.bench.report.Json;
+import io.tandemlog.bench.report.Metrics;
+import io.tandemlog.bench.report.PartialReport;
+import io.tandemlog.bench.report.Report;
+import io.tandemlog.bench.workload.Workload;
+import io.tandemlog.bench.workload.WorkloadParser;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+import io.tandemlog.bench.run.MemoryDriver.Defect;
+import java.util.concurrent.Future;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ShardRunTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final String SHORT_PHASE = "'phases':[{'duration_s':0.2,'rate_per_s':2000}]";
+  private static final String ALL_FEATURES =
+      """
+      'receiver':{'distribution':'zipf','exponent':0.9,'reshuffle_every_s':0.3},
+      'result_bytes':{'distribution':'lognormal','median':100,'sigma':2,'max':5000},
+      'receivers_per_transaction':[{'count':1,'weight':9},{'count':5,'weight':1}],
+      'duplicate_submit_share':0.05, 'new_agents_per_s':50,
+      'observers':[{'count':2,'follows':50,'stalled_follows':10},
+                   {'follows':50,'selection':'hottest','start_at_s':0.5},
+                   {'follows':50,'start':'beginning','start_at_s':0.5,'reconnect_every_s':0.2}],
+      'phases':[{'duration_s':0.2,'rate_per_s':500,'warmup':true},{'duration_s':1,'rate_per_s':2000}],
+      'faults':[{'at_s':0.4,'for_s':0.2,'action':'crash_client'}]
+      """;
+
+  @Test
+  void checksEveryRecordOfEveryFeature() throws Exception {
+    Report report = runWorkload(ALL_FEATURES, new MemoryDriver(Defect.NONE, 1000), 1, TIMEOUT);
+    JsonNode json = Json.MAPPER.readTree(report.formatJson());
+    assertThat(report.getProblems()).isEmpty();
+    assertThat(report.getUnfinishedCount()).isZero();
+    assertThat(report.getCount(Counter.RESUBMISSIONS)).isPositive();
+    assertThat(json.at("/offered_per_s").asInt()).isBetween(1800, 2200);
+    assertThat(json.at("/windows/0/committed_per_s")).isEqualTo(json.at("/offered_per_s"));
+    assertThat(json.at("/observer_delivery_ms/count").asInt()).isPositive();
+    assertThat(json.at("/check/is_reread_complete").asBoolean()).isTrue();
+    assertThat(json.at("/check/buckets_not_compared").asInt()).isZero();
+    assertThat(json.at("/check/observer_buckets_not_compared").asInt()).isZero();
+    assertThat(json.at("/faults/0/action").asString()).isEqualTo("crash_client");
+    assertThat(json.at("/server_cpu_s").isNull()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "HALF_VISIBLE, true, missing_record",
+    "HALF_VISIBLE, false, missing_record",
+    "DUPLICATE, true, extra_record",
+    "DAMAGED_ON_DISK, true, content",
+    "DAMAGED_ON_DISK, false, content"
+  })
+  void catchesDefect(Defect defect, boolean agentsFollow, String expectedKind) throws Exception {
+    String fields = SHORT_PHASE + ",'agents_follow_own_stream':" + agentsFollow;
+    assertThat(runWorkload(fields, new MemoryDriver(defect, 1000), 1, TIMEOUT).getProblems())
+        .anyMatch(problem -> problem.startsWith(expectedKind));
+  }
+
+  @Test
+  void catchesForgottenKey() throws Exception {
+    String fields = SHORT_PHASE + ",'duplicate_submit_share':0.1";
+    Driver driver = new MemoryDriver(Defect.FORGOTTEN_KEY, 1000);
+    assertThat(runWorkload(fields, driver, 1, TIMEOUT).getProblems())
+        .anyMatch(problem -> problem.startsWith("idempotency"));
+  }
+
+  @Test
+  void reportsUnknownOutcomeAsUnfinished() throws Exception {
+    Driver driver = new MemoryDriver(Defect.NO_ANSWER, 1000);
+    Report report = runWorkload(SHORT_PHASE, driver, 1, Duration.ofSeconds(3));
+    assertThat(report.getCount(Counter.UNKNOWN)).isEqualTo(1);
+    assertThat(report.getUnfinishedCount()).isEqualTo(1);
+    assertThat(report.getProblems()).singleElement().asString().contains("got no result");
+  }
+
+  @Test
+  void retriesRefusedExchangesInOrder() throws Exception {
+    String fields = "'phases':[{'duration_s':0.005,'rate_per_s':400000}]";
+    Report report = runWorkload(fields, new MemoryDriver(Defect.NONE, 1), 1, TIMEOUT);
+    assertThat(report.getProblems()).isEmpty();
+    assertThat(report.getUnfinishedCount()).isZero();
+    assertThat(Json.MAPPER.readTree(report.formatJson()).at("/refused").asInt()).isPositive();
+  }
+
+  @Test
+  void mergesShardsThroughTheCluster() throws Exception {
+    Report report = runWorkload(ALL_FEATURES, new MemoryDriver(Defect.NONE, 1000), 3, TIMEOUT);
+    Report single = runWorkload(ALL_FEATURES, new MemoryDriver(Defect.NONE, 1000), 1, TIMEOUT);
+    assertThat(report.getProblems()).isEmpty();
+    assertThat(report.getCount(Counter.ACKNOWLEDGED)).isEqualTo(single.getCount(Counter.OFFERED));
+    assertThat(report.getCount(Counter.RECORDS_STORED)).isEqualTo(single.getCount(Counter.RECORDS_STORED));
+  }
+
+  private static Report runWorkload(String fields, Driver driver, int shardCount, Duration drainTimeout)
+      throws Exception {
+    String json = "{'name':'w','seed':1,'agents':200,'clients':4," + fields + "}";
+    Workload workload = WorkloadParser.parseWorkload(json.replace('\'', '"').getBytes(UTF_8));
+    try (driver;
+        ExecutorService executor = Executors.newCachedThreadPool()) {
+      List<Future<List<PartialReport>>> results = new ArrayList<>();
+      for (int index = 0; index < shardCount; index++) {
+        LoadSettings settings =
+            new LoadSettings(new Shard(index, shardCount), "", drainTimeout, TIMEOUT, false);
+        ShardRun run = new ShardRun(workload, settings, new Metrics(workload), _ -> {});
+        results.add(executor.submit(() -> run.runLoad(driver, new ShardRun.Servers(null, null, _ -> false))));
+      }
+      return new Report(results.getFirst().get(), List.of());
+    }
+  }
+}
