@@ -26,10 +26,15 @@ public final class DisposableCluster implements AutoCloseable {
    * Where and how the nodes run.
    *
    * @param parentDirectory where the cluster's directory is created; null for the temporary one
+   * @param basePort the port of node 0, or 0 to choose free ports
    * @param keepsFiles whether to leave the data and the logs for inspection
    */
   public record Settings(
-      int nodeCount, @Nullable Path parentDirectory, @Nullable CpuList cpus, boolean keepsFiles) {}
+      int nodeCount,
+      @Nullable Path parentDirectory,
+      @Nullable CpuList cpus,
+      int basePort,
+      boolean keepsFiles) {}
 
   private final Settings settings;
   private final Consumer<String> progress;
@@ -52,6 +57,9 @@ public final class DisposableCluster implements AutoCloseable {
         new LocalClusterOptions(directory, settings.nodeCount())
             .cpus(settings.cpus())
             .progressListener(progress);
+    if (settings.basePort() != 0) {
+      options.basePort(settings.basePort());
+    }
     if (needsProxy) {
       options.advertisedAddresses(node -> getProxy().getAddress(node));
     }

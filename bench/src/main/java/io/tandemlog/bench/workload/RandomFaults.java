@@ -29,7 +29,7 @@ public final class RandomFaults {
 
   private static final List<Fault.Target> TARGETS = List.of(Fault.Target.values());
 
-private RandomFaults() {}
+  private RandomFaults() {}
 
   /** Returns {@code workload} with further faults, which do not overlap each other. */
   public static Workload addRandomFaults(Workload workload, long seed, int nodeCount) {

@@ -1,12 +1,12 @@
 package io.tandemlog.bench.fault;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-
 import java.net.SocketTimeoutException;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,7 +33,8 @@ class IsolatingProxyTest {
         dialed.getOutputStream().write(2);
         dialed.shutdownOutput();
         accepted.setSoTimeout(200);
-        assertThatThrownBy(() -> accepted.getInputStream().read()).isInstanceOf(SocketTimeoutException.class);
+        assertThatThrownBy(() -> accepted.getInputStream().read())
+            .isInstanceOf(SocketTimeoutException.class);
 
         proxy.setIsolated(isolatedNode, false);
         accepted.setSoTimeout(0);

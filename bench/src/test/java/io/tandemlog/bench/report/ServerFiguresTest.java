@@ -1,6 +1,7 @@
 package io.tandemlog.bench.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tandemlog.bench.resources.ResourceLog;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,7 +42,9 @@ class ServerFiguresTest {
     List<ResourceLog.Sample> samples = new ArrayList<>();
     for (long second = 0; second < 10; second++) {
       long epochMillis = START_MILLIS + shiftMillis + second * 1000;
-      samples.add(new ResourceLog.Sample(epochMillis, 2 * (double) second, 1000 * second, 3000 * second, 1, 1, 1));
+      samples.add(
+          new ResourceLog.Sample(
+              epochMillis, 2 * (double) second, 1000 * second, 3000 * second, 1, 1, 1));
     }
     return new ResourceLog(true, samples, sessions);
   }

@@ -1,6 +1,7 @@
 package io.tandemlog.bench.resources;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -31,7 +32,8 @@ class MonitorTest {
       generator.takeSample();
 
       List<ResourceLog.Sample> samples = servers.getLog().samples();
-      assertThat(samples.get(1).networkBytes() - samples.get(0).networkBytes()).isGreaterThanOrEqualTo(SENT_BYTES);
+      assertThat(samples.get(1).networkBytes() - samples.get(0).networkBytes())
+          .isGreaterThanOrEqualTo(SENT_BYTES);
       assertThat(samples.get(1).cpuSeconds()).isPositive();
       assertThat(samples.get(1).rssBytesMax()).isPositive();
       assertThat(servers.getLog().sessions()).hasSize(2);

@@ -2,6 +2,9 @@ package io.tandemlog.bench.run;
 
 import io.tandemlog.bench.driver.Driver;
 import io.tandemlog.bench.driver.DriverClient;
+import io.tandemlog.bench.driver.DriverClient.Acknowledgement;
+import io.tandemlog.bench.driver.DriverClient.Append;
+import io.tandemlog.bench.driver.DriverClient.FollowListener;
 import io.tandemlog.checker.digest.DeliveredRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,10 +14,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
-
-import io.tandemlog.bench.driver.DriverClient.Acknowledgement;
-import io.tandemlog.bench.driver.DriverClient.Append;
-import io.tandemlog.bench.driver.DriverClient.FollowListener;
 
 /** A stream log in memory, on one thread, with an optional defect. */
 final class MemoryDriver implements Driver {
@@ -168,11 +167,13 @@ final class MemoryDriver implements Driver {
     }
 
     @Override
-    public FollowHandle follow(String stream, long start, long recordLimit, FollowListener listener) {
+    public FollowHandle follow(
+        String stream, long start, long recordLimit, FollowListener listener) {
       Subscription subscription = new Subscription(stream, listener, recordLimit);
       executor.execute(
           () -> {
-            subscription.nextOffset = start == TAIL ? getRecords(stream).size() : Math.max(0, start);
+            subscription.nextOffset =
+                start == TAIL ? getRecords(stream).size() : Math.max(0, start);
             getSubscriptions(stream).add(subscription);
             listener.onOpened(subscription.nextOffset);
             subscription.deliverRecords();

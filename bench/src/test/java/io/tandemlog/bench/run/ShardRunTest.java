@@ -2,6 +2,7 @@ package io.tandemlog.bench.run;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tandemlog.bench.driver.Driver;
 import io.tandemlog.bench.load.LoadSettings;
 import io.tandemlog.bench.load.Shard;
@@ -10,6 +11,7 @@ import io.tandemlog.bench.report.Json;
 import io.tandemlog.bench.report.Metrics;
 import io.tandemlog.bench.report.PartialReport;
 import io.tandemlog.bench.report.Report;
+import io.tandemlog.bench.run.MemoryDriver.Defect;
 import io.tandemlog.bench.workload.Workload;
 import io.tandemlog.bench.workload.WorkloadParser;
 import java.time.Duration;
@@ -17,13 +19,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import org.junit.jupiter.api.Test;
-import tools.jackson.databind.JsonNode;
-
-import io.tandemlog.bench.run.MemoryDriver.Defect;
 import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
 
 class ShardRunTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -104,11 +104,12 @@ class ShardRunTest {
     Report single = runWorkload(ALL_FEATURES, new MemoryDriver(Defect.NONE, 1000), 1, TIMEOUT);
     assertThat(report.getProblems()).isEmpty();
     assertThat(report.getCount(Counter.ACKNOWLEDGED)).isEqualTo(single.getCount(Counter.OFFERED));
-    assertThat(report.getCount(Counter.RECORDS_STORED)).isEqualTo(single.getCount(Counter.RECORDS_STORED));
+    assertThat(report.getCount(Counter.RECORDS_STORED))
+        .isEqualTo(single.getCount(Counter.RECORDS_STORED));
   }
 
-  private static Report runWorkload(String fields, Driver driver, int shardCount, Duration drainTimeout)
-      throws Exception {
+  private static Report runWorkload(
+      String fields, Driver driver, int shardCount, Duration drainTimeout) throws Exception {
     String json = "{'name':'w','seed':1,'agents':200,'clients':4," + fields + "}";
     Workload workload = WorkloadParser.parseWorkload(json.replace('\'', '"').getBytes(UTF_8));
     try (driver;
@@ -118,7 +119,9 @@ class ShardRunTest {
         LoadSettings settings =
             new LoadSettings(new Shard(index, shardCount), "", drainTimeout, TIMEOUT, false);
         ShardRun run = new ShardRun(workload, settings, new Metrics(workload), _ -> {});
-        results.add(executor.submit(() -> run.runLoad(driver, new ShardRun.Servers(null, null, _ -> false))));
+        results.add(
+            executor.submit(
+                () -> run.runLoad(driver, new ShardRun.Servers(null, null, _ -> false))));
       }
       return new Report(results.getFirst().get(), List.of());
     }

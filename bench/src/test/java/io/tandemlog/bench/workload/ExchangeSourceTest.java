@@ -1,6 +1,8 @@
 package io.tandemlog.bench.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -11,8 +13,6 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.within;
 
 class ExchangeSourceTest {
   private static final String PHASE = "'phases':[{'duration_s':10,'rate_per_s':10000}]";
@@ -42,7 +42,8 @@ class ExchangeSourceTest {
   @Test
   void drawsZipfRanksIndependently() {
     String zipf = "{'distribution':'zipf','exponent':1}";
-    List<Exchange> exchanges = generateExchanges(PHASE + ",'sender':" + zipf + ",'receiver':" + zipf);
+    List<Exchange> exchanges =
+        generateExchanges(PHASE + ",'sender':" + zipf + ",'receiver':" + zipf);
     double topShare = 1 / IntStream.rangeClosed(1, 1000).mapToDouble(rank -> 1.0 / rank).sum();
     int topSender = findMostFrequentStream(exchanges, 0);
     int topReceiver = findMostFrequentStream(exchanges, 1);
@@ -56,7 +57,8 @@ class ExchangeSourceTest {
   @Test
   void movesTheHotStreamAtEachReshuffle() {
     List<Exchange> exchanges =
-        generateExchanges(PHASE + ",'receiver':{'hot_streams':1,'hot_share':0.5,'reshuffle_every_s':5}");
+        generateExchanges(
+            PHASE + ",'receiver':{'hot_streams':1,'hot_share':0.5,'reshuffle_every_s':5}");
     int hotStream =
         findMostFrequentStream(
             exchanges.stream().filter(each -> each.getIntendedMicros() < 5_000_000).toList(), 1);
@@ -73,9 +75,11 @@ class ExchangeSourceTest {
                 + ",'receivers_per_transaction':[{'count':1,'weight':9},{'count':20,'weight':1}]"
                 + ",'duplicate_submit_share':0.2");
     assertThat(getShare(exchanges, each -> each.getLength(1) < 1000)).isCloseTo(0.5, within(0.01));
-    assertThat(getShare(exchanges, each -> each.getLength(1) > 2718)).isCloseTo(0.159, within(0.01));
+    assertThat(getShare(exchanges, each -> each.getLength(1) > 2718))
+        .isCloseTo(0.159, within(0.01));
     assertThat(getShare(exchanges, each -> each.getLength(1) > 9000)).isZero();
-    assertThat(getShare(exchanges, each -> each.getAppendCount() == 21)).isCloseTo(0.1, within(0.01));
+    assertThat(getShare(exchanges, each -> each.getAppendCount() == 21))
+        .isCloseTo(0.1, within(0.01));
     assertThat(getShare(exchanges, Exchange::isResubmitted)).isCloseTo(0.2, within(0.01));
     assertThat(exchanges)
         .allMatch(
@@ -119,11 +123,14 @@ class ExchangeSourceTest {
 
   private static List<Exchange> generateExchanges(String fields) {
     Population population =
-        new Population(WorkloadParserTest.parseFields("'name':'w','seed':1,'agents':1000," + fields));
+        new Population(
+            WorkloadParserTest.parseFields("'name':'w','seed':1,'agents':1000," + fields));
     List<Exchange> exchanges = new ArrayList<>();
     for (int clientIndex = 0; clientIndex < 8; clientIndex++) {
       ExchangeSource source = new ExchangeSource(population, clientIndex);
-      Stream.generate(source::createNextExchange).takeWhile(Objects::nonNull).forEach(exchanges::add);
+      Stream.generate(source::createNextExchange)
+          .takeWhile(Objects::nonNull)
+          .forEach(exchanges::add);
     }
     return exchanges;
   }

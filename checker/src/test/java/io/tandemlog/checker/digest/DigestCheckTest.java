@@ -1,6 +1,7 @@
 package io.tandemlog.checker.digest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,9 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
-
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** Stream 0 sends ten exchanges to stream 1. Each test changes what the cluster then returns. */
 class DigestCheckTest {
@@ -185,7 +185,8 @@ class DigestCheckTest {
     java.util.zip.Deflater deflater = new java.util.zip.Deflater(9);
     deflater.setInput(payloads.array());
     deflater.finish();
-    assertThat(deflater.deflate(new byte[2 * payloads.capacity()])).isGreaterThan(payloads.capacity());
+    assertThat(deflater.deflate(new byte[2 * payloads.capacity()]))
+        .isGreaterThan(payloads.capacity());
     deflater.end();
   }
 
@@ -212,7 +213,8 @@ class DigestCheckTest {
   private FollowCheck followStream(int stream, List<Stored> records, int start, int end) {
     FollowCheck follow = new FollowCheck(stream, violations);
     follow.checkOpened(start, start, start);
-    IntStream.range(start, end).forEach(offset -> follow.checkRecord(deliverRecord(records, offset)));
+    IntStream.range(start, end)
+        .forEach(offset -> follow.checkRecord(deliverRecord(records, offset)));
     return follow;
   }
 

@@ -147,6 +147,8 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Write the input of 'bench merge' to FILE. Shard 0 writes that of all shards.")
   private @Nullable Path partialReportFile;
 
+  @Mixin private final BasePortOption portOption = new BasePortOption();
+
   @Mixin private final SecretOption secretOption = new SecretOption();
 
   BenchCommand(Console console) {
@@ -214,7 +216,9 @@ public final class BenchCommand implements Callable<Integer> {
     }
     return prepareBenchmark(workload)
         .runOnNewCluster(
-            new DisposableCluster.Settings(count, directory, nodeCpus, keepsFiles), retentionBytes);
+            new DisposableCluster.Settings(
+                count, directory, nodeCpus, portOption.getBasePort(count), keepsFiles),
+            retentionBytes);
   }
 
   private List<PartialReport> runOnServers(Workload workload)

@@ -18,6 +18,7 @@ import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 
 /** The {@code demo} command. */
 @Command(
@@ -33,12 +34,15 @@ public final class DemoCommand implements Callable<Integer> {
 
   private final Console console;
 
+  @Mixin private final BasePortOption portOption = new BasePortOption();
+
   DemoCommand(Console console) {
     this.console = console;
   }
 
   private static Workload createWorkload(int rate) {
-String json = """
+    String json =
+        """
       {"name": "demo", "seed": 1, "agents": 2000, "clients": 4,
        "sender": {"distribution": "zipf", "exponent": 0.5},
        "receiver": {"distribution": "zipf", "exponent": 0.9},
@@ -47,21 +51,24 @@ String json = """
        "phases": [{"duration_s": 3, "rate_per_s": %d, "warmup": true},
                   {"duration_s": 15, "rate_per_s": %d}],
        "faults": [{"at_s": 7, "action": "kill", "target": "busiest", "for_s": 4}]}
-      """.formatted(rate / 2, rate);
-return WorkloadParser.parseWorkload(json.getBytes(UTF_8));
-}
+      """
+            .formatted(rate / 2, rate);
+    return WorkloadParser.parseWorkload(json.getBytes(UTF_8));
+  }
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     int rate = Math.min(MAX_RATE, RATE_PER_CORE * Runtime.getRuntime().availableProcessors());
-    Workload workload =
-        createWorkload(rate);
+    Workload workload = createWorkload(rate);
     console.printNotice(
         "%d agents will make %d exchanges a second on %d nodes, and one node will be killed"
             .formatted(workload.agents().count(), rate, NODE_COUNT));
     PartialReport part =
         new Benchmark(workload, DRAIN_TIMEOUT, REREAD_DURATION, console::printNotice)
-            .runOnNewCluster(new DisposableCluster.Settings(NODE_COUNT, null, null, false), 0);
+            .runOnNewCluster(
+                new DisposableCluster.Settings(
+                    NODE_COUNT, null, null, portOption.getBasePort(NODE_COUNT), false),
+                0);
     Report report = new Report(List.of(part), List.of());
     report.getProblems().forEach(console::printNotice);
     boolean hasPassed = report.getProblems().isEmpty() && report.getUnfinishedCount() == 0;
