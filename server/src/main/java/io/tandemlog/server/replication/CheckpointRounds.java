@@ -18,12 +18,14 @@ final class CheckpointRounds {
   private final ReplicationNode node;
   private final List<Runnable> nextRoundCallbacks = new ArrayList<>();
   private boolean isRunning;
+  private long durableReplayPosition;
   private volatile long triggerPosition;
   private volatile long recoveryPosition;
 
-  CheckpointRounds(ReplicationNode node, long triggerPosition, long recoveryPosition) {
+  CheckpointRounds(ReplicationNode node, long replayPosition, long recoveryPosition) {
     this.node = node;
-    this.triggerPosition = triggerPosition;
+    this.durableReplayPosition = replayPosition;
+    this.triggerPosition = replayPosition + node.settings.checkpointBytes();
     this.recoveryPosition = recoveryPosition;
   }
 
@@ -32,7 +34,10 @@ final class CheckpointRounds {
   }
 
   /** Starts rounds as the log grows. Called once, on loop 0. */
-  void watchLog(NodeLoop loop, SharedLog log) {
+  void watchLog(HostServices control) {
+    NodeLoop loop = control.loop;
+    SharedLog log = control.log;
+    scheduleRoundIfBehind(control);
     log.addSyncListener(
         () -> {
           if (log.getSyncedPosition() >= triggerPosition) {
@@ -66,6 +71,13 @@ final class CheckpointRounds {
             });
   }
 
+  /** Covers records that arrived during a round: their groups may already be checkpointed. */
+  private void scheduleRoundIfBehind(HostServices control) {
+    if (control.log.getEndPosition() > durableReplayPosition) {
+      control.checkpointer.noteChange();
+    }
+  }
+
   private void startRound(List<HostServices> hosts) {
     isRunning = true;
     HostServices control = hosts.getFirst();
@@ -83,9 +95,11 @@ final class CheckpointRounds {
                 },
                 () -> {
                   control.counters.increment("replication.checkpoint_round");
+                  durableReplayPosition = replayPosition;
                   recoveryPosition = neededPosition;
                   triggerPosition = replayPosition + node.settings.checkpointBytes();
                   isRunning = false;
+                  scheduleRoundIfBehind(control);
                   callbacks.forEach(Runnable::run);
                   if (!nextRoundCallbacks.isEmpty()) {
                     startRound(hosts);
@@ -95,16 +109,11 @@ final class CheckpointRounds {
     control
         .logSync
         .createQueue()
-        .runWhenSynced(
-            replayPosition, () -> visitHost(hosts, 0, replayPosition, replayPosition, finish));
+        .runWhenSynced(replayPosition, () -> visitHost(hosts, 0, replayPosition, finish));
   }
 
   private static void visitHost(
-      List<HostServices> hosts,
-      int loopIndex,
-      long replayPosition,
-      long neededPosition,
-      LongConsumer finish) {
+      List<HostServices> hosts, int loopIndex, long neededPosition, LongConsumer finish) {
     if (loopIndex == hosts.size()) {
       hosts.getFirst().loop.execute(() -> finish.accept(neededPosition));
       return;
@@ -113,13 +122,7 @@ final class CheckpointRounds {
     host.loop.execute(
         () ->
             host.checkpointer.checkpointAllGroups(
-                replayPosition,
                 position ->
-                    visitHost(
-                        hosts,
-                        loopIndex + 1,
-                        replayPosition,
-                        Math.min(neededPosition, position),
-                        finish)));
+                    visitHost(hosts, loopIndex + 1, Math.min(neededPosition, position), finish)));
   }
 }

@@ -76,11 +76,8 @@ final class Checkpointer {
   }
 
   /** Checkpoints every group, and passes on the lowest position that their checkpoints need. */
-  void checkpointAllGroups(long replayPosition, LongConsumer onWritten) {
+  void checkpointAllGroups(LongConsumer onWritten) {
     roundDeadlineNanos = UNCHANGED;
-    if (groups.stream().anyMatch(group -> group.state.endPosition > replayPosition)) {
-      noteChange();
-    }
     checkpointRemaining(new ArrayDeque<>(groups), Long.MAX_VALUE, onWritten);
   }
 

@@ -222,12 +222,11 @@ final class LocalReplica implements Replica {
     }
   }
 
-  /** An active leader is skipped: it loaded the state that it needed to make its proposals. */
   private void prefetchEntries(StateMachine loaded) {
     long lastIndex =
         Math.min(state.raftLog.getLastIndex(), state.appliedIndex + PREFETCH_ENTRY_COUNT);
     prefetchedIndex = Math.max(prefetchedIndex, state.appliedIndex);
-    while (prefetchedIndex < lastIndex && activeTerm == NOT_LEADING && !member.isClosed()) {
+    while (prefetchedIndex < lastIndex && !member.isClosed()) {
       Operations operations = state.entries.getOperations(prefetchedIndex + 1);
       if (operations == null) {
         return;

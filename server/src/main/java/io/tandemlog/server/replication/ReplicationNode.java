@@ -54,8 +54,7 @@ public final class ReplicationNode {
         checkRecoveredGroup(state, log, store);
       }
     }
-    rounds =
-        new CheckpointRounds(this, replayPosition + settings.checkpointBytes(), recoveryPosition);
+    rounds = new CheckpointRounds(this, replayPosition, recoveryPosition);
   }
 
   /**
@@ -85,7 +84,7 @@ public final class ReplicationNode {
     slot.recovered.clear();
     slot.services = services;
     if (context.loop().getIndex() == 0) {
-      rounds.watchLog(context.loop(), context.log());
+      rounds.watchLog(services);
     }
     return host;
   }

@@ -111,9 +111,12 @@ final class SnapshotSender {
     }
   }
 
-  /** Checkpoints first, so that the snapshot covers the entry that could not be sent. */
+  /**
+   * Checkpoints first, so that the snapshot covers the entry that could not be sent. The leader
+   * need not be active: its first entry may commit only after this transfer.
+   */
   private void startExport() {
-    if (host.exportCount == MAX_EXPORTS_PER_LOOP || !member.replica.isActiveLeader()) {
+    if (host.exportCount == MAX_EXPORTS_PER_LOOP) {
       return;
     }
     host.exportCount++;

@@ -1,0 +1,116 @@
+package io.tandemlog.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tandemlog.raft.RaftMessage.Heartbeat;
+import io.tandemlog.raft.RaftMessage.Resignation;
+import io.tandemlog.raft.RaftMessage.VoteRequest;
+import io.tandemlog.raft.RaftMessage.VoteResponse;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Sections 5.2 and 5.4.1 of the Raft paper, pre-vote, and elections without heartbeats. */
+class ElectionTest {
+  private final TestGroup group = new TestGroup(1, 3, 3);
+  private final TestMember first = group.getMember(1);
+  private final TestMember second = group.getMember(2);
+  private final TestMember third = group.getMember(3);
+
+  @BeforeEach
+  void electFirstLeader() {
+    group.runMillis(500);
+    assertThat(group.findLeader()).isSameAs(first);
+  }
+
+  @Test
+  void idleGroupHasNoTimerAndSendsNothing() {
+    int deliveredCount = group.deliveredCount;
+    group.runMillis(5000);
+    assertThat(group.deliveredCount).isEqualTo(deliveredCount);
+    assertThat(group.members)
+        .allMatch(member -> member.raft.getDeadlineNanos() == Raft.NO_DEADLINE);
+  }
+
+  @Test
+  void voteIsGivenOncePerTermAndOnlyAfterTheSync() {
+    VoteRequest request = new VoteRequest(9, false, new EntryId(8, 8));
+    third.raft.onMessage(1, request);
+    assertThat(group.packets).isEmpty();
+    third.sync();
+    third.restart();
+    third.raft.onMessage(2, request);
+    assertThat(group.packets)
+        .containsExactly(
+            new TestGroup.Packet(3, 1, new VoteResponse(9, false, true), null),
+            new TestGroup.Packet(3, 2, new VoteResponse(9, false, false), null));
+  }
+
+  @Test
+  void candidateWithAnOlderLogLoses() {
+    group.partition(2);
+    first.propose(7);
+    group.runMillis(100);
+    group.partition(1);
+    group.runMillis(100);
+    assertThat(group.findLeader()).isSameAs(third);
+    assertThat(second.getCommittedValues()).containsExactly(7);
+  }
+
+  @Test
+  void memberThatWasCutOffDoesNotDisturbTheLeader() {
+    long term = first.raft.getTerm();
+    group.partition(3);
+    group.runMillis(5000);
+    group.heal();
+    group.runMillis(100);
+    assertThat(group.members)
+        .allMatch(member -> member.raft.getTerm() == term && member.raft.getLeaderId() == 1);
+  }
+
+  @Test
+  void leaderWithoutAQuorumStepsDown() {
+    group.partition(1);
+    group.runMillis(10);
+    assertThat(first.raft.isLeader()).isFalse();
+  }
+
+  @Test
+  void followersCampaignInOrderOfRank() {
+    long term = first.raft.getTerm();
+    group.partition(1);
+    group.runMillis(15);
+    assertThat(group.findLeader()).isSameAs(second);
+    assertThat(second.raft.getTerm()).isEqualTo(term + 1);
+  }
+
+  @Test
+  void messageThatAResignationOvertookDoesNotRestoreTrust() {
+    long term = first.raft.getTerm();
+    second.raft.onMessage(1, new Resignation(term));
+    second.raft.onMessage(1, new Heartbeat(term, 0, 0));
+    assertThat(second.raft.getLeaderId()).isEqualTo(Raft.NO_MEMBER);
+  }
+
+  @Test
+  void leaderThatRestartsUnnoticedIsNoLongerTrusted() {
+    long term = first.raft.getTerm();
+    first.restart();
+    group.runMillis(500);
+    assertThat(group.findLeader().raft.getTerm()).isGreaterThan(term);
+  }
+
+  @Test
+  void memberThatDiscardedItsLogVotesAsIfItHadIt() {
+    group.partition(3);
+    first.propose(7);
+    group.runMillis(100);
+    second.discardLog();
+    group.partition(1);
+    group.runMillis(5000);
+    assertThat(group.findLeader()).isNull();
+    group.heal();
+    group.runMillis(2000);
+    assertThat(group.members).allMatch(member -> member.getCommittedValues().equals(List.of(7)));
+  }
+}

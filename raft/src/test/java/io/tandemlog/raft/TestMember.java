@@ -1,0 +1,176 @@
+package io.tandemlog.raft;
+
+import io.tandemlog.raft.RaftMessage.Append;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** A member whose disk syncs only when told to, and which loses unsynced writes in a crash. */
+final class TestMember implements RaftEnvironment {
+  /** An entry. {@code value} is 0 in Raft's own entries. */
+  record Entry(long term, int value, Configuration configuration) {}
+
+  final int id;
+  final List<Entry> entries = new ArrayList<>();
+  Raft raft;
+  boolean isStorageFull;
+  private final TestGroup group;
+  private final List<Runnable> durableTasks = new ArrayList<>();
+  private HardState hardState = HardState.INITIAL;
+  private HardState syncedHardState;
+  private List<Entry> syncedEntries;
+
+  TestMember(TestGroup group, int id, Configuration configuration) {
+    this.group = group;
+    this.id = id;
+    if (configuration.isMember(id)) {
+      entries.add(new Entry(1, 0, configuration));
+      hardState = new HardState(1, Raft.NO_MEMBER, EntryId.NONE);
+    }
+    sync();
+    restart();
+  }
+
+  void sync() {
+    syncedHardState = hardState;
+    syncedEntries = List.copyOf(entries);
+    List<Runnable> tasks = List.copyOf(durableTasks);
+    durableTasks.clear();
+    tasks.forEach(Runnable::run);
+  }
+
+  void restart() {
+    hardState = syncedHardState;
+    entries.clear();
+    entries.addAll(syncedEntries);
+    durableTasks.clear();
+    RaftLog log = new RaftLog(RaftLog.Image.EMPTY);
+    entries.forEach(
+        entry -> log.putEntry(log.getLastIndex() + 1, entry.term(), entry.configuration()));
+    raft = new Raft(id, this, hardState, log, Math.min(1, entries.size()));
+  }
+
+  void discardLog() {
+    syncedHardState =
+        hardState.withDiscardedLog(new EntryId(entries.getLast().term(), entries.size()));
+    syncedEntries = List.of();
+    restart();
+  }
+
+  boolean propose(int value) {
+    if (!raft.canPropose()) {
+      return false;
+    }
+    entries.add(new Entry(raft.getTerm(), value, null));
+    raft.onProposalStored();
+    return true;
+  }
+
+  List<Integer> getCommittedValues() {
+    return entries.stream()
+        .limit(raft.getCommitIndex())
+        .map(Entry::value)
+        .filter(value -> value != 0)
+        .toList();
+  }
+
+  /** Does what the caller of {@link Raft} must do after inputs. It sends one entry per append. */
+  void flush() {
+    raft.flush();
+    for (Progress follower : raft.getFollowers()) {
+      while (follower.getMode() == Progress.Mode.REPLICATE
+          && follower.getNextIndex() <= entries.size()) {
+        Entry entry = entries.get((int) follower.getNextIndex() - 1);
+        group.packets.add(
+            new TestGroup.Packet(id, follower.getMemberId(), raft.createAppend(follower), entry));
+        raft.onAppendSent(follower, 1);
+      }
+    }
+  }
+
+  void receive(TestGroup.Packet packet) {
+    if (packet.entry() != null && packet.message() instanceof Append append) {
+      raft.onAppend(
+          packet.sourceId(), append, new SingleEntry(append.previousIndex() + 1, packet.entry()));
+    } else {
+      raft.onMessage(packet.sourceId(), packet.message());
+    }
+  }
+
+  @Override
+  public long getNanos() {
+    return group.nowNanos;
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return group.random;
+  }
+
+  @Override
+  public boolean isAlive(int memberId) {
+    return group.isConnected(id, memberId);
+  }
+
+  @Override
+  public void send(int memberId, RaftMessage message) {
+    group.packets.add(new TestGroup.Packet(id, memberId, message, null));
+  }
+
+  @Override
+  public void saveHardState(HardState state) {
+    hardState = state;
+  }
+
+  @Override
+  public boolean storeInternalEntry(long index, long term, Configuration configuration) {
+    return storeEntry(index, new Entry(term, 0, configuration));
+  }
+
+  @Override
+  public void runWhenDurable(Runnable task) {
+    durableTasks.add(task);
+  }
+
+  @Override
+  public void countEvent(String name) {}
+
+  private boolean storeEntry(long index, Entry entry) {
+    if (!isStorageFull) {
+      entries.subList((int) index - 1, entries.size()).clear();
+      entries.add(entry);
+    }
+    return !isStorageFull;
+  }
+
+  private final class SingleEntry implements EntryBatch {
+    private final long index;
+    private final Entry entry;
+    private int advanceCount;
+
+    SingleEntry(long index, Entry entry) {
+      this.index = index;
+      this.entry = entry;
+    }
+
+    @Override
+    public boolean advance() {
+      return advanceCount++ == 0;
+    }
+
+    @Override
+    public long getTerm() {
+      return entry.term();
+    }
+
+    @Override
+    public Configuration getConfiguration() {
+      return entry.configuration();
+    }
+
+    @Override
+    public boolean store() {
+      return storeEntry(index, entry);
+    }
+  }
+}
