@@ -5,10 +5,8 @@ import io.tandemlog.cli.io.BadInputException;
 import io.tandemlog.cli.io.DurationConverter;
 import io.tandemlog.cli.io.SecretOption;
 import io.tandemlog.protocol.transport.netty.Addresses;
-import io.tandemlog.server.cluster.ControlSettings;
 import io.tandemlog.server.core.NodeLoop;
 import io.tandemlog.server.node.NodeSettings;
-import io.tandemlog.server.replication.ReplicationSettings;
 import io.tandemlog.server.runtime.ServerSettings;
 import io.tandemlog.server.session.SharedSecret;
 import java.net.InetSocketAddress;
@@ -96,6 +94,7 @@ final class ServerOptions {
 
   @Mixin SessionOptions sessions = new SessionOptions();
   @Mixin DataOptions data = new DataOptions();
+  @Mixin ReplicationOptions replication = new ReplicationOptions();
 
   /** Validates the options, for a process whose maximum heap is {@code maxHeapBytes}. */
   ServerSettings toSettings(long maxHeapBytes) {
@@ -127,8 +126,8 @@ final class ServerOptions {
             secret,
             sessions.toSettings(heapBytes),
             data.toDataSettings(heapBytes),
-            ReplicationSettings.createDefault(heapBytes),
-            ControlSettings.createDefault()));
+            replication.toReplicationSettings(heapBytes),
+            replication.toControlSettings()));
   }
 
   private void checkExposure() {

@@ -1,0 +1,106 @@
+package io.tandemlog.cli.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.Transaction;
+import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.server.node.Node;
+import io.tandemlog.server.runtime.Server;
+import io.tandemlog.server.runtime.ServerSettings;
+import io.tandemlog.storage.CorruptionException;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A node in this process, on a real directory and a real socket. */
+@Timeout(120)
+class ServerTest {
+  @TempDir Path directory;
+
+  private final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
+  private String address;
+
+  @BeforeEach
+  void selectFreePort() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      address = "127.0.0.1:" + socket.getLocalPort();
+    }
+  }
+
+  @Test
+  void recordsSurviveAGracefulStopAndAKill() throws Exception {
+    Server server = startServer();
+    try (TandemClient client = TandemClient.builder().servers(address).build()) {
+      initializeCluster(client);
+      assertThat(appendRecord(client)).isEqualTo(0);
+      assertThatThrownBy(this::startServer)
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining("in use");
+      server.close();
+      server = startServer();
+      assertThat(appendRecord(client)).isEqualTo(1);
+      server.kill();
+      server = startServer();
+      assertThat(appendRecord(client)).isEqualTo(2);
+    } finally {
+      server.kill();
+    }
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void corruptionRestartsTheNodeEmptyAndOtherFailuresStopIt() throws Exception {
+    try (Server server = startServer();
+        TandemClient client = TandemClient.builder().servers(address).build()) {
+      initializeCluster(client);
+      appendRecord(client);
+      Node corruptNode = server.getNode();
+      failInWorker(server, new CorruptionException("injected"));
+      while (server.getNode().equals(corruptNode)) {
+        Thread.sleep(10);
+      }
+      assertThat(directory.resolve("tandem.quarantined")).isDirectory();
+      assertThat(server.getNode().getNodeId()).isZero();
+      assertThat(failures).isEmpty();
+
+      failInWorker(server, new IllegalStateException("injected"));
+      assertThat(failures.take()).isInstanceOf(IllegalStateException.class).hasMessage("injected");
+    }
+  }
+
+  private Server startServer() throws IOException {
+    return Server.start(
+        ServerSettings.createEmbedded(directory, address, List.of()), failures::add);
+  }
+
+  private static void failInWorker(Server server, RuntimeException failure) {
+    NodeLoop loop = server.getLoops().get(1);
+    Supplier<Object> work =
+        () -> {
+          throw failure;
+        };
+    loop.execute(() -> loop.runBlocking(NodeLoop.WorkClass.READ, work, _ -> {}));
+  }
+
+  private static void initializeCluster(TandemClient client) {
+    client.admin("init", "{\"partitions\":2,\"replicas\":1}").join();
+  }
+
+  private static long appendRecord(TandemClient client) {
+    return client
+        .commit(Transaction.builder().append("stream", new byte[1]).build())
+        .join()
+        .getOffset(0);
+  }
+}
