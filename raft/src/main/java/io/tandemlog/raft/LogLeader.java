@@ -193,10 +193,9 @@ final class LogLeader {
         && follower.nextIndex == follower.matchIndex + 1;
   }
 
+  /** Traffic keeps postponing the notice, because its appends carry the commit index. */
   private void scheduleCommitNotice() {
-    if (commitDeadlineNanos == Raft.NO_DEADLINE) {
-      commitDeadlineNanos = environment.getNanos() + Timing.COMMIT_DELAY_NANOS;
-    }
+    commitDeadlineNanos = environment.getNanos() + Timing.COMMIT_DELAY_NANOS;
   }
 
   private void advanceCommit() {

@@ -24,7 +24,7 @@ final class Timing {
   static final long STALL_TIMEOUT_NANOS = 2_000 * MILLISECOND;
 
   /** How long a new commit index waits for an append to carry it. */
-  static final long COMMIT_DELAY_NANOS = 20 * MILLISECOND;
+  static final long COMMIT_DELAY_NANOS = 40 * MILLISECOND;
 
   static final long READ_TIMEOUT_NANOS = 100 * MILLISECOND;
   static final long TRANSFER_TIMEOUT_NANOS = 500 * MILLISECOND;

@@ -30,6 +30,7 @@ final class EntrySender {
   private long epoch;
   private Lane lane = Lane.COMMIT;
   private boolean isReading;
+  private @Nullable Runnable unpin;
   private @Nullable SnapshotSender snapshotSender;
 
   EntrySender(HostServices host, GroupMember member, Progress follower) {
@@ -52,7 +53,7 @@ final class EntrySender {
       epoch = follower.getEpoch();
       inFlight.clear();
       inFlightBytes = 0;
-      close();
+      closeSnapshotSender();
     }
     while (!inFlight.isEmpty() && inFlight.firstLong() <= follower.getMatchIndex()) {
       inFlight.dequeueLong();
@@ -68,6 +69,10 @@ final class EntrySender {
       }
       snapshotSender.sendChunks();
     }
+    if (inFlight.isEmpty() && follower.getMatchIndex() == state.raftLog.getLastIndex()) {
+      lane = Lane.COMMIT;
+    }
+    updatePin();
   }
 
   void onSnapshotReply(int sourceNodeId, SnapshotReply reply) {
@@ -83,9 +88,43 @@ final class EntrySender {
   }
 
   void close() {
+    closeSnapshotSender();
+    unpinLog();
+  }
+
+  private void closeSnapshotSender() {
     if (snapshotSender != null) {
       snapshotSender.close();
       snapshotSender = null;
+    }
+  }
+
+  /**
+   * Keeps the entries that a live follower is catching up on. Otherwise those written during a long
+   * snapshot transfer could be released as it ends, and the follower would need another snapshot.
+   */
+  private void updatePin() {
+    if (isReceivingRecentEntries()
+        || !host.cluster.isPeerAlive(follower.getMemberId())
+        || host.log.isNearlyFull()) {
+      unpinLog();
+    } else if (unpin == null && follower.getMode() != Mode.PROBE) {
+      unpin = host.pins.pinPosition(host.log.getStartPosition());
+    }
+  }
+
+  private void advancePin(long position) {
+    Runnable previous = unpin;
+    if (previous != null) {
+      unpin = host.pins.pinPosition(position);
+      previous.run();
+    }
+  }
+
+  private void unpinLog() {
+    if (unpin != null) {
+      unpin.run();
+      unpin = null;
     }
   }
 
@@ -157,6 +196,7 @@ final class EntrySender {
         index >= state.entries.locations.getFirstIndex()
             ? state.entries.locations.copyBatch(index, maxBytes)
             : null;
+    long[] readPosition = {0};
     host.bulkScheduler.submit(
         member.isNeededForQuorum(follower),
         () -> {
@@ -164,9 +204,11 @@ final class EntrySender {
               recent != null
                   ? recent
                   : ReplicationTables.readLocations(host.store, state.groupId, index);
-          return known == null
-              ? Unpooled.EMPTY_BUFFER
-              : EntryReader.readEntries(host.log, state.groupId, known.copyBatch(index, maxBytes));
+          if (known == null) {
+            return Unpooled.EMPTY_BUFFER;
+          }
+          readPosition[0] = known.getPosition(index);
+          return EntryReader.readEntries(host.log, state.groupId, known.copyBatch(index, maxBytes));
         },
         entries -> {
           isReading = false;
@@ -175,6 +217,7 @@ final class EntrySender {
                   && follower.getEpoch() == readEpoch
                   && follower.getNextIndex() == index;
           if (isCurrent) {
+            advancePin(readPosition[0]);
             onEntriesRead(entries);
           }
           member.scheduleUpdate();

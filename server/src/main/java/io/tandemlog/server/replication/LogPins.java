@@ -2,12 +2,12 @@ package io.tandemlog.server.replication;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
-/** The log positions that one loop's snapshot transfers need. */
+/** The log positions that one loop's snapshot transfers and lagging followers need. */
 final class LogPins {
   private final LongArrayList positions = new LongArrayList();
   private volatile long lowestPosition = Long.MAX_VALUE;
 
-  /** Keeps the log from {@code position} until the returned task runs, which it must do once. */
+  /** Keeps the log from {@code position} until the returned task runs. It must run only once. */
   Runnable pinPosition(long position) {
     positions.add(position);
     updateLowestPosition();

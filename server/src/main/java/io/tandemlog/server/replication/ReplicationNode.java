@@ -95,9 +95,10 @@ public final class ReplicationNode {
   }
 
   /**
-   * Returns the lowest position that a restart or a snapshot transfer needs. The log may be
-   * released only below it. A caller that moves records reads it after it has updated the store,
-   * because an export that started earlier still uses the old positions. Thread-safe.
+   * Returns the lowest position that a restart, a snapshot transfer or a follower that is catching
+   * up needs. The log may be released only below it. A caller that moves records reads it after it
+   * has updated the store, because an export that started earlier still uses the old positions.
+   * Thread-safe.
    */
   public long getLowestNeededPosition() {
     long position = getRecoveryPosition();

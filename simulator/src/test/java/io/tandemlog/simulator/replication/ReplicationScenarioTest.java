@@ -117,6 +117,30 @@ class ReplicationScenarioTest {
   }
 
   @Test
+  void entriesWrittenDuringATransferAreKeptForTheFollower() {
+    startSnapshotToThirdNode();
+    cluster.runOnMachine(first, GROUP, machine -> machine.proposeValues(2000));
+    cluster.waitUntil(
+        "the follower has every value",
+        () -> {
+          first.releaseLog();
+          return third.machines.get(GROUP).values.size() == 5010;
+        });
+    assertThat(cluster.sumCounters()).containsEntry("replication.snapshot_started", 1L);
+  }
+
+  @Test
+  void newLeaderSendsTheSnapshotThatItsQuorumNeeds() {
+    third.kill();
+    cluster.commitValues(GROUP, 3000);
+    second.releaseLog();
+    first.kill();
+    third.start();
+    cluster.commitValues(GROUP, 10);
+    assertThat(cluster.sumCounters()).containsKey("replication.snapshot_installed");
+  }
+
+  @Test
   void crashDuringAnImportLeavesAnEmptyReplica() {
     startSnapshotToThirdNode();
     cluster.waitUntil(
