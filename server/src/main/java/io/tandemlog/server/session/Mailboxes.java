@@ -14,7 +14,7 @@ final class Mailboxes {
   private final NodeLoop loop;
   private final List<List<Runnable>> queues = new ArrayList<>();
   private final Runnable flushTask = this::flushToOtherLoops;
-  private final Runnable ownEventsTask = () -> runEvents(takeEvents(getOwnIndex()));
+  private final Runnable ownEventsTask = this::runOwnEvents;
   private boolean isFlushDeferred;
 
   Mailboxes(List<? extends NodeLoop> loops, int loopIndex) {
@@ -39,6 +39,10 @@ final class Mailboxes {
 
   private int getOwnIndex() {
     return loop.getIndex();
+  }
+
+  private void runOwnEvents() {
+    runEvents(takeEvents(getOwnIndex()));
   }
 
   private void flushToOtherLoops() {

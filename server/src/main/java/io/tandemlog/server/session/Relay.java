@@ -105,12 +105,13 @@ final class Relay implements Messenger.Listener {
     if (relayNodeId == ClusterView.NO_NODE) {
       handler.onClosed("no node can relay");
     } else {
-      openTunnel(new Tunnel.Route(relayNodeId, nodeId, shard.loop.getRandom().nextLong()), handler);
+      openTunnel(
+          new Tunnel.Route(relayNodeId, nodeId, shard.loop.getRandom().nextLong()), true, handler);
     }
   }
 
-  private Tunnel openTunnel(Tunnel.Route route, ConnectionHandler handler) {
-    Tunnel tunnel = new Tunnel(shard, route, handler);
+  private Tunnel openTunnel(Tunnel.Route route, boolean isDialer, ConnectionHandler handler) {
+    Tunnel tunnel = new Tunnel(shard, route, isDialer, handler);
     tunnelsById.put(route.tunnelId(), tunnel);
     handler.onOpen(tunnel);
     return tunnel;
@@ -146,9 +147,9 @@ final class Relay implements Messenger.Listener {
     Tunnel.Route route = new Tunnel.Route(relayNodeId, originNodeId, packet.readLong());
     long sequence = packet.readLong();
     Tunnel tunnel = tunnelsById.get(route.tunnelId());
-    if (tunnel == null && sequence == Tunnel.FIRST_SEQUENCE) {
+    if (tunnel == null && sequence == Tunnel.OPEN) {
       PeerArrival arrival = new PeerArrival(shard, null);
-      tunnel = openTunnel(route, arrival);
+      tunnel = openTunnel(route, false, arrival);
       tunnel.receive(sequence, packet);
       // The first packet holds the whole HELLO, so a tunnel needs no handshake timeout.
       if (!arrival.isAnswered()) {

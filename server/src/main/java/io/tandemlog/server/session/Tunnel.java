@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * like TCP, it delivers a prefix of what was written.
  */
 final class Tunnel implements Connection {
-  static final long FIRST_SEQUENCE = 0;
+  /** The sequence number of the dialer's first packet, which opens the tunnel at the other end. */
+  static final long OPEN = 0;
 
   /** The sequence number of a packet that closes the tunnel. */
   static final long CLOSE = -1;
@@ -24,11 +25,14 @@ final class Tunnel implements Connection {
 
   private final SessionShard shard;
   private final FrameSplitter splitter;
-  private long nextSendSequence = FIRST_SEQUENCE;
-  private long nextReceiveSequence = FIRST_SEQUENCE;
+  private long nextSendSequence;
+  private long nextReceiveSequence;
   private @Nullable Cause closeCause;
 
-  Tunnel(SessionShard shard, Route route, ConnectionHandler handler) {
+  Tunnel(SessionShard shard, Route route, boolean isDialer, ConnectionHandler handler) {
+    // An answer that arrives after its dial was cancelled must not open a tunnel.
+    this.nextSendSequence = isDialer ? OPEN : OPEN + 1;
+    this.nextReceiveSequence = isDialer ? OPEN + 1 : OPEN;
     this.shard = shard;
     this.route = route;
     this.splitter = new FrameSplitter(shard.loop.getAllocator(), handler);

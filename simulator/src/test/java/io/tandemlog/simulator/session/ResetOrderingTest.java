@@ -94,7 +94,7 @@ class ResetOrderingTest {
       TestNode sender = nodes.get(random.nextInt(NODE_COUNT));
       int senderLoop = random.nextInt(sender.loopCount);
       TestNode receiver = nodes.get(random.nextInt(NODE_COUNT));
-      Lane lane = Lane.values()[random.nextInt(2) + random.nextInt(3)];
+      Lane lane = List.of(Lane.values()).get(random.nextInt(2) + random.nextInt(3));
       int loopMask = 1 + random.nextInt((1 << receiver.loopCount) - 1);
       int[] sizes =
           random
@@ -231,6 +231,7 @@ class ResetOrderingTest {
     }
 
     private void addCounts(TestNode node) {
+      assertThat(node.getCount("session.malformed_frame")).isZero();
       for (String event :
           List.of(
               "relayed",

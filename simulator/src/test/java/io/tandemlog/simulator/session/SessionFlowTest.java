@@ -115,6 +115,26 @@ class SessionFlowTest {
   }
 
   @Test
+  void lossDuringAHandshakeIsReportedToThePeer() {
+    SessionSettings settings = SessionCluster.createSettings(WINDOW_BYTES, 64 << 10, 1 << 20);
+    SessionCluster cluster = new SessionCluster(6, 2, NetworkSettings.createDefault(), settings);
+    TestNode sender = cluster.startNode(1, 1);
+    TestNode receiver = cluster.startNode(2, 1);
+    cluster.network.setExtraDelay(cluster.hosts.get(1), 50 * MILLISECOND);
+    sender.send(2, COMMIT, 10);
+    cluster.waitUntil(() -> receiver.sessions.isConnected(1), 1000);
+    assertThat(sender.sessions.isConnected(2)).isFalse();
+
+    sender.send(2, COMMIT, 2 << 20);
+    cluster.runForMillis(10);
+    sender.send(2, COMMIT, 20);
+    cluster.waitUntil(() -> !receiver.messages.isEmpty(), 1000);
+
+    assertThat(receiver.messages.getFirst().payloadBytes()).isEqualTo(20);
+    assertThat(receiver.getLastResetIndex(0, 1)).isPositive();
+  }
+
+  @Test
   void busyLoopHoldsMessagesForABoundedTimeButNeverControl() {
     int peerCount = 24;
     NetworkSettings network =
