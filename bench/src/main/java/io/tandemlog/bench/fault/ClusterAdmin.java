@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.bench.driver.TandemDriverClient;
 import io.tandemlog.bench.report.Json;
+import io.tandemlog.bench.report.PartialReport;
 import io.tandemlog.client.TandemException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -32,6 +34,21 @@ public final class ClusterAdmin {
 
   public boolean isHealthy(Duration timeout) throws IOException, InterruptedException {
     return runCommand("status", "{}", timeout).path("healthy").asBoolean(false);
+  }
+
+  public PartialReport.ClusterState getState(Duration timeout)
+      throws IOException, InterruptedException {
+    JsonNode status = runCommand("status", "{\"counters\":true}", timeout);
+    Map<String, Long> counters = new TreeMap<>();
+    for (JsonNode node : status.path("nodes")) {
+      node.path("counters")
+          .forEachEntry((name, count) -> counters.merge(name, count.asLong(0), Long::sum));
+    }
+    return new PartialReport.ClusterState(
+        status.path("healthy").asBoolean(false),
+        status.path("in_doubt").asLong(0),
+        status.path("problems").valueStream().map(JsonNode::asString).toList(),
+        counters);
   }
 
   public List<String> getNodeAddresses(Duration timeout) throws IOException, InterruptedException {

@@ -36,6 +36,8 @@ final class DiskFaults {
     try (Stream<Path> paths = Files.walk(directory)) {
       files = new ArrayList<>(paths.filter(Files::isRegularFile).sorted().toList());
     }
+    // A node never reads data that it has moved aside after an earlier fault.
+    files.removeIf(file -> directory.relativize(file).toString().contains(".quarantined"));
     Collections.shuffle(files, random);
     List<String> locations = new ArrayList<>();
     for (Path file : files) {

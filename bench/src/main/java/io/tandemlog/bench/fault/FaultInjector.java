@@ -72,8 +72,9 @@ public final class FaultInjector implements AutoCloseable {
     clock.sleepUntil(fault.startMicros());
     List<String> notes = new CopyOnWriteArrayList<>();
     List<Integer> targets = selector.reserveTargets(fault, random, notes);
-    // What a process used since the last sample cannot be read after its death.
-    monitor.takeSample();
+    if (fault.action().beginsWithKill()) {
+      monitor.recordFinalTotals();
+    }
     long startMicros = clock.getMicros();
     applyToAll(targets, node -> beginFault(fault.action(), node, random, notes));
     PartialReport.FaultEvent event =
@@ -122,7 +123,7 @@ public final class FaultInjector implements AutoCloseable {
       case PAUSE -> nodes.resumeNode(node);
       case ISOLATE -> cluster.getProxy().setIsolated(node, false);
       case ROLLBACK -> {
-        monitor.takeSample();
+        monitor.recordFinalTotals();
         nodes.wipeNode(node);
         Files.move(getCopyDirectory(node), nodes.getDataDirectory(node));
         nodes.restartNode(node);

@@ -18,11 +18,12 @@ public record PartialReport(
     Generator generator,
     List<FaultEvent> faults,
     List<String> errors,
-    @Nullable ResourceLog servers) {
+    @Nullable ResourceLog servers,
+    @Nullable ClusterState cluster) {
 
   public PartialReport withoutServers() {
     return new PartialReport(
-        run, shardIndex, windows, counts, check, generator, faults, errors, null);
+        run, shardIndex, windows, counts, check, generator, faults, errors, null, cluster);
   }
 
   /** What all partial reports of one run have in common. */
@@ -47,6 +48,10 @@ public record PartialReport(
       int connectionsPerClientMax,
       Map<String, Long> retryCounts,
       ResourceLog resources) {}
+
+  /** The cluster's own view after the run. {@code counters} are summed over the running nodes. */
+  public record ClusterState(
+      boolean healthy, long inDoubt, List<String> problems, Map<String, Long> counters) {}
 
   /** A fault as it was applied. {@code targets} are node indexes, or client indexes. */
   public record FaultEvent(

@@ -70,6 +70,7 @@ public final class Report {
     putGenerator();
     putWindows(json.putArray("warmup_windows"), true, servers);
     json.putPOJO("faults", parts.stream().flatMap(part -> part.faults().stream()).toList());
+    json.putPOJO("cluster_after_run", first.cluster());
     json.putPOJO("errors", errors);
   }
 

@@ -15,8 +15,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Samples the server processes of this machine. Totals stay right across a restart if a sample is
- * taken just before each kill. Thread-safe.
+ * Samples the server processes of this machine. Totals stay right across a restart if {@link
+ * #recordFinalTotals} precedes each kill. Thread-safe.
  */
 public final class ServerMonitor {
   private static final int BUSY_INTERVAL_SAMPLES = 3;
@@ -73,6 +73,12 @@ public final class ServerMonitor {
             rssBytesMax,
             descriptorCountMax,
             servers.stream().mapToLong(ServerMonitor::measureDataBytes).max().orElse(0)));
+  }
+
+  /** Call this just before a kill: what a process has used cannot be read after its death. */
+  public synchronized void recordFinalTotals() throws IOException {
+    takeSample();
+    serverSource.get().forEach(server -> updateTotals(server.pid()));
   }
 
   private void updateTotals(long pid) {

@@ -75,7 +75,7 @@ public final class Benchmark {
         try (FaultInjector injector =
             new FaultInjector(cluster, monitor, admin, metrics, progress)) {
           return createRun(Shard.SINGLE, "", maxBytes > 0)
-              .runLoad(driver, new ShardRun.Servers(monitor, injector, cluster::isProxyPort))
+              .runLoad(driver, new ShardRun.Servers(monitor, injector, admin, cluster::isProxyPort))
               .getFirst();
         }
       }
@@ -87,10 +87,16 @@ public final class Benchmark {
       TandemDriver.Endpoints endpoints, Shard shard, String streamPrefix)
       throws IOException, InterruptedException {
     try (TandemDriver driver = createDriver(endpoints, shard)) {
-      ServerMonitor monitor = shard.index() == 0 ? createLocalMonitor(driver) : null;
+      TandemDriverClient client = driver.createClient(false);
+      client.whenConnected().join();
+      ClusterAdmin admin = shard.index() == 0 ? new ClusterAdmin(client) : null;
+      if (admin == null) {
+        client.close();
+      }
+      ServerMonitor monitor = admin == null ? null : createLocalMonitor(admin);
       // The cluster may have a retention rule, and the report counts the streams that it trims.
       return createRun(shard, streamPrefix, true)
-          .runLoad(driver, new ShardRun.Servers(monitor, null, _ -> false));
+          .runLoad(driver, new ShardRun.Servers(monitor, null, admin, _ -> false));
     }
   }
 
@@ -114,14 +120,15 @@ public final class Benchmark {
   }
 
   /** Returns a monitor if every node runs on this machine. Figures for a part would mislead. */
-  private @Nullable ServerMonitor createLocalMonitor(TandemDriver driver)
+  private @Nullable ServerMonitor createLocalMonitor(ClusterAdmin admin)
       throws IOException, InterruptedException {
     List<InetSocketAddress> addresses;
-    try (TandemDriverClient client = driver.createClient(false)) {
-      client.whenConnected().join();
+    try {
       addresses =
-          new ClusterAdmin(client)
-              .getNodeAddresses(ADMIN_TIMEOUT).stream().map(Addresses::parseAddress).toList();
+          admin.getNodeAddresses(ADMIN_TIMEOUT).stream().map(Addresses::parseAddress).toList();
+    } catch (IOException e) {
+      progress.accept("the report will have no server figures: " + e.getMessage());
+      return null;
     }
     for (InetSocketAddress address : addresses) {
       if (!isLocal(address)) {

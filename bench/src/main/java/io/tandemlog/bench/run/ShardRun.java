@@ -1,6 +1,7 @@
 package io.tandemlog.bench.run;
 
 import io.tandemlog.bench.driver.Driver;
+import io.tandemlog.bench.fault.ClusterAdmin;
 import io.tandemlog.bench.fault.FaultInjector;
 import io.tandemlog.bench.load.Load;
 import io.tandemlog.bench.load.LoadSettings;
@@ -13,6 +14,7 @@ import io.tandemlog.bench.resources.GeneratorMonitor;
 import io.tandemlog.bench.resources.ServerMonitor;
 import io.tandemlog.bench.workload.Workload;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs one shard's load from start to partial report, against any {@link Driver}. */
 public final class ShardRun {
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(10);
   private static final long START_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   /**
@@ -31,11 +34,13 @@ public final class ShardRun {
    *
    * @param monitor null if the servers are on other machines
    * @param injector null if the run does not own the servers
+   * @param admin null if the report has no cluster state
    * @param isProxyPort selects the connections of this process that are not a client's
    */
   public record Servers(
       @Nullable ServerMonitor monitor,
       @Nullable FaultInjector injector,
+      @Nullable ClusterAdmin admin,
       IntPredicate isProxyPort) {}
 
   private final Workload workload;
@@ -98,8 +103,19 @@ public final class ShardRun {
                   generatorMonitor.getLog()),
               faults,
               metrics.getErrors(),
-              servers.monitor() == null ? null : servers.monitor().getLog());
+              servers.monitor() == null ? null : servers.monitor().getLog(),
+              getClusterState(servers.admin()));
       return rendezvous == null ? List.of(report) : rendezvous.gatherReports(report);
+    }
+  }
+
+  private PartialReport.@Nullable ClusterState getClusterState(@Nullable ClusterAdmin admin)
+      throws InterruptedException {
+    try {
+      return admin == null ? null : admin.getState(STATUS_TIMEOUT);
+    } catch (IOException e) {
+      progress.accept("the report has no cluster state: " + e.getMessage());
+      return null;
     }
   }
 

@@ -25,6 +25,10 @@ public record Fault(
     CORRUPT,
     CRASH_CLIENT;
 
+    public boolean beginsWithKill() {
+      return this == KILL || this == WIPE || this == CORRUPT;
+    }
+
     public boolean destroysData() {
       return this == WIPE || this == ROLLBACK || this == CORRUPT;
     }

@@ -121,7 +121,7 @@ class ShardRunTest {
         ShardRun run = new ShardRun(workload, settings, new Metrics(workload), _ -> {});
         results.add(
             executor.submit(
-                () -> run.runLoad(driver, new ShardRun.Servers(null, null, _ -> false))));
+                () -> run.runLoad(driver, new ShardRun.Servers(null, null, null, _ -> false))));
       }
       return new Report(results.getFirst().get(), List.of());
     }
