@@ -11,6 +11,7 @@ import io.tandemlog.server.controller.NodeDescription;
 import io.tandemlog.server.core.AdminService;
 import io.tandemlog.server.core.NodeLoop;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -94,7 +95,7 @@ public final class ClusterJoiner implements CommandHandler {
       case JoinProtocol.IDENTIFY ->
           reply.succeed(JoinProtocol.encodeNode(services.self()).toString());
       case JoinProtocol.INVITE -> {
-        memberAddress = JoinProtocol.getShortText(arguments, JoinProtocol.ADDRESS);
+        memberAddress = JoinProtocol.getAddress(arguments);
         reply.succeed("{}");
       }
       case "init" -> routeInit(arguments, reply);
@@ -165,8 +166,7 @@ public final class ClusterJoiner implements CommandHandler {
           if (cycleStart >= 0) {
             List<NodeDescription> cycle = path.subList(cycleStart, path.size());
             onRoot.accept(
-                java.util.Collections.min(
-                    cycle, Comparator.comparingLong(NodeDescription::diskId)));
+                Collections.min(cycle, Comparator.comparingLong(NodeDescription::diskId)));
           } else if (path.size() == MAX_PATH_LENGTH) {
             throw CommandException.ofInvalid(
                 "the chain of join addresses exceeds " + MAX_PATH_LENGTH + " nodes");

@@ -8,6 +8,7 @@ import io.tandemlog.server.core.Messenger;
 import io.tandemlog.server.core.NodeLoop;
 import io.tandemlog.server.core.Targets;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The services of loop 0 that the parts of the control plane share. */
 record ControlContext(int nodeId, NodeLoop loop, Messenger messenger, Counters counters) {
@@ -22,6 +23,11 @@ record ControlContext(int nodeId, NodeLoop loop, Messenger messenger, Counters c
           messenger.begin(destinationId, Lane.CONTROL, messageType, Targets.CONTROL_LOOP));
       messenger.end();
     }
+  }
+
+  /** Runs a small write on a worker that a long checkpoint does not occupy. */
+  <T> void writeToDisk(Supplier<T> write, Consumer<T> onDurable) {
+    loop.runBlocking(NodeLoop.WorkClass.READ, write, onDurable);
   }
 
   void runPeriodically(long intervalNanos, Runnable task) {

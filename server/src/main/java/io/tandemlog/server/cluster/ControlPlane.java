@@ -37,6 +37,8 @@ public final class ControlPlane {
 
   private static final long WITNESS_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+  private static final long REACHABILITY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
   private final NodeServices services;
   private final ControlSettings settings;
   private final SessionLayer sessions;
@@ -59,6 +61,8 @@ public final class ControlPlane {
   private boolean isStopping;
   private boolean isDiskWorking = true;
   private boolean isAcceptingWrites;
+  private boolean isInMajority;
+  private boolean isReachabilityStale;
 
   public ControlPlane(
       NodeServices services,
@@ -68,7 +72,7 @@ public final class ControlPlane {
     this.services = services;
     this.settings = settings;
     this.sessions = sessions;
-    int nodeId = membership.nodeId();
+    int nodeId = membership.identity().nodeId();
     context =
         new ControlContext(
             nodeId,
@@ -81,14 +85,12 @@ public final class ControlPlane {
                 .map(loop -> new LoopView(loop, nodeId, membership.metadata(), this::onMisrouted))
                 .toList());
     metadata = new MetadataService(context, services.storage().getStore(), membership.metadata());
-    witness =
-        new DiskWitness(
-            context, services.storage(), membership.recovered(), membership.witnessedStamps());
+    witness = new DiskWitness(context, services.storage(), membership);
     routes =
         new RouteTable(
             membership.metadata().getPartitionCount(),
             changes -> views.publishUpdate(view -> view.setRoutes(changes)));
-    probes = new ProbeService(context, routes, metadata, witness, this::onContactRestored);
+    probes = new ProbeService(context, routes, metadata, witness, this::onReachabilityChanged);
     peers = new PeerMonitor(context, settings, views, metadata, witness, probes::onContactLost);
     minority = new MinorityDetector(context, probes);
     controller = new ControllerService(context, services, settings, metadata, routes, probes);
@@ -154,10 +156,10 @@ public final class ControlPlane {
     return host;
   }
 
-  /** The incremented start count is durable, and every loop has opened its replicas. */
+  /** Every loop has opened its replicas. */
   public void onServing() {
     isServing = true;
-    witness.onStartDurable();
+
     updateOwnState();
     probes.getContacts().stream().filter(this::isWitness).forEach(probes::requestProbe);
   }
@@ -172,7 +174,7 @@ public final class ControlPlane {
   private void awaitWitnesses(long deadlineNanos, Runnable onDiskChecked) {
     if (probes.getContacts().stream().allMatch(contact -> contact.isResolved || !isWitness(contact))
         || context.getNanos() - deadlineNanos >= 0) {
-      onDiskChecked.run();
+      witness.countStart(onDiskChecked);
     } else {
       context
           .loop()
@@ -197,6 +199,7 @@ public final class ControlPlane {
       LOGGER.warn(
           "Node {} was removed from the cluster. Stop it; empty its data directory to join again",
           context.nodeId());
+      sessions.close();
     }
     for (int nodeId : List.copyOf(addresses.keySet())) {
       if (current.isRetired(nodeId)) {
@@ -212,10 +215,11 @@ public final class ControlPlane {
       }
     }
     views.publishUpdate(view -> view.setMetadata(current));
-    witness.onMetadataChanged(current);
+
     probes.onMetadataChanged(current);
     replicas.reconcileReplicas();
     updatePeers();
+    onReachabilityChanged();
   }
 
   private void updatePeers() {
@@ -226,6 +230,7 @@ public final class ControlPlane {
     memberIds.stream()
         .filter(id -> id != context.nodeId() && !current.isRetired(id))
         .forEach(peerIds::set);
+    witness.setPeers(current, peerIds);
     peers.setRequiredPeers(peerIds);
   }
 
@@ -240,17 +245,31 @@ public final class ControlPlane {
           view -> view.setPeerState(context.nodeId(), new NodeCondition(isWorking, false, false)));
     }
     peers.onTick();
-    minority.onTick(metadata.getMetadata(), probes.checkTimeouts());
+    int timedOutCount = probes.checkTimeouts();
+    minority.onTick(metadata.getMetadata(), timedOutCount);
+    if (timedOutCount > 0) {
+      onReachabilityChanged();
+    }
     updateOwnState();
-    updateGatewayAddresses();
     if (isServing) {
       controller.onTick();
     }
   }
 
-  private void onContactRestored() {
-    if (!isAcceptingWrites) {
-      updateOwnState();
+  /** The update visits every node, so a burst of changes shares one. */
+  private void onReachabilityChanged() {
+    if (!isReachabilityStale) {
+      isReachabilityStale = true;
+      context
+          .loop()
+          .schedule(
+              REACHABILITY_DELAY_NANOS,
+              () -> {
+                isReachabilityStale = false;
+                isInMajority = minority.isInMajority(metadata.getMetadata());
+                updateOwnState();
+                updateGatewayAddresses();
+              });
     }
   }
 
@@ -260,10 +279,7 @@ public final class ControlPlane {
             isServing && isDiskWorking, isStopping, services.storage().getLog().isNearlyFull()));
     ClusterMetadata current = metadata.getMetadata();
     boolean isAccepting =
-        isServing
-            && !isStopping
-            && !current.isRetired(context.nodeId())
-            && minority.isInMajority(current);
+        isServing && !isStopping && !current.isRetired(context.nodeId()) && isInMajority;
     if (isAccepting != isAcceptingWrites) {
       isAcceptingWrites = isAccepting;
       if (!isAccepting && !isStopping) {
@@ -342,6 +358,10 @@ public final class ControlPlane {
         peers.onSessionLost(nodeId);
         probes.onContactLost(nodeId);
         collector.onSessionLost(nodeId);
+        if (metadata.getMetadata().isRetired(nodeId)) {
+          // The node dialed after its removal, and the session would redial it for ever.
+          sessions.forgetNode(nodeId);
+        }
       }
     }
   }

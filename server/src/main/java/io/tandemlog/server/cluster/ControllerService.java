@@ -11,7 +11,9 @@ import io.tandemlog.server.controller.Placement;
 import io.tandemlog.server.core.Targets;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,10 @@ final class ControllerService implements Controller.Environment {
   private final ProbeService probes;
   private final long rebuildDelayNanos;
   private final Set<String> calledAddresses = new HashSet<>();
+
+  /** Nodes that have never started are not probed, but can be lost too. */
+  private final Map<Integer, Long> joiningSinceNanos = new TreeMap<>();
+
   private @Nullable Controller controller;
   private long nextChangeNanos;
   private long nextConfirmNanos;
@@ -56,6 +62,7 @@ final class ControllerService implements Controller.Environment {
         MessageTypes.SET_NODE_STATE,
         (leader, _, body) -> leader.setNodeState(Wire.readVarintAsInt(body), NodeState.read(body)));
     registerRequest(MessageTypes.MOVE_PROGRESS, this::onMoveProgress);
+    metadata.addListener(this::trackJoiningNodes);
     context.runPeriodically(INVITE_INTERVAL_NANOS, this::inviteOneAddress);
   }
 
@@ -127,10 +134,20 @@ final class ControllerService implements Controller.Environment {
   @Override
   public boolean isLost(int nodeId) {
     Contact contact = probes.getContact(nodeId);
-    return contact != null
-        && contact.isDown
-        && contact.isAwaited
-        && context.getNanos() - contact.awaitedSinceNanos > rebuildDelayNanos;
+    Long downSinceNanos = joiningSinceNanos.get(nodeId);
+    if (contact != null) {
+      downSinceNanos = contact.isDown && contact.isAwaited ? contact.awaitedSinceNanos : null;
+    }
+    return downSinceNanos != null && context.getNanos() - downSinceNanos > rebuildDelayNanos;
+  }
+
+  private void trackJoiningNodes(ClusterMetadata current) {
+    joiningSinceNanos.keySet().removeIf(nodeId -> !current.hasState(nodeId, NodeState.JOINING));
+    for (NodeRecord node : current.nodes().values()) {
+      if (node.state() == NodeState.JOINING) {
+        joiningSinceNanos.putIfAbsent(node.id(), context.getNanos());
+      }
+    }
   }
 
   private void sendRequest(int messageType, Consumer<ByteBuf> writer) {

@@ -1,52 +1,57 @@
 package io.tandemlog.server.cluster;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.controller.ClusterMetadata;
 import io.tandemlog.server.core.SafetyRule;
 import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.NodeStorage;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers how far other nodes' disks have been durable, and checks this node's disk against what
  * others remember of it.
  *
  * <p>The check has no false positive: a stamp is issued only for durable state, and is compared
- * only with the state that a later process recovered from the same disk.
+ * only with the state that a later process recovered from the same disk. See {@code
+ * journal/old-disks.md}.
  */
 final class DiskWitness {
-  private static final long SAVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long SAVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final ControlContext context;
   private final NodeStorage storage;
+  private final long diskId;
   private final DiskStamp recovered;
-  private final Map<Integer, DiskStamp> stamps = new TreeMap<>();
+  private final Map<Integer, DiskStamp> stamps;
+  private BitSet peerIds = new BitSet();
   private boolean isStartDurable;
   private boolean isDirty;
   private boolean isSaving;
 
-  /** {@code recovered} has the stored start count, this run's id and the recovered log's end. */
-  DiskWitness(
-      ControlContext context, NodeStorage storage, DiskStamp recovered, byte @Nullable [] saved) {
+  DiskWitness(ControlContext context, NodeStorage storage, Membership membership) {
     this.context = context;
     this.storage = storage;
-    this.recovered = recovered;
-    ByteBuf input = saved == null ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(saved);
-    while (input.isReadable()) {
-      stamps.put(Wire.readVarintAsInt(input), DiskStamp.read(input));
-    }
-    context.runPeriodically(SAVE_INTERVAL_NANOS, this::saveStamps);
+    DiskIdentity identity = membership.identity();
+    diskId = identity.diskId();
+    long runId = context.loop().getRandom().nextLong();
+    recovered = new DiskStamp(identity.startCount(), runId, membership.recoveredPosition());
+    stamps = new TreeMap<>(identity.witnessedStamps());
   }
 
-  /** The incremented start count is on disk, so stamps may now carry it. */
-  void onStartDurable() {
-    isStartDurable = true;
+  /**
+   * Increments the stored start count. Only a disk that has passed the check may, or restarts would
+   * hide a rollback.
+   */
+  void countStart(Runnable onDurable) {
+    saveIdentity(
+        () -> {
+          isStartDurable = true;
+          context.runPeriodically(SAVE_INTERVAL_NANOS, this::saveIfDirty);
+          onDurable.run();
+        });
   }
 
   DiskStamp getOwnStamp() {
@@ -60,13 +65,13 @@ final class DiskWitness {
     return stamps.getOrDefault(nodeId, DiskStamp.UNKNOWN);
   }
 
-  /** Only a replica peer's progress causes a write, so that writes end when the load ends. */
-  void recordStamp(int nodeId, DiskStamp stamp, boolean isReplicaPeer) {
+  void recordStamp(int nodeId, DiskStamp stamp) {
     DiskStamp known = getStamp(nodeId);
     // A stamp that is behind in one field and ahead in the other comes from a rolled-back disk.
     if (stamp.isAheadOf(known) && !known.isAheadOf(stamp)) {
       stamps.put(nodeId, stamp);
-      isDirty |= isReplicaPeer || stamp.startCount() > known.startCount();
+      // Other nodes' positions arrive slowly, and would cause writes long after the load ends.
+      isDirty |= peerIds.get(nodeId) || stamp.startCount() > known.startCount();
     }
   }
 
@@ -89,26 +94,32 @@ final class DiskWitness {
     }
   }
 
-  void onMetadataChanged(ClusterMetadata metadata) {
+  void setPeers(ClusterMetadata metadata, BitSet newPeerIds) {
+    peerIds = newPeerIds;
     stamps.keySet().removeIf(metadata::isRetired);
   }
 
-  private void saveStamps() {
-    if (!isDirty || isSaving) {
-      return;
+  private void saveIfDirty() {
+    if (isDirty && !isSaving) {
+      saveIdentity(() -> {});
     }
+  }
+
+  private void saveIdentity(Runnable onDurable) {
     isDirty = false;
     isSaving = true;
-    ByteBuf output = Unpooled.buffer();
-    stamps.forEach(
-        (nodeId, stamp) -> {
-          Wire.writeVarint(output, nodeId);
-          stamp.write(output);
+    Map<Integer, DiskStamp> saved = new TreeMap<>();
+    stamps.keySet().stream()
+        .sorted(Comparator.comparing(nodeId -> !peerIds.get(nodeId)))
+        .limit(DiskIdentity.MAX_STAMP_COUNT)
+        .forEach(nodeId -> saved.put(nodeId, getStamp(nodeId)));
+    DiskIdentity identity =
+        new DiskIdentity(diskId, context.nodeId(), recovered.startCount() + 1, saved);
+    context.writeToDisk(
+        () -> identity.writeTo(storage),
+        _ -> {
+          isSaving = false;
+          onDurable.run();
         });
-    StoredValue.WITNESSED_STAMPS.writeAsync(
-        context.loop(),
-        storage.getStore(),
-        () -> ByteBufUtil.getBytes(output),
-        () -> isSaving = false);
   }
 }

@@ -3,6 +3,8 @@ package io.tandemlog.server.cluster;
 import io.tandemlog.server.controller.ClusterMetadata;
 import io.tandemlog.server.controller.NodeDescription;
 import java.util.Base64;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The administrative commands through which nodes find each other, and their shared fields. */
 final class JoinProtocol {
@@ -27,6 +29,8 @@ final class JoinProtocol {
   private static final String METADATA = "metadata";
   private static final int MAX_TEXT_LENGTH = 255;
 
+  private static final Pattern ADDRESS_PATTERN = Pattern.compile("\\S+:([0-9]{1,5})");
+
   private JoinProtocol() {}
 
   static JsonObject encodeNode(NodeDescription node) {
@@ -38,10 +42,19 @@ final class JoinProtocol {
 
   static NodeDescription decodeNode(JsonObject object) {
     return new NodeDescription(
-        object.getLong("disk"), getShortText(object, ADDRESS), getShortText(object, "zone"));
+        object.getLong("disk"), getAddress(object), getShortText(object, "zone"));
   }
 
-  static String getShortText(JsonObject object, String name) {
+  static String getAddress(JsonObject object) {
+    String address = getShortText(object, ADDRESS);
+    Matcher matcher = ADDRESS_PATTERN.matcher(address);
+    if (!matcher.matches() || Integer.parseInt(matcher.group(1)) > 65_535) {
+      throw CommandException.ofInvalid("\"address\" is " + address + ", expected HOST:PORT");
+    }
+    return address;
+  }
+
+  private static String getShortText(JsonObject object, String name) {
     String text = object.getString(name);
     if (text.length() > MAX_TEXT_LENGTH) {
       throw CommandException.ofInvalid(

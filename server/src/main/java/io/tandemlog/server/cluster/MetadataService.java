@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /**
  * This node's copy of the metadata. The controller's leader pushes each delta to every node. A node
@@ -70,7 +71,7 @@ final class MetadataService {
   }
 
   /** Sends the last change of {@code metadata} to the other nodes that match {@code filter}. */
-  void pushDelta(ClusterMetadata metadata, java.util.function.IntPredicate filter) {
+  void pushDelta(ClusterMetadata metadata, IntPredicate filter) {
     byte[] delta = metadata.encodeDelta(metadata.version() - 1);
     for (int nodeId : metadata.nodes().keySet()) {
       if (nodeId != context.nodeId() && filter.test(nodeId)) {
@@ -104,12 +105,10 @@ final class MetadataService {
       return;
     }
     isSaving = true;
-    ClusterMetadata saved = latest;
-    StoredValue.METADATA.writeAsync(
-        context.loop(),
-        store,
-        () -> saved.encodeDelta(0),
-        () -> {
+    ClusterMetadata unsaved = latest;
+    context.writeToDisk(
+        () -> StoredMetadata.writeMetadata(store, unsaved),
+        saved -> {
           isSaving = false;
           published = saved;
           listeners.forEach(listener -> listener.accept(saved));

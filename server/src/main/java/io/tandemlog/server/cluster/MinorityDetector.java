@@ -3,6 +3,7 @@ package io.tandemlog.server.cluster;
 import io.tandemlog.server.controller.ClusterMetadata;
 import io.tandemlog.server.controller.NodeRecord;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -67,7 +68,7 @@ final class MinorityDetector {
     candidates.removeIf(contact -> contact.isAwaited);
     for (int count = 0; count < sampleSize && !candidates.isEmpty(); count++) {
       int index = context.loop().getRandom().nextInt(candidates.size());
-      java.util.Collections.swap(candidates, index, candidates.size() - 1);
+      Collections.swap(candidates, index, candidates.size() - 1);
       probes.requestProbe(candidates.removeLast());
     }
   }

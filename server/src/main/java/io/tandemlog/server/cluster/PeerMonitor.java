@@ -163,7 +163,7 @@ final class PeerMonitor {
         || (!isRequest && !peers.containsKey(sourceId))) {
       return;
     }
-    witness.recordStamp(sourceId, DiskStamp.read(body), true);
+    witness.recordStamp(sourceId, DiskStamp.read(body));
     long nowNanos = context.getNanos();
     Peer peer = getOrCreatePeer(sourceId);
     boolean isFirstOfSession = peer.receivedNanos.isEmpty();
@@ -173,12 +173,13 @@ final class PeerMonitor {
       peer.requestedNanos = nowNanos;
     }
     long echoAgeNanos = (flags & HAS_ECHO) == 0 ? -1 : nowNanos - echoNanos;
-    if (echoAgeNanos >= 0 && echoAgeNanos < timeoutNanos / 2) {
-      peer.isResponsive = true;
-      clock.recordSample(sourceId, wallMicros);
-    }
     if (echoAgeNanos >= 0 && echoNanos - peer.confirmedNanos > 0) {
       peer.confirmedNanos = echoNanos;
+    }
+    // The margin keeps a peer whose round trip is near the timeout from flapping.
+    if (echoAgeNanos >= 0 && echoAgeNanos < timeoutNanos - 2 * INTERVAL_NANOS) {
+      peer.isResponsive = true;
+      clock.recordSample(sourceId, wallMicros);
     }
     publishState(peer);
     if (isFirstOfSession) {

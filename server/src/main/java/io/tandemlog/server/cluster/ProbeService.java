@@ -241,7 +241,7 @@ final class ProbeService {
       }
       return;
     }
-    witness.recordStamp(sourceId, DiskStamp.read(body), false);
+    witness.recordStamp(sourceId, DiskStamp.read(body));
     Map<Integer, Long> claims = new LinkedHashMap<>();
     for (int count = Wire.readLength(body); count > 0; count--) {
       claims.put(Wire.readVarintAsInt(body), Wire.readVarint(body));

@@ -5,6 +5,7 @@ import static io.tandemlog.server.core.ClusterView.NO_NODE;
 import io.tandemlog.server.controller.ClusterMetadata;
 import io.tandemlog.server.core.Targets;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -34,7 +35,7 @@ final class RouteTable {
   }
 
   int countUnrouted() {
-    return (int) java.util.Arrays.stream(leaders).filter(leaderId -> leaderId == NO_NODE).count();
+    return (int) Arrays.stream(leaders).filter(leaderId -> leaderId == NO_NODE).count();
   }
 
   /** Records that {@code nodeId} is the active leader of exactly these groups, in these terms. */

@@ -9,6 +9,7 @@ import io.tandemlog.server.core.Targets;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -83,7 +84,7 @@ public record ClusterMetadata(
 
   /** Returns the cluster id as users see it. */
   public String formatClusterId() {
-    return java.util.HexFormat.of().toHexDigits(clusterId);
+    return HexFormat.of().toHexDigits(clusterId);
   }
 
   /** Returns the delta that brings {@code baseVersion}, or any later version, up to this one. */

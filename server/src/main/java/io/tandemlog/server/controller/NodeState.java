@@ -22,6 +22,10 @@ public enum NodeState {
     return this == DRAINING || this == REMOVING || this == REPLACED;
   }
 
+  public boolean acceptsReplicas() {
+    return this == ACTIVE || this == DRAINING_LEADERS;
+  }
+
   /** Returns whether the node is expected to be running. */
   public boolean isExpectedUp() {
     return this != JOINING && this != REPLACED;

@@ -42,7 +42,7 @@ final class Rebalancer {
     Collection<NodeRecord> nodes = metadata.nodes().values();
     destinationIds =
         nodes.stream()
-            .filter(node -> node.state() == NodeState.ACTIVE && health.isUp(node.id()))
+            .filter(node -> node.state().acceptsReplicas() && health.isUp(node.id()))
             .mapToInt(NodeRecord::id)
             .toArray();
     stayingNodeCount = (int) nodes.stream().filter(node -> !node.state().isVacating()).count();
@@ -179,7 +179,7 @@ final class Rebalancer {
                 + ((long) countNewPeers(target, sourceId, receiverId) << 32)
                 - sourceCount;
         if ((best == null || rank < best.rank())
-            && metadata.hasState(sourceId, NodeState.ACTIVE)
+            && requireNonNull(metadata.getNode(sourceId)).state().acceptsReplicas()
             && isSettled(placement)
             && partitionZoneRule.canAdd(target, sourceId, receiverId)) {
           best = new Candidate(placement, sourceId, rank);

@@ -10,6 +10,7 @@ import io.tandemlog.server.cluster.ControlPlane;
 import io.tandemlog.server.cluster.JsonObject;
 import io.tandemlog.server.cluster.Membership;
 import io.tandemlog.server.cluster.NodeServices;
+import io.tandemlog.server.controller.ClusterMetadata;
 import io.tandemlog.server.controller.NodeDescription;
 import io.tandemlog.server.core.AdminService;
 import io.tandemlog.server.core.ClusterView;
@@ -108,9 +109,11 @@ public final class Node {
   public void start() {
     controlLoop.execute(
         () -> {
-          long runId = controlLoop.getRandom().nextLong();
+          long newDiskId = controlLoop.getRandom().nextLong();
           runStartStep(
-              () -> RecoveredDisk.recoverDisk(storage, loops.size(), settings.replication(), runId),
+              () ->
+                  RecoveredDisk.recoverDisk(
+                      storage, loops.size(), settings.replication(), newDiskId),
               this::onRecovered);
         });
   }
@@ -204,9 +207,13 @@ public final class Node {
             new NodeDescription(
                 disk.identity().diskId(), settings.advertisedAddress(), settings.zone()),
             settings.authenticator().getOwnCredential());
-    Membership membership = disk.membership();
-    if (membership != null) {
-      startMember(services, disk, membership);
+    ClusterMetadata storedMetadata = disk.metadata();
+    if (storedMetadata != null) {
+      long recoveredPosition = storage.getLog().getSyncedPosition();
+      startMember(
+          services,
+          disk.replication(),
+          new Membership(disk.identity(), storedMetadata, recoveredPosition));
       return;
     }
     ClusterJoiner joiner =
@@ -224,8 +231,9 @@ public final class Node {
     joiner.start();
   }
 
-  private void startMember(NodeServices services, RecoveredDisk disk, Membership membership) {
-    nodeId = membership.nodeId();
+  private void startMember(
+      NodeServices services, ReplicationNode replication, Membership membership) {
+    nodeId = membership.identity().nodeId();
     LOGGER.info(
         "Starting as node {} of cluster {}", nodeId, membership.metadata().formatClusterId());
     SessionLayer sessions =
@@ -239,13 +247,7 @@ public final class Node {
     ControlPlane control = new ControlPlane(services, settings.control(), sessions, membership);
     controlPlane = control;
     commands = control.getCommands();
-    control.start(
-        () ->
-            runStartStep(
-                () -> disk.countStart(storage),
-                _ ->
-                    runOnEachLoop(
-                        index -> openLoop(index, control, sessions, disk.replication()))));
+    control.start(() -> runOnEachLoop(index -> openLoop(index, control, sessions, replication)));
     acceptor.attachSessions(sessions);
   }
 

@@ -1,0 +1,52 @@
+package io.tandemlog.server.cluster;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.storage.NodeStorage;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The storage's metadata blob: who this disk is, and what it has seen of other disks.
+ *
+ * @param nodeId the id that a cluster assigned to this disk, or 0
+ * @param startCount how many times the node has started to serve
+ * @param witnessedStamps the latest stamps of other nodes, by node id
+ */
+public record DiskIdentity(
+    long diskId, int nodeId, long startCount, Map<Integer, DiskStamp> witnessedStamps) {
+  /** A stamp with its node id takes at most 30 bytes. */
+  static final int MAX_STAMP_COUNT = NodeStorage.MAX_METADATA_BYTES / 32;
+
+  private static final int FORMAT_VERSION = 1;
+
+  public static DiskIdentity decode(byte[] bytes) {
+    ByteBuf input = Unpooled.wrappedBuffer(bytes);
+    int formatVersion = input.readInt();
+    if (formatVersion != FORMAT_VERSION) {
+      throw new IllegalStateException(
+          "the node identity has format version " + formatVersion + ", expected " + FORMAT_VERSION);
+    }
+    DiskIdentity identity =
+        new DiskIdentity(input.readLong(), input.readInt(), input.readLong(), new TreeMap<>());
+    while (input.isReadable()) {
+      identity.witnessedStamps.put(Wire.readVarintAsInt(input), DiskStamp.read(input));
+    }
+    return identity;
+  }
+
+  /** Blocks until the identity is durable, and returns it. */
+  public DiskIdentity writeTo(NodeStorage storage) {
+    ByteBuf output = Unpooled.buffer();
+    output.writeInt(FORMAT_VERSION).writeLong(diskId).writeInt(nodeId).writeLong(startCount);
+    witnessedStamps.forEach(
+        (witnessedId, stamp) -> {
+          Wire.writeVarint(output, witnessedId);
+          stamp.write(output);
+        });
+    storage.writeMetadata(ByteBufUtil.getBytes(output));
+    return this;
+  }
+}

@@ -1,0 +1,28 @@
+package io.tandemlog.server.cluster;
+
+import io.tandemlog.server.controller.ClusterMetadata;
+import io.tandemlog.server.core.StoreKeys;
+import io.tandemlog.storage.KeyValueReader;
+import io.tandemlog.storage.KeyValueStore;
+import org.jspecify.annotations.Nullable;
+
+/** This node's durable copy of the cluster metadata. Its methods block. */
+public final class StoredMetadata {
+  private StoredMetadata() {}
+
+  public static @Nullable ClusterMetadata readMetadata(KeyValueReader store) {
+    byte[] value = store.get(getKey());
+    return value == null ? null : ClusterMetadata.decode(value);
+  }
+
+  /** Returns {@code metadata} once it is durable. */
+  public static ClusterMetadata writeMetadata(KeyValueStore store, ClusterMetadata metadata) {
+    store.write(batch -> batch.put(getKey(), metadata.encodeDelta(0)));
+    store.flush();
+    return metadata;
+  }
+
+  private static byte[] getKey() {
+    return StoreKeys.getTableStart(StoreKeys.NODE_GROUP, StoreKeys.FIRST_STATE_MACHINE_TABLE);
+  }
+}
