@@ -1,22 +1,32 @@
 package io.tandemlog.server.cluster;
 
 import io.tandemlog.server.core.NodeLoop;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 
 /**
- * The median of this node's wall clock and its replica peers'. Samples are offsets from this node's
- * monotonic clock, so they stay valid while a peer is down or this node's wall clock jumps.
+ * The median of this node's wall clock and its replica peers'. A node with few peers adds the nodes
+ * that last answered a probe, so that its own clock alone never decides.
+ *
+ * <p>Samples are offsets from this node's monotonic clock, so they stay valid while their node is
+ * down or this node's wall clock jumps.
  */
 final class ClusterClock {
   /** Smaller changes are not published, so that idle loops are not woken. */
   private static final long RESOLUTION_MICROS = 2000;
 
+  /** With this node's clock that makes five, of which two may be wrong. */
+  private static final int MIN_SAMPLE_COUNT = 4;
+
   private final NodeLoop loop;
   private final LongConsumer publisher;
   private final Map<Integer, Long> peerOffsets = new TreeMap<>();
+  private final SequencedMap<Integer, Long> otherOffsets = new LinkedHashMap<>();
   private long publishedOffsetMicros;
 
   /** {@code publisher} receives cluster time minus monotonic time, now and after each change. */
@@ -27,22 +37,37 @@ final class ClusterClock {
     publisher.accept(publishedOffsetMicros);
   }
 
-  void recordSample(int nodeId, long wallMicros) {
+  void recordPeerSample(int nodeId, long wallMicros) {
+    otherOffsets.remove(nodeId);
     if (peerOffsets.put(nodeId, toOffset(wallMicros)) == null) {
       updateMedian();
     }
   }
 
+  void recordProbeSample(int nodeId, long wallMicros) {
+    if (peerOffsets.size() < MIN_SAMPLE_COUNT && !peerOffsets.containsKey(nodeId)) {
+      otherOffsets.putLast(nodeId, toOffset(wallMicros));
+      updateMedian();
+    }
+  }
+
   void removePeer(int nodeId) {
-    peerOffsets.remove(nodeId);
+    Long offsetMicros = peerOffsets.remove(nodeId);
+    if (offsetMicros != null) {
+      otherOffsets.putFirst(nodeId, offsetMicros);
+    }
   }
 
   void updateMedian() {
-    LongArrayList offsets = new LongArrayList(peerOffsets.values());
+    while (!otherOffsets.isEmpty() && peerOffsets.size() + otherOffsets.size() > MIN_SAMPLE_COUNT) {
+      otherOffsets.pollFirstEntry();
+    }
+    List<Long> offsets = new ArrayList<>(peerOffsets.values());
+    offsets.addAll(otherOffsets.values());
     offsets.add(toOffset(loop.getWallMicros()));
     offsets.sort(null);
     // Of two middle values the lower is safer: only a clock that is ahead expires data.
-    long median = offsets.getLong((offsets.size() - 1) / 2);
+    long median = offsets.get((offsets.size() - 1) / 2);
     if (Math.abs(median - publishedOffsetMicros) > RESOLUTION_MICROS) {
       publishedOffsetMicros = median;
       publisher.accept(median);

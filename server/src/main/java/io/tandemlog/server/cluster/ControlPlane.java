@@ -90,8 +90,13 @@ public final class ControlPlane {
         new RouteTable(
             membership.metadata().getPartitionCount(),
             changes -> views.publishUpdate(view -> view.setRoutes(changes)));
-    probes = new ProbeService(context, routes, metadata, witness, this::onReachabilityChanged);
-    peers = new PeerMonitor(context, settings, views, metadata, witness, probes::onContactLost);
+    ClusterClock clock =
+        new ClusterClock(
+            context.loop(), offset -> views.publishUpdate(view -> view.setClockOffset(offset)));
+    probes =
+        new ProbeService(context, routes, metadata, witness, clock, this::onReachabilityChanged);
+    peers =
+        new PeerMonitor(context, settings, views, metadata, witness, clock, probes::onContactLost);
     minority = new MinorityDetector(context, probes);
     controller = new ControllerService(context, services, settings, metadata, routes, probes);
     replicas = new LocalReplicas(services, probes, this::updatePeers);

@@ -69,6 +69,7 @@ final class PeerMonitor {
       LoopViews views,
       MetadataService metadata,
       DiskWitness witness,
+      ClusterClock clock,
       IntConsumer silenceHandler) {
     this.context = context;
     this.views = views;
@@ -77,9 +78,7 @@ final class PeerMonitor {
     this.silenceHandler = silenceHandler;
     timeoutNanos = settings.peerTimeout().toNanos();
     lastTickNanos = context.getNanos();
-    clock =
-        new ClusterClock(
-            context.loop(), offset -> views.publishUpdate(view -> view.setClockOffset(offset)));
+    this.clock = clock;
     context.messenger().register(MessageTypes.HEARTBEAT, this::onHeartbeat);
   }
 
@@ -179,7 +178,7 @@ final class PeerMonitor {
     // The margin keeps a peer whose round trip is near the timeout from flapping.
     if (echoAgeNanos >= 0 && echoAgeNanos < timeoutNanos - 2 * INTERVAL_NANOS) {
       peer.isResponsive = true;
-      clock.recordSample(sourceId, wallMicros);
+      clock.recordPeerSample(sourceId, wallMicros);
     }
     publishState(peer);
     if (isFirstOfSession) {

@@ -14,9 +14,9 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Exchanges probes with every other node. One message serves four purposes: it lists the groups
- * that its sender leads, tests reachability, carries the metadata version, and says what its sender
- * remembers of the receiver's disk.
+ * Exchanges probes with every other node. One message serves several purposes: it lists the groups
+ * that its sender leads, tests reachability, carries the metadata version and a clock sample, and
+ * says what its sender remembers of the receiver's disk.
  *
  * <p>A probe goes to every node when this node starts or gains a leadership, and to one node after
  * any loss of messages, with backoff, until it is answered. So an announcement is never lost for
@@ -39,6 +39,7 @@ final class ProbeService {
   private final RouteTable routes;
   private final MetadataService metadata;
   private final DiskWitness witness;
+  private final ClusterClock clock;
   private final Runnable changeListener;
   private final Map<Integer, Contact> contacts = new TreeMap<>();
   private final Map<Integer, Long> ownClaims = new TreeMap<>();
@@ -54,11 +55,13 @@ final class ProbeService {
       RouteTable routes,
       MetadataService metadata,
       DiskWitness witness,
+      ClusterClock clock,
       Runnable changeListener) {
     this.context = context;
     this.routes = routes;
     this.metadata = metadata;
     this.witness = witness;
+    this.clock = clock;
     this.changeListener = changeListener;
     lastTickNanos = context.getNanos();
     context.messenger().register(MessageTypes.PROBE, this::onProbe);
@@ -197,7 +200,7 @@ final class ProbeService {
       Contact contact = sendQueue.remove();
       contact.isQueued = false;
       if (contacts.containsKey(contact.nodeId)) {
-        sendProbe(contact.nodeId, contact.isAnswerRequested ? startAttempt(contact) : 0);
+        sendProbe(contact.nodeId, contact.isAnswerRequested ? startAttempt(contact) : 0, 0);
       }
     }
   }
@@ -212,12 +215,14 @@ final class ProbeService {
     return REQUESTS_ANSWER;
   }
 
-  private void sendProbe(int nodeId, int flags) {
+  /** An answer repeats the send time of its request as {@code echoNanos}. */
+  private void sendProbe(int nodeId, int flags, long echoNanos) {
     context.sendMessage(
         nodeId,
         MessageTypes.PROBE,
         body -> {
-          body.writeByte(flags);
+          body.writeByte(flags).writeLong(context.getNanos());
+          body.writeLong(echoNanos).writeLong(context.loop().getWallMicros());
           Wire.writeVarint(body, metadata.getLatestVersion());
           witness.getStamp(nodeId).write(body);
           witness.getOwnStamp().write(body);
@@ -232,12 +237,15 @@ final class ProbeService {
 
   private void onProbe(int sourceId, int target, ByteBuf body) {
     int flags = body.readUnsignedByte();
+    long sentNanos = body.readLong();
+    long echoNanos = body.readLong();
+    long wallMicros = body.readLong();
     metadata.onVersionSeen(sourceId, Wire.readVarint(body));
     witness.checkOwnDisk(sourceId, DiskStamp.read(body));
     if (metadata.getMetadata().isRetired(sourceId)) {
       // The answer's metadata version makes the node find out.
       if ((flags & REQUESTS_ANSWER) != 0) {
-        sendProbe(sourceId, IS_ANSWER);
+        sendProbe(sourceId, IS_ANSWER, sentNanos);
       }
       return;
     }
@@ -255,9 +263,12 @@ final class ProbeService {
       contact.isDown = false;
       contact.isResolved = true;
       contact.attemptCount = 0;
+      if (context.getNanos() - echoNanos < Contact.TIMEOUT_NANOS) {
+        clock.recordProbeSample(sourceId, wallMicros);
+      }
     }
     if ((flags & REQUESTS_ANSWER) != 0) {
-      sendProbe(sourceId, IS_ANSWER | (contact.needsProbe ? startAttempt(contact) : 0));
+      sendProbe(sourceId, IS_ANSWER | (contact.needsProbe ? startAttempt(contact) : 0), sentNanos);
     }
     if (wasDown && !contact.isDown) {
       changeListener.run();

@@ -1,0 +1,207 @@
+package io.tandemlog.simulator.cluster;
+
+import static io.tandemlog.simulator.cluster.ControlFixture.startCommand;
+import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tandemlog.simulator.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+class BootstrapTest {
+  private static final String INIT = "{\"partitions\":6,\"expected_nodes\":3}";
+
+  private final List<SimulatedNode> nodes = new ArrayList<>();
+  private ControlFixture fixture;
+
+  @Test
+  void nodesWaitForInit() {
+    startNodes(1, "012 012 012");
+    fixture.runFor(10 * SECOND);
+
+    JsonNode status = fixture.runCommand(nodes.get(0), "status", "");
+    assertThat(status.path("healthy").asBoolean()).isFalse();
+    assertThat(status.path("nodes")).hasSize(3);
+    assertThat(nodes).allMatch(node -> node.getNode().getNodeId() == 0);
+    assertThat(
+            fixture
+                .runCommand(nodes.get(1), "init", "{\"expected_nodes\":4}")
+                .path("message")
+                .asString())
+        .isEqualTo("3 of the 4 expected nodes have joined");
+  }
+
+  /** Each word lists one node's join addresses: a shared list, a star, a chain and two cycles. */
+  @ParameterizedTest
+  @ValueSource(strings = {"012 012 012", "- 0 0", "1 2 -", "12 02 01", "1 2 0"})
+  void concurrentInitsFormOneCluster(String joinLists) {
+    startNodes(2, joinLists);
+    fixture.runFor(SECOND);
+
+    List<CompletableFuture<JsonNode>> results =
+        nodes.stream().map(node -> startCommand(node, "init", INIT)).toList();
+
+    assertThat(results.stream().map(fixture.cluster::waitFor))
+        .filteredOn(result -> result.path("created").asBoolean(false))
+        .hasSize(1);
+    assertOneHealthyCluster();
+  }
+
+  @Test
+  void powerLossAtAnyPointOfInitLeavesOneCluster() {
+    for (int step = 0; step < 25; step++) {
+      startNodes(step, "012 012 012");
+      fixture.runFor(SECOND);
+      CompletableFuture<JsonNode> firstResult = startCommand(nodes.get(1), "init", INIT);
+      fixture.runFor(step * step * MILLISECOND / 2);
+      nodes.forEach(SimulatedNode::powerOff);
+      nodes.forEach(SimulatedNode::start);
+      fixture.cluster.waitUntil(
+          "init", () -> fixture.runCommand(nodes.get(2), "init", INIT).has("cluster_id"));
+
+      String clusterId = assertOneHealthyCluster();
+      if (firstResult.isDone() && firstResult.join().has("cluster_id")) {
+        assertThat(firstResult.join().path("cluster_id").asString()).isEqualTo(clusterId);
+      }
+    }
+  }
+
+  @Test
+  void emptiedRootFormsNoSecondCluster() {
+    String clusterId = formCluster("012 012 012");
+    nodes.forEach(SimulatedNode::kill);
+    nodes.get(0).getDisk().getStorage().wipe();
+    nodes.get(0).start();
+    fixture.runFor(SECOND);
+
+    assertThat(fixture.runCommand(nodes.get(0), "init", "{}").path("message").asString())
+        .contains("cannot reach host1:7400");
+    nodes.forEach(SimulatedNode::start);
+    fixture.runFor(100 * MILLISECOND);
+    assertThat(fixture.runCommand(nodes.get(0), "init", "{}").path("created").asBoolean(true))
+        .isFalse();
+    assertThat(assertOneHealthyCluster()).isEqualTo(clusterId);
+  }
+
+  @Test
+  void emptiedNodeWithoutJoinAddressesIsInvited() {
+    String clusterId = formCluster("- 0 0");
+    nodes.get(0).kill();
+    nodes.get(0).getDisk().getStorage().wipe();
+    nodes.get(0).start();
+
+    assertThat(assertOneHealthyCluster()).isEqualTo(clusterId);
+    assertThat(nodes.get(0).getNode().getNodeId()).isEqualTo(4);
+  }
+
+  @Test
+  void secondProcessWithTheSameAddressReplacesNoMember() {
+    formCluster("012 012 012");
+    SimulatedNode duplicate = startNode("other", "host1:7400", List.of("host0:7400"));
+    fixture.runFor(5 * SECOND);
+
+    assertThat(duplicate.getNode().getNodeId()).isZero();
+    assertThat(fixture.runCommand(nodes.get(0), "status", "").path("metadata_version").asInt())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void diskOfAnotherClusterNeverActsAsAMember() {
+    formCluster("012 012 012");
+    SimulatedNode stranger = startNode("stranger", "stranger:7400", List.of());
+    fixture.runFor(SECOND);
+    fixture.runCommand(stranger, "init", "{\"partitions\":6}");
+    fixture.runFor(SECOND);
+    stranger.kill();
+    nodes.get(0).kill();
+    nodes.get(0).getDisk().getStorage().restore(stranger.getDisk().getStorage().copy());
+    nodes.get(0).start();
+    fixture.runFor(5 * SECOND);
+
+    JsonNode status = fixture.runCommand(nodes.get(1), "status", "");
+    assertThat(status.path("nodes").valueStream().map(node -> node.path("state").asString()))
+        .containsExactly("down", "up", "up");
+    assertThat(status.path("partitions"))
+        .allMatch(partition -> partition.path("leader").asInt() > 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          init          | {"partitions":0}                      | "partitions" is 0, expected 1 to 16384
+          init          | {"replicas":"three"}                  | "replicas" is three, expected an integer
+          init          | {"partitions":99999999999999999999999} | not valid JSON
+          init          | [1]                                   | must be a JSON object
+          init          | {"partitions":                        | not valid JSON
+          join.register | {"disk":1,"address":"x","zone":""}    | expected HOST:PORT
+          drain         | {"node":1}                            | run "cluster init" first
+          """)
+  void badCommandIsRefusedWithItsCause(String command, String arguments, String expectedMessage) {
+    startNodes(3, "-");
+    fixture.runFor(SECOND);
+
+    assertThat(fixture.runCommand(nodes.get(0), command, arguments).path("message").asString())
+        .contains(expectedMessage);
+    assertThat(nodes.get(0).getNode().getNodeId()).isZero();
+  }
+
+  private String formCluster(String joinLists) {
+    startNodes(4, joinLists);
+    fixture.pollCommand(nodes.get(0), "init", INIT, "created");
+    return assertOneHealthyCluster();
+  }
+
+  private void startNodes(long seed, String joinLists) {
+    fixture =
+        new ControlFixture(
+            new SimulatedCluster(new Scheduler(seed), ClusterSettings.createDefault(0, 6)));
+    nodes.clear();
+    for (String joinList : List.of(joinLists.split(" ", -1))) {
+      String host = "host" + nodes.size();
+      List<String> joinAddresses =
+          joinList
+              .chars()
+              .filter(Character::isDigit)
+              .mapToObj(digit -> "host" + (char) digit + ":7400")
+              .toList();
+      nodes.add(startNode(host, host + ":7400", joinAddresses));
+    }
+  }
+
+  private SimulatedNode startNode(String host, String address, List<String> joinAddresses) {
+    SimulatedCluster cluster = fixture.cluster;
+    ClusterSettings settings = cluster.getSettings();
+    SimulatedNode node =
+        new SimulatedNode(
+            cluster.getScheduler(),
+            cluster.getNetwork().addHost(host),
+            settings,
+            settings.createNodeSettings(0, address, joinAddresses));
+    node.start();
+    return node;
+  }
+
+  /** Returns the cluster id. */
+  private String assertOneHealthyCluster() {
+    Set<String> clusterIds = new HashSet<>();
+    for (SimulatedNode node : nodes) {
+      JsonNode status = fixture.pollCommand(node, "status", "", "healthy");
+      assertThat(status.path("partitions"))
+          .allMatch(partition -> partition.path("replicas").size() == 3);
+      clusterIds.add(status.path("cluster_id").asString());
+    }
+    assertThat(clusterIds).hasSize(1);
+    return clusterIds.iterator().next();
+  }
+}

@@ -1,0 +1,140 @@
+package io.tandemlog.simulator.cluster;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tandemlog.client.Position;
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.Transaction;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.server.core.AdminService;
+import io.tandemlog.server.core.ClusterView;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Runs administrative commands and a small checked workload on a simulated cluster. */
+final class ControlFixture {
+  private static final int STREAM_COUNT = 16;
+
+  final SimulatedCluster cluster;
+  private int committedCount;
+
+  ControlFixture(SimulatedCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  static ControlFixture startCluster(long seed, int nodeCount, int partitionCount) {
+    ControlFixture fixture =
+        new ControlFixture(
+            SimulatedCluster.start(seed, ClusterSettings.createDefault(nodeCount, partitionCount)));
+    fixture.waitUntilHealthy();
+    return fixture;
+  }
+
+  /**
+   * Starts a command. A refusal becomes a result with the fields {@code error} and {@code message}.
+   */
+  static CompletableFuture<JsonNode> startCommand(
+      SimulatedNode node, String command, String arguments) {
+    CompletableFuture<JsonNode> result = new CompletableFuture<>();
+    AdminService.Reply reply =
+        new AdminService.Reply() {
+          @Override
+          public void succeed(String resultJson) {
+            result.complete(JsonMapper.shared().readTree(resultJson));
+          }
+
+          @Override
+          public void fail(ErrorCode code, String message) {
+            result.complete(
+                JsonMapper.shared()
+                    .createObjectNode()
+                    .put("error", code.name())
+                    .put("message", message));
+          }
+        };
+    node.getNode().getAdminService().execute(command, arguments, reply);
+    return result;
+  }
+
+  JsonNode runCommand(SimulatedNode node, String command, String arguments) {
+    return cluster.waitFor(startCommand(node, command, arguments));
+  }
+
+  /** Repeats a command until its result has the field {@code flag} set, and returns the result. */
+  JsonNode pollCommand(SimulatedNode node, String command, String arguments, String flag) {
+    JsonNode[] result = new JsonNode[1];
+    cluster.waitUntilNoProblem(
+        () -> {
+          result[0] = runCommand(node, command, arguments);
+          return result[0].path(flag).asBoolean(false) ? null : flag + " in " + result[0];
+        });
+    return result[0];
+  }
+
+  JsonNode getStatus() {
+    return runCommand(getRunningNode(), "status", "{}");
+  }
+
+  JsonNode waitUntilHealthy() {
+    return pollCommand(getRunningNode(), "status", "{}", "healthy");
+  }
+
+  /** Returns one integer field of each node in the status. */
+  List<Integer> getNodeFields(String field) {
+    return getStatus().path("nodes").valueStream().map(node -> node.path(field).asInt()).toList();
+  }
+
+  void runFor(long durationNanos) {
+    cluster.getScheduler().runFor(durationNanos);
+  }
+
+  /** Returns the virtual time that passes until {@code condition} holds. */
+  long measureUntil(BooleanSupplier condition) {
+    long startNanos = cluster.getScheduler().getNanos();
+    assertThat(cluster.getScheduler().runUntil(condition, SimulatedCluster.TIMEOUT_NANOS)).isTrue();
+    return cluster.getScheduler().getNanos() - startNanos;
+  }
+
+  long getCount(String counter) {
+    return cluster.getCounts().getOrDefault(counter, 0L);
+  }
+
+  static ClusterView getView(SimulatedNode node) {
+    return requireNonNull(node.getNode().getClusterView(1));
+  }
+
+  /** Appends one record to every stream, through a new client. */
+  void commitRecords() {
+    TandemClient client = cluster.addClient().client();
+    Transaction.Builder transaction = Transaction.builder();
+    getStreams().forEach(stream -> transaction.append(stream, new byte[] {(byte) committedCount}));
+    cluster.waitFor(client.commit(transaction.build()));
+    committedCount++;
+    client.close();
+  }
+
+  void assertAllRecordsRemain() {
+    TandemClient client = cluster.addClient().client();
+    assertThat(cluster.waitFor(client.readAll(getStreams(), Position.earliest())))
+        .hasSize(committedCount * STREAM_COUNT)
+        .allMatch(record -> record.getData()[0] == (byte) record.getOffset());
+    client.close();
+  }
+
+  private static List<String> getStreams() {
+    return IntStream.range(0, STREAM_COUNT).mapToObj(index -> "stream-" + index).toList();
+  }
+
+  private SimulatedNode getRunningNode() {
+    return cluster.getNodes().stream()
+        .filter(node -> node.isRunning() && !node.getProcess().isPaused())
+        .min(Comparator.comparing(node -> !node.isServing()))
+        .orElseThrow();
+  }
+}

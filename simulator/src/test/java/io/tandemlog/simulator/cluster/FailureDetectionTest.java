@@ -1,0 +1,170 @@
+package io.tandemlog.simulator.cluster;
+
+import static io.tandemlog.simulator.cluster.ControlFixture.getView;
+import static io.tandemlog.simulator.cluster.ControlFixture.startCluster;
+import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.tandemlog.server.core.ClusterView;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All durations are virtual, so the limits do not depend on the machine. */
+class FailureDetectionTest {
+  @ParameterizedTest
+  @CsvSource({"kill, 200", "pause, 1200", "isolate, 1200", "mute, 1200", "deafen, 1200"})
+  void everyNodeLearnsTheNewLeadersInTime(String fault, long limitMillis) {
+    ControlFixture fixture = startCluster(1, 9, 18);
+    SimulatedCluster cluster = fixture.cluster;
+    SimulatedNode failed = cluster.getNode(6);
+    List<SimulatedNode> others =
+        cluster.getNodes().stream().filter(node -> !node.equals(failed)).toList();
+    fixture.runFor(5 * SECOND);
+
+    switch (fault) {
+      case "kill" -> failed.kill();
+      case "pause" -> failed.getProcess().pause();
+      case "isolate" -> cluster.partition(List.of(failed));
+      case "mute" ->
+          others.forEach(node -> cluster.getNetwork().cutOneWay(failed.getHost(), node.getHost()));
+      default ->
+          others.forEach(node -> cluster.getNetwork().cutOneWay(node.getHost(), failed.getHost()));
+    }
+
+    long nanos =
+        fixture.measureUntil(
+            () -> others.stream().allMatch(node -> hasAllRoutesAvoiding(node, failed)));
+    assertThat(nanos).isLessThan(limitMillis * MILLISECOND);
+    assertThat(fixture.getStatus().path("healthy").asBoolean()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 1", "7, 3", "31, 15"})
+  void minorityRefusesWritesWithinTwoSeconds(int nodeCount, int minorityCount) {
+    ControlFixture fixture = startCluster(2, nodeCount, nodeCount);
+    List<SimulatedNode> nodes = fixture.cluster.getNodes();
+    List<SimulatedNode> minority = nodes.subList(0, minorityCount);
+    List<SimulatedNode> majority = nodes.subList(minorityCount, nodeCount);
+    fixture.cluster.partition(minority);
+
+    long nanos =
+        fixture.measureUntil(
+            () -> minority.stream().noneMatch(node -> getView(node).isAcceptingWrites()));
+    assertThat(nanos).isLessThan(2 * SECOND);
+    fixture.runFor(5 * SECOND);
+    assertThat(fixture.getCount("cluster.writes_refused")).isEqualTo(minorityCount);
+    assertThat(majority).allMatch(node -> getView(node).isAcceptingWrites());
+
+    fixture.cluster.getNetwork().heal();
+    fixture.waitUntilHealthy();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {400, 2500})
+  void nodeThatWakesFromAPauseSuspectsNoOne(long pauseMillis) {
+    ControlFixture fixture = startCluster(3, 5, 10);
+    SimulatedNode paused = fixture.cluster.getNode(2);
+    paused.getProcess().pause();
+    fixture.runFor(pauseMillis * MILLISECOND);
+    long electionCount = fixture.getCount("raft.election_started");
+    long timeoutCount = fixture.getCount("cluster.peer_timed_out");
+
+    paused.getProcess().resume();
+    fixture.runFor(1500 * MILLISECOND);
+
+    assertThat(fixture.getCount("cluster.peer_timed_out")).isEqualTo(timeoutCount);
+    assertThat(fixture.getCount("raft.election_started")).isEqualTo(electionCount);
+    assertThat(fixture.getCount("cluster.writes_refused")).isZero();
+  }
+
+  @Test
+  void nodeWithAHungDiskLosesItsLeadersAndGetsThemBack() {
+    ControlFixture fixture = startCluster(4, 3, 6);
+    fixture.cluster.getNode(1).getDisk().setHung(true);
+    fixture.commitRecords();
+
+    fixture.cluster.waitUntil("no leader", () -> fixture.getNodeFields("leader_count").get(1) == 0);
+    assertThat(fixture.getStatus().path("nodes").get(1).path("disk").asString())
+        .isEqualTo("stalled");
+    fixture.cluster.getNode(1).getDisk().setHung(false);
+    fixture.cluster.waitUntil(
+        "balance", () -> fixture.getNodeFields("leader_count").equals(List.of(2, 2, 2)));
+  }
+
+  @Test
+  void gracefulStopHandsOverEveryLeadership() {
+    ControlFixture fixture = startCluster(5, 3, 12);
+    fixture.commitRecords();
+    SimulatedNode stopped = fixture.cluster.getNode(0);
+    stopped.stop();
+
+    fixture.measureUntil(() -> hasAllRoutesAvoiding(fixture.cluster.getNode(1), stopped));
+    assertThat(stopped.isRunning()).isTrue();
+    fixture.cluster.waitUntil("the stop", () -> !stopped.isRunning());
+    assertThat(fixture.getNodeFields("leader_count")).containsOnly(0, 6);
+  }
+
+  @Test
+  void nodesRestartAndElectLeadersWithoutTheController() {
+    ControlFixture fixture = startCluster(6, 9, 9);
+    fixture.commitRecords();
+    List<SimulatedNode> nodes = fixture.cluster.getNodes();
+    nodes.forEach(SimulatedNode::powerOff);
+    // The controller is on the first five nodes, and a partition on three neighbours.
+    IntStream.of(1, 3, 5, 6, 7, 8).forEach(index -> nodes.get(index).start());
+
+    fixture.cluster.waitUntil(
+        "leaders of the 7 partitions that have a majority",
+        () -> fixture.getNodeFields("leader_count").stream().mapToInt(count -> count).sum() == 7);
+    assertThat(fixture.getStatus().path("controller").path("leader").asInt()).isZero();
+    assertThat(getView(nodes.get(7)).isAcceptingWrites()).isTrue();
+  }
+
+  @Test
+  void idleClusterWritesNothing() {
+    ControlFixture fixture = startCluster(7, 5, 10);
+    fixture.commitRecords();
+    fixture.runFor(80 * SECOND);
+    List<Integer> syncCounts = fixture.getNodeFields("sync_count");
+    List<byte[]> identities = readIdentities(fixture);
+
+    fixture.runFor(60 * SECOND);
+
+    assertThat(fixture.getNodeFields("sync_count")).isEqualTo(syncCounts);
+    assertThat(readIdentities(fixture)).containsExactlyElementsOf(identities);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-3_600_000_000L, 3_600_000_000L})
+  void twoWrongClocksMoveNoClusterTime(long offsetMicros) {
+    ControlFixture fixture = startCluster(8, 6, 1);
+    // The last node has no replica, and so no replica peer.
+    fixture.cluster.getNode(5).getHost().setClockOffsetMicros(offsetMicros);
+    fixture.cluster.getNode(0).getHost().setClockOffsetMicros(offsetMicros);
+    fixture.runFor(SECOND);
+
+    long trueMicros = fixture.cluster.getNode(1).getHost().getWallMicros();
+    for (SimulatedNode node : fixture.cluster.getNodes()) {
+      assertThat(getView(node).getClusterMicros()).isCloseTo(trueMicros, within(20_000L));
+    }
+  }
+
+  private static List<byte[]> readIdentities(ControlFixture fixture) {
+    return fixture.cluster.getNodes().stream()
+        .map(node -> node.getDisk().getStorage().readMetadata())
+        .toList();
+  }
+
+  private static boolean hasAllRoutesAvoiding(SimulatedNode node, SimulatedNode avoided) {
+    ClusterView view = getView(node);
+    return IntStream.range(0, view.getPartitionCount())
+        .map(view::getLeader)
+        .allMatch(id -> id != ClusterView.NO_NODE && id != avoided.getNode().getNodeId());
+  }
+}

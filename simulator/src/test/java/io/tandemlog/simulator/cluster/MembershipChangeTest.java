@@ -1,0 +1,115 @@
+package io.tandemlog.simulator.cluster;
+
+import static io.tandemlog.simulator.cluster.ControlFixture.startCluster;
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+class MembershipChangeTest {
+  @Test
+  void clusterGrowsToTwelveNodesAndShrinksToThreeOthers() {
+    ControlFixture fixture = startCluster(1, 3, 24);
+    SimulatedCluster cluster = fixture.cluster;
+    fixture.commitRecords();
+    Stream.generate(cluster::addNode).limit(9).forEach(SimulatedNode::start);
+
+    cluster.waitUntil(
+        "2 leaders each",
+        () -> Set.copyOf(fixture.getNodeFields("leader_count")).equals(Set.of(2)));
+    assertThat(fixture.waitUntilHealthy().path("controller").path("members")).hasSize(5);
+    assertThat(fixture.getNodeFields("replica_count")).hasSize(12).containsOnly(6);
+    assertThat(fixture.getCount("cluster.writes_refused")).isZero();
+
+    SimulatedNode administrator = cluster.getNode(11);
+    for (SimulatedNode node : cluster.getNodes().subList(0, 9)) {
+      fixture.commitRecords();
+      fixture.pollCommand(administrator, "remove", nameNode(node), "done");
+      cluster.retireNode(node);
+    }
+    fixture.waitUntilHealthy();
+    cluster.waitUntil(
+        "8 leaders each", () -> fixture.getNodeFields("leader_count").equals(List.of(8, 8, 8)));
+    fixture.assertAllRecordsRemain();
+  }
+
+  @Test
+  void drainedNodeGetsItsShareBackWhenTheDrainIsCancelled() {
+    ControlFixture fixture = startCluster(2, 4, 8);
+    SimulatedNode node = fixture.cluster.getNode(0);
+    fixture.commitRecords();
+
+    fixture.pollCommand(node, "drain", "{\"node\":1,\"leaders_only\":true}", "done");
+    assertThat(fixture.getNodeFields("leader_count").getFirst()).isZero();
+    assertThat(fixture.getNodeFields("replica_count")).containsOnly(6);
+
+    fixture.pollCommand(node, "drain", "{\"node\":\"" + node.getAddress() + "\"}", "done");
+    assertThat(node.getReplicaStatuses()).isEmpty();
+    fixture.commitRecords();
+
+    fixture.pollCommand(node, "drain", "{\"node\":1,\"cancel\":true}", "done");
+    fixture.cluster.waitUntil(
+        "balance", () -> fixture.getNodeFields("leader_count").equals(List.of(2, 2, 2, 2)));
+    fixture.assertAllRecordsRemain();
+  }
+
+  @Test
+  void removalThatLeavesTooFewNodesIsRefused() {
+    ControlFixture fixture = startCluster(3, 3, 3);
+    SimulatedNode node = fixture.cluster.getNode(0);
+
+    assertThat(fixture.runCommand(node, "remove", nameNode(node)).path("message").asString())
+        .contains("add a node first");
+    assertThat(fixture.runCommand(node, "remove", "{\"node\":9}").path("message").asString())
+        .contains("not the id or address");
+  }
+
+  @Test
+  void nodeIsNotSafeToStopWhileAnotherIsDown() {
+    ControlFixture fixture = startCluster(4, 3, 3);
+    SimulatedNode node = fixture.cluster.getNode(0);
+    assertThat(fixture.runCommand(node, "safe-to-stop", nameNode(node)).path("safe").asBoolean())
+        .isTrue();
+
+    fixture.cluster.getNode(1).kill();
+    fixture.runFor(SECOND);
+
+    JsonNode result = fixture.runCommand(node, "safe-to-stop", nameNode(node));
+    assertThat(result.path("safe").asBoolean()).isFalse();
+    assertThat(result.path("reasons").toString()).contains("partitions 0, 1, 2");
+    assertThat(fixture.runCommand(node, "safe-to-stop", "{\"node\":2}").path("safe").asBoolean())
+        .isTrue();
+  }
+
+  @Test
+  void replicasOfADeadNodeAreRebuiltOnlyAfterTheDelay() {
+    ControlFixture fixture = startCluster(5, 4, 4);
+    fixture.commitRecords();
+    long delayNanos =
+        fixture
+            .cluster
+            .getSettings()
+            .createNodeSettings(0, "", List.of())
+            .control()
+            .rebuildDelay()
+            .toNanos();
+    fixture.cluster.getNode(0).kill();
+
+    fixture.runFor(delayNanos - SECOND);
+    assertThat(fixture.getNodeFields("replica_count")).containsOnly(3);
+    JsonNode status = fixture.waitUntilHealthy();
+
+    assertThat(fixture.getNodeFields("replica_count")).containsExactly(0, 4, 4, 4);
+    assertThat(status.path("controller").path("members").valueStream().map(JsonNode::asInt))
+        .containsOnly(2, 3, 4);
+    fixture.assertAllRecordsRemain();
+  }
+
+  private static String nameNode(SimulatedNode node) {
+    return "{\"node\":" + node.getNode().getNodeId() + "}";
+  }
+}
