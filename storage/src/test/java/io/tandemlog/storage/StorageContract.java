@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
@@ -180,6 +182,40 @@ public abstract class StorageContract {
     assertThat(scanKeys(store, 6, 5)).isEmpty();
     assertThat(store.get(toBytes(3))).hasSize(300);
     assertThat(store.get(toBytes(2))).isNull();
+  }
+
+  @Test
+  void lastChangeOfAKeyWinsInRandomBatches() {
+    Random random = new Random(1);
+    TreeMap<Integer, Integer> expected = new TreeMap<>();
+    for (int round = 0; round < 50; round++) {
+      storage
+          .getStore()
+          .write(
+              batch -> {
+                for (int value = 0; value < 100; value++) {
+                  int key = random.nextInt(40);
+                  switch (random.nextInt(20)) {
+                    case 0 -> {
+                      batch.deleteRange(toBytes(key), toBytes(key + 5));
+                      expected.subMap(key, key + 5).clear();
+                    }
+                    case 1, 2, 3, 4 -> {
+                      batch.delete(toBytes(key));
+                      expected.remove(key);
+                    }
+                    default -> {
+                      batch.put(toBytes(key), toBytes(value));
+                      expected.put(key, value);
+                    }
+                  }
+                }
+              });
+      assertThat(scanKeys(storage.getStore(), 0, 99)).containsExactlyElementsOf(expected.keySet());
+      expected.forEach(
+          (key, value) ->
+              assertThat(storage.getStore().get(toBytes(key))).isEqualTo(toBytes(value)));
+    }
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -174,7 +175,8 @@ public final class DataDirectory implements NodeStorage {
     RocksStore store = new RocksStore(root.resolve(STORE), settings.storeMemoryBytes(), false);
     try {
       LocalDirectory logDirectory = new LocalDirectory(root.resolve(LOG), true);
-      Runnable sampleStore = () -> storeBytes = store.getFileBytes();
+      // A full compaction needs room for a second copy of the store.
+      LongSupplier sampleStore = () -> storeBytes = store.getFileBytes();
       opened =
           new Contents(
               metadata, store, new LogDriver(logDirectory, settings, sampleStore, failureHandler));

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +32,7 @@ public final class LogDriver implements AutoCloseable {
   private final SegmentedLog log;
   private final SyncPacer pacer;
   private final Consumer<Throwable> failureHandler;
-  private final Runnable periodicTask;
+  private final LongSupplier foreignReserve;
 
   private final List<Thread> threads = new ArrayList<>();
   private final Thread maintenanceThread;
@@ -44,19 +45,20 @@ public final class LogDriver implements AutoCloseable {
   /**
    * Opens the log in {@code directory} and starts the threads.
    *
-   * @param periodicTask runs about once a second on the maintenance thread
+   * @param foreignReserve polled about once a second for {@link
+   *     SegmentedLog#setForeignReserveBytes}
    * @param failureHandler gets the error after which the log syncs nothing more
    */
   public LogDriver(
       BlockDirectory directory,
       StorageSettings settings,
-      Runnable periodicTask,
+      LongSupplier foreignReserve,
       Consumer<Throwable> failureHandler) {
     ByteBuffer ringMemory = directory.allocateBuffer(settings.ringBytes());
     this.log =
         new SegmentedLog(directory, settings, ringMemory, () -> LockSupport.unpark(idleWriter));
     this.pacer = new SyncPacer(settings.syncIntervalNanos(), System.nanoTime());
-    this.periodicTask = periodicTask;
+    this.foreignReserve = foreignReserve;
     this.failureHandler = failureHandler;
     this.maintenanceThread = addThread("log-maintenance", this::runMaintenance);
     if (ringMemory.capacity() >= MIN_POPULATED_RING_BYTES) {
@@ -129,8 +131,8 @@ public final class LogDriver implements AutoCloseable {
 
   private void runMaintenance() {
     while (!isStopped) {
+      log.setForeignReserveBytes(foreignReserve.getAsLong());
       log.refreshFreeSpace();
-      periodicTask.run();
       log.prepareSegment();
       LockSupport.parkNanos(MAINTENANCE_INTERVAL_NANOS);
     }

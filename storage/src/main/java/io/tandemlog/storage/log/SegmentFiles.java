@@ -29,6 +29,7 @@ final class SegmentFiles {
 
   private volatile Manifest manifest;
   private volatile long unallocatedBytes;
+  private volatile long foreignReserveBytes;
   private volatile boolean isClosed;
 
   SegmentFiles(BlockDirectory directory, StorageSettings settings) {
@@ -60,6 +61,10 @@ final class SegmentFiles {
   /** Returns the space that new segments can take, as of the last refresh. */
   long getUnallocatedBytes() {
     return unallocatedBytes;
+  }
+
+  void setForeignReserveBytes(long bytes) {
+    foreignReserveBytes = bytes;
   }
 
   long getAllocatedBytes() {
@@ -110,13 +115,13 @@ final class SegmentFiles {
   private synchronized void sampleFreeSpace() {
     long pooledBytes = (long) pool.size() * manifest.segmentBytes();
     long quotaBytes = Math.max(0, settings.maxLogBytes() - getAllocatedBytes());
-    unallocatedBytes = Math.min(quotaBytes, directory.getFreeBytes() + pooledBytes);
+    unallocatedBytes = Math.min(quotaBytes, getAvailableBytes() + pooledBytes);
   }
 
   /** The store cannot use pooled space, so none is kept while the disk is short of the reserve. */
   private synchronized @Nullable String pollSurplusFile() {
     boolean hasSurplus =
-        pool.size() > MAX_POOLED_SEGMENTS || directory.getFreeBytes() < settings.reserveBytes();
+        pool.size() > MAX_POOLED_SEGMENTS || getAvailableBytes() < settings.reserveBytes();
     return hasSurplus ? pool.poll() : null;
   }
 
@@ -137,6 +142,10 @@ final class SegmentFiles {
     directory.sync();
     updateManifest(Manifest::withNextSegment);
     sampleFreeSpace();
+  }
+
+  private long getAvailableBytes() {
+    return Math.max(0, directory.getFreeBytes() - foreignReserveBytes);
   }
 
   private void checkOpen() {

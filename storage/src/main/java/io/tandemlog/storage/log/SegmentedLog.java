@@ -199,6 +199,11 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
     }
   }
 
+  /** Sets the free space that other files on the disk may need, from the next sample on. */
+  public void setForeignReserveBytes(long bytes) {
+    files.setForeignReserveBytes(bytes);
+  }
+
   /** Samples the free space, which other files on the disk also change. */
   public void refreshFreeSpace() {
     files.refreshFreeSpace();

@@ -75,7 +75,7 @@ class LogDriverTest {
     }
     assertThat(failure).isNotDone();
     assertThat(records.size()).isEqualTo(APPENDER_COUNT * RECORDS_PER_APPENDER);
-    try (LogDriver driver = new LogDriver(directory, SETTINGS, () -> {}, failure::complete)) {
+    try (LogDriver driver = new LogDriver(directory, SETTINGS, () -> 0, failure::complete)) {
       SharedLog log = driver.getLog();
       assertThat(TestRecords.recover(log, 0).equals(records.tailMap(log.getStartPosition())))
           .isTrue();
@@ -116,7 +116,7 @@ class LogDriverTest {
 
   private LogDriver startLog(BlockDirectory directory) {
     SegmentedLog.create(directory, SETTINGS, 1);
-    LogDriver driver = new LogDriver(directory, SETTINGS, () -> {}, failure::complete);
+    LogDriver driver = new LogDriver(directory, SETTINGS, () -> 0, failure::complete);
     driver.getLog().recover(0, (_, _) -> {});
     return driver;
   }

@@ -2,6 +2,7 @@ package io.tandemlog.storage.log;
 
 import io.tandemlog.storage.StorageSettings;
 import io.tandemlog.storage.TestRecords;
+import io.tandemlog.storage.file.BlockDirectory;
 import io.tandemlog.storage.file.BlockFile;
 import io.tandemlog.storage.memory.MemoryDirectory;
 import java.nio.ByteBuffer;
@@ -21,7 +22,7 @@ final class LogFixture {
     restart();
   }
 
-  static SegmentedLog openLog(MemoryDirectory directory) {
+  static SegmentedLog openLog(BlockDirectory directory) {
     return new SegmentedLog(
         directory, SETTINGS, directory.allocateBuffer(SETTINGS.ringBytes()), () -> {});
   }

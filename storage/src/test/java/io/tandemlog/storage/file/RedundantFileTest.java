@@ -1,0 +1,37 @@
+package io.tandemlog.storage.file;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tandemlog.storage.memory.MemoryDirectory;
+import java.io.UncheckedIOException;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class RedundantFileTest {
+  private static final int VALUE_BYTES = 1000;
+
+  @Test
+  void consecutiveCrashesLeaveTheOldOrTheNewValue() {
+    SplittableRandom random = new SplittableRandom(1);
+    MemoryDirectory directory = new MemoryDirectory();
+    RedundantFile file = RedundantFile.create(directory, "value", VALUE_BYTES, new byte[0]);
+    for (int round = 0; round < 2000; round++) {
+      byte[] oldValue = file.getValue();
+      byte[] newValue = new byte[VALUE_BYTES];
+      random.nextBytes(newValue);
+      directory.failAfter(random.nextInt(5));
+      try {
+        file.writeValue(newValue);
+        oldValue = newValue;
+      } catch (UncheckedIOException e) {
+        assertThat(e).hasMessageContaining("injected");
+      }
+      if (random.nextBoolean()) {
+        directory.crash(random);
+      }
+      directory.clearFailures();
+      file = RedundantFile.open(directory, "value", VALUE_BYTES);
+      assertThat(file.getValue()).isIn(oldValue, newValue);
+    }
+  }
+}
