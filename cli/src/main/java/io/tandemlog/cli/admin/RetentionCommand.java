@@ -74,7 +74,7 @@ public final class RetentionCommand {
     }
   }
 
-  @Command(name = "set", description = "Set or remove the retention rule of a name prefix.")
+  @Command(name = "set", description = "Set or remove the rule of a name prefix; the longest prefix applies.")
   static final class SetCommand extends RetentionOperation {
     @Option(names = "--prefix", paramLabel = "PREFIX", description = "Default: all streams.")
     private String prefix = "";
@@ -100,6 +100,9 @@ public final class RetentionCommand {
         description = "Limit each matching stream to this size, such as 512MiB.")
     private long maxStreamBytes;
 
+    @Option(names = "--keep-forever", description = "Exempt the prefix from shorter prefixes' rules.")
+    private boolean isKeptForever;
+
     @Option(names = "--off", description = "Remove the rule.")
     private boolean isOff;
 
@@ -109,13 +112,14 @@ public final class RetentionCommand {
 
     @Override
     public Integer call() {
-      if (isOff == (!maxAge.isZero() || maxBytes != 0 || maxStreamBytes != 0)) {
+      boolean hasLimit = !maxAge.isZero() || maxBytes != 0 || maxStreamBytes != 0;
+      if (hasLimit ? isOff || isKeptForever : isOff == isKeptForever) {
         throw new BadInputException(
-            "expected --max-age, --max-bytes or --max-stream-bytes, or else --off");
+            "expected --max-age, --max-bytes or --max-stream-bytes, or else one of --keep-forever and --off");
       }
       ObjectNode arguments =
           AdminClient.createArguments()
-              .put("prefix", prefix)
+              .put("prefix", prefix).put("remove", isOff)
               .put("max_age_s", Math.ceilDiv(maxAge.toMillis(), 1000))
               .put("max_bytes", maxBytes)
               .put("max_stream_bytes", maxStreamBytes);
