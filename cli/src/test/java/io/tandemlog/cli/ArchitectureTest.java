@@ -45,7 +45,7 @@ class ArchitectureTest {
   /** Excludes the classes that create the default threads or block an application's thread. */
   private static final DescribedPredicate<JavaClass> CLIENT_CORE =
       resideInAPackage("io.tandemlog.client..")
-          .and(not(hasName("ClientBuilder|DefaultClient|IteratorFollow|.*SharedPool")));
+          .and(not(hasName("ClientBuilder|DefaultClient|IteratorFollow|HandlerThreads")));
 
   /** The rest of the client's core also hands work to and from an application's threads. */
   private static final DescribedPredicate<JavaClass> CLIENT_STATE_MACHINES =
