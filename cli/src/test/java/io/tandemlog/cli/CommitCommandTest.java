@@ -106,7 +106,7 @@ class CommitCommandTest {
   @Test
   void cursorAdvancesOnce() {
     cluster.runSuccessfully("append", "inbox", "a", "inbox", "b");
-    String line = "{'cursors':[{'stream':'inbox','name':'done','expect':0,'set':1}]}";
+    String line = "{'cursors':[{'stream':'inbox','name':'done','expect':0,'set':1.0}]}";
     cluster.commitLines(line).assertExitCode(0);
 
     assertThat(cluster.commitLines(line).assertExitCode(1).parseJson().get("condition").asString())

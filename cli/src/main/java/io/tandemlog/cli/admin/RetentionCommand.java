@@ -74,7 +74,9 @@ public final class RetentionCommand {
     }
   }
 
-  @Command(name = "set", description = "Set or remove the rule of a name prefix; the longest prefix applies.")
+  @Command(
+      name = "set",
+      description = "Set or remove the rule of a name prefix; the longest prefix applies.")
   static final class SetCommand extends RetentionOperation {
     @Option(names = "--prefix", paramLabel = "PREFIX", description = "Default: all streams.")
     private String prefix = "";
@@ -100,7 +102,9 @@ public final class RetentionCommand {
         description = "Limit each matching stream to this size, such as 512MiB.")
     private long maxStreamBytes;
 
-    @Option(names = "--keep-forever", description = "Exempt the prefix from shorter prefixes' rules.")
+    @Option(
+        names = "--keep-forever",
+        description = "Exempt the prefix from shorter prefixes' rules.")
     private boolean isKeptForever;
 
     @Option(names = "--off", description = "Remove the rule.")
@@ -119,7 +123,8 @@ public final class RetentionCommand {
       }
       ObjectNode arguments =
           AdminClient.createArguments()
-              .put("prefix", prefix).put("remove", isOff)
+              .put("prefix", prefix)
+              .put("remove", isOff)
               .put("max_age_s", Math.ceilDiv(maxAge.toMillis(), 1000))
               .put("max_bytes", maxBytes)
               .put("max_stream_bytes", maxStreamBytes);

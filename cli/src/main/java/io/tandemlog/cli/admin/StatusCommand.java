@@ -87,6 +87,7 @@ public final class StatusCommand implements Callable<Integer> {
     Table table =
         new Table("NODE", "ADDRESS", "ZONE", "STATE", "LEADERS", "REPLICAS", "DISK", "LOG");
     for (JsonNode node : nodes) {
+      long logBytes = node.path("log_bytes").asLong(0);
       table.addRow(
           formatField(node, "id"),
           formatField(node, "address"),
@@ -95,7 +96,7 @@ public final class StatusCommand implements Callable<Integer> {
           formatField(node, "leader_count"),
           formatField(node, "replica_count"),
           formatField(node, "disk"),
-          ByteSizes.formatSize(node.path("log_bytes").asLong(0)));
+          logBytes == 0 ? "-" : ByteSizes.formatSize(logBytes));
     }
     writer.writeLine("");
     table.writeTo(writer);

@@ -10,6 +10,7 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -31,6 +32,9 @@ final class TransactionParser {
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .build();
   private static final int MAX_QUOTED_CHARACTERS = 200;
+
+  /** Data frames write 4 as 4.0. With more digits, the writer's double may have been rounded. */
+  private static final Pattern WHOLE_DECIMAL = Pattern.compile("-?[0-9]{1,15}\\.0+");
 
   private final JsonParser json;
   private final Transaction.Builder builder = Transaction.builder();
@@ -87,7 +91,8 @@ final class TransactionParser {
       }
     }
     if (json.nextToken() != null) {
-      throw new MalformedLineException("the line has more than one JSON value");
+      throw new MalformedLineException(
+          "the line has more than one JSON value; expected LF or CRLF after each transaction");
     } else if (operationCount == 0) {
       throw new MalformedLineException("the transaction has no appends and no cursors");
     }
@@ -244,6 +249,10 @@ final class TransactionParser {
   private @Nullable Long readInteger(String field) throws MalformedLineException {
     if (isNull()) {
       return null;
+    }
+    if (json.currentToken() == JsonToken.VALUE_NUMBER_FLOAT
+        && WHOLE_DECIMAL.matcher(json.getString()).matches()) {
+      return (long) json.getDoubleValue();
     }
     checkToken(JsonToken.VALUE_NUMBER_INT, field, "an integer");
     if (json.getNumberType() == JsonParser.NumberType.BIG_INTEGER) {

@@ -67,6 +67,10 @@ public final class StreamNames {
       }
       String line = new String(lines.getBuffer(), lines.getOffset(), lines.getLength(), UTF_8);
       String name = line.strip();
+      if (name.contains("\r")) {
+        throw new BadInputException(
+            "the line contains a carriage return; expected LF or CRLF after each name");
+      }
       paddedNameCount += name.length() < line.length() ? 1 : 0;
       names.add(checkName(name));
       if (names.size() > Limits.MAX_FOLLOWS_PER_CONNECTION) {
