@@ -11,7 +11,7 @@ import java.util.function.Supplier;
  * so that they leave disk and network to live traffic. Each sender queues at most a few jobs.
  */
 final class BulkScheduler {
-  private static final int MAX_RUNNING_COUNT = 4;
+  private static final int MAX_RUNNING_COUNT = 12;
   private static final double BURST_SECONDS = 0.02;
 
   private final NodeLoop loop;

@@ -34,6 +34,10 @@ final class EntryLocations {
     return (int) sumLengths(index, index + 1);
   }
 
+  long sumLengths() {
+    return sumLengths(firstIndex, getEndIndex());
+  }
+
   long sumLengths(long startIndex, long endIndex) {
     return byteOffsets.getLong(toOffset(endIndex)) - byteOffsets.getLong(toOffset(startIndex));
   }
@@ -72,10 +76,6 @@ final class EntryLocations {
       endIndex++;
     }
     return endIndex;
-  }
-
-  EntryLocations copyBatch(long startIndex, long maxBytes) {
-    return copyRange(startIndex, findBatchEnd(startIndex, maxBytes));
   }
 
   /** Writes the locations as differences, which take about five bytes per entry. */

@@ -24,9 +24,7 @@ final class EntryReader {
     long endIndex = locations.getEndIndex();
     ByteBuf output =
         Unpooled.buffer(
-            Math.toIntExact(
-                locations.sumLengths(firstIndex, endIndex)
-                    + MAX_LENGTH_BYTES * (endIndex - firstIndex)));
+            Math.toIntExact(locations.sumLengths() + MAX_LENGTH_BYTES * (endIndex - firstIndex)));
     for (long index = firstIndex; index < endIndex; index++) {
       int validBytes = output.writerIndex();
       Wire.writeVarint(output, locations.getLength(index));

@@ -1,7 +1,8 @@
 package io.tandemlog.server.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.raft.Progress;
 import io.tandemlog.raft.Progress.Mode;
@@ -29,7 +30,7 @@ final class EntrySender {
   private long inFlightBytes;
   private long epoch;
   private Lane lane = Lane.COMMIT;
-  private boolean isReading;
+  private @Nullable CatchUpReader reader;
   private @Nullable Runnable unpin;
   private @Nullable SnapshotSender snapshotSender;
 
@@ -53,7 +54,7 @@ final class EntrySender {
       epoch = follower.getEpoch();
       inFlight.clear();
       inFlightBytes = 0;
-      closeSnapshotSender();
+      closeSources();
     }
     while (!inFlight.isEmpty() && inFlight.firstLong() <= follower.getMatchIndex()) {
       inFlight.dequeueLong();
@@ -88,11 +89,12 @@ final class EntrySender {
   }
 
   void close() {
-    closeSnapshotSender();
+    closeSources();
     unpinLog();
   }
 
-  private void closeSnapshotSender() {
+  private void closeSources() {
+    closeReader();
     if (snapshotSender != null) {
       snapshotSender.close();
       snapshotSender = null;
@@ -130,7 +132,6 @@ final class EntrySender {
 
   private boolean canSend() {
     return follower.getMode() == Mode.REPLICATE
-        && !isReading
         && follower.getNextIndex() <= state.raftLog.getLastIndex()
         && inFlightBytes < host.settings.followerWindowBytes();
   }
@@ -146,13 +147,11 @@ final class EntrySender {
         return false;
       }
       if (sendFromMemory()) {
+        closeReader();
         return true;
       }
     }
-    if (acquireLane(Lane.BULK)) {
-      readFromLog();
-    }
-    return false;
+    return acquireLane(Lane.BULK) && sendFromLog();
   }
 
   private boolean isNextEntryRecent() {
@@ -187,57 +186,46 @@ final class EntrySender {
     return true;
   }
 
-  private void readFromLog() {
-    isReading = true;
-    long index = follower.getNextIndex();
-    long readEpoch = epoch;
-    int maxBytes = host.settings.chunkBytes();
-    EntryLocations recent =
-        index >= state.entries.locations.getFirstIndex()
-            ? state.entries.locations.copyBatch(index, maxBytes)
-            : null;
-    long[] readPosition = {0};
-    host.bulkScheduler.submit(
-        member.isNeededForQuorum(follower),
-        () -> {
-          EntryLocations known =
-              recent != null
-                  ? recent
-                  : ReplicationTables.readLocations(host.store, state.groupId, index);
-          if (known == null) {
-            return Unpooled.EMPTY_BUFFER;
-          }
-          readPosition[0] = known.getPosition(index);
-          return EntryReader.readEntries(host.log, state.groupId, known.copyBatch(index, maxBytes));
-        },
-        entries -> {
-          isReading = false;
-          boolean isCurrent =
-              member.raft.getFollowers().contains(follower)
-                  && follower.getEpoch() == readEpoch
-                  && follower.getNextIndex() == index;
-          if (isCurrent) {
-            advancePin(readPosition[0]);
-            onEntriesRead(entries);
-          }
-          member.scheduleUpdate();
-        });
+  private boolean sendFromLog() {
+    if (reader == null) {
+      reader = new CatchUpReader(host, state, follower.getNextIndex(), member::scheduleUpdate);
+    }
+    CatchUpReader.Batch batch = reader.pollBatch();
+    if (batch == null) {
+      reader.readAhead(member.isNeededForQuorum(follower));
+      return false;
+    }
+    ByteBuf entries = requireNonNull(batch.entries);
+    if (!entries.isReadable()) {
+      onEntryUnreadable();
+      return false;
+    }
+    host.counters.increment("replication.catch_up_batch");
+    advancePin(batch.locations.getPosition(follower.getNextIndex()));
+    int entryCount = EntryReader.countEntries(entries);
+    int byteCount = entries.readableBytes();
+    beginAppend().writeBytes(entries);
+    endAppend(entryCount, byteCount);
+    if (follower.getNextIndex() != batch.locations.getEndIndex()) {
+      closeReader();
+    }
+    return true;
   }
 
-  private void onEntriesRead(ByteBuf entries) {
-    if (follower.getNextIndex() <= state.raftLog.getBaseIndex()) {
-      requireSnapshot();
-    } else if (entries.isReadable()) {
-      host.counters.increment("replication.catch_up_batch");
-      int entryCount = EntryReader.countEntries(entries);
-      int byteCount = entries.readableBytes();
-      beginAppend().writeBytes(entries);
-      endAppend(entryCount, byteCount);
-    } else if (follower.getNextIndex() <= state.appliedIndex) {
+  private void onEntryUnreadable() {
+    closeReader();
+    if (follower.getNextIndex() <= state.appliedIndex) {
       requireSnapshot();
     } else {
       // No snapshot of this leader covers the entry, so another voter has to supply it.
       member.replica.onEntryDamaged(follower.getNextIndex());
+    }
+  }
+
+  private void closeReader() {
+    if (reader != null) {
+      reader.close();
+      reader = null;
     }
   }
 

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Replication's keys and values in the store. Every method blocks. */
 final class ReplicationTables {
@@ -85,8 +84,8 @@ final class ReplicationTables {
     }
   }
 
-  /** Returns the stored chunk that contains {@code index}, or null. */
-  static @Nullable EntryLocations readLocations(KeyValueReader store, int groupId, long index) {
+  /** Returns the stored chunk that contains {@code index}, or an empty one. */
+  static EntryLocations readLocations(KeyValueReader store, int groupId, long index) {
     List<EntryLocations> chunks = new ArrayList<>();
     scanLocations(
         store,
@@ -96,7 +95,9 @@ final class ReplicationTables {
           chunks.add(chunk);
           return false;
         });
-    return chunks.isEmpty() || chunks.getFirst().getFirstIndex() > index ? null : chunks.getFirst();
+    return chunks.isEmpty() || chunks.getFirst().getFirstIndex() > index
+        ? new EntryLocations(index)
+        : chunks.getFirst();
   }
 
   /** Returns the keys of the chunks whose entries are all below {@code logStartPosition}. */
