@@ -74,7 +74,7 @@ final class SessionOptions {
       names = "--lane-hard-limit",
       paramLabel = "SIZE",
       converter = ByteSizes.class,
-      description = "The unsent bytes in a lane above which the session is reset. Default: 128MiB.")
+      description = "The unsent bytes in a lane above which the session is reset.")
   @Nullable Long hardLimitBytes;
 
   @Option(names = "--no-relay", description = "Never route a session through a third node.")
@@ -96,7 +96,7 @@ final class SessionOptions {
         Ranges.selectLong(
             "--lane-hard-limit",
             hardLimitBytes,
-            defaults.hardLimitBytes(),
+            Math.clamp(heapBytes / 4, MIN_HARD_LIMIT_BYTES, defaults.hardLimitBytes()),
             MIN_HARD_LIMIT_BYTES,
             Long.MAX_VALUE),
         Ranges.selectInt("--max-connections", maxConnectionCount, defaults.maxConnectionCount(), 1),
