@@ -75,6 +75,11 @@ public final class ReplicaCensus {
     return null;
   }
 
+  @Override
+  public String toString() {
+    return membersByGroup.values().toString();
+  }
+
   @Nullable SimulatedNode findLeader(int groupId) {
     Member leader = findLeaderMember(groupId);
     return leader == null ? null : leader.node;

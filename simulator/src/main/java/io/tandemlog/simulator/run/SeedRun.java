@@ -8,6 +8,7 @@ import io.tandemlog.checker.history.Request;
 import io.tandemlog.checker.history.SeenState;
 import io.tandemlog.checker.history.Violation;
 import io.tandemlog.simulator.cluster.ClusterSettings;
+import io.tandemlog.simulator.cluster.ReplicaCensus;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.simulator.runtime.Scheduler;
@@ -53,6 +54,7 @@ public final class SeedRun {
       run.runPhases(allowedFaults);
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
       failure = e;
+      scheduler.trace(() -> "replicas at the failure:" + new ReplicaCensus(run.cluster));
     }
     run.counts.putAll(run.cluster.getCounts());
     return new SeedResult(
