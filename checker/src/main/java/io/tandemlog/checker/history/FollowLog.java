@@ -12,7 +12,6 @@ public final class FollowLog {
   final List<SeenRecord> records = new ArrayList<>();
   long openedTime = History.NEVER;
   long openedOffset = -1;
-  long caughtUpOffset = -1;
   long demand;
   boolean isDemandExceeded;
   boolean isClosed;
@@ -43,10 +42,6 @@ public final class FollowLog {
 
   public void addDemand(long recordCount) {
     demand += recordCount;
-  }
-
-  public void markCaughtUp() {
-    caughtUpOffset = getNextOffset();
   }
 
   public void markTrimmed(long firstOffset) {

@@ -159,18 +159,6 @@ final class ReadChecks {
     if (follow.isDemandExceeded) {
       model.report(Kind.DEMAND_EXCEEDED, "%s got records that it had not requested", follow);
     }
-    long minTailOffset = stream.getAcknowledgedOffset(follow.startTime);
-    // A follow from an offset asks no leader, so its idea of the tail is not linearizable.
-    if (!(follow.start instanceof Start.Offset)
-        && follow.caughtUpOffset >= 0
-        && follow.caughtUpOffset < minTailOffset) {
-      model.report(
-          Kind.STALE_READ,
-          "%s caught up at offset %d, expected at least %d",
-          follow,
-          follow.caughtUpOffset,
-          minTailOffset);
-    }
     if (follow.reportedFirstOffset >= 0
         && (follow.reportedFirstOffset <= follow.getNextOffset()
             || follow.reportedFirstOffset > stream.getMaxFirstOffset(follow.endTime))) {

@@ -63,7 +63,7 @@ public final class TransactionTable {
     return nextOrdinal;
   }
 
-  private boolean isObsolete(TransactionId id, long submitMicros) {
+  public boolean isObsolete(TransactionId id, long submitMicros) {
     Client client = clients.get(id.getClientId());
     return submitMicros < horizonMicros || (client != null && client.hasFinished(id.getSequence()));
   }

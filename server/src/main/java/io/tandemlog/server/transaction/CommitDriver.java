@@ -145,8 +145,8 @@ public final class CommitDriver {
     long submitMicros = body.readLong();
     Attempt attempt = attempts.get(id);
     if (attempt == null || attempt.transaction == null) {
-      // A participant publishes only after this partition's PREPARE, so a barred id has settled.
-      if (transactions.find(id) != null || transactions.isBarred(id, submitMicros)) {
+      // A participant publishes only after this partition's PREPARE, so an obsolete id has settled.
+      if (transactions.find(id) != null || transactions.isObsolete(id, submitMicros)) {
         context.counters().increment("commit.settle_repeated");
         messages.sendSettled(peer, id);
       }

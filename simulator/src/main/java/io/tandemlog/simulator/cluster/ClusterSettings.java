@@ -33,7 +33,8 @@ public record ClusterSettings(
     StorageSettings storage,
     SessionSettings sessions,
     ReplicationSettings replication,
-    DataSettings data) {
+    DataSettings data,
+    ControlSettings control) {
   /** Log entries grow with the heap, and this size keeps them within the simulated log buffer. */
   private static final long HEAP_BYTES = 32 << 20;
 
@@ -51,14 +52,16 @@ public record ClusterSettings(
         500 * MICROSECOND,
         50 * MICROSECOND,
         NetworkSettings.createDefault(),
-        StorageSettings.forSimulation(),
+        StorageSettings.forSimulation().withSizes(1 << 20, 32 << 10),
         SessionSettings.createDefault(),
         ReplicationSettings.createDefault(HEAP_BYTES),
-        DataSettings.createDefault(HEAP_BYTES));
+        DataSettings.createDefault(HEAP_BYTES),
+        ControlSettings.createDefault());
   }
 
   /** Returns settings in which each limit is, independently, either normal or easy to reach. */
   public static ClusterSettings createRandom(RandomGenerator random) {
+    boolean isReplicationTiny = random.nextInt(4) != 0;
     int sizeClass = random.nextInt(200);
     int nodeCount =
         sizeClass == 0
@@ -74,13 +77,16 @@ public record ClusterSettings(
         10 * MICROSECOND << random.nextInt(7),
         NetworkSettings.createRandom(random),
         StorageSettings.forSimulation()
-            .withSizes(256 << 10, 16 << 10 << random.nextInt(4))
+            .withSizes(isReplicationTiny ? 256 << 10 : 1 << 20, 16 << 10 << random.nextInt(4))
             .withDiskLimits(RESERVE_BYTES, StorageSettings.UNLIMITED),
         createRandomSessionSettings(random),
-        random.nextInt(4) == 0
-            ? ReplicationSettings.createDefault(HEAP_BYTES)
-            : ReplicationSettings.createTiny(),
-        createRandomDataSettings(random));
+        isReplicationTiny
+            ? ReplicationSettings.createTiny()
+            : ReplicationSettings.createDefault(HEAP_BYTES),
+        createRandomDataSettings(random),
+        random.nextInt(6) == 0
+            ? ControlSettings.createDefault().withRebuildDelay(Duration.ofSeconds(2))
+            : ControlSettings.createDefault());
   }
 
   public ClusterSettings withData(DataSettings newData) {
@@ -94,14 +100,7 @@ public record ClusterSettings(
   NodeSettings createNodeSettings(int nodeIndex, String address, List<String> joinAddresses) {
     String zone = zoneCount == 0 ? "" : "zone-" + nodeIndex % zoneCount;
     return new NodeSettings(
-        address,
-        joinAddresses,
-        zone,
-        SharedSecret.NONE,
-        sessions,
-        data,
-        replication,
-        ControlSettings.createDefault());
+        address, joinAddresses, zone, SharedSecret.NONE, sessions, data, replication, control);
   }
 
   private ClusterSettings withStateMachines(
@@ -118,7 +117,8 @@ public record ClusterSettings(
         storage,
         sessions,
         newReplication,
-        newData);
+        newData,
+        control);
   }
 
   private static SessionSettings createRandomSessionSettings(RandomGenerator random) {

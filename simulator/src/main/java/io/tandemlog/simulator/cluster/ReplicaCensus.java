@@ -64,7 +64,8 @@ public final class ReplicaCensus {
     long expectedHash = leader.node.getDataPlane(partitionId).computeStateHash(partitionId);
     for (Member voter : getVoters(leader)) {
       DataPlane dataPlane = voter.node.getDataPlane(partitionId);
-      if (voter.status.appliedIndex() != leader.status.appliedIndex()) {
+      if (!voter.status.isCaughtUp()
+          || voter.status.appliedIndex() != leader.status.appliedIndex()) {
         return "equal applied indexes: " + getMembers(partitionId);
       } else if (dataPlane.computeStateHash(partitionId) != expectedHash) {
         throw new IllegalStateException("state hashes differ: " + leader + " and " + voter);

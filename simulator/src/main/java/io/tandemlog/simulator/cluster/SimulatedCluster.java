@@ -85,8 +85,9 @@ public final class SimulatedCluster {
   /** Ends {@code node} for good, and drops it from {@link #getNodes}. */
   public void retireNode(SimulatedNode node) {
     node.retire();
-    nodes.remove(node);
-    retiredNodes.add(node);
+    if (nodes.remove(node)) {
+      retiredNodes.add(node);
+    }
   }
 
   public SimulatedClient addClient() {

@@ -49,6 +49,13 @@ final class DiskLossFaults {
     transientFaults.scheduleRepair("wipe of " + node, node::start);
   }
 
+  /** Ends the node for good. The caller removes it from the cluster. */
+  void destroy(SimulatedNode node) {
+    scheduler.trace(() -> "FAULT loss of " + node);
+    cluster.retireNode(node);
+    isRebuildPending = true;
+  }
+
   /** Takes a backup of {@code node} if there is none, and otherwise restores the oldest one. */
   void backUpOrRestore(SimulatedNode node) {
     if (backups.isEmpty()) {

@@ -16,7 +16,10 @@ enum Fault {
   ONE_WAY_CUT(30),
   CLIENT_CUT(30),
   MINORITY(12),
+  STALE_LEADER(15),
+  CLIENT_PAUSE(25),
   SLOW_DISK(30),
+  SLOW_DISKS(25),
   HUNG_DISK(20),
   FULL_DISK(12),
   SYNC_FAILURE(12),
@@ -27,7 +30,8 @@ enum Fault {
   BIT_FLIP(10),
   NODE_ADDITION(12),
   NODE_DRAIN(10),
-  NODE_REMOVAL(12);
+  NODE_REMOVAL(12),
+  NODE_LOSS(10);
 
   final int percent;
 

@@ -9,6 +9,7 @@ import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.simulator.runtime.Scheduler;
 import io.tandemlog.simulator.runtime.SimulatedHost;
+import io.tandemlog.simulator.runtime.SimulatedProcess;
 import io.tandemlog.simulator.workload.RecordingClient;
 import io.tandemlog.simulator.workload.Workload;
 import java.util.ArrayList;
@@ -97,7 +98,9 @@ final class FaultInjector {
         transientFaults.crash(pickLeader(), random.nextBoolean());
       }
       case GRACEFUL_STOP -> transientFaults.stopGracefully(node);
-      case PAUSE -> transientFaults.pause(node);
+      case PAUSE -> transientFaults.pause(node.getProcess());
+      case CLIENT_PAUSE -> transientFaults.pause(pickClient().getProcess());
+      case STALE_LEADER -> reviveStaleLeader();
       case CONNECTION_RESET -> {
         scheduler.trace(() -> "FAULT connection resets");
         for (int i = 1 << random.nextInt(4); i > 0; i--) {
@@ -117,15 +120,16 @@ final class FaultInjector {
       case CLIENT_CUT -> cutClient();
       case MINORITY -> isolateMinority();
       case SLOW_DISK -> transientFaults.slowDisk(node);
+      case SLOW_DISKS -> cluster.getNodes().forEach(transientFaults::slowDisk);
       case HUNG_DISK -> transientFaults.hangDisk(node);
       case FULL_DISK -> transientFaults.fillDisk(node);
       case SYNC_FAILURE -> node.failNextSync();
       case CLOCK_SKEW -> transientFaults.skewClocks();
       case CLOCK_JUMP -> transientFaults.jumpClock();
-      case WIPE, ROLLBACK, BIT_FLIP -> loseDisk(fault, node);
+      case WIPE, ROLLBACK, BIT_FLIP, NODE_LOSS -> loseDisk(fault, node);
       case NODE_ADDITION -> membershipChanges.addNode();
       case NODE_DRAIN -> membershipChanges.drainNode();
-      case NODE_REMOVAL -> membershipChanges.removeNode();
+      case NODE_REMOVAL -> membershipChanges.removeNode(_ -> {});
     }
   }
 
@@ -137,6 +141,8 @@ final class FaultInjector {
       diskLossFaults.backUpOrRestore(node);
     } else if (fault == Fault.BIT_FLIP) {
       diskLossFaults.corrupt(node);
+    } else if (fault == Fault.NODE_LOSS) {
+      membershipChanges.removeNode(diskLossFaults::destroy);
     } else if (random.nextBoolean()) {
       diskLossFaults.wipe(node);
     } else {
@@ -156,6 +162,45 @@ final class FaultInjector {
     transientFaults.crash(leader, false);
     laggingNode.start();
     wipedNode.start();
+  }
+
+  /**
+   * Pauses a leader and the clients while the cluster moves on, and then resumes them among nodes
+   * that have restarted and so forgotten the newer term. Its own followers stay silent, so for a
+   * while it believes that it leads, and the other nodes believe it too.
+   */
+  private void reviveStaleLeader() {
+    transientFaults.repairAll();
+    cluster.waitUntilReplicated();
+    runIntoBurst();
+    int partitionId = random.nextInt(cluster.getSettings().partitionCount());
+    SimulatedNode leader = cluster.findLeader(partitionId);
+    if (leader == null) {
+      return;
+    }
+    scheduler.trace(() -> "FAULT stale leader " + leader + " of partition " + partitionId);
+    List<SimulatedProcess> pausedProcesses = new ArrayList<>(List.of(leader.getProcess()));
+    workload.getClients().stream()
+        .skip(random.nextInt(2))
+        .forEach(client -> pausedProcesses.add(client.getProcess()));
+    pausedProcesses.forEach(SimulatedProcess::pause);
+    cluster.partition(List.of(leader));
+    scheduler.runFor(random.nextLong(SECOND, 6 * SECOND));
+    for (SimulatedNode node : cluster.getNodes()) {
+      if (!node.equals(leader)) {
+        boolean isFollower =
+            node.getReplicaStatuses().stream().anyMatch(status -> status.groupId() == partitionId);
+        node.powerOff();
+        if (!isFollower) {
+          node.start();
+        }
+      }
+    }
+    scheduler.runFor(3 * SECOND);
+    cluster.getNetwork().heal();
+    pausedProcesses.forEach(SimulatedProcess::resume);
+    scheduler.runFor(SECOND);
+    cluster.getNodes().forEach(SimulatedNode::start);
   }
 
   private void cutClient() {

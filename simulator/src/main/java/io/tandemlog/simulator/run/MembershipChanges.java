@@ -6,6 +6,7 @@ import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.simulator.runtime.Scheduler;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -54,9 +55,11 @@ final class MembershipChanges {
     }
   }
 
-  void removeNode() {
+  /** Removes a node, which is first passed to {@code preparation}. */
+  void removeNode(Consumer<SimulatedNode> preparation) {
     SimulatedNode node = pickLeavingNode();
     if (node != null) {
+      preparation.accept(node);
       int diskGeneration = node.getDiskGeneration();
       repeatUntilDone(
           "remove",

@@ -13,6 +13,8 @@ import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.simulator.runtime.Scheduler;
 import io.tandemlog.simulator.runtime.SimulatedHost;
+import io.tandemlog.simulator.runtime.SimulatedProcess;
+import io.tandemlog.simulator.runtime.TrackingAllocator;
 import io.tandemlog.simulator.workload.Workload;
 import io.tandemlog.simulator.workload.WorkloadSettings;
 import java.util.ArrayList;
@@ -23,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** One seed: faults under load, then a period without faults in which everything must finish. */
 public final class SeedRun {
@@ -79,22 +82,40 @@ public final class SeedRun {
 
     scheduler.trace(() -> "faults have ended");
     workload.stop();
-    cluster.waitUntilNoProblem(injector::findPendingMembershipChange);
-    cluster.waitUntilReplicated();
-    cluster.waitUntilNoProblem(workload::findPendingCall);
-    workload.issueProbes();
-    cluster.waitUntilNoProblem(workload::findPendingCall);
-    recordConnectionCounts(workload);
-    checkHistory(workload);
+    try {
+      cluster.waitUntilNoProblem(injector::findPendingMembershipChange);
+      cluster.waitUntilReplicated();
+      cluster.waitUntilNoProblem(workload::findPendingCall);
+      workload.issueProbes();
+      cluster.waitUntilNoProblem(workload::findPendingCall);
+      recordConnectionCounts(workload);
+      checkHistory(workload, readUntilStable(workload));
+    } catch (IllegalStateException e) {
+      checkHistoryOfStuckCluster(workload);
+      throw e;
+    }
     cluster.waitUntilNoProblem(administrator::findStatusProblem);
     cluster.waitUntilQuiescent();
-    checkBuffers(workload);
+    workload.closeClients();
+    if (random.nextInt(8) == 0) {
+      cluster.waitUntilNoProblem(this::findActivity);
+    }
+    workload.getClients().forEach(client -> checkBuffers(client.getProcess()));
+    cluster.getNodes().forEach(node -> checkBuffers(node.getProcess()));
     counts.putAll(workload.getCounts());
     counts.putAll(injector.getCounts());
   }
 
-  private void checkHistory(Workload workload) {
-    Request finalRead = readUntilStable(workload);
+  /** A wrong answer explains more than the lack of progress that follows from it. */
+  private void checkHistoryOfStuckCluster(Workload workload) {
+    List<SeenState> states = new ArrayList<>();
+    Request read = workload.readAllStreams(states::addAll);
+    if (scheduler.runUntil(() -> !states.isEmpty(), 5 * SECOND) && workload.isCoveredBy(states)) {
+      checkHistory(workload, read);
+    }
+  }
+
+  private void checkHistory(Workload workload, Request finalRead) {
     List<Violation> violations = HistoryChecker.findViolations(workload.getHistory(), finalRead);
     if (!violations.isEmpty()) {
       throw new AssertionError(
@@ -160,8 +181,26 @@ public final class SeedRun {
     return connectionCounts;
   }
 
-  /** Closes the clients, which must then hold no buffer. */
-  private void checkBuffers(Workload workload) {
-    workload.closeClients();
+  /** Describes the recovery paths that run within the next seconds. An idle cluster runs none. */
+  private @Nullable String findActivity() {
+    Map<String, Long> earlierCounts = cluster.getCounts();
+    scheduler.runFor(2 * SECOND);
+    Map<String, Long> changedCounts = cluster.getCounts();
+    changedCounts.entrySet().removeAll(earlierCounts.entrySet());
+    return changedCounts.isEmpty() ? null : "the end of " + changedCounts.keySet();
+  }
+
+  /** Between two heartbeats, an idle process holds no buffer at all. */
+  private void checkBuffers(SimulatedProcess process) {
+    TrackingAllocator allocator = process.getAllocator();
+    if (!scheduler.runUntil(
+        () -> allocator.getLiveBufferCount() == 0 || !process.isAlive(), 10 * SECOND)) {
+      throw new IllegalStateException(
+          "leak: idle %s holds %d buffers; sites: %s"
+              .formatted(
+                  process.getHost(),
+                  allocator.getLiveBufferCount(),
+                  allocator.getLiveCountsBySite()));
+    }
   }
 }

@@ -62,9 +62,9 @@ final class TransientFaults {
     }
   }
 
-  void pause(SimulatedNode node) {
-    node.getProcess().pause();
-    scheduleRepair("pause of " + node, node.getProcess()::resume);
+  void pause(SimulatedProcess process) {
+    process.pause();
+    scheduleRepair("pause of " + process.getHost(), process::resume);
   }
 
   void delayNetwork(SimulatedHost host) {
@@ -96,7 +96,7 @@ final class TransientFaults {
   }
 
   void slowDisk(SimulatedNode node) {
-    long delayNanos = 5 * MILLISECOND << random.nextInt(7);
+    long delayNanos = 5 * MILLISECOND << random.nextInt(8);
     node.getDisk().setExtraSyncDelayNanos(delayNanos);
     scheduleRepair(
         "sync delay of " + delayNanos + " ns at " + node,

@@ -326,11 +326,6 @@ public final class RecordingClient {
     }
 
     @Override
-    public void onCaughtUp(String stream) {
-      log.markCaughtUp();
-    }
-
-    @Override
     public void onTrimmed(String stream, long firstOffset, TandemException error) {
       trace(() -> "trimmed to " + firstOffset + ": " + log);
       log.markTrimmed(firstOffset);
