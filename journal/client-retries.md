@@ -64,3 +64,19 @@ return, and that all 100,000 finish within 200 ms of theirs.
 Not solved: transactions that a gateway has forwarded to a silent leader occupy the connection's
 commit window until the gateway gives up on them, and waiting transactions occupy the submission
 buffer. Enough of either holds up healthy senders of the same client.
+
+## On a real cluster
+
+Three node processes and a Java 17 client on one shared machine whose load average rose to 50, with
+100-byte records in two-stream transactions. Each line is one run unless it lists several.
+
+| Load | Result |
+|---|---|
+| One sender, 200,000 pipelined | 55,000, 94,000 and 103,000 a second |
+| One sender, 50,000 new keys; then the same again | 59,000 a second; 93,000 a second with no renumbering |
+| One sender, 4,000 keys of which every tenth is a duplicate | 20,000 a second, with 3,600 aborts |
+| 10,000 a second, a tenth from one sender; gateway killed | Worst commit latency 281 ms |
+| The same; another node killed | 238 ms |
+| The same; gateway paused, with a silence limit of 11 ticks | 1,448 ms |
+
+The last figure is close to the goal of 1.5 s, so the limit became 10 ticks. That was not measured again.

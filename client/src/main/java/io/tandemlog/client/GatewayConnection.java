@@ -340,7 +340,7 @@ final class GatewayConnection {
       silentTickCount = isConnected() && !isReading ? 0 : silentTickCount + 1;
       // When node after node times out, the cause is more likely a slow network or a slow client.
       int tickLimit = TICKS_PER_TIMEOUT << Math.min(timeoutCount / 2, 3);
-      if (silentTickCount > tickLimit) {
+      if (silentTickCount >= tickLimit) {
         timeoutCount++;
         fail(ErrorCode.UNAVAILABLE, "no answer for " + tickLimit * tickNanos / 1_000_000 + " ms");
       } else if (isConnected()) {

@@ -64,7 +64,7 @@ class ClientConnectionTest extends ScriptedClientFixture {
   @Test
   void leavesAGatewayThatWasCutOffBeforeItConnected() {
     TandemClient client = connectToThreeNodes();
-    var unused = client.commit(createAppend("s", "a").build());
+    var _ = client.commit(createAppend("s", "a").build());
     expectCommits("a:1<0").getFirst().answerRefused(-1);
     assertMovesWithin(client, 30 * MILLISECOND);
     expectCommits("a:2<0");
@@ -125,7 +125,7 @@ class ClientConnectionTest extends ScriptedClientFixture {
   void sendsOnlyAdminToAnUninitializedNode() {
     cluster.clusterId = 0;
     TandemClient client = createBuilder().build();
-    var unused = client.commit(createAppend("s", "a").build());
+    var _ = client.commit(createAppend("s", "a").build());
     assertThat(await(client.admin("status", "{}"))).isEqualTo("{}");
     assertThat(awaitError(client.whenConnected()).getCode()).isEqualTo(ErrorCode.NOT_INITIALIZED);
     expectCommits();
@@ -137,7 +137,7 @@ class ClientConnectionTest extends ScriptedClientFixture {
 
   @Test
   void reconnectsAndResendsAfterAMalformedResult() {
-    var unused = connect(createBuilder()).commit(createAppend("s", "a").build());
+    var _ = connect(createBuilder()).commit(createAppend("s", "a").build());
     expectCommits("a:1<0").getFirst().answer(CommitStatus.COMMITTED);
     expectCommits("a:1<0");
   }
