@@ -41,6 +41,15 @@ renumbered. The price is that it keeps its buffer space, and can commit long aft
 A keyed transaction is never reported as failed at a deadline or for a full buffer: this client wrote
 nothing, but a previous run may have committed the key.
 
+## EXPIRED for a new transaction
+
+The first version reported every `EXPIRED` as unknown. The simulator (seeds 2667 and 3883 at the time)
+produced it for fresh transactions: a `PONG` that was read after a pause, or a gateway with a wrong
+clock, had set the client's cluster time back past the retry window. Now a late report can only move
+the time forward. And `EXPIRED` for a sequence's only transmission counts as a refusal: messages are
+delivered at most once, so there is no earlier copy that the coordinator could have committed and
+forgotten. A transport that could duplicate a `PREPARE` would make this unsafe.
+
 ## Pacing
 
 These were weighed by arithmetic; only the last was built.

@@ -122,12 +122,7 @@ final class CommitPipeline {
         onRefused(chain, commit, refusal);
       }
       case CommitStatus.RESEND -> resend(chain, commit, null);
-      case CommitStatus.EXPIRED ->
-          finishWithAnswer(
-              commit,
-              TandemException.ofUnknownOutcome(
-                  ErrorCode.EXPIRED,
-                  "the transaction is older than the retry window, so its outcome is unknown"));
+      case CommitStatus.EXPIRED -> onExpired(chain, commit);
       default -> throw new MalformedFrameException("COMMIT_RESULT has unknown status " + status);
     }
     chargedBytes -= commit.chargedBytes;
@@ -188,6 +183,20 @@ final class CommitPipeline {
     chain.lastError = error;
     chain.resetWindow();
     resend(chain, commit, error);
+  }
+
+  private void onExpired(SenderChain chain, PendingCommit commit) {
+    if (commit.isRetransmitted) {
+      String message = "the transaction is older than the retry window, so its outcome is unknown";
+      finishWithAnswer(commit, TandemException.ofUnknownOutcome(ErrorCode.EXPIRED, message));
+      return;
+    }
+    // The coordinator turned away the only copy, so there is no commit that it could have forgotten.
+    if (!chain.hasAborted()) {
+      gateway.sendPing();
+    }
+    String message = "submit_micros " + commit.submitMicros + " is older than the retry window";
+    onAborted(chain, commit, ErrorDetail.of(ErrorCode.UNAVAILABLE, message));
   }
 
   private void onAborted(SenderChain chain, PendingCommit commit, ErrorDetail error) {

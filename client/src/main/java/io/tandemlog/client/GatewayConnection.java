@@ -56,13 +56,13 @@ final class GatewayConnection {
   private final String secret;
   private final byte[] identity;
   private final long tickNanos;
+  private final ClusterClock clock;
 
   private @Nullable Attempt attempt;
   private @Nullable ByteBuf output;
   private volatile @Nullable String gatewayAddress;
   private ErrorDetail lastError;
   private long clusterId;
-  private long clusterMicrosOffset;
   private int failureCount;
   private int timeoutCount;
   private boolean isReady;
@@ -75,6 +75,7 @@ final class GatewayConnection {
     this.context = context;
     this.loop = context.loop;
     this.listener = listener;
+    this.clock = new ClusterClock(loop);
     this.addresses = new GatewayAddresses(settings.servers, settings.isGatewayPinned);
     this.secret = settings.secret;
     this.identity = identity;
@@ -113,7 +114,13 @@ final class GatewayConnection {
   }
 
   long getClusterMicros() {
-    return clusterMicrosOffset + loop.getNanos() / 1000;
+    return clock.getMicros();
+  }
+
+  /** Asks for a sign of life, and for the cluster time. */
+  void sendPing() {
+    clock.onRequestSent();
+    sendVarints(FrameType.PING);
   }
 
   /** Returns the buffer for the next frame, which leaves at the end of the loop iteration. */
@@ -216,10 +223,6 @@ final class GatewayConnection {
     }
   }
 
-  private void setClusterMicros(long clusterMicros) {
-    clusterMicrosOffset = clusterMicros - loop.getNanos() / 1000;
-  }
-
   /** One transport connection. It ignores all events once it is no longer the current attempt. */
   private final class Attempt implements ConnectionHandler {
     private final String address;
@@ -241,6 +244,7 @@ final class GatewayConnection {
       }
       transport = connection;
       silentTickCount = 0;
+      clock.onHelloSent();
       Hello.ofClient(clusterId, secret, identity).writeFrame(getOutput());
     }
 
@@ -261,7 +265,7 @@ final class GatewayConnection {
       } else if (frameType == FrameType.WELCOME) {
         onWelcome(Welcome.read(body));
       } else if (frameType == FrameType.PONG) {
-        setClusterMicros(body.readLong());
+        clock.onReport(body.readLong());
       } else {
         listener.onFrame(frameType, body);
       }
@@ -323,7 +327,7 @@ final class GatewayConnection {
       }
       getTransport().setMaxFrameBytes(Limits.MAX_FRAME_BYTES);
       getTransport().setReading(isReading);
-      setClusterMicros(welcome.clusterMicros());
+      clock.onReport(welcome.clusterMicros());
       gatewayAddress = address;
       isReady = clusterId != 0;
       if (!isReady) {
@@ -346,7 +350,7 @@ final class GatewayConnection {
       } else if (isConnected()) {
         if (silentTickCount == SILENT_TICKS_BEFORE_PING || now - lastPingNanos > KEEPALIVE_NANOS) {
           lastPingNanos = now;
-          sendVarints(FrameType.PING);
+          sendPing();
         }
         if (!isReady) {
           leaveUninitializedNode(now);

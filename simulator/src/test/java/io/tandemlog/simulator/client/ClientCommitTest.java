@@ -175,9 +175,29 @@ class ClientCommitTest extends ScriptedClientFixture {
   }
 
   @Test
+  void renumbersASequenceWhoseOnlyTransmissionExpired() {
+    commitAll("a");
+    expectCommits("a:1<0").getFirst().answer(CommitStatus.EXPIRED);
+    expectCommits("a:2<0");
+  }
+
+  @Test
+  void keepsItsClusterTimeWhenItReadsAPongLate() {
+    client.setReading(false);
+    scheduler.runFor(9 * SECOND);
+    client.setReading(true);
+    scheduler.runFor(10 * MILLISECOND);
+    long clusterMicros = cluster.getGateway().getClusterMicros();
+    commitAll("a");
+    assertThat(expectCommits("a:1<0").getFirst().submitMicros() - clusterMicros)
+        .isBetween(-50_000L, 50_000L);
+  }
+
+  @Test
   void neverSendsAnExpiredTransactionAgain() {
     Transaction transaction = createAppend("s", "a").build();
     client.commit(transaction);
+    expectCommits("a:1<0").getFirst().answer(CommitStatus.RESEND);
     expectCommits("a:1<0").getFirst().answer(CommitStatus.EXPIRED);
     runUntilQuiet();
     TandemException error = awaitError(client.commit(transaction));

@@ -146,7 +146,7 @@ final class FakeGateway implements ConnectionHandler {
     }
   }
 
-  private long getClusterMicros() {
+  long getClusterMicros() {
     return 1_800_000_000_000_000L + loop.getNanos() / 1000;
   }
 
