@@ -191,7 +191,8 @@ final class CommitPipeline {
       finishWithAnswer(commit, TandemException.ofUnknownOutcome(ErrorCode.EXPIRED, message));
       return;
     }
-    // The coordinator turned away the only copy, so there is no commit that it could have forgotten.
+    // The coordinator turned away the only copy, so there is no commit that it could have
+    // forgotten.
     if (!chain.hasAborted()) {
       gateway.sendPing();
     }
