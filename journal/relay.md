@@ -21,7 +21,8 @@ first. So the relay does not delay a failover.
 
 In the simulator, with a message every 100 ms, the relay is up within 3 s of a silent cut, one way or
 both, in each of 40 seeds. That time is mostly `silence-timeout`. Opening the tunnel while the direct
-link is only suspect would shorten it, and is not built. The relay has not run on real sockets.
+link is only suspect would shorten it, and is not built. On real sockets it has been tested only
+with a direct dial that fails at once.
 
 ## Detecting silence
 

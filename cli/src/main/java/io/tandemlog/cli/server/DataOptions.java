@@ -80,7 +80,7 @@ final class DataOptions {
   @Option(
       names = "--sync-interval-micros",
       paramLabel = "N",
-      description = "The mean time between group commits under load. Default: 1000.")
+      description = "The mean time between group commits under load. Default: 4000.")
   @Nullable Long syncIntervalMicros;
 
   @Option(

@@ -23,7 +23,14 @@ final class Workers {
   Workers(int loopCount, Consumer<Throwable> failureHandler) {
     this.failureHandler = failureHandler;
     for (WorkClass workClass : WorkClass.values()) {
-      int threadCount = workClass == WorkClass.MAINTENANCE ? 1 : 2 * loopCount;
+      int threadCount =
+          switch (workClass) {
+            case LOOKUP -> 2 * loopCount;
+            // Catch-up makes many small direct reads, so its rate depends on the disk's queue
+            // depth.
+            case READ -> Math.max(32, 8 * loopCount);
+            case MAINTENANCE -> 1;
+          };
       String name = "tandem-" + workClass.name().toLowerCase(Locale.ROOT);
       // Callers bound their outstanding jobs, so the queue needs no limit of its own.
       ThreadPoolExecutor pool =

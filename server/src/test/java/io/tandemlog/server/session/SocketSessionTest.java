@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -85,6 +86,28 @@ class SocketSessionTest {
     }
     second.send(1, new byte[] {4});
     assertThat(first.messages.poll(TIMEOUT_SECONDS, SECONDS)).containsExactly(4);
+  }
+
+  @Test
+  void thirdNodeRelaysWhenTheDirectDialFails() throws Exception {
+    TestNode third = new TestNode(3);
+    try (LoopGroup _ = third.group) {
+      first.sessions.setAddress(2, "none");
+      first.sessions.setAddress(3, third.address);
+      third.sessions.setAddress(2, second.address);
+      first.send(3, new byte[1]);
+      assertThat(third.messages.poll(TIMEOUT_SECONDS, SECONDS)).hasSize(1);
+
+      byte[] payload = new byte[300_000];
+      new Random(2).nextBytes(payload);
+      byte[] received = null;
+      // The failed direct dial drops the first attempts.
+      for (int attempt = 0; received == null && attempt < TIMEOUT_SECONDS * 10; attempt++) {
+        first.send(2, payload);
+        received = second.messages.poll(100, TimeUnit.MILLISECONDS);
+      }
+      assertThat(Arrays.equals(received, payload)).isTrue();
+    }
   }
 
   @Test
@@ -241,7 +264,7 @@ class SocketSessionTest {
               1 << 20,
               64 << 20,
               LOOP_COUNT * MAX_CLIENTS_PER_LOOP,
-              false);
+              true);
       List<NodeLoop> loops = group.getLoops();
       List<Counters> counters = loops.stream().map(_ -> new Counters()).toList();
       SharedSecret secret = new SharedSecret(SECRET);
