@@ -99,8 +99,18 @@ final class AgentHost {
       isIdle = false;
       return nowMicros + RETRY_MICROS;
     }
-    long nextMicros = submitsNewExchanges ? submitNew(current, nowMicros) : Long.MAX_VALUE;
-    nextMicros = Math.min(nextMicros, submitResubmissions(resubmissionClient, nowMicros));
+    // Refused resubmissions hold back new exchanges, which bounds their queue.
+long nextMicros = Long.MAX_VALUE;
+if (!submitResubmissions(resubmissionClient, nowMicros)) {
+lastRefusalMicros = nowMicros;
+nextMicros = nowMicros + RETRY_MICROS;
+} else if (submitsNewExchanges) {
+nextMicros = submitNew(current, nowMicros);
+}
+Resubmission nextResubmission = resubmissions.peek();
+if (nextResubmission != null) {
+nextMicros = Math.min(nextMicros, nextResubmission.dueMicros());
+}
     pruneFinished();
     isIdle = nextMicros == Long.MAX_VALUE && (!isCrashing || submitted.isEmpty());
     return nextMicros;
@@ -128,8 +138,7 @@ final class AgentHost {
         return intendedMicros;
       }
       PendingExchange pending = new PendingExchange(context, this, exchange);
-      // Resubmissions that cannot be sent hold back new exchanges, which bounds their queue.
-      if (isResubmissionOverdue(nowMicros) || !trySubmit(pending, current, true)) {
+      if (!trySubmit(pending, current, true)) {
         lastRefusalMicros = nowMicros;
         return nowMicros + RETRY_MICROS;
       }
@@ -148,22 +157,15 @@ final class AgentHost {
     return Long.MAX_VALUE;
   }
 
-  private boolean isResubmissionOverdue(long nowMicros) {
-    Resubmission next = resubmissions.peek();
-    return next != null && next.dueMicros() < nowMicros - Workload.MICROS_PER_SECOND;
-  }
-
-  private long submitResubmissions(DriverClient resubmissionClient, long nowMicros) {
-    for (Resubmission next = resubmissions.peek(); next != null; next = resubmissions.peek()) {
-      if (next.dueMicros() > nowMicros) {
-        return next.dueMicros();
-      } else if (!trySubmit(next.pending(), resubmissionClient, false)) {
-        return nowMicros + RETRY_MICROS;
+  private boolean submitResubmissions(DriverClient resubmissionClient, long nowMicros) {
+    for (Resubmission next = resubmissions.peek(); next != null && next.dueMicros() <= nowMicros; next = resubmissions.peek()) {
+      if (!trySubmit(next.pending(), resubmissionClient, false)) {
+        return false;
       }
       resubmissions.remove();
       context.metrics.add(Counter.RESUBMISSIONS, 1);
     }
-    return Long.MAX_VALUE;
+    return true;
   }
 
   private boolean trySubmit(PendingExchange pending, DriverClient target, boolean isOwnClient) {
