@@ -1,21 +1,22 @@
 package io.tandemlog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import tools.jackson.databind.JsonNode;
-
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
 
 @ExtendWith(SharedCluster.Resolver.class)
 class BenchCommandTest {
-  private static final String KILL_FAULT = ",'faults':[{'at_s':1,'for_s':0.5,'action':'kill','target':'busiest'}]";
+  private static final String KILL_FAULT =
+      ",'faults':[{'at_s':1,'for_s':0.5,'action':'kill','target':'busiest'}]";
 
   @TempDir Path directory;
 
@@ -25,8 +26,17 @@ class BenchCommandTest {
     Path reportFile = directory.resolve("report.json");
     CommandResult result =
         CommandResult.runCommand(
-                "bench", "--workload", writeWorkload(KILL_FAULT), "--nodes", "3", "--rate", "200",
-                "--dir", clusterParent.toString(), "--report", reportFile.toString())
+                "bench",
+                "--workload",
+                writeWorkload(KILL_FAULT),
+                "--nodes",
+                "3",
+                "--rate",
+                "200",
+                "--dir",
+                clusterParent.toString(),
+                "--report",
+                reportFile.toString())
             .assertExitCode(0);
 
     JsonNode report = result.parseJson();
@@ -45,13 +55,22 @@ class BenchCommandTest {
     String partialFile = directory.resolve("partial.json").toString();
     String sampleFile = directory.resolve("sample.json").toString();
     JsonNode direct =
-        cluster.runSuccessfully("bench", "--workload", writeWorkload(""), "--partial-report", partialFile).parseJson();
+        cluster
+            .runSuccessfully(
+                "bench", "--workload", writeWorkload(""), "--partial-report", partialFile)
+            .parseJson();
     assertPassed(direct);
-    assertThat(CommandResult.runCommand("bench", "merge", partialFile).parseJson()).isEqualTo(direct);
+    assertThat(CommandResult.runCommand("bench", "merge", partialFile).parseJson())
+        .isEqualTo(direct);
 
     String port = cluster.getLocalCluster().getAddress(0).replaceFirst(".*:", "");
-    CommandResult.runCommand("bench", "sample", "--ports", port, "--duration", "1", "--output", sampleFile).assertExitCode(0);
-    JsonNode merged = CommandResult.runCommand("bench", "merge", partialFile, sampleFile).assertExitCode(0).parseJson();
+    CommandResult.runCommand(
+            "bench", "sample", "--ports", port, "--duration", "1", "--output", sampleFile)
+        .assertExitCode(0);
+    JsonNode merged =
+        CommandResult.runCommand("bench", "merge", partialFile, sampleFile)
+            .assertExitCode(0)
+            .parseJson();
     assertThat(merged.get("ack_ms")).isEqualTo(direct.get("ack_ms"));
     assertThat(merged.get("server_rss_bytes_max").asLong()).isPositive();
   }
@@ -71,14 +90,19 @@ class BenchCommandTest {
           """)
   void rejectsBadUsage(String options, String expectedError) throws IOException {
     String[] arguments =
-        Stream.concat(Stream.of("bench", "--workload", writeWorkload(KILL_FAULT)), Stream.of(options.split(" ", -1)))
+        Stream.concat(
+                Stream.of("bench", "--workload", writeWorkload(KILL_FAULT)),
+                Stream.of(options.split(" ", -1)))
             .toArray(String[]::new);
-    assertThat(CommandResult.runCommand(arguments).assertExitCode(2).error()).contains(expectedError);
+    assertThat(CommandResult.runCommand(arguments).assertExitCode(2).error())
+        .contains(expectedError);
   }
 
   @Test
   void rejectsUnknownWorkloadField() throws IOException {
-    CommandResult result = CommandResult.runCommand("bench", "--workload", writeWorkload(",'agnets':1"), "--nodes", "3");
+    CommandResult result =
+        CommandResult.runCommand(
+            "bench", "--workload", writeWorkload(",'agnets':1"), "--nodes", "3");
     assertThat(result.assertExitCode(2).error()).contains("unknown field agnets");
   }
 
@@ -86,7 +110,9 @@ class BenchCommandTest {
     assertThat(report.get("violations").asLong()).isZero();
     assertThat(report.get("unfinished").asLong()).isZero();
     assertThat(report.at("/check/is_reread_complete").asBoolean()).isTrue();
-    assertThat(report.at("/counts/records_stored").asLong()).isPositive().isEqualTo(2 * report.at("/counts/offered").asLong());
+    assertThat(report.at("/counts/records_stored").asLong())
+        .isPositive()
+        .isEqualTo(2 * report.at("/counts/offered").asLong());
     assertThat(report.get("server_cpu_s").asDouble()).isPositive();
   }
 
@@ -97,6 +123,7 @@ class BenchCommandTest {
             + "{'duration_s':2,'rate_per_s':100}]"
             + extraFields
             + "}";
-    return Files.writeString(directory.resolve("workload.json"), json.replace('\'', '"')).toString();
+    return Files.writeString(directory.resolve("workload.json"), json.replace('\'', '"'))
+        .toString();
   }
 }

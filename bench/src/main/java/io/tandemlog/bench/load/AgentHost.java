@@ -6,7 +6,6 @@ import io.tandemlog.bench.report.Counter;
 import io.tandemlog.bench.report.Latency;
 import io.tandemlog.bench.workload.Exchange;
 import io.tandemlog.bench.workload.ExchangeSource;
-import io.tandemlog.bench.workload.Workload;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.PriorityQueue;
@@ -100,17 +99,17 @@ final class AgentHost {
       return nowMicros + RETRY_MICROS;
     }
     // Refused resubmissions hold back new exchanges, which bounds their queue.
-long nextMicros = Long.MAX_VALUE;
-if (!submitResubmissions(resubmissionClient, nowMicros)) {
-lastRefusalMicros = nowMicros;
-nextMicros = nowMicros + RETRY_MICROS;
-} else if (submitsNewExchanges) {
-nextMicros = submitNew(current, nowMicros);
-}
-Resubmission nextResubmission = resubmissions.peek();
-if (nextResubmission != null) {
-nextMicros = Math.min(nextMicros, nextResubmission.dueMicros());
-}
+    long nextMicros = Long.MAX_VALUE;
+    if (!submitResubmissions(resubmissionClient, nowMicros)) {
+      lastRefusalMicros = nowMicros;
+      nextMicros = nowMicros + RETRY_MICROS;
+    } else if (submitsNewExchanges) {
+      nextMicros = submitNew(current, nowMicros);
+    }
+    Resubmission nextResubmission = resubmissions.peek();
+    if (nextResubmission != null) {
+      nextMicros = Math.min(nextMicros, nextResubmission.dueMicros());
+    }
     pruneFinished();
     isIdle = nextMicros == Long.MAX_VALUE && (!isCrashing || submitted.isEmpty());
     return nextMicros;
@@ -158,7 +157,9 @@ nextMicros = Math.min(nextMicros, nextResubmission.dueMicros());
   }
 
   private boolean submitResubmissions(DriverClient resubmissionClient, long nowMicros) {
-    for (Resubmission next = resubmissions.peek(); next != null && next.dueMicros() <= nowMicros; next = resubmissions.peek()) {
+    for (Resubmission next = resubmissions.peek();
+        next != null && next.dueMicros() <= nowMicros;
+        next = resubmissions.peek()) {
       if (!trySubmit(next.pending(), resubmissionClient, false)) {
         return false;
       }

@@ -37,8 +37,12 @@ final class ServerFigures {
             .put(
                 "network_bytes_source",
                 logs.stream().allMatch(ResourceLog::hasSocketBytes) ? "sockets" : "interfaces")
-            .put("server_sample_gap_max_s", Report.round((double) logs.stream().mapToLong(ResourceLog::getMaxGapMillis).max().orElse(0) / 1000))
-.put("connections_per_node_pair_max", getMaxConnectionsPerPair());
+            .put(
+                "server_sample_gap_max_s",
+                Report.round(
+                    (double) logs.stream().mapToLong(ResourceLog::getMaxGapMillis).max().orElse(0)
+                        / 1000))
+            .put("connections_per_node_pair_max", getMaxConnectionsPerPair());
     if (logs.isEmpty()) {
       totals.propertyNames().forEach(json::putNull);
     } else {

@@ -1,9 +1,9 @@
 package io.tandemlog.bench.resources;
 
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 
 /**
  * The samples of the monitored processes of one machine.
@@ -48,11 +48,14 @@ public record ResourceLog(boolean hasSocketBytes, List<Sample> samples, List<Ses
   }
 
   /** Returns the longest time between two samples, which bounds the error of interpolation. */
-public long getMaxGapMillis() {
-return IntStream.range(1, samples.size()).mapToLong(i -> samples.get(i).epochMillis() - samples.get(i - 1).epochMillis()).max().orElse(0);
-}
+  public long getMaxGapMillis() {
+    return IntStream.range(1, samples.size())
+        .mapToLong(i -> samples.get(i).epochMillis() - samples.get(i - 1).epochMillis())
+        .max()
+        .orElse(0);
+  }
 
-/** Returns the highest {@code gauge} from {@code startMillis} to the first sample at the end. */
+  /** Returns the highest {@code gauge} from {@code startMillis} to the first sample at the end. */
   public long getMax(long startMillis, long endMillis, ToLongFunction<Sample> gauge) {
     long max = 0;
     for (Sample sample : samples) {
