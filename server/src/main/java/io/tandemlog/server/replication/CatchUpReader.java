@@ -42,6 +42,11 @@ final class CatchUpReader {
     this.onBatchRead = onBatchRead;
   }
 
+  /** Returns the index at which the next batch starts. */
+  long getFirstPendingIndex() {
+    return batches.isEmpty() ? nextIndex : batches.getFirst().locations.getFirstIndex();
+  }
+
   /** Returns the next batch if it has been read. One without entries means that they are gone. */
   @Nullable Batch pollBatch() {
     if (batches.isEmpty() && isLocationMissing) {

@@ -187,6 +187,11 @@ final class EntrySender {
   }
 
   private boolean sendFromLog() {
+    // They differ after a partial read, or when the follower acknowledges an earlier epoch's
+    // entries.
+    if (reader != null && reader.getFirstPendingIndex() != follower.getNextIndex()) {
+      closeReader();
+    }
     if (reader == null) {
       reader = new CatchUpReader(host, state, follower.getNextIndex(), member::scheduleUpdate);
     }
@@ -206,9 +211,7 @@ final class EntrySender {
     int byteCount = entries.readableBytes();
     beginAppend().writeBytes(entries);
     endAppend(entryCount, byteCount);
-    if (follower.getNextIndex() != batch.locations.getEndIndex()) {
-      closeReader();
-    }
+
     return true;
   }
 

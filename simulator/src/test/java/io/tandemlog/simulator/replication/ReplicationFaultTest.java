@@ -53,6 +53,16 @@ class ReplicationFaultTest {
     }
   }
 
+  /**
+   * These seeds once failed: a snapshot that a quorum needed, and a read-ahead that was skipped.
+   */
+  @Test
+  void earlierFailuresStayFixed() {
+    for (long seed : new long[] {809, 3037, 3575}) {
+      assertThat(runSeed(seed).sumCounters()).containsKey("replication.catch_up_batch");
+    }
+  }
+
   @Test
   void seedDeterminesTheRun() {
     assertThat(runSeed(1).scheduler.getTraceHash()).isEqualTo(runSeed(1).scheduler.getTraceHash());
