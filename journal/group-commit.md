@@ -81,3 +81,21 @@ An appender reserves its range with one CAS. The writer then has to know when th
 filled. A flag in each header would need the ring zeroed first, which would destroy it as a cache.
 Publishing in order would make every loop wait for a descheduled one. Instead each appender adds its
 size to a counter of its batch, and only the writer waits.
+
+## Reading without a page cache
+
+Reads use direct I/O too, so that they cannot race with direct writes in the page cache. The cost was
+overlooked at first: a catch-up over one stream of 40-byte records made one disk read per record, and
+reached 10,000 to 14,000 records a second. Reading 64 KiB for every record would make a scattered
+2 KB read 16 times larger, on the disk that commits need. `ChunkCache` therefore loads a 64 KiB chunk
+only on its second read.
+
+One thread, three runs each, not alternated, on a machine at a load above 100:
+
+| Reads per second | Without the cache | With it |
+|---|---|---|
+| 40 bytes, 100 bytes apart | 3,300-3,700 | 440,000-1,480,000 |
+| 2 KB at random over 300 MB | 2,500-3,600 | 6,400-8,500 |
+
+The second row shows the noise rather than a gain. Scattered records still cost one disk read each,
+so their rate depends on the number of reading threads.

@@ -12,7 +12,10 @@ import org.rocksdb.Options;
 /** RocksDB's configuration for a memory budget. See journal/store-tuning.md. */
 final class RocksOptions implements AutoCloseable {
   private static final int WRITE_BUFFER_COUNT = 3;
-  private static final int BLOOM_BITS_PER_KEY = 10;
+  private static final int BLOOM_BITS_PER_KEY = 14;
+
+  /** Large filter partitions are faster to find, but cost more to load when the cache misses. */
+  private static final long LARGE_PARTITION_MEMORY_BYTES = 256 << 20;
 
   private final LRUCache cache;
   private final BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
@@ -21,11 +24,12 @@ final class RocksOptions implements AutoCloseable {
   RocksOptions(long memoryBytes, boolean createsStore) {
     long writeBufferBytes = memoryBytes / 8;
     cache = new LRUCache(memoryBytes - WRITE_BUFFER_COUNT * writeBufferBytes, -1, false, 0.8);
-    // Filters and indexes live in the cache in 4 KiB partitions, so the budget bounds them too.
+    // Filters and indexes live in the cache in partitions, so the budget bounds them too.
     BlockBasedTableConfig table =
         new BlockBasedTableConfig()
             .setBlockCache(cache)
             .setBlockSize(8 << 10)
+            .setMetadataBlockSize(memoryBytes < LARGE_PARTITION_MEMORY_BYTES ? 4 << 10 : 32 << 10)
             .setFilterPolicy(filter)
             .setPartitionFilters(true)
             .setIndexType(IndexType.kTwoLevelIndexSearch)

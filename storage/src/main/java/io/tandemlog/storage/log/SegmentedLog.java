@@ -29,6 +29,7 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
   private final SegmentFiles files;
   private final FrameFormat format;
   private final SegmentReader reader;
+  private final ChunkCache chunkCache;
   private final SegmentWriter writer;
   private final ByteBuffer ringMemory;
   private final Runnable syncRequestListener;
@@ -71,6 +72,12 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
     this.files = new SegmentFiles(directory, settings);
     this.format = new FrameFormat(files.getManifest().salt(), directory.getBlockBytes());
     this.reader = new SegmentReader(directory, files, format);
+    this.chunkCache =
+        new ChunkCache(
+            reader,
+            format.blockBytes(),
+            files.getManifest().segmentBytes(),
+            settings.ringBytes() / 8);
     this.writer = new SegmentWriter(files);
     files.refreshFreeSpace();
   }
@@ -360,10 +367,10 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
     output.writerIndex(writerIndex);
     if (current != null && end > syncedPosition) {
       throw new IllegalArgumentException(
-          length + " bytes at position " + position + " are not within one appended record");
+          length + " bytes at position " + position + " are neither in memory nor synced");
     }
     try {
-      reader.readRange(end - totalBytes, totalBytes, sink);
+      chunkCache.readRange(end - totalBytes, totalBytes, syncedPosition, sink);
     } catch (CorruptionException e) {
       if (position >= getStartPosition()) {
         output.writerIndex(writerIndex);
