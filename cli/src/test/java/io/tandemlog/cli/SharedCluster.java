@@ -26,6 +26,8 @@ final class SharedCluster implements AutoCloseable {
           new LocalCluster(
               new LocalClusterOptions(directory, 3)
                   .partitionCount(6)
+                  // Retention trims only checkpointed records.
+                  .serverArguments(List.of("--checkpoint-interval=2s"))
                   .jvmOptions(
                       List.of(
                           "-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=1", "-Xmx512m")));
