@@ -33,6 +33,12 @@ after 250 ms of silence. A single lost message waits for its sender's retry, or 
 
 ## Bugs
 
+- Starting 200 nodes on 12 to 16 busy cores did not finish in 2 minutes. Each new node probed all
+  others; 23,775 handshakes timed out and 15,373 were refused as too early, and each failure added a
+  relayed dial, of which 14,011 succeeded. A slow or refusing node had been mistaken for a broken
+  link. Such a node is no longer dialed through a relay, is retried later, and gets 8 s for its first
+  handshake. A cap on concurrent dials was not built, because dials to silent nodes would fill it and
+  delay a failover. The 200-node start has not been repeated with this change.
 - Relay packets were decoded in a message handler, where an exception stops the node. The first run
   of the mutated-frame test stopped a node with a short packet. Packets are now validated, and Jazzer
   then ran 365,096 inputs in 76 s without a finding.

@@ -9,7 +9,6 @@ import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.server.session.LinkListener.Cause;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to reach a peer, from connect to the answer to its HELLO. It has one outcome. */
@@ -17,12 +16,16 @@ final class Dial implements ConnectionHandler {
   /** A later close is the transport's own timeout, which is no evidence of a dead process. */
   private static final long MAX_REFUSAL_NANOS = 1_000_000_000;
 
+  private static final int EXTENDED_TIMEOUT_FACTOR = 4;
+
   private final SessionShard shard;
   private final long startNanos;
   private final PeerHandshake handshake;
   private final Outcome outcome;
   private @Nullable Connection connection;
   private boolean isFinished;
+  private boolean isTimeoutExtended;
+  private boolean hasErrorAnswer;
 
   /** Creates the dial and starts its timeout. The caller opens a connection with it as handler. */
   Dial(SessionShard shard, PeerHandshake handshake, Outcome outcome) {
@@ -30,10 +33,17 @@ final class Dial implements ConnectionHandler {
     this.startNanos = shard.loop.getNanos();
     this.handshake = handshake;
     this.outcome = outcome;
-    Duration timeout = shard.layer.settings.handshakeTimeout();
-    shard.loop.schedule(
-        timeout.toNanos(),
-        () -> fail(Cause.TIMED_OUT, "no handshake within " + timeout.toMillis() + " ms"));
+    shard.loop.schedule(getTimeoutNanos(), this::checkTimeout);
+  }
+
+  /** Lets the answer take longer, provided that the connection opens in time. */
+  void extendAnswerTimeout() {
+    isTimeoutExtended = true;
+  }
+
+  /** Returns whether the remote process answered with an error, so the link itself works. */
+  boolean hasErrorAnswer() {
+    return hasErrorAnswer;
   }
 
   boolean hasSentHello() {
@@ -79,7 +89,10 @@ final class Dial implements ConnectionHandler {
         cancel();
         outcome.onDeclined();
       }
-      case FrameType.CONNECTION_ERROR -> fail(Cause.REFUSED, ErrorDetail.read(body).message());
+      case FrameType.CONNECTION_ERROR -> {
+        hasErrorAnswer = true;
+        fail(Cause.REFUSED, ErrorDetail.read(body).message());
+      }
       default ->
           throw new MalformedFrameException("frame type " + frameType + " does not answer HELLO");
     }
@@ -97,6 +110,19 @@ final class Dial implements ConnectionHandler {
   public void onClosed(String reason) {
     boolean isLate = shard.loop.getNanos() - startNanos > MAX_REFUSAL_NANOS;
     fail(isLate ? Cause.TIMED_OUT : Cause.REFUSED, reason);
+  }
+
+  private long getTimeoutNanos() {
+    return shard.layer.settings.handshakeTimeout().toNanos();
+  }
+
+  private void checkTimeout() {
+    if (isTimeoutExtended && hasSentHello() && !isFinished) {
+      isTimeoutExtended = false;
+      shard.loop.schedule((EXTENDED_TIMEOUT_FACTOR - 1) * getTimeoutNanos(), this::checkTimeout);
+    } else {
+      fail(Cause.TIMED_OUT, "the handshake timed out");
+    }
   }
 
   private void fail(Cause cause, String reason) {

@@ -1,5 +1,7 @@
 package io.tandemlog.server.session;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.server.core.Lane;
 import io.tandemlog.server.session.LinkListener.Cause;
@@ -35,6 +37,7 @@ final class PeerSession implements Dial.Outcome {
   private @Nullable PeerLink link;
   private @Nullable DirectLinkProbe directLinkProbe;
   private long linkStartNanos;
+  private boolean hasConnected;
   private boolean hasLostMessages;
   private boolean isRelayPreferred;
   private String loggedDialFailure = "";
@@ -133,7 +136,14 @@ final class PeerSession implements Dial.Outcome {
 
   @Override
   public void onFailed(Cause cause, String reason) {
+    Dial failedDial = requireNonNull(dial);
     dial = null;
+    // A relay or a quick retry would only add load to a node that is starting or overloaded.
+    boolean isPeerNotReady =
+        failedDial.hasErrorAnswer() || (!hasConnected && failedDial.hasSentHello());
+    if (isPeerNotReady) {
+      redialTimer.skipShortDelays();
+    }
     if (isRelayPreferred) {
       shard.counters.increment("session.relayed_dial_failed");
     } else {
@@ -144,7 +154,8 @@ final class PeerSession implements Dial.Outcome {
         LOGGER.info("dial to node {} failed: {}", nodeId, reason);
       }
     }
-    isRelayPreferred = !isRelayPreferred && shard.layer.settings.isRelayEnabled();
+    isRelayPreferred =
+        !isRelayPreferred && !isPeerNotReady && shard.layer.settings.isRelayEnabled();
     if (outbound.getQueuedBytes() > 0) {
       reset(cause, reason);
     } else {
@@ -172,6 +183,10 @@ final class PeerSession implements Dial.Outcome {
     if (isRelayPreferred) {
       shard.relay.connect(nodeId, dial);
     } else {
+      // When a whole cluster starts, abandoning slow handshakes would make all of them slower.
+      if (!hasConnected) {
+        dial.extendAnswerTimeout();
+      }
       shard.loop.connect(address, dial);
     }
   }
@@ -199,6 +214,7 @@ final class PeerSession implements Dial.Outcome {
   private void establishLink(Connection connection, PeerHandshake peer) {
     PeerLink newLink = new PeerLink(shard, this, connection);
     link = newLink;
+    hasConnected = true;
     linkStartNanos = shard.loop.getNanos();
     peerIncarnation = peer.incarnation();
     peerDialSequence = peer.dialSequence();

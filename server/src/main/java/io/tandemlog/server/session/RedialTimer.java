@@ -6,6 +6,7 @@ import java.util.concurrent.TimeUnit;
 /** Spaces a session's dials: exponential backoff with jitter, capped lower while messages wait. */
 final class RedialTimer {
   private static final long FIRST_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+  private static final long LIVE_PEER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_DELAY_WITH_MESSAGES_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_DELAY_NANOS = TimeUnit.SECONDS.toNanos(20);
   private static final long NOT_SCHEDULED = Long.MAX_VALUE;
@@ -26,6 +27,11 @@ final class RedialTimer {
     delayNanos = Math.clamp(delayNanos + delayNanos / 2, FIRST_DELAY_NANOS, MAX_DELAY_NANOS);
     jitterFactor = loop.getRandom().nextDouble(0.5, 1);
     lastFailureNanos = loop.getNanos();
+  }
+
+  /** Skips the short delays, which only help to find a process that has just started to listen. */
+  void skipShortDelays() {
+    delayNanos = Math.max(delayNanos, LIVE_PEER_DELAY_NANOS);
   }
 
   void resetBackoff() {

@@ -95,7 +95,23 @@ class SessionLifeCycleTest {
       assertThat(other.messages).isEmpty();
       assertThat(sender.linkEvents).containsOnly("2 REFUSED");
       assertThat(sender.getLastResetIndex(1, 2)).isPositive();
+      assertThat(sender.getCount("session.dial_failed")).isLessThanOrEqualTo(6);
+      assertThat(sender.getCount("session.relayed_dial_failed")).isZero();
     }
+  }
+
+  @Test
+  void firstHandshakeWaitsForASlowNode() {
+    SessionCluster cluster = new SessionCluster(8, 2);
+    TestNode sender = cluster.startNode(1, 1);
+    TestNode receiver = cluster.startNode(2, 1);
+    receiver.process.pause();
+    sender.send(2, COMMIT, 10);
+    cluster.runForMillis(6000);
+    receiver.process.resume();
+
+    cluster.waitUntil(() -> !receiver.messages.isEmpty(), 50);
+    assertThat(sender.getCount("session.reset")).isZero();
   }
 
   @Test
