@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -19,11 +20,12 @@ import java.util.regex.Pattern;
  */
 final class NetworkCounter {
   private static final Pattern SOCKET_BYTES =
-      Pattern.compile("ino:(\\d+)[^\\n]*\\n\\s[^\\n]*?bytes_acked:(\\d+)");
+      Pattern.compile("ino:(\\d+)[^\\n]*\\n\\s[^\\n]*?bytes_acked:(\\d+)( bytes_received)?");
   private static final int INTERFACE_SENT_FIELD = 8;
 
   private final boolean hasSocketBytes = canRunSs();
   private final Map<Long, Long> bytesByInode = new HashMap<>();
+  private final Set<Long> answeredInodes = new HashSet<>();
   private long totalBytes;
 
   boolean hasSocketBytes() {
@@ -36,15 +38,24 @@ final class NetworkCounter {
       return readInterfaceBytes();
     }
     bytesByInode.keySet().retainAll(openInodes);
+    answeredInodes.clear();
     for (Matcher match = SOCKET_BYTES.matcher(runSs()); match.find(); ) {
       long inode = Long.parseLong(match.group(1));
       if (openInodes.contains(inode)) {
+        if (match.group(3) != null) {
+          answeredInodes.add(inode);
+        }
         long sentBytes = Long.parseLong(match.group(2));
         totalBytes +=
             sentBytes - Objects.requireNonNullElse(bytesByInode.put(inode, sentBytes), 0L);
       }
     }
     return totalBytes;
+  }
+
+  /** Returns false if the last {@link #readTotalBytes} saw that the socket has received nothing. */
+  boolean isAnswered(long inode) {
+    return !hasSocketBytes || answeredInodes.contains(inode);
   }
 
   private static boolean canRunSs() {

@@ -58,9 +58,11 @@ public final class ServerMonitor {
     inodesByServer.values().forEach(allInodes::addAll);
     long networkBytes = network.readTotalBytes(allInodes);
     List<TcpSocket> table = TcpSocket.readTable();
+    // The kernel completes a dial to a paused or isolated node, but no session results from it.
     inodesByServer.forEach(
         (server, inodes) ->
-            TcpSocket.selectDialed(table, inodes)
+            TcpSocket.selectDialed(table, inodes).stream()
+                .filter(socket -> network.isAnswered(socket.inode()))
                 .forEach(socket -> recordSession(server, socket, epochMillis)));
     samples.add(
         new ResourceLog.Sample(

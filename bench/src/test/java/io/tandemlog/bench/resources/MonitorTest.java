@@ -36,7 +36,7 @@ class MonitorTest {
           .isGreaterThanOrEqualTo(SENT_BYTES);
       assertThat(samples.get(1).cpuSeconds()).isPositive();
       assertThat(samples.get(1).rssBytesMax()).isPositive();
-      assertThat(servers.getLog().sessions()).hasSize(2);
+      assertThat(servers.getLog().sessions()).hasSize(servers.getLog().hasSocketBytes() ? 1 : 2);
       assertThat(generator.getConnectionsPerClientMax()).isEqualTo(2);
     }
   }

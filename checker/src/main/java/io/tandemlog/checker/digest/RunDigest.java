@@ -1,8 +1,16 @@
 package io.tandemlog.checker.digest;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
 
 /**
  * Compares what was acknowledged with what the cluster holds, what each stream's owner received,
@@ -81,14 +89,29 @@ public final class RunDigest {
     return observed.getExcludedBucketCount();
   }
 
+  /**
+   * Returns the digest, compressed: the buckets of a single machine are zero unless they differ.
+   */
   public byte[] encode() {
     ByteBuffer output = ByteBuffer.allocate(getEncodedLength());
     tables.forEach(table -> table.encode(output));
-    return output.array();
+    ByteArrayOutputStream compressed = new ByteArrayOutputStream();
+    try (OutputStream deflater = new DeflaterOutputStream(compressed)) {
+      deflater.write(output.array());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return compressed.toByteArray();
   }
 
   /** Adds the result of {@link #encode} of a digest with the same number of buckets. */
-  public void addEncoded(byte[] encoded) {
+  public void addEncoded(byte[] compressed) {
+    byte[] encoded;
+    try (InputStream inflater = new InflaterInputStream(new ByteArrayInputStream(compressed))) {
+      encoded = inflater.readNBytes(getEncodedLength() + 1);
+    } catch (IOException e) {
+      throw new IllegalArgumentException("the digest is damaged: " + e.getMessage(), e);
+    }
     if (encoded.length != getEncodedLength()) {
       throw new IllegalArgumentException(
           "the digest has " + encoded.length + " bytes; expected " + getEncodedLength());
