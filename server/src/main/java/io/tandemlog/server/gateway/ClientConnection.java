@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class ClientConnection implements ConnectionHandler {
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
+  /** A reader gets this long on a node that is cut off, in case every node is. */
+  private static final long MOVE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   final long clientId;
   final ClientOutput output;
   private final Gateway gateway;
@@ -30,6 +33,8 @@ final class ClientConnection implements ConnectionHandler {
   private final @Nullable ConnectionFollows follows;
 
   private long lastHeardNanos;
+  private long moveNanos;
+  private boolean usesStreams;
   private boolean isClosed;
 
   ClientConnection(Gateway gateway, Connection connection, long clientId) {
@@ -45,6 +50,7 @@ final class ClientConnection implements ConnectionHandler {
             : new ConnectionCommits(services.context(), output, gateway.budget, clientId);
     follows = services == null ? null : services.follows().createConnectionFollows(output);
     lastHeardNanos = gateway.loop.getNanos();
+    moveNanos = lastHeardNanos + MOVE_DELAY_NANOS;
   }
 
   @Override
@@ -53,6 +59,7 @@ final class ClientConnection implements ConnectionHandler {
   @Override
   public void onFrame(int frameType, ByteBuf body) {
     lastHeardNanos = gateway.loop.getNanos();
+    usesStreams |= frameType == FrameType.FOLLOW_OPEN || frameType == FrameType.STAT;
     if (frameType == FrameType.PING) {
       output.beginFrame(FrameType.PONG).writeLong(gateway.getClusterMicros());
       output.endFrame();
@@ -99,7 +106,13 @@ final class ClientConnection implements ConnectionHandler {
     }
   }
 
+  /** Returns whether a node that is cut off should send this client away now. */
+  boolean shouldMove(long nowNanos) {
+    return usesStreams && !isClosed && nowNanos - moveNanos >= 0;
+  }
+
   void sendGoAway(String reason, List<String> addresses) {
+    moveNanos = gateway.loop.getNanos() + MOVE_DELAY_NANOS;
     ByteBuf frame = output.beginFrame(FrameType.GOAWAY);
     Wire.writeString(frame, reason);
     Welcome.writeAddresses(frame, addresses);

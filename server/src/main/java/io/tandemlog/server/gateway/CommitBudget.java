@@ -1,42 +1,101 @@
 package io.tandemlog.server.gateway;
 
 import io.tandemlog.protocol.Limits;
+import java.util.concurrent.TimeUnit;
 
 /**
- * One loop's budget for transactions in flight, shared equally among the connections that commit. A
- * client that keeps to its window waits at home; one that does not is refused.
+ * One loop's budget for transactions in flight, shared equally among the connections that commit.
+ *
+ * <p>The budget shrinks while most commits are slow, to what the cluster completes within the
+ * target latency. A backlog then waits in the clients, where it costs nothing, and not in the
+ * partitions, where it would trip recovery timers. See {@code journal/overload.md}.
  */
 final class CommitBudget {
-  private final long budgetBytes;
+  private static final long TARGET_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
+
+  /** The lowest latency of the last one or two such periods stands for an unloaded cluster's. */
+  private static final long BASE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private final long maxBudgetBytes;
   private final long minWindowBytes;
+  private long budgetBytes;
   private long inFlightBytes;
   private long windowBytes;
 
-  CommitBudget(long budgetBytes) {
-    this.budgetBytes = budgetBytes;
-    minWindowBytes = Math.min(budgetBytes, 16 << 10);
-    windowBytes = Math.max(minWindowBytes, budgetBytes / 8);
+  private long targetLatencyNanos = TARGET_LATENCY_NANOS;
+  private long lowestLatencyNanos = Long.MAX_VALUE;
+  private long previousLowestLatencyNanos = Long.MAX_VALUE;
+  private long basePeriodStartNanos;
+
+  // Since the last adjustment.
+  private long sampleStartNanos;
+  private long completedBytes;
+  private int slowCountExcess;
+
+  CommitBudget(long maxBudgetBytes, long nowNanos) {
+    this.maxBudgetBytes = maxBudgetBytes;
+    minWindowBytes = Math.min(maxBudgetBytes, 16 << 10);
+    budgetBytes = Math.max(minWindowBytes, maxBudgetBytes / 4);
+    windowBytes = Math.max(minWindowBytes, budgetBytes / 4);
+    sampleStartNanos = nowNanos;
+    basePeriodStartNanos = nowNanos;
   }
 
   long getWindowBytes() {
     return windowBytes;
   }
 
-  /** Shares the budget anew. Room for one more connection stays free. */
-  void setActiveConnectionCount(int count) {
-    windowBytes = Math.max(minWindowBytes, budgetBytes / (count + 1));
-  }
-
   /** Returns whether a connection with {@code connectionBytes} in flight may add a transaction. */
   boolean admits(long connectionBytes) {
-    return inFlightBytes < budgetBytes
-        || (inFlightBytes < 4 * budgetBytes && connectionBytes < windowBytes)
+    // A client learns of a smaller window late, so only the fixed limits refuse.
+    return inFlightBytes < maxBudgetBytes
+        || (inFlightBytes < 4 * maxBudgetBytes && connectionBytes < windowBytes)
         // Even the largest transactions of other connections do not shut out a light one.
-        || (inFlightBytes < 4 * budgetBytes + Limits.MAX_FRAME_BYTES
+        || (inFlightBytes < 4 * maxBudgetBytes + Limits.MAX_FRAME_BYTES
             && connectionBytes < minWindowBytes);
   }
 
   void add(long bytes) {
     inFlightBytes += bytes;
+  }
+
+  void recordCommit(int bytes, long latencyNanos) {
+    completedBytes += bytes;
+    slowCountExcess += latencyNanos > targetLatencyNanos ? 1 : -1;
+    lowestLatencyNanos = Math.min(lowestLatencyNanos, latencyNanos);
+  }
+
+  /** Adapts the budget to the commits since the last call, and shares it anew. */
+  void adjust(long nowNanos, int activeConnectionCount) {
+    long sustainableBytes =
+        (long)
+            ((double) completedBytes
+                * targetLatencyNanos
+                / Math.max(1, nowNanos - sampleStartNanos));
+    if (slowCountExcess > 0) {
+      budgetBytes = Math.clamp(sustainableBytes, budgetBytes / 2, budgetBytes);
+    } else if (completedBytes > 0) {
+      budgetBytes = Math.max(sustainableBytes, budgetBytes + budgetBytes / 8);
+    }
+    budgetBytes =
+        Math.clamp(budgetBytes, Math.max(minWindowBytes, maxBudgetBytes / 32), maxBudgetBytes);
+    windowBytes = Math.max(minWindowBytes, budgetBytes / Math.max(1, activeConnectionCount));
+    sampleStartNanos = nowNanos;
+    completedBytes = 0;
+    slowCountExcess = 0;
+    updateTargetLatency(nowNanos);
+  }
+
+  /** Slow disks or long links raise the target, or the budget would shrink without need. */
+  private void updateTargetLatency(long nowNanos) {
+    long baseLatencyNanos = Math.min(lowestLatencyNanos, previousLowestLatencyNanos);
+    if (baseLatencyNanos != Long.MAX_VALUE) {
+      targetLatencyNanos = Math.max(TARGET_LATENCY_NANOS, 2 * baseLatencyNanos);
+    }
+    if (nowNanos - basePeriodStartNanos >= BASE_PERIOD_NANOS) {
+      basePeriodStartNanos = nowNanos;
+      previousLowestLatencyNanos = lowestLatencyNanos;
+      lowestLatencyNanos = Long.MAX_VALUE;
+    }
   }
 }

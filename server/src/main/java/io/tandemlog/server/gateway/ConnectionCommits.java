@@ -34,6 +34,10 @@ final class ConnectionCommits {
   private static final long RESEND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private static final long FINISH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** Exceptions are many just when the cluster is behind, and every partition logs them all. */
+  private static final long FINISH_NANOS_PER_EXCEPTION = 200_000;
+
   private static final long ACTIVE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final LoopContext context;
@@ -93,6 +97,10 @@ final class ConnectionCommits {
     InFlight transaction = inFlight.remove(sequence);
     if (transaction != null) {
       charge(-transaction.chargedBytes);
+      if (body.getByte(body.readerIndex()) == CommitStatus.COMMITTED) {
+        budget.recordCommit(
+            transaction.chargedBytes, context.loop().getNanos() - transaction.startNanos);
+      }
       beginResult(sequence).writeBytes(body);
       output.endFrame();
     }
@@ -189,7 +197,11 @@ final class ConnectionCommits {
       return;
     }
     unforwardedFinish = null;
-    nextFinishNanos = context.loop().getNanos() + FINISH_INTERVAL_NANOS;
+    long exceptionCount = (long) finish.exceptions().length * touchedPartitions.cardinality();
+    nextFinishNanos =
+        context.loop().getNanos()
+            + FINISH_INTERVAL_NANOS
+            + FINISH_NANOS_PER_EXCEPTION * exceptionCount;
     Messenger messenger = context.messenger();
     for (int partitionId : touchedPartitions.stream().toArray()) {
       int nodeId = context.cluster().getLeader(partitionId);

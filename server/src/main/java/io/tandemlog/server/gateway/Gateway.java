@@ -27,7 +27,9 @@ public final class Gateway {
           ErrorCode.NOT_INITIALIZED,
           "this node is starting, or belongs to no cluster yet (see \"tandem cluster init\")");
 
-  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final String CUT_OFF_REASON =
+      "the node is cut off from most of the cluster, or is stopping";
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   final NodeLoop loop;
   final AdminService admin;
@@ -40,7 +42,7 @@ public final class Gateway {
   public Gateway(NodeLoop loop, AdminService admin, long budgetBytes) {
     this.loop = loop;
     this.admin = admin;
-    budget = new CommitBudget(budgetBytes);
+    budget = new CommitBudget(budgetBytes, loop.getNanos());
   }
 
   /** Starts to serve data. Clients that connected earlier are asked to connect again. */
@@ -64,7 +66,7 @@ public final class Gateway {
 
               @Override
               public void onWritesRefused() {
-                dismissClients("the node is cut off from most of the cluster, or is stopping");
+                dismissClients(CUT_OFF_REASON);
               }
             });
     dismissClients("the node has joined its cluster");
@@ -130,12 +132,18 @@ public final class Gateway {
     isTickScheduled = false;
     long nowNanos = loop.getNanos();
     List<ClientConnection> current = List.copyOf(clients.values());
-    budget.setActiveConnectionCount(
+    budget.adjust(
+        nowNanos,
         (int)
             current.stream()
                 .filter(client -> client.commits != null && client.commits.isActive(nowNanos))
                 .count());
     current.forEach(client -> client.onTick(nowNanos));
+    if (services != null && !services.context().cluster().isAcceptingWrites()) {
+      current.stream()
+          .filter(client -> client.shouldMove(nowNanos))
+          .forEach(client -> client.sendGoAway(CUT_OFF_REASON, getGatewayAddresses()));
+    }
     scheduleTick();
   }
 }

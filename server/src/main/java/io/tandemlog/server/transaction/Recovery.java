@@ -13,7 +13,10 @@ import java.util.concurrent.TimeUnit;
  */
 public final class Recovery {
   /** Lost sessions and elections start recovery at once. This covers a gateway that only hangs. */
-  private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
+
+  /** The interval between queries doubles up to this, so that they do not add to an overload. */
+  private static final long MAX_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** Allows for a large transaction's transfer at 10 MB/s. */
   private static final long TIMEOUT_NANOS_PER_BYTE = 100;
@@ -124,10 +127,14 @@ public final class Recovery {
     for (Attempt attempt : attempts) {
       Transaction transaction = attempt.transaction;
       if (transaction != null && nowNanos - attempt.recoveryNanos >= 0) {
-        context.counters().increment("commit.recovery_timeout");
-        attempt.recoveryNanos = nowNanos + TIMEOUT_NANOS;
-        releaseIfStuck(attempt, transaction, nowNanos);
-        queryPeers(attempt);
+        long ageNanos = nowNanos - attempt.startNanos;
+        attempt.recoveryNanos = nowNanos + Math.clamp(ageNanos, TIMEOUT_NANOS, MAX_TIMEOUT_NANOS);
+        // A decided transaction usually only waits for its turn in a stream.
+        if (!transaction.isDecided() || ageNanos >= MAX_TIMEOUT_NANOS) {
+          context.counters().increment("commit.recovery_timeout");
+          releaseIfStuck(transaction, ageNanos);
+          queryPeers(attempt);
+        }
       }
     }
     if (!attempts.isEmpty()) {
@@ -137,8 +144,8 @@ public final class Recovery {
   }
 
   /** A successor of a stuck transaction would otherwise hold up its receivers' streams. */
-  private void releaseIfStuck(Attempt attempt, Transaction transaction, long nowNanos) {
-    if (transaction.isWaiting() && nowNanos - attempt.startNanos >= TIMEOUT_NANOS) {
+  private void releaseIfStuck(Transaction transaction, long ageNanos) {
+    if (transaction.isWaiting() && ageNanos >= TIMEOUT_NANOS) {
       context.counters().increment("commit.successor_released");
       entries.append(new Operation.Release(transaction.getOrdinal()));
     }
