@@ -58,11 +58,12 @@ class ClusterCommandsTest {
     assertThat(nodes.getPid(0)).hasValue(survivorPid);
     assertThat(runAuthenticated(1, "read", "a").getLines()).containsExactly("a\t0\tkept");
 
-    assertThat(runAuthenticated(3, "node", "remove", nodes.getAddress(2)).output())
+    assertThat(runAuthenticated(3, "node", "remove", nodes.getAddress(0)).output())
         .contains("is removed");
     assertThat(runAuthenticated(3, "status", "--json").parseJson().get("nodes"))
         .extracting(node -> node.get("address").asString())
-        .containsExactlyInAnyOrder(nodes.getAddress(0), nodes.getAddress(1), nodes.getAddress(3));
+        .containsExactlyInAnyOrder(nodes.getAddress(1), nodes.getAddress(2), nodes.getAddress(3));
+    assertThat(startCluster(4).assertExitCode(0).error()).contains("starting 0 of 4 nodes");
 
     CommandResult.runCommand("cluster", "stop", "--dir", directory.toString()).assertExitCode(0);
     assertThat(IntStream.range(0, 4).filter(nodes::isRunning)).isEmpty();

@@ -55,22 +55,29 @@ final class ClusterFormation {
         retryRequest(nodes.get(index).getName() + " to serve clients", client::whenConnected);
       }
     }
-    try (TandemClient client = createClient(0)) {
-      String goal = "every partition to have a leader";
-      long lastLeaderlessNanos = System.nanoTime();
-      while (true) {
-        JsonNode status =
-            JsonMapper.shared().readTree(retryRequest(goal, () -> client.admin("status", "{}")));
-        if (status.path("healthy").asBoolean(false)) {
-          return;
-        } else if (!hasAllLeaders(status)) {
-          lastLeaderlessNanos = System.nanoTime();
-          checkProgress(goal, status.path("problems").toString());
-        } else if (System.nanoTime() - lastLeaderlessNanos > HEALTH_GRACE_PERIOD.toNanos()) {
-          return;
-        }
-        Thread.sleep(POLL_MILLIS);
+    String goal = "every partition to have a leader";
+    long lastLeaderlessNanos = System.nanoTime();
+    int nodeIndex = 0;
+    while (true) {
+      JsonNode status = fetchStatus(nodeIndex, goal);
+      if (status.path("healthy").asBoolean(false)) {
+        return;
+      } else if (!hasAllLeaders(status)) {
+        lastLeaderlessNanos = System.nanoTime();
+        checkProgress(goal, status.path("problems").toString());
+        // A node that was removed from the cluster never learns of a leader.
+        nodeIndex = (nodeIndex + 1) % nodes.size();
+      } else if (System.nanoTime() - lastLeaderlessNanos > HEALTH_GRACE_PERIOD.toNanos()) {
+        return;
       }
+      Thread.sleep(POLL_MILLIS + nodes.size());
+    }
+  }
+
+  private JsonNode fetchStatus(int nodeIndex, String goal)
+      throws IOException, InterruptedException {
+    try (TandemClient client = createClient(nodeIndex)) {
+      return JsonMapper.shared().readTree(retryRequest(goal, () -> client.admin("status", "{}")));
     }
   }
 

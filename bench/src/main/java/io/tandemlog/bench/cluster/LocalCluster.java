@@ -48,7 +48,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /**
    * Starts the nodes that are not running, initializes a new cluster, and returns when it accepts
-   * writes. After a failure, the nodes that this call started are not left running.
+   * writes. If a new cluster fails to start, the nodes that this call started are killed.
    */
   public synchronized void start() throws IOException, InterruptedException {
     try (FileChannel lockFile = FileChannel.open(directory.resolve("start.lock"), CREATE, WRITE);
@@ -70,8 +70,11 @@ public final class LocalCluster implements AutoCloseable {
         }
         formation.awaitWritable();
       } catch (IOException e) {
-        for (int index : stoppedIndexes) {
-          killNode(index);
+        // The nodes of an existing cluster may be serving, or still recovering.
+        if (isNew) {
+          for (int index : stoppedIndexes) {
+            killNode(index);
+          }
         }
         throw e;
       }
