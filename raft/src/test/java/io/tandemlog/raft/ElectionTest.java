@@ -47,6 +47,15 @@ class ElectionTest {
   }
 
   @Test
+  void syncForAnEarlierTermSendsNothingForTheCurrentOne() {
+    long term = third.raft.getTerm();
+    third.raft.onMessage(1, new RaftMessage.TimeoutNow(term));
+    third.raft.onMessage(1, new RaftMessage.TimeoutNow(term + 1));
+    third.sync();
+    assertThat(group.packets).extracting(TestGroup.Packet::destinationId).containsExactly(1, 2);
+  }
+
+  @Test
   void candidateWithAnOlderLogLoses() {
     group.partition(2);
     first.propose(7);

@@ -1,0 +1,56 @@
+# Catch-up and snapshots
+
+## Problem
+
+A node that was down for 5 s is several hundred MB behind. It must catch up within seconds without
+delaying commits, and a replica whose entries are gone must be rebuilt without a moment at which a
+crash loses an acknowledged entry.
+
+## Catch-up
+
+Recent entries go from the log's memory to the commit lane; older ones are read by workers, with
+their checksums, for the bulk lane. Lanes overtake each other, so a sender changes lane only with
+nothing in flight.
+
+A fixed rate limit is either too high when idle or never catches up at peak. The limit (128 MiB/s
+per node) therefore applies on top of the rate of new writes. It does not apply when a quorum needs
+the follower: see [raft-liveness.md](raft-liveness.md).
+
+A group's entries are scattered over the shared log, so each costs one direct read. The first
+version read one batch per follower at a time, on 4 threads per node. On three real nodes offered
+50,000 exchanges a second, a restarted node then needed about 23 s to catch up, and gained only
+about 4,000 entries a second towards the end. Now each follower has four batches in progress, on at
+least 32 threads.
+
+The gain of that change is **not measured**, and neither is the target of catching up within seconds.
+All three runs were on a machine with a load average of 35 to 55 on 32 cores, where the cluster did
+not even carry the offered rate; the second run, with the change, was no faster. That disk reads were
+the limit is a guess from arithmetic, not from a profile.
+
+A sequential sweep of the log, shared by all groups, would need far fewer reads on 3 nodes, where a
+node leads a third to a half of its log. It was not built: it needs the groups of all loops to move
+in step, and it reads mostly foreign entries in a large cluster.
+
+## Snapshots
+
+| Option | Outcome |
+|---|---|
+| Import beside the old state, then switch | Not built: every key of the state machine would need a generation, and the disk room for two copies. |
+| Discard the old state first, and keep a vote floor | Chosen. The old state lacks committed entries anyway, so another voter has all that it held. |
+
+The stored replica is empty until one flushed write installs the snapshot's checkpoint. Recovery
+deletes any tables of a replica that has applied nothing. The sender keeps its unacknowledged
+chunks, so a transfer survives a session reset; it does not survive a restart or a change of leader.
+
+## Mistakes
+
+- The export waited for an *active* leader, to be sure that the checkpoint was recent. A new leader
+  whose quorum needed the snapshot never became active. Four of about 1,300 fault seeds stuck, and passed once it was
+  gone. The condition was needless: a follower gets a snapshot only for an entry that is already applied.
+- The log was pinned only while the export ran. The entries written meanwhile could be released just
+  as it ended, so under load the follower would need the next snapshot, for ever. This was found by
+  reading, not by a test. The pin now follows a live follower until it has caught up, unless the
+  disk is nearly full.
+- The read-ahead assumed that only sending moves a follower's next index within an epoch. An
+  acknowledgement of an earlier epoch's entries moves it too, and the node then stopped on an index
+  error. The 30 seeds of the regular test run passed; 6 of 1,200 others failed.
