@@ -49,7 +49,10 @@ final class ReadChecks {
       model.report(Kind.FUTURE_READ, "%s precedes every delete", state);
     }
     Commit last = stream.commitsByOffset.get(state.nextOffset() - 1);
-    if (last != null && last.equals(stream.commitsByOffset.get(state.nextOffset()))) {
+    // A trim may end inside a transaction, and a snapshot never ends below the first offset.
+    if (last != null
+        && state.nextOffset() > state.firstOffset()
+        && last.equals(stream.commitsByOffset.get(state.nextOffset()))) {
       model.report(Kind.HALF_VISIBLE, "%s ends inside %s", state, last);
     }
     Set<String> cursorNames = new TreeSet<>(state.cursors().keySet());

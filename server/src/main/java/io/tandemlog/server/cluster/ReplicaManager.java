@@ -170,18 +170,22 @@ final class ReplicaManager {
     }
     List<Integer> surplus = new ArrayList<>(configuration.voters());
     surplus.removeAll(target);
-    surplus.sort(Comparator.comparing(view::isPeerAlive).thenComparing(id -> id == nodeId));
+    surplus.sort(
+        Comparator.comparing((Integer id) -> !view.getMetadata().isRetired(id))
+            .thenComparing(view::isPeerAlive)
+            .thenComparing(id -> id == nodeId));
     boolean isOversized = configuration.voters().size() > target.size();
     if (!isOversized || surplus.isEmpty()) {
       for (int learnerId : configuration.learners()) {
         if (isCaughtUp(status, learnerId)) {
-          // A dead voter goes first: with it and the new voter, the quorum would grow, and the
-          // loss of the new disk would then stop the group for good.
-          boolean isReplacingDeadVoter =
+          // A voter whose disk is gone goes first: with it and the new voter, the quorum would
+          // grow, and the loss of the new disk would then stop the group for good. A voter that is
+          // only down goes last, or the loss of one of the two that remain would do the same.
+          boolean isReplacingLostVoter =
               !surplus.isEmpty()
-                  && !view.isPeerAlive(surplus.getFirst())
+                  && view.getMetadata().isRetired(surplus.getFirst())
                   && configuration.voters().size() == target.size();
-          return isReplacingDeadVoter
+          return isReplacingLostVoter
               ? host.removeMember(groupId, surplus.getFirst())
               : host.promoteLearner(groupId, learnerId);
         }

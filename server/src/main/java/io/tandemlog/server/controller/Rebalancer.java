@@ -104,8 +104,13 @@ final class Rebalancer {
   /** Drops a vacating member that no node can replace, while 3 members remain. */
   private void shrinkController(IntList target) {
     for (int memberId : target.toIntArray()) {
-      NodeState state = requireNonNull(editor.getResult().getNode(memberId)).state();
-      if (target.size() > 3 && state.isVacating() && state != NodeState.REPLACED) {
+      NodeRecord member = requireNonNull(editor.getResult().getNode(memberId));
+      NodeRecord successor = editor.getResult().findNodeAt(member.getAddress());
+      boolean isAwaitingSuccessor =
+          member.state() == NodeState.REPLACED
+              && successor != null
+              && !successor.state().isVacating();
+      if (target.size() > 3 && member.state().isVacating() && !isAwaitingSuccessor) {
         IntList newTarget = new IntArrayList(target);
         newTarget.rem(memberId);
         editor.setTarget(Targets.CONTROLLER_GROUP, newTarget);

@@ -154,7 +154,9 @@ final class CatchUpScheduler {
     final long startNanos = context.loop().getNanos();
 
     Fetch(Follow follow, Subscription subscription) {
-      super(subscription.partitionId, DataMessages.FETCH);
+      super(
+          subscription.partitionId,
+          follow.hasFetched ? DataMessages.FETCH : DataMessages.FIRST_FETCH);
       this.follow = follow;
       this.subscription = subscription;
       offset = follow.nextOffset;
@@ -179,6 +181,7 @@ final class CatchUpScheduler {
     protected void onResult(ByteBuf result) {
       ConnectionFollows owner = follow.owner;
       owner.completeRequest(follow);
+      follow.hasFetched = true;
       releaseBudget(this);
       follow.setPhase(Follow.Phase.IDLE);
       long firstOffset = Wire.readVarint(result);

@@ -27,6 +27,7 @@ final class Follow {
   int recordCredit;
   int byteCredit;
   boolean hasCaughtUp;
+  boolean hasFetched;
   private byte phase;
 
   private static final Phase[] PHASES = Phase.values();

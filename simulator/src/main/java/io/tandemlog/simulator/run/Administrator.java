@@ -32,7 +32,13 @@ final class Administrator {
   /** Runs the simulation until {@code status} answers, and returns its problems or null. */
   @Nullable String findStatusProblem() {
     JsonNode status = parseResult(send("status", "{}"));
-    return status.path("healthy").asBoolean(false) && status.path("in_doubt").asInt(0) == 0
+    return status.path("healthy").asBoolean(false)
+            && status
+                    .path("nodes")
+                    .valueStream()
+                    .filter(node -> node.path("state").asString().equals("up"))
+                    .count()
+                == cluster.getNodes().size()
         ? null
         : "a healthy status: " + status;
   }

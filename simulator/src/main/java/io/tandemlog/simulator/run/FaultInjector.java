@@ -29,6 +29,7 @@ final class FaultInjector {
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
   private final Workload workload;
+  private final Administrator administrator;
   private final RandomGenerator random;
   private final List<Fault> faults = new ArrayList<>();
   private final TransientFaults transientFaults;
@@ -43,6 +44,7 @@ final class FaultInjector {
       Set<Fault> allowedFaults) {
     this.cluster = cluster;
     this.workload = workload;
+    this.administrator = administrator;
     scheduler = cluster.getScheduler();
     random = scheduler.splitRandom();
     for (Fault fault : Fault.values()) {
@@ -215,7 +217,7 @@ final class FaultInjector {
   private void isolateMinority() {
     transientFaults.repairAll();
     cluster.waitUntilNoProblem(membershipChanges::getPendingChange);
-    cluster.waitUntilReplicated();
+    cluster.waitUntilNoProblem(administrator::findStatusProblem);
     List<SimulatedNode> side = pickNodes((cluster.getNodes().size() - 1) / 2);
     scheduler.trace(() -> "FAULT minority " + side);
     cluster.partition(side);

@@ -102,6 +102,9 @@ public final class SeedRun {
     }
     workload.getClients().forEach(client -> checkBuffers(client.getProcess()));
     cluster.getNodes().forEach(node -> checkBuffers(node.getProcess()));
+    if (cluster.getCounts().keySet().stream().anyMatch(name -> name.contains("malformed"))) {
+      throw new IllegalStateException("a node received a malformed frame: " + cluster.getCounts());
+    }
     counts.putAll(workload.getCounts());
     counts.putAll(injector.getCounts());
   }
@@ -190,11 +193,15 @@ public final class SeedRun {
     return changedCounts.isEmpty() ? null : "the end of " + changedCounts.keySet();
   }
 
-  /** Between two heartbeats, an idle process holds no buffer at all. */
+  /**
+   * Between two heartbeats, an idle process holds no buffer at all, once dead clients have timed
+   * out.
+   */
   private void checkBuffers(SimulatedProcess process) {
     TrackingAllocator allocator = process.getAllocator();
     if (!scheduler.runUntil(
-        () -> allocator.getLiveBufferCount() == 0 || !process.isAlive(), 10 * SECOND)) {
+        () -> allocator.getLiveBufferCount() == 0 || !process.isAlive(),
+        SimulatedCluster.TIMEOUT_NANOS)) {
       throw new IllegalStateException(
           "leak: idle %s holds %d buffers; sites: %s"
               .formatted(
