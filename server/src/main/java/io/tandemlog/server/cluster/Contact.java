@@ -18,6 +18,9 @@ final class Contact {
   /** The probes sent since the last answer. */
   int attemptCount;
 
+/** A factor on the delay of the next retry, which spreads the retries of a large cut. */
+double retryJitter;
+
   /** Whether messages were lost since the last probe, so that both sides must repeat claims. */
   boolean needsProbe;
 

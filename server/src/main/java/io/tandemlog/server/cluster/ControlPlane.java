@@ -94,7 +94,7 @@ public final class ControlPlane {
         new ClusterClock(
             context.loop(), offset -> views.publishUpdate(view -> view.setClockOffset(offset)));
     probes =
-        new ProbeService(context, routes, metadata, witness, clock, this::onReachabilityChanged);
+        new ProbeService(context, routes, metadata, witness, clock, sessions::isConnected, this::onReachabilityChanged);
     peers =
         new PeerMonitor(context, settings, views, metadata, witness, clock, probes::onContactLost);
     minority = new MinorityDetector(context, probes);
@@ -119,7 +119,8 @@ public final class ControlPlane {
             (_, _, body) -> replicas.advanceMove(body.readInt(), body.readLong()));
     metadata.addListener(this::onMetadataChanged);
     context.runPeriodically(PeerMonitor.INTERVAL_NANOS, this::onTick);
-    awaitWitnesses(context.getNanos() + WITNESS_TIMEOUT_NANOS, onDiskChecked);
+    probes.getContacts().stream().filter(this::isWitness).forEach(probes::probeAtOnce);
+awaitWitnesses(context.getNanos() + WITNESS_TIMEOUT_NANOS, onDiskChecked);
   }
 
   /** Returns the view of a loop. May be called on that loop. */

@@ -1,5 +1,8 @@
 package io.tandemlog.server.cluster;
 
+import java.util.Collections;
+import java.util.ArrayList;
+import java.util.function.IntPredicate;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.controller.ClusterMetadata;
@@ -40,6 +43,8 @@ final class ProbeService {
   private final MetadataService metadata;
   private final DiskWitness witness;
   private final ClusterClock clock;
+private final IntPredicate connectionTest;
+private final DialWindow dialWindow;
   private final Runnable changeListener;
   private final Map<Integer, Contact> contacts = new TreeMap<>();
   private final Map<Integer, Long> ownClaims = new TreeMap<>();
@@ -49,19 +54,23 @@ final class ProbeService {
   private long lastTickNanos;
   private int downCount;
 
-  /** {@code changeListener} runs when a contact that was down answers. */
+  /**
+ * @param connectionTest whether there is a session to a node
+ * @param changeListener runs when a contact that was down answers
+ */
   ProbeService(
       ControlContext context,
       RouteTable routes,
       MetadataService metadata,
       DiskWitness witness,
-      ClusterClock clock,
-      Runnable changeListener) {
+      ClusterClock clock, IntPredicate connectionTest, Runnable changeListener) {
     this.context = context;
     this.routes = routes;
     this.metadata = metadata;
     this.witness = witness;
     this.clock = clock;
+this.connectionTest = connectionTest;
+dialWindow = new DialWindow(context.loop(), this::onDialPermitted);
     this.changeListener = changeListener;
     lastTickNanos = context.getNanos();
     context.messenger().register(MessageTypes.PROBE, this::onProbe);
@@ -87,7 +96,10 @@ final class ProbeService {
         routes.clearRoutesTo(nodeId);
       }
     }
-    for (NodeRecord node : newMetadata.nodes().values()) {
+    // In one common order, all starting nodes would dial the same node at the same time.
+    List<NodeRecord> nodes = new ArrayList<>(newMetadata.nodes().values());
+    Collections.shuffle(nodes, context.loop().getRandom());
+    for (NodeRecord node : nodes) {
       int nodeId = node.id();
       if (nodeId != context.nodeId()
           && node.state().isExpectedUp()
@@ -99,7 +111,8 @@ final class ProbeService {
         requestProbe(contact);
       }
     }
-    hasMetadata = true;
+    downCount = hasMetadata ? downCount : contacts.size();
+hasMetadata = true;
   }
 
   void onLeaderStart(int groupId, long term) {
@@ -129,7 +142,8 @@ final class ProbeService {
       return;
     }
     routes.clearRoutesTo(nodeId);
-    contact.isResolved = true;
+dialWindow.onDialFailed(nodeId);
+contact.isResolved = true;
     contact.needsProbe = true;
     contact.awaitAnswer(context.getNanos());
     if (contact.attemptCount == 0) {
@@ -138,6 +152,7 @@ final class ProbeService {
   }
 
   void onConnected(int nodeId) {
+dialWindow.onConnected(nodeId);
     Contact contact = contacts.get(nodeId);
     if (contact != null && contact.needsProbe) {
       requestProbe(contact);
@@ -149,13 +164,20 @@ final class ProbeService {
     enqueueContact(contact);
   }
 
+  /** Probes the node without waiting for the dial window. */
+  void probeAtOnce(Contact contact) {
+    contact.isAnswerRequested = true;
+    enqueueSend(contact);
+  }
+
   /** Repeats probes that are due, and returns how many contacts have just timed out. */
   int checkTimeouts() {
     long nowNanos = context.getNanos();
     boolean wasPaused = nowNanos - lastTickNanos > PeerMonitor.PAUSE_NANOS;
     lastTickNanos = nowNanos;
-    long maxBackoffNanos = MAX_BACKOFF_NANOS * Math.max(1, downCount / MAX_REDIALS_PER_SECOND);
-    int timedOutCount = 0;
+    long roundNanos = TimeUnit.SECONDS.toNanos(downCount) / MAX_REDIALS_PER_SECOND;
+    dialWindow.releaseFailedDials();
+int timedOutCount = 0;
     downCount = 0;
     for (Contact contact : contacts.values()) {
       if (contact.isAwaited && !contact.isDown) {
@@ -169,10 +191,14 @@ final class ProbeService {
       downCount += contact.isDown ? 1 : 0;
       long delayNanos =
           contact.needsProbe
-              ? Math.min(MIN_BACKOFF_NANOS << Math.min(contact.attemptCount, 16), maxBackoffNanos)
-              : REPEAT_NANOS + maxBackoffNanos;
+              ? Math.min(MIN_BACKOFF_NANOS << Math.min(contact.attemptCount, 16), MAX_BACKOFF_NANOS)
+              : REPEAT_NANOS;
+      if (contact.isDown) {
+        // A node that starts probes all others, so only a healed cut waits for these retries.
+        delayNanos = Math.max(delayNanos, (long) (roundNanos * contact.retryJitter));
+      }
       if ((contact.needsProbe || contact.isAwaited)
-          && nowNanos - contact.lastProbeNanos >= delayNanos) {
+          && !contact.isAnswerRequested && nowNanos - contact.lastProbeNanos >= delayNanos) {
         requestProbe(contact);
       }
     }
@@ -180,6 +206,21 @@ final class ProbeService {
   }
 
   private void enqueueContact(Contact contact) {
+    if (connectionTest.test(contact.nodeId)) {
+      enqueueSend(contact);
+    } else {
+      dialWindow.requestDial(contact.nodeId);
+    }
+  }
+
+  private void onDialPermitted(int nodeId) {
+    Contact contact = contacts.get(nodeId);
+    if (contact != null) {
+      enqueueSend(contact);
+    }
+  }
+
+  private void enqueueSend(Contact contact) {
     if (!contact.isQueued) {
       contact.isQueued = true;
       sendQueue.add(contact);
@@ -210,6 +251,7 @@ final class ProbeService {
     contact.isAnswerRequested = false;
     contact.needsProbe = false;
     contact.attemptCount++;
+contact.retryJitter = context.loop().getRandom().nextDouble(0.25, 1.75);
     contact.lastProbeNanos = context.getNanos();
     contact.awaitAnswer(context.getNanos());
     return REQUESTS_ANSWER;
