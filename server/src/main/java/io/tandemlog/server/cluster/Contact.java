@@ -7,7 +7,9 @@ final class Contact {
   /** How long a probe may be unanswered before its node counts as down. */
   static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(650);
 
-  final int nodeId;
+  private static final int UNTRIED_ROUND_COUNT = 8;
+
+final int nodeId;
 
   /** Whether an answer is outstanding, since {@link #awaitedSinceNanos}. */
   boolean isAwaited;
@@ -18,8 +20,8 @@ final class Contact {
   /** The probes sent since the last answer. */
   int attemptCount;
 
-/** A factor on the delay of the next retry, which spreads the retries of a large cut. */
-double retryJitter;
+  /** A factor on the delay of the next retry, which spreads the retries of a large cut. */
+  double retryJitter;
 
   /** Whether messages were lost since the last probe, so that both sides must repeat claims. */
   boolean needsProbe;
@@ -35,6 +37,15 @@ double retryJitter;
 
   Contact(int nodeId) {
     this.nodeId = nodeId;
+  }
+
+  /** Counts the node as down, and schedules its first probe several retry rounds from now. */
+  void markUntried(long nowNanos, double jitter) {
+    isDown = true;
+    needsProbe = true;
+    lastProbeNanos = nowNanos;
+    retryJitter = UNTRIED_ROUND_COUNT * jitter;
+    awaitAnswer(nowNanos);
   }
 
   void awaitAnswer(long nowNanos) {

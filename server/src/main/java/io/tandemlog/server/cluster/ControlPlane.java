@@ -94,7 +94,14 @@ public final class ControlPlane {
         new ClusterClock(
             context.loop(), offset -> views.publishUpdate(view -> view.setClockOffset(offset)));
     probes =
-        new ProbeService(context, routes, metadata, witness, clock, sessions::isConnected, this::onReachabilityChanged);
+        new ProbeService(
+            context,
+            routes,
+            metadata,
+            witness,
+            clock,
+            sessions::isConnected,
+            this::onReachabilityChanged);
     peers =
         new PeerMonitor(context, settings, views, metadata, witness, clock, probes::onContactLost);
     minority = new MinorityDetector(context, probes);
@@ -120,7 +127,7 @@ public final class ControlPlane {
     metadata.addListener(this::onMetadataChanged);
     context.runPeriodically(PeerMonitor.INTERVAL_NANOS, this::onTick);
     probes.getContacts().stream().filter(this::isWitness).forEach(probes::probeAtOnce);
-awaitWitnesses(context.getNanos() + WITNESS_TIMEOUT_NANOS, onDiskChecked);
+    awaitWitnesses(context.getNanos() + WITNESS_TIMEOUT_NANOS, onDiskChecked);
   }
 
   /** Returns the view of a loop. May be called on that loop. */

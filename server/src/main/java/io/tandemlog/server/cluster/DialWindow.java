@@ -3,18 +3,17 @@ package io.tandemlog.server.cluster;
 import io.tandemlog.server.core.NodeLoop;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
-
-import java.util.SequencedSet;
 
 /**
  * Limits the sessions that probes open at a time. Without it, the nodes of a large cluster that
  * start together all dial each other at once, and the handshakes time out and are repeated.
  *
- * <p>The limit grows with each quick handshake and shrinks with each slow or failed one, so it stays
- * small while most nodes are absent or overloaded. See {@code journal/bootstrap.md}.
+ * <p>The limit grows with each quick handshake and shrinks with each slow or failed one, so it
+ * stays small while most nodes are absent or overloaded. See {@code journal/bootstrap.md}.
  */
 final class DialWindow {
   private static final int MIN_LIMIT = 4;
@@ -58,7 +57,8 @@ final class DialWindow {
   }
 
   void onDialFailed(int nodeId) {
-    dials.computeIfPresent(nodeId, (_, dial) -> new Dial(dial.startNanos(), dial.startNanos() + FAILURE_HOLD_NANOS));
+    dials.computeIfPresent(
+        nodeId, (_, dial) -> new Dial(dial.startNanos(), dial.startNanos() + FAILURE_HOLD_NANOS));
   }
 
   /** Called periodically. */

@@ -1,19 +1,21 @@
 package io.tandemlog.server.cluster;
 
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.function.IntPredicate;
+import static java.util.Objects.requireNonNull;
+import java.util.BitSet;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.controller.ClusterMetadata;
 import io.tandemlog.server.controller.NodeRecord;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,9 +23,13 @@ import org.jspecify.annotations.Nullable;
  * that its sender leads, tests reachability, carries the metadata version and a clock sample, and
  * says what its sender remembers of the receiver's disk.
  *
- * <p>A probe goes to every node when this node starts or gains a leadership, and to one node after
- * any loss of messages, with backoff, until it is answered. So an announcement is never lost for
- * good, and both ends of a reset session learn each other's claims again.
+ * <p>A probe goes to every node when this node gains a leadership, and to one node after any loss of
+ * messages, with backoff, until it is answered. So an announcement is never lost for good, and both
+ * ends of a reset session learn each other's claims again.
+ *
+ * <p>A starting node probes its witnesses, and then only the nodes to which an answer shows a
+ * session. A node that starts later finds this one in the same way, so absent nodes are not dialed
+ * until the slow retry.
  */
 final class ProbeService {
   private static final int SENDS_PER_BATCH = 64;
@@ -37,40 +43,48 @@ final class ProbeService {
 
   private static final int REQUESTS_ANSWER = 1;
   private static final int IS_ANSWER = 2;
+private static final int REQUESTS_CONNECTED_IDS = 4;
+private static final int HAS_CONNECTED_IDS = 8;
 
   private final ControlContext context;
   private final RouteTable routes;
   private final MetadataService metadata;
   private final DiskWitness witness;
   private final ClusterClock clock;
-private final IntPredicate connectionTest;
-private final DialWindow dialWindow;
+  private final IntPredicate connectionTest;
+  private final DialWindow dialWindow;
   private final Runnable changeListener;
   private final Map<Integer, Contact> contacts = new TreeMap<>();
   private final Map<Integer, Long> ownClaims = new TreeMap<>();
   private final ArrayDeque<Contact> sendQueue = new ArrayDeque<>();
-  private boolean isSendScheduled;
+  
+/** The nodes that have not been probed since this node started. */
+private final BitSet untriedIds = new BitSet();
+
+private boolean isSendScheduled;
   private boolean hasMetadata;
   private long lastTickNanos;
   private int downCount;
 
   /**
- * @param connectionTest whether there is a session to a node
- * @param changeListener runs when a contact that was down answers
- */
+   * @param connectionTest whether there is a session to a node
+   * @param changeListener runs when a contact that was down answers
+   */
   ProbeService(
       ControlContext context,
       RouteTable routes,
       MetadataService metadata,
       DiskWitness witness,
-      ClusterClock clock, IntPredicate connectionTest, Runnable changeListener) {
+      ClusterClock clock,
+      IntPredicate connectionTest,
+      Runnable changeListener) {
     this.context = context;
     this.routes = routes;
     this.metadata = metadata;
     this.witness = witness;
     this.clock = clock;
-this.connectionTest = connectionTest;
-dialWindow = new DialWindow(context.loop(), this::onDialPermitted);
+    this.connectionTest = connectionTest;
+    dialWindow = new DialWindow(context.loop(), this::onDialPermitted);
     this.changeListener = changeListener;
     lastTickNanos = context.getNanos();
     context.messenger().register(MessageTypes.PROBE, this::onProbe);
@@ -93,26 +107,28 @@ dialWindow = new DialWindow(context.loop(), this::onDialPermitted);
     for (int nodeId : List.copyOf(contacts.keySet())) {
       if (newMetadata.isRetired(nodeId)) {
         contacts.remove(nodeId);
+untriedIds.clear(nodeId);
         routes.clearRoutesTo(nodeId);
       }
     }
-    // In one common order, all starting nodes would dial the same node at the same time.
-    List<NodeRecord> nodes = new ArrayList<>(newMetadata.nodes().values());
-    Collections.shuffle(nodes, context.loop().getRandom());
-    for (NodeRecord node : nodes) {
+    for (NodeRecord node : newMetadata.nodes().values()) {
       int nodeId = node.id();
       if (nodeId != context.nodeId()
           && node.state().isExpectedUp()
           && !contacts.containsKey(nodeId)) {
         Contact contact = new Contact(nodeId);
-        // A node that the controller has just heard from is presumed up.
-        contact.isDown = !hasMetadata;
         contacts.put(nodeId, contact);
-        requestProbe(contact);
+        if (hasMetadata) {
+          // The controller has just heard from the node, so it is presumed up.
+          requestProbe(contact);
+        } else {
+          contact.markUntried(context.getNanos(), drawJitter());
+          untriedIds.set(nodeId);
+        }
       }
     }
     downCount = hasMetadata ? downCount : contacts.size();
-hasMetadata = true;
+    hasMetadata = true;
   }
 
   void onLeaderStart(int groupId, long term) {
@@ -142,8 +158,8 @@ hasMetadata = true;
       return;
     }
     routes.clearRoutesTo(nodeId);
-dialWindow.onDialFailed(nodeId);
-contact.isResolved = true;
+    dialWindow.onDialFailed(nodeId);
+    contact.isResolved = true;
     contact.needsProbe = true;
     contact.awaitAnswer(context.getNanos());
     if (contact.attemptCount == 0) {
@@ -152,7 +168,7 @@ contact.isResolved = true;
   }
 
   void onConnected(int nodeId) {
-dialWindow.onConnected(nodeId);
+    dialWindow.onConnected(nodeId);
     Contact contact = contacts.get(nodeId);
     if (contact != null && contact.needsProbe) {
       requestProbe(contact);
@@ -177,7 +193,7 @@ dialWindow.onConnected(nodeId);
     lastTickNanos = nowNanos;
     long roundNanos = TimeUnit.SECONDS.toNanos(downCount) / MAX_REDIALS_PER_SECOND;
     dialWindow.releaseFailedDials();
-int timedOutCount = 0;
+    int timedOutCount = 0;
     downCount = 0;
     for (Contact contact : contacts.values()) {
       if (contact.isAwaited && !contact.isDown) {
@@ -198,7 +214,8 @@ int timedOutCount = 0;
         delayNanos = Math.max(delayNanos, (long) (roundNanos * contact.retryJitter));
       }
       if ((contact.needsProbe || contact.isAwaited)
-          && !contact.isAnswerRequested && nowNanos - contact.lastProbeNanos >= delayNanos) {
+          && !contact.isAnswerRequested
+          && nowNanos - contact.lastProbeNanos >= delayNanos) {
         requestProbe(contact);
       }
     }
@@ -251,10 +268,30 @@ int timedOutCount = 0;
     contact.isAnswerRequested = false;
     contact.needsProbe = false;
     contact.attemptCount++;
-contact.retryJitter = context.loop().getRandom().nextDouble(0.25, 1.75);
+    contact.retryJitter = drawJitter();
+untriedIds.clear(contact.nodeId);
     contact.lastProbeNanos = context.getNanos();
     contact.awaitAnswer(context.getNanos());
-    return REQUESTS_ANSWER;
+    return REQUESTS_ANSWER | (untriedIds.isEmpty() ? 0 : REQUESTS_CONNECTED_IDS);
+  }
+
+  private double drawJitter() {
+    return context.loop().getRandom().nextDouble(0.25, 1.75);
+  }
+
+  private byte[] encodeConnectedIds() {
+    BitSet connectedIds = new BitSet();
+    contacts.keySet().forEach(nodeId -> connectedIds.set(nodeId, connectionTest.test(nodeId)));
+    return connectedIds.toByteArray();
+  }
+
+  private void probeUntriedNodes(BitSet connectedIds) {
+    connectedIds.and(untriedIds);
+    untriedIds.andNot(connectedIds);
+    List<Integer> nodeIds = new ArrayList<>(connectedIds.stream().boxed().toList());
+    // In one common order, all starting nodes would dial the same node at the same time.
+    Collections.shuffle(nodeIds, context.loop().getRandom());
+    nodeIds.forEach(nodeId -> requestProbe(requireNonNull(contacts.get(nodeId))));
   }
 
   /** An answer repeats the send time of its request as {@code echoNanos}. */
@@ -273,7 +310,10 @@ contact.retryJitter = context.loop().getRandom().nextDouble(0.25, 1.75);
               (groupId, term) -> {
                 Wire.writeVarint(body, groupId);
                 Wire.writeVarint(body, term);
-              });
+});
+if ((flags & HAS_CONNECTED_IDS) != 0) {
+Wire.writeBytes(body, encodeConnectedIds());
+}
         });
   }
 
@@ -297,6 +337,9 @@ contact.retryJitter = context.loop().getRandom().nextDouble(0.25, 1.75);
       claims.put(Wire.readVarintAsInt(body), Wire.readVarint(body));
     }
     routes.applyClaims(sourceId, claims);
+if ((flags & HAS_CONNECTED_IDS) != 0) {
+probeUntriedNodes(BitSet.valueOf(Wire.readBytes(body)));
+}
 
     Contact contact = contacts.computeIfAbsent(sourceId, Contact::new);
     boolean wasDown = contact.isDown;
@@ -310,7 +353,8 @@ contact.retryJitter = context.loop().getRandom().nextDouble(0.25, 1.75);
       }
     }
     if ((flags & REQUESTS_ANSWER) != 0) {
-      sendProbe(sourceId, IS_ANSWER | (contact.needsProbe ? startAttempt(contact) : 0), sentNanos);
+      int answerFlags = IS_ANSWER | ((flags & REQUESTS_CONNECTED_IDS) != 0 ? HAS_CONNECTED_IDS : 0);
+sendProbe(sourceId, answerFlags | (contact.needsProbe ? startAttempt(contact) : 0), sentNanos);
     }
     if (wasDown && !contact.isDown) {
       changeListener.run();

@@ -1,5 +1,6 @@
 package io.tandemlog.server.controller;
 
+import java.util.Collections;
 import io.tandemlog.server.core.ClusterView;
 import io.tandemlog.server.core.Targets;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -59,12 +60,14 @@ public final class InitialPlacement {
               ? rank % ring.length
               : (rank - fullRoundCount) * ring.length / (partitionCount - fullRoundCount);
       int partitionId = partitionIds.get(rank);
-      placements[partitionId] = placeGroup(partitionId, ring, ringIndex, replicaCount, zoneRule);
+      IntList members = chooseCopyset(ring, ringIndex, replicaCount, zoneRule);
+      // The first follower succeeds a failed leader, so followers take turns at being first.
+      Collections.rotate(members.subList(1, replicaCount), rank / ring.length);
+      placements[partitionId] = createPlacement(partitionId, members);
     }
     int controllerSize = getControllerSize(ring.length);
     placements[partitionCount] =
-        placeGroup(
-            Targets.CONTROLLER_GROUP, ring, 0, controllerSize, new ZoneRule(nodes, controllerSize));
+        createPlacement(Targets.CONTROLLER_GROUP, chooseCopyset(ring, 0, controllerSize, new ZoneRule(nodes, controllerSize)));
     return new ClusterMetadata(
         clusterId, 1, replicationFactor, ring.length + 1, nodes, List.of(placements));
   }
@@ -87,8 +90,7 @@ public final class InitialPlacement {
         .toArray();
   }
 
-  private static Placement placeGroup(
-      int groupId, int[] ring, int startIndex, int replicaCount, ZoneRule zoneRule) {
+  private static IntList chooseCopyset(int[] ring, int startIndex, int replicaCount, ZoneRule zoneRule) {
     IntList members = new IntArrayList();
     for (int step = 0; members.size() < replicaCount; step++) {
       int nodeId = ring[(startIndex + step) % ring.length];
@@ -96,7 +98,11 @@ public final class InitialPlacement {
         members.add(nodeId);
       }
     }
-    IntList target = new IntImmutableList(members);
+    return members;
+}
+
+private static Placement createPlacement(int groupId, IntList members) {
+IntList target = new IntImmutableList(members);
     return new Placement(groupId, 1, target, IntList.of(), IntList.of(), target);
   }
 }

@@ -99,6 +99,14 @@ class PlacementTest {
   }
 
   @Test
+  void successorsOfOneLeaderAreSpreadOverItsPeers() {
+    formCluster(3, 48, 3, _ -> "");
+
+    assertThat(countPerNode(placement -> placement.target().getInt(0) == 1 ? IntStream.of(placement.target().getInt(1)) : IntStream.empty()))
+        .containsExactly(0, 8, 8);
+  }
+
+  @Test
   void singleNodeClusterGrowsToItsReplicationFactor() {
     formCluster(1, 6, 3, _ -> "");
     editMetadata(editor -> IntStream.range(0, 2).forEach(i -> addNode(editor, "new-" + i, "")));
