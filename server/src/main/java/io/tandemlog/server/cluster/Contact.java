@@ -9,7 +9,7 @@ final class Contact {
 
   private static final int UNTRIED_ROUND_COUNT = 8;
 
-final int nodeId;
+  final int nodeId;
 
   /** Whether an answer is outstanding, since {@link #awaitedSinceNanos}. */
   boolean isAwaited;

@@ -1,13 +1,14 @@
 package io.tandemlog.server.cluster;
 
 import static java.util.Objects.requireNonNull;
-import java.util.BitSet;
+
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.controller.ClusterMetadata;
 import io.tandemlog.server.controller.NodeRecord;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -23,9 +24,9 @@ import org.jspecify.annotations.Nullable;
  * that its sender leads, tests reachability, carries the metadata version and a clock sample, and
  * says what its sender remembers of the receiver's disk.
  *
- * <p>A probe goes to every node when this node gains a leadership, and to one node after any loss of
- * messages, with backoff, until it is answered. So an announcement is never lost for good, and both
- * ends of a reset session learn each other's claims again.
+ * <p>A probe goes to every node when this node gains a leadership, and to one node after any loss
+ * of messages, with backoff, until it is answered. So an announcement is never lost for good, and
+ * both ends of a reset session learn each other's claims again.
  *
  * <p>A starting node probes its witnesses, and then only the nodes to which an answer shows a
  * session. A node that starts later finds this one in the same way, so absent nodes are not dialed
@@ -43,8 +44,8 @@ final class ProbeService {
 
   private static final int REQUESTS_ANSWER = 1;
   private static final int IS_ANSWER = 2;
-private static final int REQUESTS_CONNECTED_IDS = 4;
-private static final int HAS_CONNECTED_IDS = 8;
+  private static final int REQUESTS_CONNECTED_IDS = 4;
+  private static final int HAS_CONNECTED_IDS = 8;
 
   private final ControlContext context;
   private final RouteTable routes;
@@ -57,11 +58,11 @@ private static final int HAS_CONNECTED_IDS = 8;
   private final Map<Integer, Contact> contacts = new TreeMap<>();
   private final Map<Integer, Long> ownClaims = new TreeMap<>();
   private final ArrayDeque<Contact> sendQueue = new ArrayDeque<>();
-  
-/** The nodes that have not been probed since this node started. */
-private final BitSet untriedIds = new BitSet();
 
-private boolean isSendScheduled;
+  /** The nodes that have not been probed since this node started. */
+  private final BitSet untriedIds = new BitSet();
+
+  private boolean isSendScheduled;
   private boolean hasMetadata;
   private long lastTickNanos;
   private int downCount;
@@ -107,7 +108,7 @@ private boolean isSendScheduled;
     for (int nodeId : List.copyOf(contacts.keySet())) {
       if (newMetadata.isRetired(nodeId)) {
         contacts.remove(nodeId);
-untriedIds.clear(nodeId);
+        untriedIds.clear(nodeId);
         routes.clearRoutesTo(nodeId);
       }
     }
@@ -269,7 +270,7 @@ untriedIds.clear(nodeId);
     contact.needsProbe = false;
     contact.attemptCount++;
     contact.retryJitter = drawJitter();
-untriedIds.clear(contact.nodeId);
+    untriedIds.clear(contact.nodeId);
     contact.lastProbeNanos = context.getNanos();
     contact.awaitAnswer(context.getNanos());
     return REQUESTS_ANSWER | (untriedIds.isEmpty() ? 0 : REQUESTS_CONNECTED_IDS);
@@ -310,10 +311,10 @@ untriedIds.clear(contact.nodeId);
               (groupId, term) -> {
                 Wire.writeVarint(body, groupId);
                 Wire.writeVarint(body, term);
-});
-if ((flags & HAS_CONNECTED_IDS) != 0) {
-Wire.writeBytes(body, encodeConnectedIds());
-}
+              });
+          if ((flags & HAS_CONNECTED_IDS) != 0) {
+            Wire.writeBytes(body, encodeConnectedIds());
+          }
         });
   }
 
@@ -337,9 +338,9 @@ Wire.writeBytes(body, encodeConnectedIds());
       claims.put(Wire.readVarintAsInt(body), Wire.readVarint(body));
     }
     routes.applyClaims(sourceId, claims);
-if ((flags & HAS_CONNECTED_IDS) != 0) {
-probeUntriedNodes(BitSet.valueOf(Wire.readBytes(body)));
-}
+    if ((flags & HAS_CONNECTED_IDS) != 0) {
+      probeUntriedNodes(BitSet.valueOf(Wire.readBytes(body)));
+    }
 
     Contact contact = contacts.computeIfAbsent(sourceId, Contact::new);
     boolean wasDown = contact.isDown;
@@ -354,7 +355,8 @@ probeUntriedNodes(BitSet.valueOf(Wire.readBytes(body)));
     }
     if ((flags & REQUESTS_ANSWER) != 0) {
       int answerFlags = IS_ANSWER | ((flags & REQUESTS_CONNECTED_IDS) != 0 ? HAS_CONNECTED_IDS : 0);
-sendProbe(sourceId, answerFlags | (contact.needsProbe ? startAttempt(contact) : 0), sentNanos);
+      sendProbe(
+          sourceId, answerFlags | (contact.needsProbe ? startAttempt(contact) : 0), sentNanos);
     }
     if (wasDown && !contact.isDown) {
       changeListener.run();

@@ -1,6 +1,5 @@
 package io.tandemlog.server.controller;
 
-import java.util.Collections;
 import io.tandemlog.server.core.ClusterView;
 import io.tandemlog.server.core.Targets;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -8,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.IntImmutableList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -67,7 +67,9 @@ public final class InitialPlacement {
     }
     int controllerSize = getControllerSize(ring.length);
     placements[partitionCount] =
-        createPlacement(Targets.CONTROLLER_GROUP, chooseCopyset(ring, 0, controllerSize, new ZoneRule(nodes, controllerSize)));
+        createPlacement(
+            Targets.CONTROLLER_GROUP,
+            chooseCopyset(ring, 0, controllerSize, new ZoneRule(nodes, controllerSize)));
     return new ClusterMetadata(
         clusterId, 1, replicationFactor, ring.length + 1, nodes, List.of(placements));
   }
@@ -90,7 +92,8 @@ public final class InitialPlacement {
         .toArray();
   }
 
-  private static IntList chooseCopyset(int[] ring, int startIndex, int replicaCount, ZoneRule zoneRule) {
+  private static IntList chooseCopyset(
+      int[] ring, int startIndex, int replicaCount, ZoneRule zoneRule) {
     IntList members = new IntArrayList();
     for (int step = 0; members.size() < replicaCount; step++) {
       int nodeId = ring[(startIndex + step) % ring.length];
@@ -99,10 +102,10 @@ public final class InitialPlacement {
       }
     }
     return members;
-}
+  }
 
-private static Placement createPlacement(int groupId, IntList members) {
-IntList target = new IntImmutableList(members);
+  private static Placement createPlacement(int groupId, IntList members) {
+    IntList target = new IntImmutableList(members);
     return new Placement(groupId, 1, target, IntList.of(), IntList.of(), target);
   }
 }

@@ -102,7 +102,12 @@ class PlacementTest {
   void successorsOfOneLeaderAreSpreadOverItsPeers() {
     formCluster(3, 48, 3, _ -> "");
 
-    assertThat(countPerNode(placement -> placement.target().getInt(0) == 1 ? IntStream.of(placement.target().getInt(1)) : IntStream.empty()))
+    assertThat(
+            countPerNode(
+                placement ->
+                    placement.target().getInt(0) == 1
+                        ? IntStream.of(placement.target().getInt(1))
+                        : IntStream.empty()))
         .containsExactly(0, 8, 8);
   }
 
