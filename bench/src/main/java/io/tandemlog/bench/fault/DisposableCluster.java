@@ -42,6 +42,7 @@ public final class DisposableCluster implements AutoCloseable {
   private final LocalCluster nodes;
   private final @Nullable IsolatingProxy proxy;
   private final Thread shutdownHook = new Thread(this::removeCluster, "bench-cleanup");
+  private volatile boolean isRemoved;
 
   /** With {@code needsProxy}, nodes reach each other through an {@link IsolatingProxy}. */
   public DisposableCluster(Settings settings, boolean needsProxy, Consumer<String> progress)
@@ -56,6 +57,8 @@ public final class DisposableCluster implements AutoCloseable {
     LocalClusterOptions options =
         new LocalClusterOptions(directory, settings.nodeCount())
             .cpus(settings.cpus())
+            // This class has the only shutdown hook, so that isRemoved is set before any node ends.
+            .keepRunningOnExit()
             .progressListener(progress);
     if (settings.basePort() != 0) {
       options.basePort(settings.basePort());
@@ -77,6 +80,10 @@ public final class DisposableCluster implements AutoCloseable {
 
   public Path getDirectory() {
     return directory;
+  }
+
+  boolean isRemoved() {
+    return isRemoved;
   }
 
   IsolatingProxy getProxy() {
@@ -126,6 +133,7 @@ public final class DisposableCluster implements AutoCloseable {
   }
 
   private synchronized void removeCluster() {
+    isRemoved = true;
     nodes.close();
     try {
       if (proxy != null) {

@@ -162,6 +162,9 @@ public final class FaultInjector implements AutoCloseable {
   /** Fails the run for each node that has exited by itself. Such a node stays down. */
   public void reportExitedNodes() throws IOException {
     for (int node : selector.reserveExitedNodes()) {
+      if (cluster.isRemoved()) {
+        return;
+      }
       metrics.addError("node " + node + " exited by itself");
       progress.accept("node " + node + " exited by itself; its log ends with:");
       cluster.printLogTail(node);

@@ -21,6 +21,7 @@ class DigestCheckTest {
   private static final int EXCHANGE_COUNT = 10;
   private static final int LENGTH = 61;
 
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Stored(long timestamp, byte[] data) {}
 
   private final Violations violations = new Violations();
