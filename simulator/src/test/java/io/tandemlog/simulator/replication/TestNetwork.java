@@ -20,6 +20,7 @@ import java.util.Map;
  * reported only some time later.
  */
 final class TestNetwork {
+  private static final List<Lane> LANES = List.of(Lane.values());
   private static final int CONGESTION_BYTES = 48 << 10;
 
   private final Scheduler scheduler;
@@ -84,7 +85,7 @@ final class TestNetwork {
     messageCount++;
     Link link = getLink(source, destination);
     int session = link.session;
-    int laneIndex = lane.ordinal();
+    int laneIndex = LANES.indexOf(lane);
     long arrivalNanos =
         Math.max(
             link.lastArrivalNanos[laneIndex],
@@ -166,7 +167,8 @@ final class TestNetwork {
 
     @Override
     public boolean isCongested(int nodeId, Lane lane) {
-      return getLink(node, nodes.get(nodeId - 1)).queuedBytes[lane.ordinal()] > CONGESTION_BYTES;
+      return getLink(node, nodes.get(nodeId - 1)).queuedBytes[LANES.indexOf(lane)]
+          > CONGESTION_BYTES;
     }
 
     @Override
