@@ -41,7 +41,11 @@ final class NodeCommand {
     long memoryBytes = getNodeMemoryBytes(options.nodeCount);
     command.add("-XX:MaxRAM=" + memoryBytes);
     if (memoryBytes < SMALL_NODE_MEMORY_BYTES) {
-      command.addAll(List.of("-XX:-UseTransparentHugePages", "-XX:ReservedCodeCacheSize=64m"));
+      command.addAll(
+          List.of(
+              "-XX:-UseTransparentHugePages",
+              "-XX:-AlwaysPreTouch",
+              "-XX:ReservedCodeCacheSize=64m"));
     }
     command.addAll(options.jvmOptions);
     String userOptions = System.getenv().getOrDefault("TANDEM_JAVA_OPTS", "").strip();
