@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
  * Decides whether this node reaches at least half of the cluster. It probes a bounded random
  * sample, and all nodes only when the sample's failures suggest a large cut.
  *
- * <p>The worst case is one sample interval and two probe timeouts, each rounded up to a tick: 1.9
+ * <p>The worst case is one sample interval and two probe timeouts, each rounded up to a tick: 1.7
  * s.
  */
 final class MinorityDetector {

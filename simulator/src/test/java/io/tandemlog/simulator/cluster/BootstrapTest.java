@@ -62,7 +62,7 @@ class BootstrapTest {
       startNodes(step, "012 012 012");
       fixture.runFor(SECOND);
       CompletableFuture<JsonNode> firstResult = startCommand(nodes.get(1), "init", INIT);
-      fixture.runFor(step * step * MILLISECOND / 2);
+      fixture.runFor(MILLISECOND * step * step / 2);
       nodes.forEach(SimulatedNode::powerOff);
       nodes.forEach(SimulatedNode::start);
       fixture.cluster.waitUntil(

@@ -34,9 +34,9 @@ class DiskReplacementTest {
       fixture.commitRecords();
       SimulatedNode wiped = fixture.cluster.getNode(0);
       wipeDisk(wiped);
-      fixture.runFor(step * 90 * MILLISECOND);
+      fixture.runFor(90 * MILLISECOND * step);
       wipeDisk(wiped);
-      fixture.runFor(step * 70 * MILLISECOND);
+      fixture.runFor(70 * MILLISECOND * step);
       SimulatedNode crashed = fixture.cluster.getNode(1 + step % 2);
       crashed.powerOff();
       crashed.start();
@@ -99,7 +99,7 @@ class DiskReplacementTest {
       if (step % 3 == 0) {
         fixture.commitRecords();
       }
-      fixture.runFor(step * step * MILLISECOND / 4);
+      fixture.runFor(MILLISECOND * step * step / 4);
       fixture.cluster.getNodes().forEach(SimulatedNode::powerOff);
       fixture.cluster.getNodes().forEach(SimulatedNode::start);
     }

@@ -1,0 +1,52 @@
+# Placement and moves
+
+## Copysets
+
+Heartbeats and replication batches are per node pair, so a node should have few replica peers. Figures
+are arithmetic for 48 nodes and 3 replicas; only the ring was built.
+
+| Layout | Peers per node | Two random failures stop some partition | A failed node's leaders go to |
+|---|---|---|---|
+| Random, 192 partitions | about 19 | 40% | up to 4 nodes |
+| Disjoint triples | 2 | 4% | 2 nodes |
+| Ring of overlapping triples | 4 | 9% | 2 nodes |
+
+Triples need a node count that is a multiple of three. The ring takes any count and has one copyset per
+node, so leaders and replicas are exactly even when the partition count is a multiple of the node count.
+With unequal zones the ring is uneven where it wraps; the rebalancer then makes a few moves after `init`
+(one replica at 200 nodes in 3 zones).
+
+Partitions are dealt to nodes in the order of the hash that assigns them to loops. Each loop owns a
+contiguous range of that order, so leaders are even over the loops for any loop count, which the metadata
+therefore does not need. A property test showed that an incomplete last round can put one more leader on
+a loop; even replica counts were kept in preference.
+
+The first version listed followers in ring order. The first follower campaigns first, so killing one of
+three nodes left 32 and 16 leaders. Followers now rotate.
+
+## Deltas without a history
+
+Every record carries the version that last changed it, and a bitmap lists the live ids. Any node can then
+compute the delta from any older version, and a whole copy is the delta from version 0. A ring of recent
+deltas with a snapshot fallback would have needed two code paths. A one-node change at 1,000 nodes is
+under 256 bytes.
+
+## Moves
+
+The plan is a function of the metadata and of which nodes answer, so a controller failover loses nothing.
+Growth moves no more than the new nodes' share (a property test). Moves prefer partitions that add the
+fewest new peers, but that is greedy: peer counts after many changes have not been measured.
+
+Leader counts are evened by chains of swaps. Single swaps can stop at a gradient around the ring, in which
+neighbours differ by one and distant nodes by several.
+
+The order of the last two steps was wrong twice:
+
+1. Promote, then remove. On 3 nodes with one wiped disk the voters are briefly {A, B, old, new}, with a
+   quorum of 3. Wiping the new disk at that moment stops the group for good. Found by reasoning.
+2. Remove any voter that is down, then promote. A voter that was only down could have come back, and
+   {A, B} does not survive one wipe. Found by the simulator.
+3. Remove first only if the voter's disk was replaced. This is the current rule.
+
+A leader with stale metadata could re-add a member that had already deleted its replica. So a leader asks
+the controller before each step, which costs about 200 ms per step and nothing on the data path.
