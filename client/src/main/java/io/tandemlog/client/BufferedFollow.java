@@ -20,6 +20,7 @@ abstract class BufferedFollow implements Follow {
   private static final int INITIAL_WINDOW = 64;
   private static final int MAX_WINDOW = 16_384;
   private static final int HEADERS_ONLY_FLAG = 1;
+  private static final int RESUMED_FLAG = 2;
 
   /** A follow is slow if its queue would take more than this many stall checks to drain. */
   private static final int MAX_BACKLOG_CHECKS = 8;
@@ -82,6 +83,11 @@ abstract class BufferedFollow implements Follow {
 
   /** Tells the consumer to call {@link #take} until it returns null. */
   abstract void wakeConsumer(Executor executor);
+
+  /** Returns whether the start offset comes from a linearizable read, so that it needs no other. */
+  boolean isStartResolved() {
+    return false;
+  }
 
   /** Returns whether the consumer waits for a thread, in which case it is not slow itself. */
   boolean isWaitingForThread() {
@@ -213,7 +219,10 @@ abstract class BufferedFollow implements Follow {
     int startIndex = Wire.beginFrame(output, FrameType.FOLLOW_OPEN);
     Wire.writeVarint(output, id);
     Wire.writeString(output, stream);
-    output.writeByte(options.isHeadersOnly() ? HEADERS_ONLY_FLAG : 0).writeByte(start.kind);
+    int flags =
+        (options.isHeadersOnly() ? HEADERS_ONLY_FLAG : 0)
+            | (nextOffset >= 0 || isStartResolved() ? RESUMED_FLAG : 0);
+    output.writeByte(flags).writeByte(start.kind);
     Wire.writeVarint(output, start.value);
     Wire.writeString(output, start.cursorName);
     Wire.writeVarint(output, recordCredit);

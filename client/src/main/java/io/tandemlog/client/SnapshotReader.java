@@ -50,6 +50,11 @@ final class SnapshotReader implements Runnable {
     }
 
     @Override
+    boolean isStartResolved() {
+      return true;
+    }
+
+    @Override
     void wakeConsumer(Executor executor) {
       if (this == current && wakeCount.getAndIncrement() == 0) {
         executor.execute(SnapshotReader.this);

@@ -1,5 +1,6 @@
 package io.tandemlog.server.cluster;
 
+import io.tandemlog.server.controller.ClusterMetadata;
 import io.tandemlog.server.core.NodeLoop;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -56,6 +57,12 @@ final class ClusterClock {
     if (offsetMicros != null) {
       otherOffsets.putFirst(nodeId, offsetMicros);
     }
+  }
+
+  /** A host with a new disk has a new id, and its clock must not count twice. */
+  void onMetadataChanged(ClusterMetadata metadata) {
+    peerOffsets.keySet().removeIf(metadata::isRetired);
+    otherOffsets.keySet().removeIf(metadata::isRetired);
   }
 
   void updateMedian() {

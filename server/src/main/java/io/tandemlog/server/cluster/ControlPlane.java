@@ -46,6 +46,7 @@ public final class ControlPlane {
   private final LoopViews views;
   private final MetadataService metadata;
   private final DiskWitness witness;
+  private final ClusterClock clock;
   private final RouteTable routes;
   private final ProbeService probes;
   private final PeerMonitor peers;
@@ -90,7 +91,7 @@ public final class ControlPlane {
         new RouteTable(
             membership.metadata().getPartitionCount(),
             changes -> views.publishUpdate(view -> view.setRoutes(changes)));
-    ClusterClock clock =
+    clock =
         new ClusterClock(
             context.loop(), offset -> views.publishUpdate(view -> view.setClockOffset(offset)));
     probes =
@@ -230,6 +231,7 @@ public final class ControlPlane {
     views.publishUpdate(view -> view.setMetadata(current));
 
     probes.onMetadataChanged(current);
+    clock.onMetadataChanged(current);
     replicas.reconcileReplicas();
     updatePeers();
     onReachabilityChanged();

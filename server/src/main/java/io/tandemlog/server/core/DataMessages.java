@@ -55,12 +55,6 @@ public final class DataMessages {
    */
   public static final int FETCH = 83;
 
-  /**
-   * A follow's first {@link #FETCH}, which only a confirmed leader answers: a deposed one would
-   * return records whose trim was acknowledged before the follow was opened.
-   */
-  public static final int FIRST_FETCH = 89;
-
   /** {@code name offset}; the result is the state. */
   public static final int TRIM = 84;
 

@@ -79,7 +79,6 @@ final class PartitionHost
           type, (source, target, body) -> onLeaderMessage(type, source, target, body));
     }
     messenger.register(DataMessages.FETCH, this::onFetch);
-    messenger.register(DataMessages.FIRST_FETCH, this::onFirstFetch);
     messenger.addListener(this);
     context.cluster().addListener(this);
   }
@@ -170,16 +169,6 @@ final class PartitionHost
     if (machine != null) {
       Responder responder = Responder.read(context.messenger(), sourceNodeId, partitionId, body);
       fetches.onFetch(machine.state, responder, body);
-    } else {
-      context.cluster().reportMisrouted(sourceNodeId, partitionId);
-    }
-  }
-
-  private void onFirstFetch(int sourceNodeId, int partitionId, ByteBuf body) {
-    PartitionMachine machine = machines.get(partitionId);
-    if (machine != null && machine.leader != null) {
-      Responder responder = Responder.read(context.messenger(), sourceNodeId, partitionId, body);
-      fetches.onFirstFetch(machine.replica, machine.state, responder, body);
     } else {
       context.cluster().reportMisrouted(sourceNodeId, partitionId);
     }

@@ -154,9 +154,7 @@ final class CatchUpScheduler {
     final long startNanos = context.loop().getNanos();
 
     Fetch(Follow follow, Subscription subscription) {
-      super(
-          subscription.partitionId,
-          follow.hasFetched ? DataMessages.FETCH : DataMessages.FIRST_FETCH);
+      super(subscription.partitionId, DataMessages.FETCH);
       this.follow = follow;
       this.subscription = subscription;
       offset = follow.nextOffset;
@@ -181,7 +179,6 @@ final class CatchUpScheduler {
     protected void onResult(ByteBuf result) {
       ConnectionFollows owner = follow.owner;
       owner.completeRequest(follow);
-      follow.hasFetched = true;
       releaseBudget(this);
       follow.setPhase(Follow.Phase.IDLE);
       long firstOffset = Wire.readVarint(result);

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** The follows of one client connection, and the frames that concern them. */
 public final class ConnectionFollows {
   private static final int HEADERS_ONLY_FLAG = 1;
+  private static final int RESUMED_FLAG = 2;
 
   private final FollowService service;
   private final ClientOutput output;
@@ -44,7 +45,8 @@ public final class ConnectionFollows {
   public void onOpen(ByteBuf body) {
     int followId = Wire.readVarintAsInt(body);
     StreamName name = StreamName.read(body);
-    Follow follow = new Follow(this, followId, (body.readByte() & HEADERS_ONLY_FLAG) != 0);
+    int flags = body.readByte();
+    Follow follow = new Follow(this, followId, (flags & HEADERS_ONLY_FLAG) != 0);
     int startKind = body.readUnsignedByte();
     long startValue = Wire.readVarint(body);
     byte[] cursorName = Wire.readBytes(body);
@@ -59,7 +61,8 @@ public final class ConnectionFollows {
     }
     follows.put(followId, follow);
     service.attach(follow, name);
-    if (startKind == StartKind.OFFSET) {
+    // A new follow asks the leader even for an offset: a deposed one would serve trimmed records.
+    if (startKind == StartKind.OFFSET && (flags & RESUMED_FLAG) != 0) {
       follow.nextOffset = startValue;
       advance(follow);
     } else {
@@ -204,6 +207,12 @@ public final class ConnectionFollows {
               String message =
                   "cursor \"" + cursorName + "\" is " + offset + ", which is no offset";
               end(follow, ErrorDetail.of(ErrorCode.INVALID_REQUEST, message));
+              return;
+            }
+            if (offset < state.firstOffset() && !state.isDeleted()) {
+              end(
+                  follow,
+                  ErrorDetail.ofTrimmed(subscription.toString(), offset, state.firstOffset()));
               return;
             }
             follow.nextOffset = offset;

@@ -27,7 +27,6 @@ final class Follow {
   int recordCredit;
   int byteCredit;
   boolean hasCaughtUp;
-  boolean hasFetched;
   private byte phase;
 
   private static final Phase[] PHASES = Phase.values();

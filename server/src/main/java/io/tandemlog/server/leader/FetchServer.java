@@ -12,7 +12,6 @@ import io.tandemlog.server.core.NodeLoop;
 import io.tandemlog.server.partition.PartitionState;
 import io.tandemlog.server.partition.Stream;
 import io.tandemlog.server.partition.StreamCache;
-import io.tandemlog.server.replication.Replica;
 import io.tandemlog.server.stream.IndexChunk;
 import io.tandemlog.server.stream.PartitionKeys;
 import io.tandemlog.server.stream.StoredRecord;
@@ -84,17 +83,7 @@ public final class FetchServer {
   }
 
   public void onFetch(PartitionState partition, Responder responder, ByteBuf body) {
-    serveWhenLoaded(new Fetch(responder, body), partition);
-  }
-
-  /** Serves the fetch once {@code leader} has confirmed that it still leads. */
-  public void onFirstFetch(
-      Replica leader, PartitionState partition, Responder responder, ByteBuf body) {
     Fetch fetch = new Fetch(responder, body);
-    leader.confirmLeadership(() -> serveWhenLoaded(fetch, partition));
-  }
-
-  private void serveWhenLoaded(Fetch fetch, PartitionState partition) {
     StreamCache streams = partition.getStreams();
     Stream stream = streams.pin(fetch.name);
     streams.whenLoaded(

@@ -60,21 +60,16 @@ public record ClusterSettings(
   }
 
   /** Returns settings in which each limit is, independently, either normal or easy to reach. */
-  public static ClusterSettings createRandom(RandomGenerator random) {
+  public static ClusterSettings createRandom(RandomGenerator random, int nodeCount) {
     boolean isReplicationTiny = random.nextInt(4) != 0;
-    int sizeClass = random.nextInt(200);
-    int nodeCount =
-        sizeClass == 0
-            ? random.nextInt(16, 51)
-            : sizeClass < 5 ? random.nextInt(8, 16) : sizeClass < 80 ? 3 : random.nextInt(4, 8);
     return new ClusterSettings(
         nodeCount,
         nodeCount >= 5 && random.nextInt(3) == 0 ? 5 : 3,
         random.nextInt(1, nodeCount > 7 ? nodeCount : 7),
         random.nextInt(1, 4),
         random.nextInt(4) == 0 ? 3 : 0,
-        100 * MICROSECOND << random.nextInt(8),
-        10 * MICROSECOND << random.nextInt(7),
+        (100 * MICROSECOND) << random.nextInt(8),
+        (10 * MICROSECOND) << random.nextInt(7),
         NetworkSettings.createRandom(random),
         StorageSettings.forSimulation()
             .withSizes(isReplicationTiny ? 256 << 10 : 1 << 20, 16 << 10 << random.nextInt(4))

@@ -65,7 +65,7 @@ final class FaultInjector {
   void runFaults(long durationNanos) {
     scheduler.trace(() -> "faults " + faults);
     long endNanos = scheduler.getNanos() + durationNanos;
-    long meanGapNanos = 200 * MILLISECOND << random.nextInt(4);
+    long meanGapNanos = (200 * MILLISECOND) << random.nextInt(4);
     while (scheduler.getNanos() < endNanos) {
       scheduler.runFor(random.nextLong(2 * meanGapNanos));
       runIntoBurst();
@@ -122,7 +122,7 @@ final class FaultInjector {
       case CLIENT_CUT -> cutClient();
       case MINORITY -> isolateMinority();
       case SLOW_DISK -> transientFaults.slowDisk(node);
-      case SLOW_DISKS -> cluster.getNodes().forEach(transientFaults::slowDisk);
+      case SLOW_DISKS -> transientFaults.slowAllDisks();
       case HUNG_DISK -> transientFaults.hangDisk(node);
       case FULL_DISK -> transientFaults.fillDisk(node);
       case SYNC_FAILURE -> node.failNextSync();

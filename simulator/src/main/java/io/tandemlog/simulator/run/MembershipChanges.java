@@ -24,7 +24,6 @@ final class MembershipChanges {
   private final Administrator administrator;
   private int addedNodeCount;
   private @Nullable String pendingChange;
-  private @Nullable SimulatedNode leavingNode;
 
   MembershipChanges(SimulatedCluster cluster, RandomGenerator random, Administrator administrator) {
     this.cluster = cluster;

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One seed: faults under load, then a period without faults in which everything must finish. */
 public final class SeedRun {
-  private static final long MAX_EVENT_COUNT = 30_000_000;
+  private static final long MAX_EVENTS_PER_NODE = 5_000_000;
   private static final int MAX_FINAL_READ_COUNT = 50;
   private static final int MAX_REPORTED_VIOLATION_COUNT = 5;
 
@@ -38,20 +39,24 @@ public final class SeedRun {
   private final Administrator administrator;
   private final Map<String, Long> counts = new TreeMap<>();
 
-  private SeedRun(Scheduler scheduler) {
+  private SeedRun(Scheduler scheduler, OptionalInt nodeCount) {
     this.scheduler = scheduler;
-    cluster = new SimulatedCluster(scheduler, ClusterSettings.createRandom(scheduler.getRandom()));
+    RandomGenerator random = scheduler.getRandom();
+    ClusterSettings settings =
+        ClusterSettings.createRandom(random, nodeCount.orElseGet(() -> drawNodeCount(random)));
+    scheduler.setMaxEventCount(MAX_EVENTS_PER_NODE * settings.nodeCount());
+    cluster = new SimulatedCluster(scheduler, settings);
     administrator = new Administrator(cluster);
   }
 
   /** Runs {@code seed} with every kind of fault allowed. */
   public static SeedResult runSeed(long seed) {
-    return runSeed(seed, new Scheduler(seed), EnumSet.allOf(Fault.class));
+    return runSeed(seed, new Scheduler(seed), EnumSet.allOf(Fault.class), OptionalInt.empty());
   }
 
-  static SeedResult runSeed(long seed, Scheduler scheduler, Set<Fault> allowedFaults) {
-    scheduler.setMaxEventCount(MAX_EVENT_COUNT);
-    SeedRun run = new SeedRun(scheduler);
+  static SeedResult runSeed(
+      long seed, Scheduler scheduler, Set<Fault> allowedFaults, OptionalInt nodeCount) {
+    SeedRun run = new SeedRun(scheduler, nodeCount);
     Throwable failure = null;
     try {
       run.runPhases(allowedFaults);
@@ -69,6 +74,15 @@ public final class SeedRun {
         run.counts);
   }
 
+  /** Small clusters are cheap, and their faults overlap most. */
+  private static int drawNodeCount(RandomGenerator random) {
+    int sizeClass = random.nextInt(200);
+    if (sizeClass < 5) {
+      return sizeClass == 0 ? random.nextInt(16, 51) : random.nextInt(8, 16);
+    }
+    return sizeClass < 80 ? 3 : random.nextInt(4, 8);
+  }
+
   private void runPhases(Set<Fault> allowedFaults) {
     RandomGenerator random = scheduler.getRandom();
     WorkloadSettings workloadSettings = WorkloadSettings.createRandom(random);
@@ -77,11 +91,12 @@ public final class SeedRun {
     cluster.waitUntilReplicated();
     Workload workload = new Workload(cluster, workloadSettings);
     FaultInjector injector = new FaultInjector(cluster, workload, administrator, allowedFaults);
-    workload.start(workloadSettings.burstSize() * (5 * MILLISECOND << random.nextInt(3)));
+    workload.start(workloadSettings.burstSize() * ((5 * MILLISECOND) << random.nextInt(3)));
     injector.runFaults(random.nextLong(2 * SECOND, 12 * SECOND));
 
     scheduler.trace(() -> "faults have ended");
     workload.stop();
+    List<SeenState> finalStates;
     try {
       cluster.waitUntilNoProblem(injector::findPendingMembershipChange);
       cluster.waitUntilReplicated();
@@ -89,10 +104,14 @@ public final class SeedRun {
       workload.issueProbes();
       cluster.waitUntilNoProblem(workload::findPendingCall);
       recordConnectionCounts(workload);
-      checkHistory(workload, readUntilStable(workload));
+      finalStates = checkHistoryOnceStable(workload);
     } catch (IllegalStateException e) {
       checkHistoryOfStuckCluster(workload);
       throw e;
+    }
+    // A transaction whose caller timed out could still commit, and make the final states stale.
+    if (!workloadSettings.features().contains(WorkloadSettings.Feature.SHORT_TIMEOUTS)) {
+      workload.checkListing(finalStates);
     }
     cluster.waitUntilNoProblem(administrator::findStatusProblem);
     cluster.waitUntilQuiescent();
@@ -133,7 +152,7 @@ public final class SeedRun {
    * Reads all streams until two reads agree, with follows catching up in between. A transaction
    * whose caller timed out can commit at any time, and retention can trim at any time.
    */
-  private Request readUntilStable(Workload workload) {
+  private List<SeenState> checkHistoryOnceStable(Workload workload) {
     List<SeenState> previousStates = List.of();
     for (int i = 1; ; i++) {
       cluster.waitUntilQuiescent();
@@ -146,7 +165,8 @@ public final class SeedRun {
         }
       } else if (states.equals(previousStates)
           && (workload.isCoveredBy(states) || i >= MAX_FINAL_READ_COUNT)) {
-        return read;
+        checkHistory(workload, read);
+        return states;
       } else {
         // The checker reports a follow that is still incomplete, after any violation that explains
         // it.
@@ -172,15 +192,20 @@ public final class SeedRun {
   }
 
   private Map<String, Integer> countConnections() {
-    List<SimulatedHost> nodeHosts =
-        cluster.getNodes().stream().map(SimulatedNode::getHost).toList();
+    Set<SimulatedHost> nodeHosts =
+        cluster.getNodes().stream().map(SimulatedNode::getHost).collect(Collectors.toSet());
     Map<String, Integer> connectionCounts = new TreeMap<>();
-    for (SimulatedHost host : nodeHosts) {
-      for (SimulatedHost peer : cluster.getNetwork().getConnectedHosts(host)) {
-        connectionCounts.merge(
-            nodeHosts.contains(peer) ? host + " to " + peer : peer.getName(), 1, Integer::sum);
-      }
-    }
+    cluster
+        .getNetwork()
+        .forEachConnectionEnd(
+            (host, peer) -> {
+              if (nodeHosts.contains(host)) {
+                connectionCounts.merge(
+                    nodeHosts.contains(peer) ? host + " to " + peer : peer.getName(),
+                    1,
+                    Integer::sum);
+              }
+            });
     return connectionCounts;
   }
 

@@ -7,6 +7,7 @@ import io.tandemlog.simulator.runtime.Scheduler;
 import java.io.PrintStream;
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -48,6 +49,12 @@ public final class SimulateCommand implements Callable<Integer> {
   private int maxFailureCount = 20;
 
   @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      description = "Use N nodes, at least 3, in every seed.")
+  private @Nullable Integer nodeCount;
+
+  @Option(
       names = "--remove-rule",
       paramLabel = "RULE",
       description = "Remove a SafetyRule, which should make seeds fail.")
@@ -83,6 +90,9 @@ public final class SimulateCommand implements Callable<Integer> {
     if (lastSeed < firstSeed || threadCount < 1 || maxFailureCount < 1) {
       throw createUsageError(
           "expected A <= B in --seeds, and positive --threads and --max-failures");
+    }
+    if (nodeCount != null && nodeCount < 3) {
+      throw createUsageError("--nodes is " + nodeCount + "; expected at least 3");
     }
     if (isTracing && lastSeed > firstSeed) {
       throw createUsageError("--trace needs a single seed, but --seeds is " + seeds);
@@ -125,7 +135,11 @@ public final class SimulateCommand implements Callable<Integer> {
     }
     Set<Fault> allowedFaults = EnumSet.allOf(Fault.class);
     allowedFaults.removeAll(excludedFaults);
-    return SeedRun.runSeed(seed, scheduler, allowedFaults);
+    return SeedRun.runSeed(
+        seed,
+        scheduler,
+        allowedFaults,
+        nodeCount == null ? OptionalInt.empty() : OptionalInt.of(nodeCount));
   }
 
   /** Sets the property before the first use of {@link SafetyRule}, which reads it once. */

@@ -96,11 +96,21 @@ final class TransientFaults {
   }
 
   void slowDisk(SimulatedNode node) {
-    long delayNanos = 5 * MILLISECOND << random.nextInt(8);
+    long delayNanos = (5 * MILLISECOND) << random.nextInt(8);
     node.getDisk().setExtraSyncDelayNanos(delayNanos);
     scheduleRepair(
         "sync delay of " + delayNanos + " ns at " + node,
         () -> node.getDisk().setExtraSyncDelayNanos(0));
+  }
+
+  /** Makes a replication round take about as long as the recovery timeouts, so that they race. */
+  void slowAllDisks() {
+    List<SimulatedNode> nodes = cluster.getNodes();
+    nodes.forEach(
+        node -> node.getDisk().setExtraSyncDelayNanos(random.nextLong(400 * MILLISECOND)));
+    scheduleRepair(
+        "slow disks everywhere",
+        () -> nodes.forEach(node -> node.getDisk().setExtraSyncDelayNanos(0)));
   }
 
   void hangDisk(SimulatedNode node) {
@@ -122,7 +132,7 @@ final class TransientFaults {
   }
 
   void jumpClock() {
-    long maxOffsetMicros = SECOND / 1000 << random.nextInt(26);
+    long maxOffsetMicros = (SECOND / 1000) << random.nextInt(26);
     long offsetMicros = random.nextLong(-maxOffsetMicros, maxOffsetMicros);
     scheduler.trace(
         () -> "FAULT clock of " + wrongClockNode + " is off by " + offsetMicros + " us");
@@ -139,7 +149,7 @@ final class TransientFaults {
         };
     pendingRepairs.add(repair);
     long maxDurationNanos =
-        random.nextInt(4) == 0 ? 50 * MILLISECOND : SECOND / 2 << random.nextInt(5);
+        random.nextInt(4) == 0 ? 50 * MILLISECOND : (SECOND / 2) << random.nextInt(5);
     scheduler.schedule(random.nextLong(MILLISECOND, maxDurationNanos), () -> runRepair(repair));
   }
 

@@ -20,7 +20,7 @@ public record NetworkSettings(
 
   public static NetworkSettings createRandom(RandomGenerator random) {
     return new NetworkSettings(
-        50 * Scheduler.MICROSECOND << random.nextInt(7),
+        (50 * Scheduler.MICROSECOND) << random.nextInt(7),
         4L << 20 << random.nextInt(9),
         8 << 10 << random.nextInt(7),
         1 << 10 << random.nextInt(8),

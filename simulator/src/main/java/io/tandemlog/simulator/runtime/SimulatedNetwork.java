@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /** TCP between simulated hosts. An address is {@code HOST:PORT}, with the host's name. */
@@ -92,12 +93,25 @@ public final class SimulatedNetwork {
     }
   }
 
+  /** Passes the local and the remote host of each end of every connection that is open. */
+  public void forEachConnectionEnd(BiConsumer<SimulatedHost, SimulatedHost> visitor) {
+    for (SimulatedConnection connection : openConnections) {
+      if (connection.isPeerOpen()) {
+        visitor.accept(connection.getHost(), connection.getRemoteHost());
+      }
+    }
+  }
+
   /** Returns the remote host of each connection of {@code host} that is open at both ends. */
   public List<SimulatedHost> getConnectedHosts(SimulatedHost host) {
-    return openConnections.stream()
-        .filter(connection -> connection.getHost().equals(host) && connection.isPeerOpen())
-        .map(SimulatedConnection::getRemoteHost)
-        .toList();
+    List<SimulatedHost> remoteHosts = new ArrayList<>();
+    forEachConnectionEnd(
+        (local, remote) -> {
+          if (local.equals(host)) {
+            remoteHosts.add(remote);
+          }
+        });
+    return remoteHosts;
   }
 
   public void setFrameObserver(FrameObserver frameObserver) {

@@ -21,7 +21,7 @@ final class Payloads {
   static byte[] createData(int contentId, int appendIndex, int length) {
     byte[] data = new byte[length];
     for (int i = 0; i < length; i++) {
-      data[i] = (byte) ((contentId * 131 + appendIndex + i) * 0x9E3779B9 >>> 24);
+      data[i] = (byte) (((contentId * 131 + appendIndex + i) * 0x9E3779B9) >>> 24);
     }
     if (length >= MARKER_BYTES) {
       ByteBuffer.wrap(data).putInt(contentId).putInt(appendIndex);

@@ -10,6 +10,13 @@ import io.tandemlog.checker.history.Request;
 import io.tandemlog.checker.history.SeenState;
 import io.tandemlog.checker.history.Start;
 import io.tandemlog.client.ClientBuilder;
+import io.tandemlog.client.FollowHandler;
+import io.tandemlog.client.FollowOptions;
+import io.tandemlog.client.Position;
+import io.tandemlog.client.StreamRecord;
+import io.tandemlog.client.StreamSummary;
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.runtime.Scheduler;
@@ -17,6 +24,7 @@ import io.tandemlog.simulator.workload.WorkloadSettings.Feature;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -41,6 +49,7 @@ public final class Workload {
   private final ContentGenerator generator;
   private final Map<String, Long> counts = new TreeMap<>();
   private final List<RecordingClient> clients = new ArrayList<>();
+  private final List<TandemClient> stalledClients = new ArrayList<>();
   private final List<Content> keyedContents = new ArrayList<>();
 
   /** Follows every stream, so that few records are trimmed before anyone has seen them. */
@@ -63,6 +72,9 @@ public final class Workload {
     }
     if (settings.has(Feature.TRIM) || settings.has(Feature.DELETE) || random.nextBoolean()) {
       generator.getStreams().forEach(this::auditStream);
+    }
+    if (settings.has(Feature.STALLED_CLIENT)) {
+      startStalledClient();
     }
   }
 
@@ -160,8 +172,34 @@ public final class Workload {
         .allMatch(state -> generator.getNextOffset(state.stream()) <= state.nextOffset());
   }
 
+  /**
+   * Checks that a paged listing has exactly the live streams of {@code states}, which are final.
+   */
+  public void checkListing(List<SeenState> states) {
+    Map<String, Long> expectedOffsets = new TreeMap<>();
+    states.stream()
+        .filter(state -> state.nextOffset() > 0 && !state.isDeleted())
+        .forEach(state -> expectedOffsets.put(state.stream(), state.nextOffset()));
+    Map<String, Long> listedOffsets = new LinkedHashMap<>();
+    int pageSize = random.nextInt(4, 40);
+    String lastName = "";
+    for (int count = pageSize; count == pageSize; ) {
+      List<StreamSummary> page =
+          cluster.waitFor(auditor.client.listStreams("s", lastName, pageSize));
+      count = page.size();
+      for (StreamSummary summary : page) {
+        listedOffsets.put(summary.name(), summary.nextOffset());
+        lastName = summary.name();
+      }
+    }
+    if (!List.copyOf(listedOffsets.entrySet()).equals(List.copyOf(expectedOffsets.entrySet()))) {
+      throw new AssertionError("the listing is " + listedOffsets + ", expected " + expectedOffsets);
+    }
+  }
+
   public void closeClients() {
     getClients().forEach(client -> client.end(true));
+    stalledClients.forEach(TandemClient::close);
   }
 
   private RecordingClient createClient() {
@@ -174,6 +212,26 @@ public final class Workload {
     if (generator.isChosen(Feature.SMALL_BUFFERS, 2)) {
       builder.submissionBufferBytes(8 << 10).deliveryBudgetBytes(1 << 10 << random.nextInt(5));
     }
+  }
+
+  /**
+   * Starts a client that follows every stream and then never reads again, which must delay nobody.
+   */
+  private void startStalledClient() {
+    TandemClient client = cluster.addClient().client();
+    stalledClients.add(client);
+    client
+        .createFollowSet(
+            new FollowHandler() {
+              @Override
+              public void onRecord(StreamRecord record) {
+                client.setReading(false);
+              }
+
+              @Override
+              public void onError(String stream, TandemException error) {}
+            })
+        .add(generator.getStreams(), FollowOptions.from(Position.earliest()));
   }
 
   private void auditStream(String stream) {

@@ -57,7 +57,8 @@ public record WorkloadSettings(
     RETENTION(10),
     CLIENT_CRASHES(50),
     RECONNECTS(40),
-    PAUSED_SOCKETS(25);
+    PAUSED_SOCKETS(25),
+    STALLED_CLIENT(20);
 
     private final int percent;
 

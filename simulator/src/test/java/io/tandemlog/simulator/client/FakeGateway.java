@@ -193,7 +193,7 @@ final class FakeGateway implements ConnectionHandler {
     Subscription subscription = new Subscription();
     subscription.id = Wire.readVarint(body);
     subscription.stream = Wire.readString(body);
-    subscription.isHeadersOnly = body.readBoolean();
+    subscription.isHeadersOnly = (body.readByte() & 1) != 0;
     StreamState state = cluster.getState(subscription.stream);
     subscription.offset =
         state.resolveStart(body.readByte(), Wire.readVarint(body), Wire.readString(body));

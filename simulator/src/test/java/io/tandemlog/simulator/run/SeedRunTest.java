@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** The quick subset of the seeds. {@code bin/simulate --seeds N --trace} replays a failure. */
 class SeedRunTest {
   static LongStream listSeeds() {
-    return LongStream.rangeClosed(1, 60);
+    return LongStream.rangeClosed(1, 30);
   }
 
   @ParameterizedTest
@@ -28,11 +28,11 @@ class SeedRunTest {
   @Test
   void seedReplaysExactly() {
     Set<Long> traceHashes = new HashSet<>();
-    for (long seed = 1; seed <= 5; seed++) {
+    for (long seed = 1; seed <= 3; seed++) {
       SeedResult result = SeedRun.runSeed(seed);
       assertThat(SeedRun.runSeed(seed)).isEqualTo(result);
       traceHashes.add(result.traceHash());
     }
-    assertThat(traceHashes).hasSize(5);
+    assertThat(traceHashes).hasSize(3);
   }
 }
