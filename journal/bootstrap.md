@@ -44,6 +44,8 @@ failed dial that lost a message, outside the window. So the first dial to an abs
 Of any two nodes, the later one to reach a controller member sees the earlier one in that member's answer.
 The same rule keeps a node that restarts while a zone is dead from waiting on hundreds of silent addresses.
 
+With the last version, 1,000 simulated nodes had every route after 7.5 s of virtual time, in which CPU is free.
+
 One count went the wrong way and is not explained: declined simultaneous dials rose from 6,030 to 41,207.
 
 The 200 real processes still did not form a cluster in that setting (lowest priority, 12 CPUs shared with other

@@ -17,7 +17,7 @@ fault. Virtual time until all 8 other nodes of a simulated cluster have a new ro
 |---|---|---|---|---|
 | 7 ms | 897 ms | 898 ms | 897 ms | 797 ms |
 
-Power loss in one of three zones took 920 to 940 ms at 48 and 200 simulated nodes.
+Power loss in one of three zones took 920 to 960 ms at 48, 200 and 1,000 simulated nodes.
 
 ## Routes are first-hand
 
@@ -37,9 +37,11 @@ otherwise adding 9 nodes to 3 would make the 3 a minority.
 
 ## Idle cost
 
-| Simulated nodes | 3 | 48 | 200 |
-|---|---|---|---|
-| Frames sent per node and second | 26 | 129 | 138 |
+| Simulated nodes | 3 | 48 | 200 | 1,000 |
+|---|---|---|---|---|
+| Frames sent per node and second | 26 | 129 | 138 | 133 |
+
+The 1,000-node figure was taken 3 to 6 s after formation, before the sessions' keepalives are due.
 
 Twelve real nodes of one core each used 2.0% of a core and wrote 0 bytes in 15 s, about 100 s after their
 start, on a heavily loaded machine. At 25 s it was 5.7%, including 2.2% for the JIT compiler, and the first

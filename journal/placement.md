@@ -50,3 +50,7 @@ The order of the last two steps was wrong twice:
 
 A leader with stale metadata could re-add a member that had already deleted its replica. So a leader asks
 the controller before each step, which costs about 200 ms per step and nothing on the data path.
+
+Requests to the controller are repeated until the metadata shows their effect, which was wrongly taken to be
+harmless. In simulator seed 167 a repeated `drain` arrived after its cancellation and drained the node again.
+A request now names the version of the record that it changes.

@@ -34,6 +34,12 @@ final class ClusterStatus {
     return metadata;
   }
 
+  /** Returns whether no node that answered has newer metadata than this one. */
+  boolean isMetadataCurrent() {
+    return reports.values().stream()
+        .allMatch(report -> report.metadataVersion() <= metadata.version());
+  }
+
   @Nullable NodeReport getReport(int nodeId) {
     return reports.get(nodeId);
   }

@@ -60,7 +60,9 @@ final class ControllerService implements Controller.Environment {
         (leader, sourceId, body) -> leader.confirmNode(sourceId, NodeDescription.read(body)));
     registerRequest(
         MessageTypes.SET_NODE_STATE,
-        (leader, _, body) -> leader.setNodeState(Wire.readVarintAsInt(body), NodeState.read(body)));
+        (leader, _, body) ->
+            leader.setNodeState(
+                Wire.readVarintAsInt(body), Wire.readVarint(body), NodeState.read(body)));
     registerRequest(MessageTypes.MOVE_PROGRESS, this::onMoveProgress);
     metadata.addListener(this::trackJoiningNodes);
     context.runPeriodically(INVITE_INTERVAL_NANOS, this::inviteOneAddress);
@@ -70,11 +72,12 @@ final class ControllerService implements Controller.Environment {
     sendRequest(MessageTypes.ADD_NODE, node::write);
   }
 
-  void requestNodeState(int nodeId, NodeState state) {
+  void requestNodeState(NodeRecord node, NodeState state) {
     sendRequest(
         MessageTypes.SET_NODE_STATE,
         body -> {
-          Wire.writeVarint(body, nodeId);
+          Wire.writeVarint(body, node.id());
+          Wire.writeVarint(body, node.version());
           state.write(body);
         });
   }

@@ -1,5 +1,7 @@
 package io.tandemlog.server.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tandemlog.server.controller.ClusterMetadata;
 import io.tandemlog.server.controller.NodeDescription;
 import io.tandemlog.server.controller.NodeRecord;
@@ -120,7 +122,7 @@ final class MemberCommands implements CommandHandler {
       }
     } else if (!current.hasState(nodeId, state)) {
       checkCapacity(current, nodeId, state);
-      controller.requestNodeState(nodeId, state);
+      controller.requestNodeState(requireNonNull(current.getNode(nodeId)), state);
     }
     collector.collectStatus(
         false,
@@ -172,7 +174,7 @@ final class MemberCommands implements CommandHandler {
             : isRecorded && replicaCount == 0 && leaderCount == 0;
     return new JsonObject()
         .put("node", nodeId)
-        .put("done", isDone)
+        .put("done", isDone && status.isMetadataCurrent())
         .put("remaining_replicas", replicaCount)
         .put("remaining_leaders", leaderCount);
   }

@@ -62,8 +62,19 @@ public final class Controller implements StateMachine {
     addEdit("confirm " + nodeId, editor -> editor.confirmNode(nodeId, description));
   }
 
-  public void setNodeState(int nodeId, NodeState state) {
-    addEdit("state " + nodeId, editor -> editor.setNodeState(nodeId, state));
+  /**
+   * Sets the state if the node's record still has {@code recordVersion}, so that a delayed or
+   * repeated request cannot undo a later one.
+   */
+  public void setNodeState(int nodeId, long recordVersion, NodeState state) {
+    addEdit(
+        "state " + nodeId + " " + recordVersion,
+        editor -> {
+          NodeRecord current = editor.getResult().getNode(nodeId);
+          if (current != null && current.version() == recordVersion) {
+            editor.setNodeState(nodeId, state);
+          }
+        });
   }
 
   public void finishMove(int groupId, long placementVersion) {
