@@ -6,6 +6,8 @@ import io.tandemlog.cli.admin.ClusterCommand;
 import io.tandemlog.cli.admin.NodeCommand;
 import io.tandemlog.cli.admin.RetentionCommand;
 import io.tandemlog.cli.admin.StatusCommand;
+import io.tandemlog.cli.admin.TlsCommand;
+import io.tandemlog.cli.admin.TokenCommand;
 import io.tandemlog.cli.bench.BenchCommand;
 import io.tandemlog.cli.bench.DemoCommand;
 import io.tandemlog.cli.commit.AppendCommand;
@@ -73,6 +75,8 @@ public final class TandemCommand {
           StatusCommand.class,
           ClusterCommand.class,
           NodeCommand.class,
+          TokenCommand.class,
+          TlsCommand.class,
 
           // Servers
           ServerCommand.class,

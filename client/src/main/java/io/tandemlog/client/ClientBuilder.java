@@ -1,10 +1,17 @@
 package io.tandemlog.client;
 
+import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.protocol.transport.EventLoop;
 import io.tandemlog.protocol.transport.netty.Addresses;
+import io.tandemlog.protocol.transport.netty.NettyEventLoop;
+import io.tandemlog.protocol.transport.netty.TlsContexts;
+import io.tandemlog.protocol.transport.netty.TlsFiles;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The settings of a {@link TandemClient}. */
@@ -18,6 +25,8 @@ public final class ClientBuilder {
   long submissionBufferBytes = 64 << 20;
   int deliveryBudgetBytes = 32 << 20;
   boolean isGatewayPinned;
+  private boolean isPlaintextCredentialAllowed;
+  private @Nullable TlsContexts tls;
   @Nullable EventLoop eventLoop;
   @Nullable Executor handlerExecutor;
 
@@ -36,9 +45,39 @@ public final class ClientBuilder {
     return this;
   }
 
-  /** Sets the credential of the handshake. */
+  /** Sets the credential of the handshake: a token, or the cluster's secret. */
+  public ClientBuilder token(String token) {
+    secret = token;
+    return this;
+  }
+
+  /** The same as {@link #token}. */
   public ClientBuilder secret(String secret) {
-    this.secret = secret;
+    return token(secret);
+  }
+
+  /**
+   * Uses TLS, verifies each node's host name, and trusts only the CA certificates in the PEM file
+   * {@code caFile}. The file is read again before each connection.
+   *
+   * @throws IllegalArgumentException if the file is missing or has no certificate
+   */
+  public ClientBuilder tls(Path caFile) {
+    try {
+      tls = new TlsContexts(new TlsFiles(caFile, null, null));
+    } catch (IOException e) {
+      throw new IllegalArgumentException("cannot load the CA file: " + e.getMessage(), e);
+    }
+    return this;
+  }
+
+  /**
+   * Allows a credential without TLS for servers other than loopback. It is off by default because
+   * the network can then read the credential; turn it on if a tunnel encrypts the traffic (see
+   * journal/security.md).
+   */
+  public ClientBuilder allowPlaintextCredential(boolean isAllowed) {
+    isPlaintextCredentialAllowed = isAllowed;
     return this;
   }
 
@@ -108,7 +147,17 @@ public final class ClientBuilder {
 
   /** Returns a client that connects in the background. It accepts calls at once. */
   public TandemClient build() {
-    return new DefaultClient(this);
+    return new DefaultClient(validateSettings());
+  }
+
+  /** Throws {@link IllegalArgumentException} for settings that are unsafe together. */
+  public ClientBuilder validateSettings() {
+    if (eventLoop == null || eventLoop instanceof NettyEventLoop) {
+      servers.forEach(this::checkCredentialExposure);
+    } else if (tls != null) {
+      throw new IllegalArgumentException("tls needs an eventLoop that is a NettyEventLoop");
+    }
+    return this;
   }
 
   /**
@@ -124,6 +173,30 @@ public final class ClientBuilder {
     } catch (RuntimeException e) {
       client.close();
       throw TandemException.unwrap(e);
+    }
+  }
+
+  /** Returns what opens the connections of a client that runs on {@code loop}. */
+  BiConsumer<String, ConnectionHandler> createConnector(EventLoop loop) {
+    TlsContexts contexts = tls;
+    if (contexts == null) {
+      return loop::connect;
+    }
+    return (address, handler) -> {
+      contexts.reloadFiles();
+      ((NettyEventLoop) loop).connect(address, contexts, handler);
+    };
+  }
+
+  private void checkCredentialExposure(String address) {
+    if (!secret.isEmpty()
+        && tls == null
+        && !isPlaintextCredentialAllowed
+        && !Addresses.isLoopback(address)) {
+      throw new IllegalArgumentException(
+          "the credential would cross the network to "
+              + address
+              + " unencrypted: use TLS (--tls-ca), or allowPlaintextCredential (--insecure)");
     }
   }
 

@@ -15,6 +15,7 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.protocol.transport.EventLoop;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,7 +44,7 @@ final class GatewayConnection {
 
     void onWritable();
 
-    /** Reports that every server refused the first connection for a permanent reason. */
+    /** Reports a revoked token, or that every server refused the first connection for good. */
     void onRejected(ErrorDetail error);
 
     boolean hasAdminRequests();
@@ -53,6 +54,7 @@ final class GatewayConnection {
   private final EventLoop loop;
   private final Listener listener;
   private final GatewayAddresses addresses;
+  private final BiConsumer<String, ConnectionHandler> connector;
   private final String secret;
   private final byte[] identity;
   private final long tickNanos;
@@ -77,6 +79,7 @@ final class GatewayConnection {
     this.listener = listener;
     this.clock = new ClusterClock(loop);
     this.addresses = new GatewayAddresses(settings.servers, settings.isGatewayPinned);
+    this.connector = settings.createConnector(loop);
     this.secret = settings.secret;
     this.identity = identity;
     this.tickNanos = ClientContext.toNanos(settings.silenceTimeout) / TICKS_PER_TIMEOUT;
@@ -200,7 +203,7 @@ final class GatewayConnection {
   private void connect(String address) {
     if (!isClosed) {
       attempt = new Attempt(address);
-      loop.connect(address, attempt);
+      connector.accept(address, attempt);
     }
   }
 
@@ -280,6 +283,13 @@ final class GatewayConnection {
     }
 
     @Override
+    public void onTlsFailure(String description) {
+      if (attempt == this) {
+        onConnectionError(ErrorDetail.of(ErrorCode.UNAUTHENTICATED, description));
+      }
+    }
+
+    @Override
     public void onWritable() {
       if (attempt == this && isReady) {
         // The gateway is reading, so a PING may only be waiting behind earlier output.
@@ -302,7 +312,7 @@ final class GatewayConnection {
       addresses.markFailed(address);
       boolean isFinal = !error.code().isRetryable() && clusterId == 0 && !addresses.hasCandidates();
       fail(error.code(), error.message());
-      if (isFinal) {
+      if (isFinal || error.condition().equals(ErrorDetail.REVOKED_CONDITION)) {
         listener.onRejected(lastError);
       }
     }

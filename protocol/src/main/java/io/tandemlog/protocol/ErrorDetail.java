@@ -11,6 +11,9 @@ import io.netty.buffer.ByteBuf;
  */
 public record ErrorDetail(
     ErrorCode code, String message, String stream, String condition, long actualValue) {
+  /** The condition of the error that refuses a revoked token. No node will accept it again. */
+  public static final String REVOKED_CONDITION = "revoked";
+
   public static ErrorDetail of(ErrorCode code, String message) {
     return new ErrorDetail(code, message, "", "", 0);
   }

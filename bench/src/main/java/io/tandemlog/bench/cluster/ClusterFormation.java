@@ -88,10 +88,11 @@ final class ClusterFormation {
   }
 
   private TandemClient createClient(int nodeIndex) {
-    return TandemClient.builder()
+    return options
+        .getCredentials()
+        .configureBuilder(TandemClient.builder())
         .servers(addresses.get(nodeIndex))
         .pinGateway(true)
-        .secret(options.secret)
         .silenceTimeout(Duration.ofSeconds(10))
         .build();
   }

@@ -3,6 +3,7 @@ package io.tandemlog.bench.cluster;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.tandemlog.protocol.transport.netty.TlsFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -29,6 +30,7 @@ public final class LocalCluster implements AutoCloseable {
   private final Path directory;
   private final int basePort;
   private final List<NodeProcess> nodes;
+  private final List<String> tlsArguments;
   private final Thread shutdownHook = new Thread(this::killQuietly, "local-cluster-shutdown");
   private volatile boolean isClosed;
 
@@ -41,6 +43,7 @@ public final class LocalCluster implements AutoCloseable {
         IntStream.range(0, options.nodeCount)
             .mapToObj(index -> new NodeProcess(directory.resolve("node-" + index)))
             .toList();
+    tlsArguments = options.usesTls ? issueCertificate() : List.of();
     if (options.isKilledOnExit) {
       Runtime.getRuntime().addShutdownHook(shutdownHook);
     }
@@ -92,6 +95,23 @@ public final class LocalCluster implements AutoCloseable {
     return true;
   }
 
+  /** Returns what a client needs for every right. */
+  public ClientCredentials getCredentials() {
+    return options.getCredentials();
+  }
+
+  /** All nodes have the same host, so they share a certificate. Returns its server options. */
+  private List<String> issueCertificate() throws IOException {
+    TlsFiles files =
+        new CertificateAuthority(options.getTlsDirectory())
+            .issueCertificate(
+                List.of("127.0.0.1", "localhost"), CertificateAuthority.DEFAULT_VALIDITY);
+    return List.of(
+        "--tls-ca=" + files.caFile(),
+        "--tls-cert=" + files.certificateFile(),
+        "--tls-key=" + files.keyFile());
+  }
+
   private Path getInitializedMarker() {
     return directory.resolve("initialized");
   }
@@ -117,6 +137,7 @@ public final class LocalCluster implements AutoCloseable {
       command.addAll(List.of("--listen", getAddress(index)));
       command.addAll(List.of("--advertise", getAdvertisedAddress(index)));
       command.addAll(List.of("--join", String.join(",", joinAddresses)));
+      command.addAll(tlsArguments);
       command.addAll(options.serverArguments.apply(index));
       node.start(command);
     }

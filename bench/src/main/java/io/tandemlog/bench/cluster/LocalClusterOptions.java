@@ -19,6 +19,7 @@ public final class LocalClusterOptions {
   @Nullable Integer partitionCount;
   @Nullable Integer replicaCount;
   String secret = "";
+  boolean usesTls;
   IntFunction<List<String>> serverArguments = _ -> List.of();
   @Nullable IntFunction<String> advertisedAddresses;
   List<String> jvmOptions = List.of();
@@ -69,6 +70,21 @@ public final class LocalClusterOptions {
   public LocalClusterOptions secret(String secret) {
     this.secret = secret;
     return this;
+  }
+
+  /** Makes the nodes use TLS, with certificates that are created in the subdirectory tls. */
+  public LocalClusterOptions tls(boolean usesTls) {
+    this.usesTls = usesTls;
+    return this;
+  }
+
+  Path getTlsDirectory() {
+    return directory.toAbsolutePath().resolve("tls");
+  }
+
+  ClientCredentials getCredentials() {
+    return new ClientCredentials(
+        secret, usesTls ? CertificateAuthority.getCaFile(getTlsDirectory()) : null, false);
   }
 
   /** Adds arguments to every node's {@code server} command. */

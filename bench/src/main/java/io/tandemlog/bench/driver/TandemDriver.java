@@ -1,5 +1,6 @@
 package io.tandemlog.bench.driver;
 
+import io.tandemlog.bench.cluster.ClientCredentials;
 import io.tandemlog.client.ClientBuilder;
 import io.tandemlog.client.ClientStatistics;
 import io.tandemlog.client.TandemClient;
@@ -31,7 +32,8 @@ public final class TandemDriver implements Driver {
    *
    * @param isPinned whether to use only {@code addresses}, and not those that the nodes advertise
    */
-  public record Endpoints(List<String> addresses, String secret, boolean isPinned) {}
+  public record Endpoints(
+      List<String> addresses, ClientCredentials credentials, boolean isPinned) {}
 
   private final Endpoints endpoints;
   private final long submissionBufferBytes;
@@ -62,9 +64,10 @@ public final class TandemDriver implements Driver {
     List<String> addresses = new ArrayList<>(endpoints.addresses());
     Collections.rotate(addresses, -clientNumber);
     ClientBuilder builder =
-        TandemClient.builder()
+        endpoints
+            .credentials()
+            .configureBuilder(TandemClient.builder())
             .servers(addresses)
-            .secret(endpoints.secret())
             .pinGateway(endpoints.isPinned())
             .connectTimeout(CONNECT_TIMEOUT)
             .commitTimeout(COMMIT_TIMEOUT)

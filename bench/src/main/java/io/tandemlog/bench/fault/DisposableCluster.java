@@ -34,7 +34,8 @@ public final class DisposableCluster implements AutoCloseable {
       @Nullable Path parentDirectory,
       @Nullable CpuList cpus,
       int basePort,
-      boolean keepsFiles) {}
+      boolean keepsFiles,
+      boolean usesTls) {}
 
   private final Settings settings;
   private final Consumer<String> progress;
@@ -57,6 +58,7 @@ public final class DisposableCluster implements AutoCloseable {
     LocalClusterOptions options =
         new LocalClusterOptions(directory, settings.nodeCount())
             .cpus(settings.cpus())
+            .tls(settings.usesTls())
             // This class has the only shutdown hook, so that isRemoved is set before any node ends.
             .keepRunningOnExit()
             .progressListener(progress);
@@ -92,7 +94,7 @@ public final class DisposableCluster implements AutoCloseable {
 
   /** Returns how clients reach the nodes: directly, even if their peers use the proxy. */
   public TandemDriver.Endpoints getEndpoints() {
-    return new TandemDriver.Endpoints(nodes.getAddresses(), "", proxy != null);
+    return new TandemDriver.Endpoints(nodes.getAddresses(), nodes.getCredentials(), proxy != null);
   }
 
   public boolean isProxyPort(int localPort) {

@@ -28,7 +28,7 @@ import tools.jackson.databind.json.JsonMapper;
     description = {
       "Start node processes on loopback, and return when they accept writes.",
       "Prints their addresses. Run again on the same directory, it starts the nodes that are not"
-          + " running, with the earlier port, CPUs, secret file and server options."
+          + " running, with the earlier port, CPUs, secret file, TLS and server options."
     },
     footer = "%nExample:%n  tandem cluster start --nodes 3 --dir /tmp/tandem")
 final class ClusterStartCommand implements Callable<Integer> {
@@ -67,6 +67,12 @@ final class ClusterStartCommand implements Callable<Integer> {
       description = "As for cluster init. Default: 3, or N if that is lower.")
   private @Nullable Integer replicaCount;
 
+  @Option(
+      names = "--tls",
+      description =
+          "Use TLS, with new certificates in DIR/tls. Clients need --tls-ca DIR/tls/ca.pem.")
+  private boolean usesTls;
+
   @Mixin private final SecretOption secretOption = new SecretOption();
 
   @Parameters(paramLabel = "SERVER_OPTION", description = "Options for every server, after --.")
@@ -81,6 +87,7 @@ final class ClusterStartCommand implements Callable<Integer> {
       int basePort,
       @Nullable String cpus,
       @Nullable String secretFile,
+      @Nullable Boolean usesTls,
       List<String> serverArguments) {}
 
   @Override
@@ -97,7 +104,7 @@ final class ClusterStartCommand implements Callable<Integer> {
   }
 
   private SavedSettings mergeSettings(Path settingsFile) throws IOException {
-    SavedSettings saved = new SavedSettings(DEFAULT_BASE_PORT, null, null, List.of());
+    SavedSettings saved = new SavedSettings(DEFAULT_BASE_PORT, null, null, false, List.of());
     if (Files.exists(settingsFile)) {
       try {
         saved = JsonMapper.shared().readValue(Files.readString(settingsFile), SavedSettings.class);
@@ -115,6 +122,7 @@ final class ClusterStartCommand implements Callable<Integer> {
         Objects.requireNonNullElse(basePort, saved.basePort()),
         cpus != null ? cpus : saved.cpus(),
         secretFile != null ? secretFile.toAbsolutePath().toString() : saved.secretFile(),
+        usesTls || Boolean.TRUE.equals(saved.usesTls()),
         serverArguments.isEmpty() ? saved.serverArguments() : serverArguments);
   }
 
@@ -125,6 +133,7 @@ final class ClusterStartCommand implements Callable<Integer> {
             .cpus(settings.cpus() == null ? null : CpuList.parse(settings.cpus()))
             .partitionCount(ClusterCommand.checkCount("--partitions", partitionCount))
             .replicaCount(ClusterCommand.checkCount("--replicas", replicaCount))
+            .tls(Boolean.TRUE.equals(settings.usesTls()))
             .keepRunningOnExit()
             .progressListener(console::printNotice);
     if (replicaCount != null && replicaCount > nodeCount) {

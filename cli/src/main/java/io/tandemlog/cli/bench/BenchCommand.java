@@ -1,5 +1,6 @@
 package io.tandemlog.cli.bench;
 
+import io.tandemlog.bench.cluster.ClientCredentials;
 import io.tandemlog.bench.cluster.CpuList;
 import io.tandemlog.bench.cluster.LocalClusterOptions;
 import io.tandemlog.bench.driver.TandemDriver;
@@ -17,8 +18,8 @@ import io.tandemlog.bench.workload.WorkloadParser;
 import io.tandemlog.cli.admin.ByteSizes;
 import io.tandemlog.cli.io.BadInputException;
 import io.tandemlog.cli.io.Console;
+import io.tandemlog.cli.io.CredentialOptions;
 import io.tandemlog.cli.io.DurationConverter;
-import io.tandemlog.cli.io.SecretOption;
 import io.tandemlog.client.TandemClient;
 import java.io.IOException;
 import java.io.InputStream;
@@ -111,6 +112,9 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--keep-files", description = "Keep the local cluster's data and logs.")
   private boolean keepsFiles;
 
+  @Option(names = "--tls", description = "Use TLS for every connection of the local cluster.")
+  private boolean usesTls;
+
   @Option(
       names = "--reread",
       paramLabel = "DURATION",
@@ -149,7 +153,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Mixin private final BasePortOption portOption = new BasePortOption();
 
-  @Mixin private final SecretOption secretOption = new SecretOption();
+  @Mixin private final CredentialOptions credentialOptions = new CredentialOptions();
 
   BenchCommand(Console console) {
     this.console = console;
@@ -217,7 +221,7 @@ public final class BenchCommand implements Callable<Integer> {
     return prepareBenchmark(workload)
         .runOnNewCluster(
             new DisposableCluster.Settings(
-                count, directory, nodeCpus, portOption.getBasePort(count), keepsFiles),
+                count, directory, nodeCpus, portOption.getBasePort(count), keepsFiles, usesTls),
             retentionBytes);
   }
 
@@ -227,7 +231,7 @@ public final class BenchCommand implements Callable<Integer> {
     if (addresses == null) {
       throw new BadInputException("missing option --nodes N or --servers HOST:PORT");
     }
-    BadInputException.checkInput(() -> TandemClient.builder().servers(addresses));
+    checkUsage(!usesTls, "--tls needs --nodes; with --servers, give --tls-ca");
     checkUsage(
         serverCpus == null && faultSeed == null && retentionBytes == 0 && !keepsFiles,
         "--server-cpus, --random-faults, --retention and --keep-files need --nodes");
@@ -246,9 +250,15 @@ public final class BenchCommand implements Callable<Integer> {
         runId != null ? runId : "bench-" + HexFormat.of().toHexDigits(new Random().nextInt());
     checkUsage(
         id.matches("[\\w.-]{1,100}"), "--run-id must be 1 to 100 letters, digits, '_', '.' or '-'");
+    ClientCredentials credentials = credentialOptions.readCredentials();
+    BadInputException.checkInput(
+        () ->
+            credentials
+                .configureBuilder(TandemClient.builder())
+                .servers(addresses)
+                .validateSettings());
     TandemDriver.Endpoints endpoints =
-        new TandemDriver.Endpoints(
-            List.of(addresses.split(",", -1)), secretOption.readSecret(), false);
+        new TandemDriver.Endpoints(List.of(addresses.split(",", -1)), credentials, false);
     return prepareBenchmark(workload).runOnServers(endpoints, shard, id + "/");
   }
 

@@ -25,7 +25,7 @@ public final class ClientOptions {
       description = "How long to retry a request, such as 5, 500ms or 2m. Default: 60 seconds.")
   private Duration timeout = Duration.ofSeconds(60);
 
-  @Mixin private final SecretOption secretOption = new SecretOption();
+  @Mixin private final CredentialOptions credentialOptions = new CredentialOptions();
 
   public Duration getTimeout() {
     return timeout;
@@ -34,12 +34,14 @@ public final class ClientOptions {
   public ClientBuilder createBuilder() {
     return BadInputException.checkInput(
         () ->
-            TandemClient.builder()
+            credentialOptions
+                .readCredentials()
+                .configureBuilder(TandemClient.builder())
                 .servers(servers)
-                .secret(secretOption.readSecret())
                 .connectTimeout(timeout.compareTo(CONNECT_TIMEOUT) < 0 ? timeout : CONNECT_TIMEOUT)
                 .commitTimeout(timeout)
-                .requestTimeout(timeout));
+                .requestTimeout(timeout)
+                .validateSettings());
   }
 
   /** Returns a client that is connected to an initialized cluster. */

@@ -2,6 +2,7 @@ package io.tandemlog.cli.io;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tandemlog.server.security.Tokens;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -24,24 +25,29 @@ public final class SecretOption {
     return secretFile == null || secretFile.isEmpty() ? null : Path.of(secretFile);
   }
 
-  /** Returns the secret, or an empty string if no file is named. */
-  public String readSecret() {
-    Path file = getFile();
-    return file == null ? "" : readSecretFile(file);
-  }
-
   /** Returns the content of {@code file} without surrounding whitespace. */
   public static String readSecretFile(Path file) {
+    return readCredentialFile("--secret-file", file);
+  }
+
+  static String readCredentialFile(String option, Path file) {
     try (InputStream input = Files.newInputStream(file)) {
       byte[] content = input.readNBytes(MAX_SECRET_BYTES + 1);
       String secret = new String(content, UTF_8).strip();
       if (secret.isEmpty() || content.length > MAX_SECRET_BYTES) {
         throw new BadInputException(
-            "--secret-file " + file + " must have 1 to " + MAX_SECRET_BYTES + " bytes");
+            option + " " + file + " must have 1 to " + MAX_SECRET_BYTES + " bytes");
       }
       return secret;
     } catch (IOException e) {
-      throw new BadInputException("cannot read --secret-file: " + Console.describeFailure(e));
+      throw new BadInputException("cannot read " + option + ": " + describeFailure(file, e));
     }
+  }
+
+  /** Hides a path that is a token, given in place of the file that holds it. */
+  private static String describeFailure(Path file, IOException failure) {
+    return file.toString().startsWith(Tokens.PREFIX)
+        ? "expected the name of a file, but got a token"
+        : Console.describeFailure(failure);
   }
 }

@@ -5,10 +5,11 @@ import io.tandemlog.cli.io.BadInputException;
 import io.tandemlog.cli.io.DurationConverter;
 import io.tandemlog.cli.io.SecretOption;
 import io.tandemlog.protocol.transport.netty.Addresses;
+import io.tandemlog.protocol.transport.netty.TlsFiles;
 import io.tandemlog.server.core.NodeLoop;
 import io.tandemlog.server.node.NodeSettings;
 import io.tandemlog.server.runtime.ServerSettings;
-import io.tandemlog.server.session.SharedSecret;
+import io.tandemlog.server.security.SharedSecret;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -58,12 +59,30 @@ final class ServerOptions {
   @Option(
       names = "--secret-file",
       paramLabel = "FILE",
-      description = "A file with the secret that clients and peers must present.")
+      description = "A file with the cluster's secret. Clients then need it, or a token.")
   @Nullable Path secretFile;
 
   @Option(
+      names = "--tls-ca",
+      paramLabel = "FILE",
+      description = "The cluster's CA certificates. Whoever has a certificate of theirs is a node.")
+  @Nullable Path caFile;
+
+  @Option(
+      names = "--tls-cert",
+      paramLabel = "FILE",
+      description = "This node's certificate. Every connection then needs TLS.")
+  @Nullable Path certificateFile;
+
+  @Option(
+      names = "--tls-key",
+      paramLabel = "FILE",
+      description = "The key of --tls-cert. The three files are reloaded when they change.")
+  @Nullable Path keyFile;
+
+  @Option(
       names = "--insecure",
-      description = "Allow an address other than loopback without --secret-file.")
+      description = "Allow an address other than loopback without --secret-file or without TLS.")
   boolean isInsecure;
 
   @Option(
@@ -102,6 +121,7 @@ final class ServerOptions {
       throw new BadInputException("--data-dir is required");
     }
     String advertised = Objects.requireNonNullElse(advertisedAddress, listenAddress);
+    TlsFiles tls = getTlsFiles();
     checkExposure();
     parseAddress("--advertise", advertised);
     List<String> joins = joinAddresses.stream().map(String::strip).toList();
@@ -109,9 +129,8 @@ final class ServerOptions {
     long heapBytes =
         Ranges.selectLong("--memory", memoryBytes, maxHeapBytes, 16 << 20, maxHeapBytes);
     SharedSecret secret =
-        secretFile == null
-            ? SharedSecret.NONE
-            : new SharedSecret(SecretOption.readSecretFile(secretFile));
+        new SharedSecret(
+            secretFile == null ? "" : SecretOption.readSecretFile(secretFile), tls != null);
     return new ServerSettings(
         dataDirectory,
         listenAddress,
@@ -127,7 +146,17 @@ final class ServerOptions {
             sessions.toSettings(heapBytes),
             data.toDataSettings(heapBytes),
             replication.toReplicationSettings(heapBytes),
-            replication.toControlSettings()));
+            replication.toControlSettings()),
+        tls);
+  }
+
+  private @Nullable TlsFiles getTlsFiles() {
+    if (caFile == null && certificateFile == null && keyFile == null) {
+      return null;
+    } else if (caFile == null || certificateFile == null || keyFile == null) {
+      throw new BadInputException("--tls-ca, --tls-cert and --tls-key must be given together");
+    }
+    return new TlsFiles(caFile, certificateFile, keyFile);
   }
 
   private void checkExposure() {
@@ -136,11 +165,13 @@ final class ServerOptions {
     if (resolved.isUnresolved()) {
       throw new BadInputException("--listen " + listenAddress + ": the host name does not resolve");
     }
-    if (!resolved.getAddress().isLoopbackAddress() && secretFile == null && !isInsecure) {
+    if (!resolved.getAddress().isLoopbackAddress()
+        && (secretFile == null || certificateFile == null)
+        && !isInsecure) {
       throw new BadInputException(
           "--listen "
               + listenAddress
-              + " is not a loopback address: give --secret-file, or --insecure to let anyone who can connect read and write");
+              + " is not a loopback address: give --secret-file and the --tls options (see \"tandem tls create\"), or --insecure to trust the network");
     }
     if (resolved.getAddress().isAnyLocalAddress() && advertisedAddress == null) {
       throw new BadInputException(

@@ -58,7 +58,7 @@ class ServerOptionsTest {
   }
 
   @Test
-  void addressOtherThanLoopbackNeedsASecretOrInsecure() throws IOException {
+  void addressOtherThanLoopbackNeedsASecretAndTlsOrInsecure() throws IOException {
     Map<String, String> environment =
         Map.of("TANDEM_DATA_DIR", "d", "TANDEM_LISTEN", "0.0.0.0:7400");
     assertRejected("not a loopback address", environment, "--advertise=node:7400");
@@ -68,9 +68,20 @@ class ServerOptionsTest {
     assertThat(parseSettings(environment, "--insecure", "--advertise=node:7400").listenAddress())
         .isEqualTo("0.0.0.0:7400");
 
-    ServerSettings settings =
-        parseSettings(
-            environment, "--advertise=node:7400", "--secret-file=" + writeFile("hunter2\n"));
+    String advertise = "--advertise=node:7400";
+    String secret = "--secret-file=" + writeFile("hunter2\n");
+    String tls = "--config=" + writeFile("tls-ca = a\ntls-cert = b\ntls-key = c");
+    assertRejected("not a loopback address", environment, advertise, secret);
+    assertRejected("not a loopback address", environment, advertise, tls);
+    assertRejected("must be given together", environment, advertise, secret, "--tls-ca=a");
+    assertThat(
+            parseSettings(environment, advertise, secret, tls)
+                .node()
+                .authenticator()
+                .getOwnCredential())
+        .isEmpty();
+
+    ServerSettings settings = parseSettings(environment, advertise, secret, "--insecure");
     assertThat(settings.node().authenticator().getOwnCredential()).isEqualTo("hunter2");
     assertThat(settings.toString()).doesNotContain("hunter2");
   }

@@ -36,4 +36,9 @@ public interface Connection {
   void close();
 
   String getRemoteAddress();
+
+  /** Returns whether the remote side proved, by TLS, a certificate of the cluster's CA. */
+  default boolean hasNodeCertificate() {
+    return false;
+  }
 }

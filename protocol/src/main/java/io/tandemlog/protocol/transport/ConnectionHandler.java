@@ -18,6 +18,9 @@ public interface ConnectionHandler {
    */
   void onMalformedFrame(String description);
 
+  /** Reports that TLS failed, as for an untrusted certificate. {@link #onClosed} follows. */
+  default void onTlsFailure(String description) {}
+
   void onWritable();
 
   /** The last event, delivered exactly once. */

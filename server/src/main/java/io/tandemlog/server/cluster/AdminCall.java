@@ -71,7 +71,7 @@ final class AdminCall implements ConnectionHandler {
     byte[] identity = new byte[16];
     loop.getRandom().nextBytes(identity);
     ByteBuf output = loop.getAllocator().buffer();
-    Hello.ofClient(0, services.credential(), identity).writeFrame(output);
+    Hello.ofClient(0, services.authenticator().getOwnCredential(), identity).writeFrame(output);
     int startIndex = Wire.beginFrame(output, FrameType.ADMIN);
     Wire.writeVarint(output, 1);
     Wire.writeString(output, command);

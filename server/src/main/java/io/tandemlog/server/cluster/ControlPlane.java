@@ -85,7 +85,12 @@ public final class ControlPlane {
             services.loops().stream()
                 .map(loop -> new LoopView(loop, nodeId, membership.metadata(), this::onMisrouted))
                 .toList());
-    metadata = new MetadataService(context, services.storage().getStore(), membership.metadata());
+    metadata =
+        new MetadataService(
+            context,
+            services.storage().getStore(),
+            services.authenticator(),
+            membership.metadata());
     witness = new DiskWitness(context, services.storage(), membership);
     routes =
         new RouteTable(
@@ -109,7 +114,9 @@ public final class ControlPlane {
     controller = new ControllerService(context, services, settings, metadata, routes, probes);
     replicas = new LocalReplicas(services, probes, this::updatePeers);
     collector = new StatusCollector(context, metadata, probes, this::collectReport);
-    commands = new MemberCommands(nodeId, services.self(), metadata, controller, collector);
+    TokenCommands tokens =
+        new TokenCommands(context, services.authenticator(), metadata, controller, collector);
+    commands = new MemberCommands(tokens, nodeId, services.self(), metadata, controller, collector);
   }
 
   /**

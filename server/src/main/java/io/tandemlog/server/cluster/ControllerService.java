@@ -9,6 +9,7 @@ import io.tandemlog.server.controller.NodeRecord;
 import io.tandemlog.server.controller.NodeState;
 import io.tandemlog.server.controller.Placement;
 import io.tandemlog.server.core.Targets;
+import io.tandemlog.server.security.TokenRecord;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +65,8 @@ final class ControllerService implements Controller.Environment {
             leader.setNodeState(
                 Wire.readVarintAsInt(body), Wire.readVarint(body), NodeState.read(body)));
     registerRequest(MessageTypes.MOVE_PROGRESS, this::onMoveProgress);
+    registerRequest(
+        MessageTypes.CHANGE_TOKEN, (leader, _, body) -> leader.changeToken(TokenRecord.read(body)));
     metadata.addListener(this::trackJoiningNodes);
     context.runPeriodically(INVITE_INTERVAL_NANOS, this::inviteOneAddress);
   }
@@ -80,6 +83,10 @@ final class ControllerService implements Controller.Environment {
           Wire.writeVarint(body, node.version());
           state.write(body);
         });
+  }
+
+  void requestTokenChange(TokenRecord change) {
+    sendRequest(MessageTypes.CHANGE_TOKEN, change::write);
   }
 
   void reportMove(Placement placement, boolean isFinished) {

@@ -3,6 +3,7 @@ package io.tandemlog.server.cluster;
 import static java.util.Objects.requireNonNull;
 
 import java.io.StringWriter;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,7 +27,7 @@ public final class JsonObject {
   private final Map<String, @Nullable Object> fields = new LinkedHashMap<>();
 
   /**
-   * Parses the scalar fields of an object. A blank text is an empty object.
+   * Parses the fields that are scalars or arrays of scalars. A blank text is an empty object.
    *
    * @throws CommandException if {@code json} is not an object
    */
@@ -77,6 +78,14 @@ public final class JsonObject {
     return getField(name, String.class, "a string");
   }
 
+  List<String> getStrings(String name) {
+    List<?> elements = getField(name, List.class, "an array of strings");
+    if (!elements.stream().allMatch(String.class::isInstance)) {
+      throw CommandException.ofInvalid("\"" + name + "\" has an element that is not a string");
+    }
+    return elements.stream().map(String.class::cast).toList();
+  }
+
   /** An absent field is false. */
   boolean getBoolean(String name) {
     return get(name) != null && getField(name, Boolean.class, "true or false");
@@ -101,7 +110,18 @@ public final class JsonObject {
   }
 
   private static @Nullable Object readValue(JsonParser parser) {
-    return switch (parser.nextToken()) {
+    if (parser.nextToken() != JsonToken.START_ARRAY) {
+      return readScalar(parser);
+    }
+    List<@Nullable Object> elements = new ArrayList<>();
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      elements.add(readScalar(parser));
+    }
+    return elements;
+  }
+
+  private static @Nullable Object readScalar(JsonParser parser) {
+    return switch (parser.currentToken()) {
       case VALUE_STRING -> parser.getString();
       case VALUE_NUMBER_INT -> parser.getLongValue();
       case VALUE_NUMBER_FLOAT -> parser.getDoubleValue();

@@ -15,6 +15,7 @@ import java.util.List;
 
 /** The administrative commands of a node that belongs to a cluster. */
 final class MemberCommands implements CommandHandler {
+  private final TokenCommands tokens;
   private final int localNodeId;
   private final NodeDescription self;
   private final MetadataService metadata;
@@ -22,11 +23,13 @@ final class MemberCommands implements CommandHandler {
   private final StatusCollector collector;
 
   MemberCommands(
+      TokenCommands tokens,
       int localNodeId,
       NodeDescription self,
       MetadataService metadata,
       ControllerService controller,
       StatusCollector collector) {
+    this.tokens = tokens;
     this.localNodeId = localNodeId;
     this.self = self;
     this.metadata = metadata;
@@ -59,6 +62,8 @@ final class MemberCommands implements CommandHandler {
             arguments.getBoolean("cancel") ? NodeState.ACTIVE : state,
             reply);
       }
+      case TokenCommands.CREATE, TokenCommands.REVOKE, TokenCommands.LIST ->
+          tokens.executeCommand(command, arguments, reply);
       case "remove" -> changeState(resolveNode(arguments), NodeState.REMOVING, reply);
       case "safe-to-stop" -> {
         int nodeId = resolveNode(arguments);
@@ -78,7 +83,7 @@ final class MemberCommands implements CommandHandler {
           throw CommandException.ofInvalid(
               "unknown command \""
                   + command
-                  + "\"; expected init, status, drain, remove, safe-to-stop or retention");
+                  + "\"; expected init, status, drain, remove, safe-to-stop, retention or token.*");
     }
   }
 

@@ -14,6 +14,7 @@ final class MessageTypes {
   static final int CONFIRM_NODE = 41;
   static final int SET_NODE_STATE = 42;
   static final int MOVE_PROGRESS = 43;
+  static final int CHANGE_TOKEN = 47;
 
   /** The controller's answer to {@link #MOVE_PROGRESS}. It goes to the group's loop. */
   static final int MOVE_PERMIT = 44;

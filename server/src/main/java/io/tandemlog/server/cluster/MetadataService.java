@@ -3,6 +3,7 @@ package io.tandemlog.server.cluster;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.controller.ClusterMetadata;
+import io.tandemlog.server.security.TokenAuthenticator;
 import io.tandemlog.storage.KeyValueStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,17 +23,24 @@ final class MetadataService {
 
   private final ControlContext context;
   private final KeyValueStore store;
+  private final TokenAuthenticator authenticator;
   private final List<Consumer<ClusterMetadata>> listeners = new ArrayList<>();
   private ClusterMetadata published;
   private ClusterMetadata latest;
   private boolean isSaving;
   private long nextPullNanos;
 
-  MetadataService(ControlContext context, KeyValueStore store, ClusterMetadata stored) {
+  MetadataService(
+      ControlContext context,
+      KeyValueStore store,
+      TokenAuthenticator authenticator,
+      ClusterMetadata stored) {
+    this.authenticator = authenticator;
     this.context = context;
     this.store = store;
     published = stored;
     latest = stored;
+    authenticator.updateTokens(stored.tokens());
     nextPullNanos = context.getNanos();
     context.messenger().register(MessageTypes.METADATA_REQUEST, this::onRequest);
     context.messenger().register(MessageTypes.METADATA_DELTA, this::onDelta);
@@ -66,6 +74,8 @@ final class MetadataService {
   void offerMetadata(ClusterMetadata metadata) {
     if (metadata.version() > latest.version()) {
       latest = metadata;
+      // A revocation must not wait for the disk, which may have stalled.
+      authenticator.updateTokens(metadata.tokens());
       saveLatest();
     }
   }

@@ -3,6 +3,7 @@ package io.tandemlog.server.cluster;
 import io.tandemlog.server.controller.NodeDescription;
 import io.tandemlog.server.core.Counters;
 import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.server.security.TokenAuthenticator;
 import io.tandemlog.storage.NodeStorage;
 import java.util.List;
 
@@ -10,14 +11,14 @@ import java.util.List;
  * What a node has before it belongs to a cluster.
  *
  * @param counters one element for each loop
- * @param credential what this node presents to other nodes
+ * @param authenticator knows the tokens, and what this node presents to other nodes
  */
 public record NodeServices(
     List<? extends NodeLoop> loops,
     List<Counters> counters,
     NodeStorage storage,
     NodeDescription self,
-    String credential) {
+    TokenAuthenticator authenticator) {
 
   NodeLoop getControlLoop() {
     return loops.getFirst();

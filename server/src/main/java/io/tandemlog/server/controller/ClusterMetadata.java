@@ -6,6 +6,7 @@ import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.core.Targets;
+import io.tandemlog.server.security.TokenTable;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -17,7 +18,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One immutable version of the cluster's membership and placement.
+ * One immutable version of the cluster's membership, placement and tokens.
  *
  * <p>Each record carries the version that last changed it, so any node can compute the delta from
  * any older version without keeping a history. The delta from version 0 is the whole metadata.
@@ -32,13 +33,14 @@ public record ClusterMetadata(
     int replicationFactor,
     int nextNodeId,
     SortedMap<Integer, NodeRecord> nodes,
-    List<Placement> placements) {
+    List<Placement> placements,
+    TokenTable tokens) {
 
   /** The state before version 1, to which a whole copy is applied as a delta. */
   public static final ClusterMetadata EMPTY =
-      new ClusterMetadata(0, 0, 0, 1, Collections.emptySortedMap(), List.of());
+      new ClusterMetadata(0, 0, 0, 1, Collections.emptySortedMap(), List.of(), TokenTable.EMPTY);
 
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   public int getPartitionCount() {
     return placements.size() - 1;
@@ -106,6 +108,7 @@ public record ClusterMetadata(
         placements.stream().filter(placement -> placement.version() > baseVersion).toList();
     Wire.writeVarint(output, changedPlacements.size());
     changedPlacements.forEach(placement -> placement.write(output));
+    tokens.writeDelta(output, baseVersion);
     return ByteBufUtil.getBytes(output);
   }
 
@@ -151,7 +154,13 @@ public record ClusterMetadata(
       }
     }
     return new ClusterMetadata(
-        newClusterId, newVersion, newReplicationFactor, newNextNodeId, newNodes, newPlacements);
+        newClusterId,
+        newVersion,
+        newReplicationFactor,
+        newNextNodeId,
+        newNodes,
+        newPlacements,
+        tokens.applyDelta(input));
   }
 
   /** Decodes the result of {@code encodeDelta(0)}. */

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.server.replication.Replica;
 import io.tandemlog.server.replication.StateMachine;
+import io.tandemlog.server.security.TokenRecord;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -75,6 +76,11 @@ public final class Controller implements StateMachine {
             editor.setNodeState(nodeId, state);
           }
         });
+  }
+
+  /** Creates or revokes a token, unless the change conflicts with the table. */
+  public void changeToken(TokenRecord change) {
+    addEdit("token " + change.hash(), editor -> editor.changeToken(change));
   }
 
   public void finishMove(int groupId, long placementVersion) {

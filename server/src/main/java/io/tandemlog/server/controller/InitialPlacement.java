@@ -2,6 +2,7 @@ package io.tandemlog.server.controller;
 
 import io.tandemlog.server.core.ClusterView;
 import io.tandemlog.server.core.Targets;
+import io.tandemlog.server.security.TokenTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntImmutableList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -71,7 +72,13 @@ public final class InitialPlacement {
             Targets.CONTROLLER_GROUP,
             chooseCopyset(ring, 0, controllerSize, new ZoneRule(nodes, controllerSize)));
     return new ClusterMetadata(
-        clusterId, 1, replicationFactor, ring.length + 1, nodes, List.of(placements));
+        clusterId,
+        1,
+        replicationFactor,
+        ring.length + 1,
+        nodes,
+        List.of(placements),
+        TokenTable.EMPTY);
   }
 
   /** Orders the nodes so that each zone's members are evenly spaced. */

@@ -1,5 +1,7 @@
 package io.tandemlog.server.controller;
 
+import io.tandemlog.server.security.TokenRecord;
+import io.tandemlog.server.security.TokenTable;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -12,6 +14,7 @@ final class MetadataEditor {
   private final long version;
   private final TreeMap<Integer, NodeRecord> nodes;
   private final List<Placement> placements;
+  private TokenTable tokens;
   private int nextNodeId;
   private boolean isChanged;
 
@@ -21,13 +24,20 @@ final class MetadataEditor {
     nodes = new TreeMap<>(base.nodes());
     placements = new ArrayList<>(base.placements());
     nextNodeId = base.nextNodeId();
+    tokens = base.tokens();
   }
 
   /** Returns the edited metadata, which is valid until the next edit, or the unchanged base. */
   ClusterMetadata getResult() {
     return isChanged
         ? new ClusterMetadata(
-            base.clusterId(), version, base.replicationFactor(), nextNodeId, nodes, placements)
+            base.clusterId(),
+            version,
+            base.replicationFactor(),
+            nextNodeId,
+            nodes,
+            placements,
+            tokens)
         : base;
   }
 
@@ -57,6 +67,12 @@ final class MetadataEditor {
     if (node != null && node.state() != NodeState.REPLACED) {
       putNode(nodeId, state, node.description());
     }
+  }
+
+  void changeToken(TokenRecord change) {
+    TokenTable changed = tokens.applyChange(change, version);
+    isChanged |= !changed.equals(tokens);
+    tokens = changed;
   }
 
   void setTarget(int groupId, IntList target) {

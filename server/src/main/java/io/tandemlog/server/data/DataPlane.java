@@ -16,6 +16,7 @@ import io.tandemlog.server.partition.StateCodec;
 import io.tandemlog.server.partition.Transaction;
 import io.tandemlog.server.relay.UpstreamRequests;
 import io.tandemlog.server.replication.StateMachine;
+import io.tandemlog.server.security.Access;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -56,8 +57,8 @@ public final class DataPlane {
   }
 
   /** Takes over a client's connection after its HELLO was validated, and sends WELCOME. */
-  public void acceptClient(Connection connection, byte[] identity) {
-    gateway.acceptClient(connection, identity);
+  public void acceptClient(Connection connection, byte[] identity, Access access) {
+    gateway.acceptClient(connection, identity, access);
   }
 
   /** Sends GOAWAY to every client. */

@@ -7,7 +7,6 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.FrameType;
-import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.Names;
 import io.tandemlog.protocol.StartKind;
@@ -16,6 +15,8 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.core.DataMessages;
 import io.tandemlog.server.relay.ClientOutput;
 import io.tandemlog.server.relay.UpstreamRequest;
+import io.tandemlog.server.security.Access;
+import io.tandemlog.server.security.Right;
 import io.tandemlog.server.stream.StoredRecord;
 import io.tandemlog.server.stream.StreamName;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -28,6 +29,7 @@ public final class ConnectionFollows {
 
   private final FollowService service;
   private final ClientOutput output;
+  private final Access access;
   private final Int2ObjectOpenHashMap<Follow> follows = new Int2ObjectOpenHashMap<>(2);
 
   /** The request that resolves a follow's start, or fetches for it. */
@@ -36,7 +38,8 @@ public final class ConnectionFollows {
   final CatchUpScheduler.Queue catchUpQueue = new CatchUpScheduler.Queue(this);
   private int deliveryCredit;
 
-  ConnectionFollows(FollowService service, ClientOutput output) {
+  ConnectionFollows(FollowService service, ClientOutput output, Access access) {
+    this.access = access;
     this.service = service;
     this.output = output;
     output.setRoomListener(() -> service.catchUp.activate(catchUpQueue));
@@ -174,8 +177,8 @@ public final class ConnectionFollows {
 
   private @Nullable ErrorDetail checkOpen(
       StreamName name, int startKind, long startValue, byte[] cursorName) {
-    if (follows.size() >= Limits.MAX_FOLLOWS_PER_CONNECTION) {
-      int limit = Limits.MAX_FOLLOWS_PER_CONNECTION;
+    int limit = access.getMaxFollowCount();
+    if (follows.size() >= limit) {
       return ErrorDetail.ofLimit("the connection's follow count", follows.size() + 1L, limit);
     }
     if (startKind > StartKind.CURSOR || startValue < 0) {
@@ -183,6 +186,7 @@ public final class ConnectionFollows {
       return ErrorDetail.of(ErrorCode.INVALID_REQUEST, message);
     }
     ErrorDetail error = Names.checkStreamName(name.getBytes());
+    error = error == null ? access.checkStream(Right.READ, name.getBytes()) : error;
     return error == null && startKind == StartKind.CURSOR
         ? Names.checkName("cursor name", cursorName)
         : error;

@@ -13,6 +13,7 @@ import io.tandemlog.server.core.Targets;
 import io.tandemlog.server.relay.ClientOutput;
 import io.tandemlog.server.relay.UpstreamRequest;
 import io.tandemlog.server.relay.UpstreamRequests;
+import io.tandemlog.server.security.Access;
 import io.tandemlog.server.stream.StreamName;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
@@ -41,8 +42,8 @@ public final class FollowService {
         DataMessages.FOLLOW_LAG_QUERY, (source, _, body) -> onLagQuery(source, body));
   }
 
-  public ConnectionFollows createConnectionFollows(ClientOutput output) {
-    return new ConnectionFollows(this, output);
+  public ConnectionFollows createConnectionFollows(ClientOutput output, Access access) {
+    return new ConnectionFollows(this, output, access);
   }
 
   /** Subscribes again to all streams of a partition whose leader may have forgotten them. */

@@ -11,6 +11,7 @@ import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.server.follow.ConnectionFollows;
 import io.tandemlog.server.relay.ClientOutput;
+import io.tandemlog.server.security.Access;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ final class ClientConnection implements ConnectionHandler {
   final long clientId;
   final ClientOutput output;
   private final Gateway gateway;
+  private final Access access;
   private final Connection connection;
   private final ConnectionRequests requests;
 
@@ -37,18 +39,19 @@ final class ClientConnection implements ConnectionHandler {
   private boolean usesStreams;
   private boolean isClosed;
 
-  ClientConnection(Gateway gateway, Connection connection, long clientId) {
+  ClientConnection(Gateway gateway, Connection connection, long clientId, Access access) {
+    this.access = access;
     this.gateway = gateway;
     this.connection = connection;
     this.clientId = clientId;
     GatewayServices services = gateway.services;
     output = new ClientOutput(gateway.loop, connection);
-    requests = new ConnectionRequests(gateway.loop, output, gateway.admin, services);
+    requests = new ConnectionRequests(gateway.loop, output, gateway.admin, services, access);
     commits =
         services == null
             ? null
-            : new ConnectionCommits(services.context(), output, gateway.budget, clientId);
-    follows = services == null ? null : services.follows().createConnectionFollows(output);
+            : new ConnectionCommits(services.context(), output, gateway.budget, clientId, access);
+    follows = services == null ? null : services.follows().createConnectionFollows(output, access);
     lastHeardNanos = gateway.loop.getNanos();
     moveNanos = lastHeardNanos + MOVE_DELAY_NANOS;
   }
@@ -60,7 +63,9 @@ final class ClientConnection implements ConnectionHandler {
   public void onFrame(int frameType, ByteBuf body) {
     lastHeardNanos = gateway.loop.getNanos();
     usesStreams |= frameType == FrameType.FOLLOW_OPEN || frameType == FrameType.STAT;
-    if (frameType == FrameType.PING) {
+    if (access.isRevoked()) {
+      closeWithError(Access.REVOKED);
+    } else if (frameType == FrameType.PING) {
       output.beginFrame(FrameType.PONG).writeLong(gateway.getClusterMicros());
       output.endFrame();
     } else if (frameType >= FrameType.STAT) {
@@ -96,6 +101,10 @@ final class ClientConnection implements ConnectionHandler {
   }
 
   void onTick(long nowNanos) {
+    if (access.isRevoked()) {
+      closeWithError(Access.REVOKED);
+      return;
+    }
     if (nowNanos - lastHeardNanos > IDLE_TIMEOUT_NANOS) {
       close();
       return;

@@ -14,6 +14,8 @@ import io.tandemlog.server.operation.IdempotencyKey;
 import io.tandemlog.server.operation.Prepare;
 import io.tandemlog.server.operation.StreamWrite;
 import io.tandemlog.server.operation.TransactionId;
+import io.tandemlog.server.security.Access;
+import io.tandemlog.server.security.Right;
 import io.tandemlog.server.stream.StoredRecord;
 import io.tandemlog.server.stream.StreamName;
 import java.nio.ByteBuffer;
@@ -52,7 +54,8 @@ final class CommitFrame {
   private record Part(int partitionId, StreamWrite write, int recordsIndex) {}
 
   /** Parses {@code body} from the field after the sequence. */
-  CommitFrame(TransactionId id, ByteBuf body, int partitionCount) throws InvalidRequestException {
+  CommitFrame(TransactionId id, ByteBuf body, int partitionCount, Access access)
+      throws InvalidRequestException {
     this.body = body;
     this.id = id;
     previousDistance = readDistance("previous_distance");
@@ -61,7 +64,7 @@ final class CommitFrame {
     seenTimestamp = body.readLong();
     byte[] keyName = Wire.readBytes(body);
     int contentIndex = body.readerIndex();
-    sender = readStreamName(body);
+    sender = readStreamName(body, access, Right.SENDER);
     coordinator = sender.getPartition(partitionCount);
     recordPrefixLength = StoredRecord.getPrefixLength(id.getSequence(), sender);
     int streamCount = Wire.readLength(body);
@@ -71,7 +74,7 @@ final class CommitFrame {
     }
     parts = new Part[streamCount];
     for (int i = 0; i < streamCount; i++) {
-      parts[i] = readPart(i, partitionCount);
+      parts[i] = readPart(i, partitionCount, access);
     }
     checkDistinctStreams();
     Arrays.sort(parts, Comparator.comparingInt(Part::partitionId));
@@ -153,7 +156,8 @@ final class CommitFrame {
     return distance;
   }
 
-  private Part readPart(int streamIndex, int partitionCount) throws InvalidRequestException {
+  private Part readPart(int streamIndex, int partitionCount, Access access)
+      throws InvalidRequestException {
     StreamName name = readStreamName(body);
     long expectedOffset = Wire.readVarint(body) - 1;
     List<CursorChange> cursors = readCursors();
@@ -166,6 +170,12 @@ final class CommitFrame {
     }
     if (count == 0 && (cursors.isEmpty() || expectedOffset != StreamWrite.ANY_OFFSET)) {
       throw new InvalidRequestException("stream \"" + name + "\" needs a record");
+    }
+    if (count > 0) {
+      throwIfPresent(access.checkStream(Right.APPEND, name.getBytes()));
+    }
+    if (!cursors.isEmpty()) {
+      throwIfPresent(access.checkStream(Right.SENDER, name.getBytes()));
     }
     int recordsIndex = body.readerIndex();
     int[] recordLengths = new int[count];

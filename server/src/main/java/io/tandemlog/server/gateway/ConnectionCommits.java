@@ -18,6 +18,7 @@ import io.tandemlog.server.core.Messenger;
 import io.tandemlog.server.operation.Operation;
 import io.tandemlog.server.operation.TransactionId;
 import io.tandemlog.server.relay.ClientOutput;
+import io.tandemlog.server.security.Access;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -44,6 +45,7 @@ final class ConnectionCommits {
   private final ClientOutput output;
   private final CommitBudget budget;
   private final long clientId;
+  private final Access access;
   private final Long2ObjectLinkedOpenHashMap<InFlight> inFlight =
       new Long2ObjectLinkedOpenHashMap<>(2);
   private final BitSet touchedPartitions = new BitSet();
@@ -57,7 +59,9 @@ final class ConnectionCommits {
   @SuppressWarnings("ArrayRecordComponent")
   private record InFlight(long sequence, int chargedBytes, int[] partitions, long startNanos) {}
 
-  ConnectionCommits(LoopContext context, ClientOutput output, CommitBudget budget, long clientId) {
+  ConnectionCommits(
+      LoopContext context, ClientOutput output, CommitBudget budget, long clientId, Access access) {
+    this.access = access;
     this.context = context;
     this.output = output;
     this.budget = budget;
@@ -77,7 +81,7 @@ final class ConnectionCommits {
     activeUntilNanos = nowNanos + ACTIVE_NANOS;
     try {
       TransactionId id = new TransactionId(clientId, sequence);
-      CommitFrame frame = new CommitFrame(id, body, context.cluster().getPartitionCount());
+      CommitFrame frame = new CommitFrame(id, body, context.cluster().getPartitionCount(), access);
       int[] partitions = frame.listPartitions();
       InvalidRequestException.throwIfPresent(findRefusal(partitions));
       inFlight.put(sequence, new InFlight(sequence, chargedBytes, partitions, nowNanos));

@@ -9,14 +9,18 @@ import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.MalformedFrameException;
+import io.tandemlog.protocol.StreamState;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.core.AdminService;
 import io.tandemlog.server.core.DataMessages;
 import io.tandemlog.server.core.NodeLoop;
 import io.tandemlog.server.relay.ClientOutput;
+import io.tandemlog.server.security.Access;
+import io.tandemlog.server.security.Right;
 import io.tandemlog.server.stream.StreamName;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,13 +35,19 @@ final class ConnectionRequests {
   private final NodeLoop loop;
   private final ClientOutput output;
   private final AdminService admin;
+  private final Access access;
   private final @Nullable GatewayServices services;
   private final ObjectLinkedOpenHashSet<ClientRequest> requests = new ObjectLinkedOpenHashSet<>(2);
   private int streamCount;
 
   /** {@code services} is null on a node that belongs to no cluster, which serves only ADMIN. */
   ConnectionRequests(
-      NodeLoop loop, ClientOutput output, AdminService admin, @Nullable GatewayServices services) {
+      NodeLoop loop,
+      ClientOutput output,
+      AdminService admin,
+      @Nullable GatewayServices services,
+      Access access) {
+    this.access = access;
     this.loop = loop;
     this.output = output;
     this.admin = admin;
@@ -104,20 +114,24 @@ final class ConnectionRequests {
     return services;
   }
 
-  private static void execute(
-      ClientRequest request, int frameType, ByteBuf body, GatewayServices services)
+  private void execute(ClientRequest request, int frameType, ByteBuf body, GatewayServices services)
       throws InvalidRequestException {
-    Consumer<ByteBuf> relayResult = result -> request.succeed(frame -> frame.writeBytes(result));
+
     switch (frameType) {
-      case FrameType.STAT -> new StatRequest(request, services, body).start();
-      case FrameType.LIST_STREAMS -> new ListRequest(request, services, body).start();
-      case FrameType.EXPLAIN -> services.explains().explain(request, readStreamName(body));
+      case FrameType.STAT -> new StatRequest(request, services, body, access).start();
+      case FrameType.LIST_STREAMS -> new ListRequest(request, services, body, access).start();
+      case FrameType.EXPLAIN ->
+          services.explains().explain(request, readStreamName(body, access, Right.READ));
       case FrameType.DELETE -> {
-        StreamName name = readStreamName(body);
-        request.ask(services.getPartition(name), DataMessages.DELETE, name::writeName, relayResult);
+        StreamName name = readStreamName(body, access, Right.MANAGE);
+        request.ask(
+            services.getPartition(name),
+            DataMessages.DELETE,
+            name::writeName,
+            result -> relayState(request, name, result));
       }
       case FrameType.TRIM -> {
-        StreamName name = readStreamName(body);
+        StreamName name = readStreamName(body, access, Right.MANAGE);
         long offset = Wire.readVarint(body);
         if (offset < 0) {
           throw new InvalidRequestException("the offset to trim to is negative: " + offset);
@@ -127,14 +141,29 @@ final class ConnectionRequests {
               name.writeName(message);
               Wire.writeVarint(message, offset);
             };
-        request.ask(services.getPartition(name), DataMessages.TRIM, bodyWriter, relayResult);
+        request.ask(
+            services.getPartition(name),
+            DataMessages.TRIM,
+            bodyWriter,
+            result -> relayState(request, name, result));
       }
       default -> throw new MalformedFrameException("unknown frame type " + frameType);
     }
   }
 
+  /** The right to trim or delete does not include reading the stream's cursors. */
+  private void relayState(ClientRequest request, StreamName name, ByteBuf result) {
+    StreamState state = StreamState.read(result);
+    Map<String, Long> cursors =
+        access.permits(Right.READ, name.getBytes()) ? state.cursors() : Map.of();
+    request.succeed(
+        new StreamState(state.firstOffset(), state.nextOffset(), state.isDeleted(), cursors)
+            ::write);
+  }
+
   private void executeAdmin(ClientRequest request, String command, String argumentsJson)
       throws InvalidRequestException {
+    InvalidRequestException.throwIfPresent(access.checkCommand(command));
     if (command.equals("retention")) {
       RetentionCommand.execute(request, argumentsJson, requireServices());
       return;

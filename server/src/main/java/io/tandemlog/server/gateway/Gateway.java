@@ -15,6 +15,7 @@ import io.tandemlog.server.core.LoopContext;
 import io.tandemlog.server.core.NodeLoop;
 import io.tandemlog.server.follow.FollowService;
 import io.tandemlog.server.relay.UpstreamRequests;
+import io.tandemlog.server.security.Access;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -72,9 +73,9 @@ public final class Gateway {
     dismissClients("the node has joined its cluster");
   }
 
-  public void acceptClient(Connection connection, byte[] identity) {
+  public void acceptClient(Connection connection, byte[] identity, Access access) {
     ClientConnection client =
-        new ClientConnection(this, connection, ClientIds.deriveClientId(identity));
+        new ClientConnection(this, connection, ClientIds.deriveClientId(identity), access);
     ClientConnection replaced = clients.get(client.clientId);
     if (replaced != null) {
       replaced.closeWithError(

@@ -4,10 +4,15 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Names;
+import io.tandemlog.server.security.Access;
+import io.tandemlog.server.security.Right;
 import io.tandemlog.server.stream.StreamName;
 import org.jspecify.annotations.Nullable;
 
-/** A well-formed request that is invalid or past a limit. It fails that request alone. */
+/**
+ * A well-formed request that is invalid, not permitted or past a limit. It fails that request
+ * alone.
+ */
 final class InvalidRequestException extends Exception {
   private static final long serialVersionUID = 1;
 
@@ -38,6 +43,14 @@ final class InvalidRequestException extends Exception {
   static StreamName readStreamName(ByteBuf body) throws InvalidRequestException {
     StreamName name = StreamName.read(body);
     throwIfPresent(Names.checkStreamName(name.getBytes()));
+    return name;
+  }
+
+  /** Reads the name of a stream on which {@code access} must have {@code right}. */
+  static StreamName readStreamName(ByteBuf body, Access access, Right right)
+      throws InvalidRequestException {
+    StreamName name = readStreamName(body);
+    throwIfPresent(access.checkStream(right, name.getBytes()));
     return name;
   }
 

@@ -4,7 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.core.DataMessages;
+import io.tandemlog.server.security.Access;
+import io.tandemlog.server.security.Right;
 import io.tandemlog.server.stream.PartitionKeys;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -15,8 +18,11 @@ final class ListRequest {
 
   private final ClientRequest request;
   private final int partitionCount;
-  private final byte[] startName;
-  private final byte[] endName;
+  private final byte[] after;
+
+  /** The prefixes that remain to be listed, ascending. The first is in progress. */
+  private final ArrayDeque<byte[]> prefixes;
+
   private final int limit;
   private final NavigableMap<byte[], Offsets> page = new TreeMap<>(Arrays::compareUnsigned);
   private int nextPartition;
@@ -24,12 +30,12 @@ final class ListRequest {
 
   private record Offsets(long firstOffset, long nextOffset) {}
 
-  ListRequest(ClientRequest request, GatewayServices services, ByteBuf body)
+  ListRequest(ClientRequest request, GatewayServices services, ByteBuf body, Access access)
       throws InvalidRequestException {
     this.request = request;
     partitionCount = services.context().cluster().getPartitionCount();
     byte[] prefix = Wire.readBytes(body);
-    byte[] after = Wire.readBytes(body);
+    after = Wire.readBytes(body);
     limit = Wire.readVarintAsInt(body);
     InvalidRequestException.checkLimit("the page size", limit, Limits.MAX_LIST_PAGE_STREAMS);
     int nameBytes = Math.max(prefix.length, after.length);
@@ -38,11 +44,14 @@ final class ListRequest {
     if (limit == 0) {
       throw new InvalidRequestException("the page size is 0");
     }
-    startName =
-        Arrays.compareUnsigned(after, prefix) < 0 ? prefix : PartitionKeys.getSuccessor(after);
-    // UTF-8 has no byte 0xFF, so this is above every name with the prefix.
-    endName = Arrays.copyOf(prefix, prefix.length + 1);
-    endName[prefix.length] = (byte) 0xFF;
+    prefixes = new ArrayDeque<>(access.listReadablePrefixes(prefix));
+    if (prefixes.isEmpty()) {
+      InvalidRequestException.throwIfPresent(access.checkStream(Right.READ, prefix));
+    }
+    while (prefixes.size() > 1
+        && Arrays.compareUnsigned(after, getEndName(prefixes.element())) > 0) {
+      prefixes.remove();
+    }
     request.setWeight(limit);
   }
 
@@ -53,8 +62,11 @@ final class ListRequest {
   }
 
   private void writeRange(ByteBuf output) {
-    Wire.writeBytes(output, startName);
-    Wire.writeBytes(output, page.size() < limit ? endName : page.lastKey());
+    byte[] prefix = prefixes.element();
+    Wire.writeBytes(
+        output,
+        Arrays.compareUnsigned(after, prefix) < 0 ? prefix : PartitionKeys.getSuccessor(after));
+    Wire.writeBytes(output, page.size() < limit ? getEndName(prefix) : page.lastKey());
     Wire.writeVarint(output, limit);
   }
 
@@ -66,11 +78,23 @@ final class ListRequest {
         page.pollLastEntry();
       }
     }
-    if (++answerCount == partitionCount) {
+    if (++answerCount < partitionCount) {
+      start();
+    } else if (page.size() == limit || prefixes.size() == 1) {
       request.succeed(this::writePage);
     } else {
+      prefixes.remove();
+      nextPartition = 0;
+      answerCount = 0;
       start();
     }
+  }
+
+  /** UTF-8 has no byte 0xFF, so the result is above every name with the prefix. */
+  private static byte[] getEndName(byte[] prefix) {
+    byte[] endName = Arrays.copyOf(prefix, prefix.length + 1);
+    endName[prefix.length] = (byte) 0xFF;
+    return endName;
   }
 
   private void writePage(ByteBuf output) {

@@ -8,6 +8,8 @@ import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.core.DataMessages;
+import io.tandemlog.server.security.Access;
+import io.tandemlog.server.security.Right;
 import io.tandemlog.server.stream.StreamName;
 import java.util.Arrays;
 
@@ -30,7 +32,7 @@ final class StatRequest {
   private long resultBytes;
   private int remainingCount;
 
-  StatRequest(ClientRequest request, GatewayServices services, ByteBuf body)
+  StatRequest(ClientRequest request, GatewayServices services, ByteBuf body, Access access)
       throws InvalidRequestException {
     this.request = request;
     this.services = services;
@@ -40,7 +42,7 @@ final class StatRequest {
         "the request's stream count", count, Limits.MAX_STAT_STREAMS);
     names = new StreamName[count];
     for (int i = 0; i < count; i++) {
-      names[i] = InvalidRequestException.readStreamName(body);
+      names[i] = InvalidRequestException.readStreamName(body, access, Right.READ);
     }
     encodedStates = new byte[count][];
     request.setWeight(count);

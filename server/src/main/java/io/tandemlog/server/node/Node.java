@@ -21,6 +21,8 @@ import io.tandemlog.server.data.DataPlane;
 import io.tandemlog.server.replication.ReplicaStatus;
 import io.tandemlog.server.replication.ReplicationHost;
 import io.tandemlog.server.replication.ReplicationNode;
+import io.tandemlog.server.security.Authenticator;
+import io.tandemlog.server.security.TokenAuthenticator;
 import io.tandemlog.server.session.ConnectionAcceptor;
 import io.tandemlog.server.session.NodeIdentity;
 import io.tandemlog.server.session.SessionLayer;
@@ -59,6 +61,7 @@ public final class Node {
   private final NodeSettings settings;
   private final List<Counters> counters;
   private final List<DataPlane> dataPlanes;
+  private final TokenAuthenticator authenticator;
   private final ConnectionAcceptor acceptor;
 
   /** Each element is read and written only on its own loop. */
@@ -82,14 +85,15 @@ public final class Node {
             .map(loop -> new DataPlane(loop, loops.size(), getAdminService(), settings.data()))
             .toList();
     hosts = new ReplicationHost[loops.size()];
+    authenticator = new TokenAuthenticator(settings.authenticator());
     acceptor =
         new ConnectionAcceptor(
             loops,
             counters,
             settings.sessions(),
-            settings.authenticator(),
-            (loopIndex, connection, identity) ->
-                dataPlanes.get(loopIndex).acceptClient(connection, identity));
+            authenticator,
+            (loopIndex, connection, identity, access) ->
+                dataPlanes.get(loopIndex).acceptClient(connection, identity, access));
   }
 
   /**
@@ -162,6 +166,12 @@ public final class Node {
     return openLoopCount == loops.size();
   }
 
+  /** Returns what checks the secret and the tokens. May be used on any thread. */
+  public Authenticator getAuthenticator() {
+    return authenticator;
+  }
+
+  /** The caller checks rights; see {@code Access.checkCommand}. */
   public AdminService getAdminService() {
     return (command, argumentsJson, reply) ->
         controlLoop.execute(
@@ -206,7 +216,7 @@ public final class Node {
             storage,
             new NodeDescription(
                 disk.identity().diskId(), settings.advertisedAddress(), settings.zone()),
-            settings.authenticator().getOwnCredential());
+            authenticator);
     ClusterMetadata storedMetadata = disk.metadata();
     if (storedMetadata != null) {
       long recoveredPosition = storage.getLog().getSyncedPosition();

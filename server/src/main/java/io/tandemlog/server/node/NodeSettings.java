@@ -3,9 +3,9 @@ package io.tandemlog.server.node;
 import io.tandemlog.server.cluster.ControlSettings;
 import io.tandemlog.server.data.DataSettings;
 import io.tandemlog.server.replication.ReplicationSettings;
-import io.tandemlog.server.session.Authenticator;
+import io.tandemlog.server.security.Authenticator;
+import io.tandemlog.server.security.SharedSecret;
 import io.tandemlog.server.session.SessionSettings;
-import io.tandemlog.server.session.SharedSecret;
 import java.util.List;
 
 /**

@@ -3,6 +3,7 @@ package io.tandemlog.server.runtime;
 import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.protocol.transport.netty.Addresses;
 import io.tandemlog.protocol.transport.netty.NettyListener;
+import io.tandemlog.protocol.transport.netty.TlsContexts;
 import io.tandemlog.server.core.NodeLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The threads and the listening socket of a node. The first failure stops all of them. */
 public final class LoopGroup implements AutoCloseable {
@@ -20,14 +22,20 @@ public final class LoopGroup implements AutoCloseable {
   private final Consumer<Throwable> failureHandler;
   private final AtomicBoolean isAborted = new AtomicBoolean();
   private final NettyListener listener;
+  private final @Nullable TlsContexts tls;
 
   /**
    * Starts the loops, and binds {@code listenAddress} without accepting yet.
    *
+   * @param tls secures every accepted and dialed connection, unless it is null
    * @param failureHandler gets the first exception that escapes a loop or a worker, on that thread
    */
   public LoopGroup(
-      String listenAddress, int loopCount, Duration cadence, Consumer<Throwable> failureHandler)
+      String listenAddress,
+      int loopCount,
+      Duration cadence,
+      @Nullable TlsContexts tls,
+      Consumer<Throwable> failureHandler)
       throws IOException {
     InetSocketAddress parsed = Addresses.parse(listenAddress);
     InetSocketAddress resolved = new InetSocketAddress(parsed.getHostString(), parsed.getPort());
@@ -35,10 +43,11 @@ public final class LoopGroup implements AutoCloseable {
       throw new IOException(
           "cannot listen on " + listenAddress + ": the host name does not resolve");
     }
+    this.tls = tls;
     this.failureHandler = failureHandler;
     this.workers = new Workers(loopCount, this::fail);
     for (int index = 0; index < loopCount; index++) {
-      loops.add(new ThreadedLoop(index, cadence, workers, this::fail));
+      loops.add(new ThreadedLoop(index, cadence, tls, workers, this::fail));
     }
     loops.forEach(ThreadedLoop::startThread);
     try {
@@ -59,7 +68,7 @@ public final class LoopGroup implements AutoCloseable {
 
   /** {@code handlerFactory} gets a loop's index, and is called on that loop for each connection. */
   public void startAccepting(IntFunction<ConnectionHandler> handlerFactory) {
-    listener.startAccepting(handlerFactory);
+    listener.startAccepting(tls, handlerFactory);
   }
 
   /** Stops every thread after its running task, and returns whether this is the first such call. */

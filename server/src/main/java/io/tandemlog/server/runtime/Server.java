@@ -2,6 +2,7 @@ package io.tandemlog.server.runtime;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tandemlog.protocol.transport.netty.TlsContexts;
 import io.tandemlog.server.core.NodeLoop;
 import io.tandemlog.server.node.Node;
 import io.tandemlog.storage.disk.DataDirectory;
@@ -9,6 +10,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,9 +25,15 @@ public final class Server implements AutoCloseable {
   /** A quarantine replaces the previous one, so a node must not repeat them in a tight loop. */
   private static final Duration MIN_QUARANTINE_INTERVAL = Duration.ofSeconds(5);
 
+  private static final long TLS_RELOAD_SECONDS = 1;
+
   private final ServerSettings settings;
   private final Consumer<Throwable> failureHandler;
   private final DataDirectory directory;
+  private final @Nullable TlsContexts tls;
+  private final ScheduledExecutorService tlsReloader =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("tandem-tls-reload").daemon().factory());
   private volatile @Nullable Instance instance;
   private long nextQuarantineNanos = System.nanoTime();
   private boolean isClosed;
@@ -32,6 +41,7 @@ public final class Server implements AutoCloseable {
   private Server(ServerSettings settings, Consumer<Throwable> failureHandler) throws IOException {
     this.settings = settings;
     this.failureHandler = failureHandler;
+    this.tls = settings.tls() == null ? null : new TlsContexts(settings.tls());
     this.directory =
         DataDirectory.open(settings.dataDirectory(), settings.storage(), this::failPermanently);
   }
@@ -47,6 +57,7 @@ public final class Server implements AutoCloseable {
     Server server = new Server(settings, failureHandler);
     try {
       server.startInstance();
+      server.startTlsReloads();
     } catch (IOException | RuntimeException e) {
       server.kill();
       throw e;
@@ -57,6 +68,11 @@ public final class Server implements AutoCloseable {
   /** Returns the node, which is replaced by a new one if its data is quarantined. */
   public Node getNode() {
     return requireNonNull(instance).node;
+  }
+
+  /** Returns the contexts, which follow changes of their files, or null without TLS. */
+  public @Nullable TlsContexts getTls() {
+    return tls;
   }
 
   public List<NodeLoop> getLoops() {
@@ -91,7 +107,17 @@ public final class Server implements AutoCloseable {
         current.loops.abort();
         current.loops.close();
       }
+      tlsReloader.shutdown();
       directory.close();
+    }
+  }
+
+  /** Polls, because file events miss a replaced symbolic link and a network file system. */
+  private void startTlsReloads() {
+    if (tls != null) {
+      var _ =
+          tlsReloader.scheduleWithFixedDelay(
+              tls::reloadFiles, TLS_RELOAD_SECONDS, TLS_RELOAD_SECONDS, TimeUnit.SECONDS);
     }
   }
 
@@ -102,6 +128,7 @@ public final class Server implements AutoCloseable {
             settings.listenAddress(),
             settings.loopCount(),
             settings.loopCadence(),
+            tls,
             failure -> {
               handleFailure(failure);
               stopped.countDown();

@@ -1,11 +1,13 @@
 package io.tandemlog.server.runtime;
 
+import io.tandemlog.protocol.transport.netty.TlsFiles;
 import io.tandemlog.server.core.NodeLoop;
 import io.tandemlog.server.node.NodeSettings;
 import io.tandemlog.storage.StorageSettings;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of a node's process.
@@ -13,6 +15,7 @@ import java.util.List;
  * @param listenAddress the HOST:PORT for clients and peers
  * @param loopCadence the interval between the iterations of a busy loop; 0 reacts to every event
  * @param stopTimeout how long a graceful stop may take to hand over leadership
+ * @param tls the files that secure every connection, or null for no TLS
  */
 public record ServerSettings(
     Path dataDirectory,
@@ -21,7 +24,8 @@ public record ServerSettings(
     Duration loopCadence,
     Duration stopTimeout,
     StorageSettings storage,
-    NodeSettings node) {
+    NodeSettings node,
+    @Nullable TlsFiles tls) {
 
   public static final Duration DEFAULT_LOOP_CADENCE = Duration.ofNanos(500_000);
   public static final Duration DEFAULT_STOP_TIMEOUT = Duration.ofSeconds(20);
@@ -46,7 +50,8 @@ public record ServerSettings(
         DEFAULT_LOOP_CADENCE,
         DEFAULT_STOP_TIMEOUT,
         StorageSettings.forMemory(memoryBytes),
-        NodeSettings.createDefault(address, joinAddresses, "", memoryBytes));
+        NodeSettings.createDefault(address, joinAddresses, "", memoryBytes),
+        null);
   }
 
   /** Leaves half of the processors to the log writer, the workers and the garbage collector. */

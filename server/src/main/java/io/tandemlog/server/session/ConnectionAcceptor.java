@@ -14,6 +14,8 @@ import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.server.core.Counters;
 import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.server.security.Access;
+import io.tandemlog.server.security.Authenticator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -61,7 +63,7 @@ public final class ConnectionAcceptor {
 
   /** Takes over a client's connection, on the loop that owns it. */
   public interface ClientHandler {
-    void acceptClient(int loopIndex, Connection connection, byte[] identity);
+    void acceptClient(int loopIndex, Connection connection, byte[] identity, Access access);
   }
 
   /** One loop's share of the connection limit. */
@@ -112,6 +114,11 @@ public final class ConnectionAcceptor {
       }
       Hello hello = Hello.read(body);
       SessionLayer layer = sessions;
+      // Asked first, because the tokens may arrive between the two calls.
+      boolean isAwaitingTokens = authenticator.isAwaitingTokens(hello.credential());
+      Access access =
+          authenticator.authenticate(
+              hello.credential(), requireNonNull(connection).hasNodeCertificate());
       if (hello.minVersion() > Hello.VERSION || hello.maxVersion() < Hello.VERSION) {
         refuse(
             ErrorCode.UNSUPPORTED_VERSION,
@@ -121,8 +128,16 @@ public final class ConnectionAcceptor {
                 + hello.maxVersion()
                 + " do not include version "
                 + Hello.VERSION);
-      } else if (!authenticator.isAuthorized(hello)) {
+      } else if (access == null && isAwaitingTokens) {
+        refuse(
+            ErrorCode.NOT_INITIALIZED,
+            "the node is starting or belongs to no cluster, so it knows no token yet");
+      } else if (access == null) {
         refuse(ErrorCode.UNAUTHENTICATED, "the credential is missing or wrong");
+      } else if (access.isRevoked()) {
+        refuse(Access.REVOKED);
+      } else if (hello.role() == Hello.ROLE_PEER && !access.isNode()) {
+        refuse(ErrorCode.UNAUTHENTICATED, "a peer needs a node's credential, not a client's");
       } else if (layer != null && isForeignCluster(hello, layer.identity.clusterId())) {
         refuse(
             ErrorCode.WRONG_CLUSTER,
@@ -130,7 +145,7 @@ public final class ConnectionAcceptor {
                 "this node belongs to cluster %016x, not to %016x",
                 layer.identity.clusterId(), hello.clusterId()));
       } else if (hello.role() == Hello.ROLE_CLIENT) {
-        admitClient(hello.identity());
+        admitClient(hello.identity(), access);
       } else if (hello.role() == Hello.ROLE_PEER) {
         admitPeer(layer, PeerHandshake.readFrom(hello));
       } else {
@@ -141,6 +156,11 @@ public final class ConnectionAcceptor {
     @Override
     public void onMalformedFrame(String description) {
       refuse(ErrorCode.MALFORMED_FRAME, description);
+    }
+
+    @Override
+    public void onTlsFailure(String description) {
+      counters.get(loop.getIndex()).increment("security.tls_failed");
     }
 
     @Override
@@ -157,7 +177,7 @@ public final class ConnectionAcceptor {
           && (hello.clusterId() != 0 || hello.role() == Hello.ROLE_PEER);
     }
 
-    private void admitClient(byte[] identity) {
+    private void admitClient(byte[] identity, Access access) {
       if (identity.length != ClientIds.IDENTITY_BYTES) {
         throw new MalformedFrameException(
             "client identity has "
@@ -171,10 +191,21 @@ public final class ConnectionAcceptor {
             "the node is at its limit of " + settings.maxConnectionCount() + " client connections");
         return;
       }
+      ErrorDetail limitError = access.acquireConnection();
+      if (limitError != null) {
+        refuse(limitError);
+        return;
+      }
       count.clientCount++;
-      Connection client = new ObservedConnection(takeConnection(), () -> count.clientCount--);
+      Connection client =
+          new ObservedConnection(
+              takeConnection(),
+              () -> {
+                count.clientCount--;
+                access.releaseConnection();
+              });
       client.setMaxFrameBytes(Limits.MAX_FRAME_BYTES);
-      clientHandler.acceptClient(loop.getIndex(), client, identity);
+      clientHandler.acceptClient(loop.getIndex(), client, identity, access);
     }
 
     private void admitPeer(@Nullable SessionLayer layer, PeerHandshake handshake) {
@@ -194,8 +225,15 @@ public final class ConnectionAcceptor {
     }
 
     private void refuse(ErrorCode code, String message) {
+      refuse(ErrorDetail.of(code, message));
+    }
+
+    private void refuse(ErrorDetail error) {
       counters.get(loop.getIndex()).increment("connection.refused");
-      PeerFrames.refuse(takeConnection(), loop.getAllocator(), ErrorDetail.of(code, message));
+      if (error.code() == ErrorCode.UNAUTHENTICATED) {
+        counters.get(loop.getIndex()).increment("security.credential_refused");
+      }
+      PeerFrames.refuse(takeConnection(), loop.getAllocator(), error);
     }
 
     /** Ends the handshake. The timeout keeps this handler alive, so it drops the connection. */

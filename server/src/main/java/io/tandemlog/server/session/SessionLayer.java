@@ -4,6 +4,7 @@ import io.tandemlog.server.core.Counters;
 import io.tandemlog.server.core.Messenger;
 import io.tandemlog.server.core.NodeLoop;
 import io.tandemlog.server.core.Targets;
+import io.tandemlog.server.security.Authenticator;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -20,6 +20,7 @@ import io.tandemlog.server.core.NodeLoop;
 import io.tandemlog.server.core.Targets;
 import io.tandemlog.server.runtime.LoopGroup;
 import io.tandemlog.server.runtime.ServerSettings;
+import io.tandemlog.server.security.SharedSecret;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -195,7 +196,8 @@ class SocketSessionTest {
 
   @Test
   void addressInUseIsReported() {
-    assertThatThrownBy(() -> new LoopGroup(first.address, 1, Duration.ZERO, failures::add).close())
+    assertThatThrownBy(
+            () -> new LoopGroup(first.address, 1, Duration.ZERO, null, failures::add).close())
         .isInstanceOf(IOException.class)
         .hasMessageContaining("cannot listen on " + first.address);
   }
@@ -245,7 +247,7 @@ class SocketSessionTest {
   private final class TestNode {
     final LoopGroup group =
         new LoopGroup(
-            "127.0.0.1:0", LOOP_COUNT, ServerSettings.DEFAULT_LOOP_CADENCE, failures::add);
+            "127.0.0.1:0", LOOP_COUNT, ServerSettings.DEFAULT_LOOP_CADENCE, null, failures::add);
     final String address = "127.0.0.1:" + group.getPort();
     final BlockingQueue<byte[]> messages = new LinkedBlockingQueue<>();
     final BlockingQueue<Integer> resetNodeIds = new LinkedBlockingQueue<>();
@@ -267,7 +269,7 @@ class SocketSessionTest {
               true);
       List<NodeLoop> loops = group.getLoops();
       List<Counters> counters = loops.stream().map(_ -> new Counters()).toList();
-      SharedSecret secret = new SharedSecret(SECRET);
+      SharedSecret secret = new SharedSecret(SECRET, false);
       sessions =
           new SessionLayer(
               loops, counters, new NodeIdentity(CLUSTER_ID, nodeId, address), settings, secret);
@@ -289,7 +291,7 @@ class SocketSessionTest {
               counters,
               settings,
               secret,
-              (loopIndex, connection, _) ->
+              (loopIndex, connection, _, _) ->
                   PeerFrames.send(
                       connection, loops.get(loopIndex).getAllocator(), FrameType.WELCOME, _ -> {}));
       acceptor.attachSessions(sessions);

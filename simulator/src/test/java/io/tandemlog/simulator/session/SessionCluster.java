@@ -10,12 +10,12 @@ import io.tandemlog.server.core.Lane;
 import io.tandemlog.server.core.Messenger;
 import io.tandemlog.server.core.NodeLoop;
 import io.tandemlog.server.core.Targets;
+import io.tandemlog.server.security.SharedSecret;
 import io.tandemlog.server.session.ConnectionAcceptor;
 import io.tandemlog.server.session.LinkListener;
 import io.tandemlog.server.session.NodeIdentity;
 import io.tandemlog.server.session.SessionLayer;
 import io.tandemlog.server.session.SessionSettings;
-import io.tandemlog.server.session.SharedSecret;
 import io.tandemlog.simulator.runtime.NetworkSettings;
 import io.tandemlog.simulator.runtime.Scheduler;
 import io.tandemlog.simulator.runtime.SimulatedHost;
@@ -151,7 +151,7 @@ final class SessionCluster {
               counters,
               settings,
               SharedSecret.NONE,
-              (_, connection, _) -> connection.close());
+              (_, connection, _, _) -> connection.close());
       acceptor.attachSessions(sessions);
       process.listen(7400, loop -> acceptor.createHandler(loop.getIndex()));
     }

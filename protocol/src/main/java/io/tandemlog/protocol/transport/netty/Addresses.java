@@ -1,5 +1,7 @@
 package io.tandemlog.protocol.transport.netty;
 
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 
 /** Parses and formats HOST:PORT addresses. An IPv6 host is written in brackets. */
@@ -29,6 +31,13 @@ public final class Addresses {
           "address \"" + address + "\" is not HOST:PORT with a port from 0 to " + MAX_PORT);
     }
     return InetSocketAddress.createUnresolved(host, Integer.parseInt(port));
+  }
+
+  /** Returns whether the host of {@code address} is localhost or a loopback literal. */
+  public static boolean isLoopback(String address) {
+    String host = parse(address).getHostString();
+    InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
+    return literal == null ? host.equalsIgnoreCase("localhost") : literal.isLoopbackAddress();
   }
 
   public static String format(String host, int port) {

@@ -9,6 +9,7 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Opens outgoing connections. */
 @SuppressWarnings("FutureReturnValueIgnored") // Outcomes are handled by listeners.
@@ -19,7 +20,8 @@ final class Connector {
 
   private Connector() {}
 
-  static void connect(NettyEventLoop loop, String address, ConnectionHandler handler) {
+  static void connect(
+      NettyEventLoop loop, String address, @Nullable TlsContexts tls, ConnectionHandler handler) {
     Consumer<String> reportFailure =
         reason ->
             loop.execute(() -> handler.onClosed("cannot connect to " + address + ": " + reason));
@@ -37,7 +39,7 @@ final class Connector {
           if (resolved.isUnresolved()) {
             reportFailure.accept("host name does not resolve");
           } else {
-            loop.execute(() -> connectResolved(loop, resolved, handler, reportFailure));
+            loop.execute(() -> connectResolved(loop, resolved, tls, handler, reportFailure));
           }
         };
     if (NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host)) {
@@ -50,6 +52,7 @@ final class Connector {
   private static void connectResolved(
       NettyEventLoop loop,
       InetSocketAddress address,
+      @Nullable TlsContexts tls,
       ConnectionHandler handler,
       Consumer<String> reportFailure) {
     Channel channel;
@@ -82,10 +85,21 @@ final class Connector {
                           channel.close();
                           reportFailure.accept("connection refused");
                         } else {
-                          loop.execute(
-                              () -> new NettyConnection(loop, channel, handler, false).open());
+                          loop.execute(() -> openConnection(loop, channel, address, tls, handler));
                         }
                       });
             });
+  }
+
+  private static void openConnection(
+      NettyEventLoop loop,
+      Channel channel,
+      InetSocketAddress address,
+      @Nullable TlsContexts tls,
+      ConnectionHandler handler) {
+    if (tls != null && channel.isActive()) {
+      TlsPipeline.addDialingHandlers(channel, tls, address);
+    }
+    new NettyConnection(loop, channel, handler, false).open();
   }
 }

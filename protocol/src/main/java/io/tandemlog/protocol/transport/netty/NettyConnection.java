@@ -5,12 +5,15 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.protocol.transport.EventLoop;
 import io.tandemlog.protocol.transport.FrameSplitter;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import javax.net.ssl.SSLException;
 
 /** A TCP connection. Writes are gathered, and flushed once at the end of the loop's iteration. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed operation closes the channel.
@@ -138,6 +141,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   @Override
+  public boolean hasNodeCertificate() {
+    return TlsPipeline.hasVerifiedCertificate(channel);
+  }
+
+  @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf input = (ByteBuf) message;
     if (!loop.beginCallback()) {
@@ -169,13 +177,28 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    // A handshake that fails while writing is reported only by this event.
+    if (event instanceof SslHandshakeCompletionEvent completion
+        && completion.cause() instanceof SSLException cause) {
+      exceptionCaught(context, cause);
+    }
+  }
+
+  @Override
   public void channelInactive(ChannelHandlerContext context) {
     closeWithReason("closed by the remote side");
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (cause instanceof IOException) {
+    String tlsFailure = TlsPipeline.describeTlsFailure(cause);
+    if (tlsFailure != null) {
+      if (!isClosed) {
+        loop.execute(() -> splitter.getHandler().onTlsFailure(tlsFailure));
+      }
+      closeWithReason(tlsFailure);
+    } else if (cause instanceof IOException || cause instanceof DecoderException) {
       closeWithReason(describe(cause));
     } else {
       loop.fail(cause);

@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An {@link EventLoop} on a daemon thread of its own. The first exception that escapes a task or a
@@ -128,8 +129,13 @@ public class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   @Override
-  public final void connect(String address, ConnectionHandler handler) {
-    Connector.connect(this, address, handler);
+  public void connect(String address, ConnectionHandler handler) {
+    connect(address, null, handler);
+  }
+
+  /** Opens a connection with TLS, unless {@code tls} is null. */
+  public final void connect(String address, @Nullable TlsContexts tls, ConnectionHandler handler) {
+    Connector.connect(this, address, tls, handler);
   }
 
   /**

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,12 +54,13 @@ public final class NettyListener {
   }
 
   /** Starts to accept. {@code handlerFactory} gets a loop's index, and is called on that loop. */
-  public void startAccepting(IntFunction<ConnectionHandler> handlerFactory) {
+  public void startAccepting(
+      @Nullable TlsContexts tls, IntFunction<ConnectionHandler> handlerFactory) {
     loops
         .get(0)
         .execute(
             () -> {
-              serverChannel.pipeline().addLast(new AcceptHandler(handlerFactory));
+              serverChannel.pipeline().addLast(new AcceptHandler(tls, handlerFactory));
               serverChannel.config().setAutoRead(true);
             });
   }
@@ -76,9 +78,11 @@ public final class NettyListener {
   }
 
   private final class AcceptHandler extends ChannelInboundHandlerAdapter {
+    private final @Nullable TlsContexts tls;
     private final IntFunction<ConnectionHandler> handlerFactory;
 
-    AcceptHandler(IntFunction<ConnectionHandler> handlerFactory) {
+    AcceptHandler(@Nullable TlsContexts tls, IntFunction<ConnectionHandler> handlerFactory) {
+      this.tls = tls;
       this.handlerFactory = handlerFactory;
     }
 
@@ -93,6 +97,9 @@ public final class NettyListener {
         return;
       }
       channel.config().setAutoRead(false);
+      if (tls != null) {
+        TlsPipeline.addAcceptingHandlers(channel, tls);
+      }
       int loopIndex = selectLoopIndex();
       NettyEventLoop loop = loops.get(loopIndex);
       loop.acceptedConnectionCount.incrementAndGet();

@@ -46,7 +46,7 @@ final class Sockets {
     return channel;
   }
 
-  /** Sets the options of a connection. A TLS handler would be added to its pipeline here. */
+  /** Sets the options of a connection. */
   static void configure(Channel channel) {
     channel
         .config()
