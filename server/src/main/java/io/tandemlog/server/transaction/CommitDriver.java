@@ -152,6 +152,9 @@ public final class CommitDriver {
       }
       return;
     }
+    if (!attempt.isCoordinator) {
+      return; // A client has sent one id with different senders. The peer asks again later.
+    }
     long[] offsets = attempt.collectOffsets(attempt.transaction);
     for (int remaining = Wire.readLength(body); remaining > 0; remaining--) {
       int streamIndex = Wire.readVarintAsInt(body);
