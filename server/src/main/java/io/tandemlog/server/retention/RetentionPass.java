@@ -29,14 +29,21 @@ final class RetentionPass {
 
   private final long nowMicros;
   private final List<RuleState> rules = new ArrayList<>();
-  private final Map<StreamName, Long> excessBytesByStream = new HashMap<>();
+  private final Map<StreamName, Excess> excessByStream = new HashMap<>();
   private final Map<StreamName, Long> trims = new LinkedHashMap<>();
 
   // The stream that the walk is in.
   private @Nullable StreamName stream;
   private @Nullable RuleState streamRule;
   private long streamBytes;
+  private long streamFirstOffset;
   private long chunkCount;
+
+  /**
+   * The bytes to trim, counted from {@code offset}. A checkpoint can store a trim between the two
+   * walks; counted from the new first offset, the same bytes would cut into the retained records.
+   */
+  private record Excess(long offset, long bytes) {}
 
   private static final class RuleState {
     final RetentionRule rule;
@@ -72,6 +79,7 @@ final class RetentionPass {
     if (state == null) {
       return true;
     }
+    streamFirstOffset = streamBytes == 0 ? liveOffset : streamFirstOffset;
     for (long offset = liveOffset; offset < chunk.getEndOffset(); offset++) {
       streamBytes += chunk.getLength(offset);
       if (state.bytesByAge.length > 0) {
@@ -83,9 +91,8 @@ final class RetentionPass {
     long limit = state.rule.maxStreamBytes();
     if (limit > 0
         && streamBytes > limit
-        && (excessBytesByStream.size() < MAX_OVERSIZED_STREAMS
-            || excessBytesByStream.containsKey(name))) {
-      excessBytesByStream.put(name, streamBytes - limit);
+        && (excessByStream.size() < MAX_OVERSIZED_STREAMS || excessByStream.containsKey(name))) {
+      excessByStream.put(name, new Excess(streamFirstOffset, streamBytes - limit));
     }
     return true;
   }
@@ -111,14 +118,16 @@ final class RetentionPass {
     if (state == null) {
       return true;
     }
-    long excessBytes = excessBytesByStream.getOrDefault(name, 0L);
+    Excess excess = excessByStream.get(name);
+    long excessBytes = excess != null && excess.offset == liveOffset ? excess.bytes : 0;
     long offset = liveOffset;
     while (offset < chunk.getEndOffset()
-        && (streamBytes < excessBytes || chunk.getTimestamp(offset) < state.cutoffTimestamp)) {
-      streamBytes += chunk.getLength(offset++);
+        && (excessBytes > 0 || chunk.getTimestamp(offset) < state.cutoffTimestamp)) {
+      excessBytes -= chunk.getLength(offset++);
     }
     if (offset > liveOffset) {
       trims.put(name, offset);
+      excessByStream.replace(name, new Excess(offset, excessBytes));
     }
     return true;
   }
