@@ -1,0 +1,185 @@
+package io.tandemlog.simulator.scenarios;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.ClientIds;
+import io.tandemlog.protocol.CommitStatus;
+import io.tandemlog.protocol.FrameType;
+import io.tandemlog.protocol.Hello;
+import io.tandemlog.protocol.Limits;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.protocol.transport.Connection;
+import io.tandemlog.protocol.transport.ConnectionHandler;
+import io.tandemlog.simulator.cluster.SimulatedNode;
+import io.tandemlog.simulator.runtime.SimulatedProcess;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** A client that sends exactly the frames that a test gives it, and never retries. */
+final class RawClient {
+  private final Scenario scenario;
+  private final SimulatedProcess process;
+  private final byte[] identity;
+  private final long submitMicros;
+  private final Map<Long, Result> results = new HashMap<>();
+  private Connection connection;
+
+  /** A COMMIT_RESULT. Only the statuses that have offsets have any here. */
+  record Result(int status, List<Long> offsets) {
+    static final Result ABORTED = new Result(CommitStatus.ABORTED, List.of());
+
+    static Result ofCommitted(Long... offsets) {
+      return new Result(CommitStatus.COMMITTED, List.of(offsets));
+    }
+  }
+
+  /** The fields of a COMMIT that appends {@code text} to each stream. The first is the sender. */
+  record Commit(
+      long sequence,
+      long previousDistance,
+      long watermarkDistance,
+      String key,
+      String text,
+      List<String> streams) {
+    static Commit of(long sequence, String text, String... streams) {
+      return new Commit(sequence, 0, sequence - 1, "", text, List.of(streams));
+    }
+
+    Commit withPredecessor() {
+      return new Commit(sequence, 1, watermarkDistance, key, text, streams);
+    }
+
+    Commit withEarlierSequencesFinished() {
+      return new Commit(sequence, previousDistance, 0, key, text, streams);
+    }
+
+    Commit withKey(String newKey) {
+      return new Commit(sequence, previousDistance, watermarkDistance, newKey, text, streams);
+    }
+
+    void writeBody(ByteBuf output, long submitMicros) {
+      Wire.writeVarint(output, sequence);
+      Wire.writeVarint(output, previousDistance);
+      Wire.writeVarint(output, watermarkDistance);
+      Wire.writeString(output.writeLong(submitMicros).writeLong(0), key);
+      Wire.writeString(output, streams.getFirst());
+      Wire.writeVarint(output, streams.size());
+      for (String stream : streams) {
+        Wire.writeString(output, stream);
+        // No expected offset, no cursor, one record, no header.
+        Wire.writeString(output.writeBytes(new byte[] {0, 0, 1, 0}), text);
+      }
+    }
+  }
+
+  RawClient(Scenario scenario, SimulatedNode gateway) {
+    this.scenario = scenario;
+    identity = new byte[ClientIds.IDENTITY_BYTES];
+    scenario.cluster.getScheduler().getRandom().nextBytes(identity);
+    process = scenario.network.addHost("raw-" + ClientIds.deriveClientId(identity)).startProcess(1);
+    submitMicros = process.getHost().getWallMicros();
+    connectTo(gateway);
+  }
+
+  /** Opens another connection with the same identity, and ignores the former one from now on. */
+  void connectTo(SimulatedNode gateway) {
+    connection = null;
+    process
+        .getLoop(0)
+        .execute(() -> process.getLoop(0).connect(gateway.getAddress(), new Handler()));
+    scenario.cluster.waitUntil("a WELCOME", () -> connection != null);
+  }
+
+  void sendCommit(Commit commit) {
+    results.remove(commit.sequence);
+    sendFrame(FrameType.COMMIT, output -> commit.writeBody(output, submitMicros));
+  }
+
+  /** Promises that no sequence below {@code bound} is sent again. */
+  void sendFinished(long bound) {
+    sendFrame(
+        FrameType.FINISHED,
+        output -> {
+          Wire.writeVarint(output, bound);
+          output.writeLong(submitMicros).writeByte(0);
+        });
+  }
+
+  void sendFrame(int frameType, Consumer<ByteBuf> bodyWriter) {
+    ByteBuf output = Unpooled.buffer();
+    int startIndex = Wire.beginFrame(output, frameType);
+    bodyWriter.accept(output);
+    Wire.endFrame(output, startIndex);
+    Connection current = connection;
+    process.getLoop(0).execute(() -> current.write(output));
+  }
+
+  /** Returns the result of a commit that was sent, and sends it again while the outcome is open. */
+  Result awaitOutcome(Commit commit) {
+    for (int attempt = 0; attempt < 500; attempt++) {
+      scenario.cluster.waitUntil("a result for " + commit, () -> hasResult(commit));
+      Result result = results.get(commit.sequence);
+      if (result.status != CommitStatus.RESEND && result.status != CommitStatus.REFUSED) {
+        return result;
+      }
+      scenario.runFor(Scenario.STEP_NANOS);
+      sendCommit(commit);
+    }
+    throw new AssertionError("no outcome for " + commit);
+  }
+
+  Result commit(Commit commit) {
+    sendCommit(commit);
+    return awaitOutcome(commit);
+  }
+
+  boolean hasResult(Commit commit) {
+    return results.containsKey(commit.sequence);
+  }
+
+  void crash() {
+    process.crash();
+  }
+
+  private final class Handler implements ConnectionHandler {
+    private Connection opened;
+
+    @Override
+    public void onOpen(Connection newConnection) {
+      opened = newConnection;
+      opened.setMaxFrameBytes(Limits.MAX_FRAME_BYTES);
+      ByteBuf hello = Unpooled.buffer();
+      Hello.ofClient(0, "", identity).writeFrame(hello);
+      opened.write(hello);
+    }
+
+    @Override
+    public void onFrame(int frameType, ByteBuf body) {
+      if (frameType == FrameType.WELCOME) {
+        connection = opened;
+      } else if (frameType == FrameType.COMMIT_RESULT && opened.equals(connection)) {
+        long sequence = Wire.readVarint(body);
+        int status = body.readByte();
+        long[] offsets =
+            status < CommitStatus.ABORTED
+                ? Wire.readVarints(body.skipBytes(Long.BYTES))
+                : new long[0];
+        results.put(sequence, new Result(status, Arrays.stream(offsets).boxed().toList()));
+      }
+    }
+
+    @Override
+    public void onMalformedFrame(String description) {
+      throw new AssertionError("the gateway sent a malformed frame: " + description);
+    }
+
+    @Override
+    public void onWritable() {}
+
+    @Override
+    public void onClosed(String reason) {}
+  }
+}

@@ -1,0 +1,158 @@
+package io.tandemlog.simulator.scenarios;
+
+import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tandemlog.client.CommitResult;
+import io.tandemlog.client.Position;
+import io.tandemlog.client.StreamRecord;
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.TandemException;
+import io.tandemlog.client.Transaction;
+import io.tandemlog.protocol.Names;
+import io.tandemlog.simulator.cluster.ClusterSettings;
+import io.tandemlog.simulator.cluster.SimulatedCluster;
+import io.tandemlog.simulator.cluster.SimulatedNode;
+import io.tandemlog.simulator.runtime.SimulatedNetwork;
+import io.tandemlog.storage.StorageSettings;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** A simulated cluster, with the steps that scenarios are written in. */
+final class Scenario {
+  /** Long enough for every step of a commit, and shorter than any timeout. */
+  static final long STEP_NANOS = 100 * MILLISECOND;
+
+  final SimulatedCluster cluster;
+  final SimulatedNetwork network;
+
+  Scenario(long seed, ClusterSettings settings) {
+    cluster = SimulatedCluster.start(seed, settings);
+    network = cluster.getNetwork();
+  }
+
+  static Scenario startCluster(int nodeCount, int partitionCount) {
+    return new Scenario(1, ClusterSettings.createDefault(nodeCount, partitionCount));
+  }
+
+  /** With one replica per partition, a fault on a node holds up exactly that node's partitions. */
+  static Scenario startUnreplicated(int nodeCount, int partitionCount) {
+    ClusterSettings defaults = ClusterSettings.createDefault(nodeCount, partitionCount);
+    return new Scenario(1, changeSettings(defaults, 1, defaults.storage()));
+  }
+
+  static ClusterSettings changeSettings(
+      ClusterSettings base, int replicaCount, StorageSettings storage) {
+    return new ClusterSettings(
+        base.nodeCount(),
+        replicaCount,
+        base.partitionCount(),
+        base.loopCount(),
+        base.zoneCount(),
+        base.syncDelayNanos(),
+        base.wakeDelayNanos(),
+        base.network(),
+        storage,
+        base.sessions(),
+        base.replication(),
+        base.data(),
+        base.control());
+  }
+
+  /** Returns a transaction that appends {@code text} to each stream. The first is its sender. */
+  static Transaction.Builder appendToAll(String text, String... streams) {
+    Transaction.Builder builder = Transaction.builder();
+    Arrays.stream(streams).forEach(stream -> builder.append(stream, text));
+    return builder;
+  }
+
+  TandemClient connectClient() {
+    return awaitConnection(cluster.addClient().client());
+  }
+
+  /** Returns a client that stays on {@code gateway}. */
+  TandemClient connectClient(SimulatedNode gateway) {
+    return awaitConnection(
+        cluster
+            .addClient(builder -> builder.servers(gateway.getAddress()).pinGateway(true))
+            .client());
+  }
+
+  /**
+   * Returns a stream, whose name starts with {@code prefix}, of a partition that the node leads.
+   */
+  String findStream(SimulatedNode leader, String prefix) {
+    return IntStream.range(0, 1000)
+        .mapToObj(index -> prefix + "-" + index)
+        .filter(stream -> leader.equals(findLeader(stream)))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  SimulatedNode findLeader(String stream) {
+    return cluster.findLeader(
+        Names.getPartition(stream.getBytes(UTF_8), cluster.getSettings().partitionCount()));
+  }
+
+  SimulatedNode findGateway(TandemClient client) {
+    return cluster.getNodes().stream()
+        .filter(node -> node.getAddress().equals(client.getGatewayAddress()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  List<SimulatedNode> listOtherNodes(SimulatedNode excluded) {
+    return cluster.getNodes().stream().filter(node -> !node.equals(excluded)).toList();
+  }
+
+  /** Delays everything from {@code source} to {@code destination} until the network heals. */
+  void holdMessages(SimulatedNode source, SimulatedNode destination) {
+    network.cutOneWay(source.getHost(), destination.getHost());
+  }
+
+  void restartNode(SimulatedNode node) {
+    node.kill();
+    node.start();
+  }
+
+  CommitResult commit(TandemClient client, Transaction.Builder builder) {
+    return cluster.waitFor(client.commit(builder.build()));
+  }
+
+  TandemException awaitError(CompletableFuture<?> future) {
+    Throwable error = cluster.waitFor(future.handle((_, failure) -> failure));
+    assertThat(error).as("the error of %s", future).isNotNull();
+    return TandemException.unwrap(error);
+  }
+
+  /** Returns the texts in one snapshot of {@code streams}, read by a new client. */
+  List<String> readTexts(String... streams) {
+    try (TandemClient client = connectClient()) {
+      return getTexts(cluster.waitFor(client.readAll(List.of(streams), Position.earliest())));
+    }
+  }
+
+  static List<String> getTexts(List<StreamRecord> records) {
+    return records.stream().map(StreamRecord::getText).toList();
+  }
+
+  void runFor(long durationNanos) {
+    cluster.getScheduler().runFor(durationNanos);
+  }
+
+  long getNanos() {
+    return cluster.getScheduler().getNanos();
+  }
+
+  long getCount(String counter) {
+    return cluster.getCounts().getOrDefault(counter, 0L);
+  }
+
+  private TandemClient awaitConnection(TandemClient client) {
+    cluster.waitFor(client.whenConnected());
+    return client;
+  }
+}
