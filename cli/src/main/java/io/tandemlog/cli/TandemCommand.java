@@ -100,6 +100,7 @@ public final class TandemCommand {
     selectSubcommands(arguments).forEach(commandLine::addSubcommand);
     return commandLine
         .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
         .setOut(new PrintWriter(console.output(), true, UTF_8))
         .setErr(console.error())
         .setParameterExceptionHandler((exception, _) -> reportUsageError(exception))

@@ -15,7 +15,9 @@ public final class ClientStatistics {
     /** Established connections that ended, other than by closing the client. */
     RECONNECTS,
     /** Times that a stalled follow's records were dropped, to be fetched again. */
-    REWINDS
+    REWINDS,
+    /** Follows that a gateway has confirmed, for the first time or when they resumed. */
+    FOLLOW_OPENS
   }
 
   private final AtomicLongArray counts = new AtomicLongArray(Counter.values().length);

@@ -105,7 +105,10 @@ final class FollowTable {
         follow.onRecord(Wire.readVarint(body), body, frameBytes);
         watch(follow);
       }
-      case FrameType.FOLLOW_OPENED -> follow.onOpened(Wire.readVarint(body));
+      case FrameType.FOLLOW_OPENED -> {
+        follow.onOpened(Wire.readVarint(body));
+        context.statistics.increment(Counter.FOLLOW_OPENS);
+      }
       case FrameType.FOLLOW_CAUGHT_UP -> follow.onCaughtUp();
       case FrameType.FOLLOW_ENDED -> onEnded(follow, ErrorDetail.read(body));
       default -> throw new MalformedFrameException("FOLLOW_CLOSED for open follow_id " + id);

@@ -48,6 +48,16 @@ public final class DisposableCluster implements AutoCloseable {
   /** With {@code needsProxy}, nodes reach each other through an {@link IsolatingProxy}. */
   public DisposableCluster(Settings settings, boolean needsProxy, Consumer<String> progress)
       throws IOException {
+    this(settings, needsProxy, progress, _ -> {});
+  }
+
+  /** {@code configurer} may add options of the nodes. */
+  public DisposableCluster(
+      Settings settings,
+      boolean needsProxy,
+      Consumer<String> progress,
+      Consumer<LocalClusterOptions> configurer)
+      throws IOException {
     this.settings = settings;
     this.progress = progress;
     Path parent = settings.parentDirectory();
@@ -68,6 +78,7 @@ public final class DisposableCluster implements AutoCloseable {
     if (needsProxy) {
       options.advertisedAddresses(node -> getProxy().getAddress(node));
     }
+    configurer.accept(options);
     nodes = new LocalCluster(options);
     proxy =
         needsProxy

@@ -20,7 +20,7 @@ public final class ProcessFiles {
 
   private ProcessFiles() {}
 
-  static double readCpuSeconds(long pid) throws IOException {
+  public static double readCpuSeconds(long pid) throws IOException {
     String stat = Files.readString(getPath(pid, "stat"));
     // The command name, in parentheses, may contain spaces.
     String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
@@ -29,7 +29,7 @@ public final class ProcessFiles {
     return (double) ticks / CLOCK_TICKS_PER_SECOND;
   }
 
-  static long readRssBytes(long pid) throws IOException {
+  public static long readRssBytes(long pid) throws IOException {
     return Long.parseLong(readField(pid, "status", "VmRSS").replace(" kB", "")) * 1024;
   }
 

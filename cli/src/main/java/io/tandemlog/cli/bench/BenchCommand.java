@@ -45,7 +45,7 @@ import picocli.CommandLine.Option;
       "Run a workload, check every record, and print a JSON report.",
       "Exits 1 if the check finds a violation. docs/benchmark.md describes the fields."
     },
-    subcommands = {MergeCommand.class, SampleCommand.class},
+    subcommands = {FollowsCommand.class, MergeCommand.class, SampleCommand.class},
     footer = "%nExample:%n  tandem bench --workload workloads/peak.json --nodes 3 --rate 50000")
 public final class BenchCommand implements Callable<Integer> {
   private static final int MAX_WORKLOAD_BYTES = 16 << 20;
@@ -275,7 +275,7 @@ public final class BenchCommand implements Callable<Integer> {
         console::printNotice);
   }
 
-  private static @Nullable CpuList parseCpus(@Nullable String text) {
+  static @Nullable CpuList parseCpus(@Nullable String text) {
     return text == null ? null : BadInputException.checkInput(() -> CpuList.parse(text));
   }
 
