@@ -284,7 +284,7 @@ final class GatewayConnection {
 
     @Override
     public void onTlsFailure(String description) {
-      if (attempt == this) {
+      if (attempt == this && !isConnected()) {
         onConnectionError(ErrorDetail.of(ErrorCode.UNAUTHENTICATED, description));
       }
     }

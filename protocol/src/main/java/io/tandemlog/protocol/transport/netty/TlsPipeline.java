@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslClosedEngineException;
 import io.netty.handler.ssl.SslHandler;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
@@ -83,7 +84,8 @@ final class TlsPipeline {
     boolean isTlsFailure = false;
     Throwable innermost = failure;
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
-      isTlsFailure |= cause instanceof SSLException;
+      // A write after the remote side has closed is no failure of TLS itself.
+      isTlsFailure |= cause instanceof SSLException && !(cause instanceof SslClosedEngineException);
       innermost = cause;
     }
     return isTlsFailure ? "TLS failed: " + NettyConnection.describe(innermost) : null;

@@ -1,0 +1,240 @@
+package io.tandemlog.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tandemlog.bench.cluster.CertificateAuthority;
+import io.tandemlog.cli.server.ParsedSettings;
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.protocol.Hello;
+import io.tandemlog.protocol.transport.netty.Addresses;
+import io.tandemlog.protocol.transport.netty.TlsContexts;
+import io.tandemlog.protocol.transport.netty.TlsFiles;
+import io.tandemlog.server.runtime.Server;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Certificates, on nodes that run in this process and use real sockets. */
+@SuppressWarnings("NullAway.Init") // JUnit sets the directory.
+class TlsClusterTest {
+  private static final String HOST = "127.0.0.1";
+
+  @TempDir Path directory;
+
+  private final List<Server> servers = new ArrayList<>();
+  private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+
+  @AfterEach
+  void stopServers() {
+    servers.forEach(Server::kill);
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void foreignNodeJoinsOnlyAfterItHasReloadedACertificateOfTheCluster() throws Exception {
+    TlsFiles own = createCertificate("own", HOST);
+    String address = startNode(own);
+    runCommand(address, own, "cluster init --replicas 1 --partitions 1").assertExitCode(0);
+
+    // The foreign node trusts the cluster, so only the cluster's check stands in its way.
+    TlsFiles foreign = createCertificate("foreign", HOST);
+    appendFile(own.caFile(), foreign.caFile());
+    String foreignAddress = startNode(foreign, address);
+    assertThat(
+            runCommand(foreignAddress, foreign, "cluster init --timeout 3")
+                .assertExitCode(1)
+                .error())
+        .containsPattern("TLS failed|only a node may run the join commands");
+    try (RawConnection peer =
+        new RawConnection(address, foreign, Hello.ofPeer(0, "", new byte[32]))) {
+      assertThat(peer.takeFrame().body().toString(UTF_8))
+          .containsPattern("TLS failed|needs a node's credential");
+    }
+    assertThat(countNodes(address, own)).isEqualTo(1);
+
+    copyFile(own.keyFile(), foreign.keyFile());
+    copyFile(own.certificateFile(), foreign.certificateFile());
+    while (countNodes(address, own) < 2) {
+      Thread.sleep(100);
+    }
+  }
+
+  @Test
+  void certificateThatOnlyCopiesTheIssuerNameIsRefused() throws Exception {
+    TlsFiles own = createCertificate("own", HOST);
+    String address = startNode(own);
+    TlsFiles forged = ForgedCertificates.createWithIssuerOf(own, directory.resolve("forged"));
+    try (RawConnection peer =
+        new RawConnection(address, forged, Hello.ofPeer(0, "", new byte[32]))) {
+      RawConnection.Frame frame = peer.takeFrame();
+      assertThat(frame.type()).isEqualTo(RawConnection.CLOSED);
+    }
+    try (RawConnection peer =
+        new RawConnection(
+            address,
+            own,
+            Hello.ofPeer(0, "", new byte[] {1, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}))) {
+      assertThat(peer.takeConnectionError().message()).contains("does not accept peers yet");
+    }
+  }
+
+  @Test
+  void nodeKeepsItsCertificateUntilTheNewFilesAreValid() throws Exception {
+    TlsFiles first = createCertificate("first", HOST);
+    TlsFiles second = createCertificate("second", HOST);
+    TlsFiles current = createCertificate("current", HOST);
+    copyFile(first.caFile(), current.caFile());
+    copyFile(first.keyFile(), current.keyFile());
+    copyFile(first.certificateFile(), current.certificateFile());
+    String address = startNode(current);
+    runCommand(address, first, "cluster init --replicas 1 --partitions 1").assertExitCode(0);
+    TlsContexts contexts = requireNonNull(servers.getFirst().getTls());
+
+    copyFile(second.certificateFile(), current.certificateFile());
+    contexts.reloadFiles();
+    runCommand(address, first, "append a x").assertExitCode(0);
+    assertThatThrownBy(() -> new TlsContexts(current))
+        .hasMessageContaining("is not the EC or RSA key");
+
+    copyFile(second.keyFile(), current.keyFile());
+    contexts.reloadFiles();
+    runCommand(address, first, "append a x").assertExitCode(0);
+    assertThatThrownBy(() -> new TlsContexts(current))
+        .hasMessageContaining("not a valid server and client certificate");
+
+    copyFile(second.caFile(), current.caFile());
+    contexts.reloadFiles();
+    runCommand(address, second, "append a x").assertExitCode(0);
+    assertThat(runCommand(address, first, "append a x").assertExitCode(1).error())
+        .contains("TLS failed");
+  }
+
+  @Test
+  void clientVerifiesTheHostName() throws Exception {
+    TlsFiles files = createCertificate("own", "another-host.example");
+    assertThat(runCommand(startNode(files), files, "status").assertExitCode(1).error())
+        .contains("TLS failed", HOST);
+  }
+
+  @Test
+  void mismatchOfTlsAndPlaintextIsNamed() throws Exception {
+    TlsFiles files = createCertificate("own", HOST);
+    assertThat(runCommand(startNode(files), null, "status").assertExitCode(1).error())
+        .contains("the server requires TLS");
+    assertThat(runCommand(startNode(null), files, "status").assertExitCode(1).error())
+        .contains("the server does not use TLS");
+  }
+
+  @Test
+  void invalidAndUnfinishedHandshakesEndOnlyTheirConnections() throws Exception {
+    TlsFiles files = createCertificate("own", HOST);
+    String address = startNode(files);
+    for (String input : List.of("GET / HTTP/1.1\r\n\r\n", "\26\3\1\0\5abcde", "\26\3\1", "")) {
+      try (Socket socket =
+          new Socket(InetAddress.getLoopbackAddress(), Addresses.parse(address).getPort())) {
+        socket.getOutputStream().write(input.getBytes(UTF_8));
+        assertThat(socket.getInputStream().readAllBytes().length).isLessThan(100);
+      }
+    }
+    runCommand(address, files, "cluster init --replicas 1 --partitions 1").assertExitCode(0);
+    assertThat(runCommand(address, files, "token create a --allow admin").assertExitCode(2).error())
+        .contains("--secret-file");
+  }
+
+  @Test
+  void credentialIsNotSentToAnotherMachineWithoutTls() {
+    assertThatThrownBy(
+            () -> TandemClient.builder().servers("node.invalid:7400").token("x").validateSettings())
+        .hasMessageContaining("unencrypted");
+  }
+
+  @Test
+  void keysAreReadableOnlyByTheirOwnerAndTheCaIsKept() throws IOException {
+    TlsFiles files = createCertificate("own", HOST);
+    String authority = Files.readString(requireNonNull(files.caFile()));
+    String certificate = Files.readString(requireNonNull(files.certificateFile()));
+    createCertificate("own", HOST);
+    assertThat(files.caFile()).hasContent(authority);
+    assertThat(Files.readString(files.certificateFile())).isNotEqualTo(certificate);
+    for (Path key : List.of(requireNonNull(files.keyFile()), directory.resolve("own/ca-key.pem"))) {
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(key)))
+          .isEqualTo("rw-------");
+    }
+    for (String host : List.of("../x", "host:7400", "ca", "")) {
+      CommandResult.runCommand("tls", "create", "--dir=" + directory, host).assertExitCode(2);
+    }
+  }
+
+  private TlsFiles createCertificate(String name, String host) {
+    Path output = directory.resolve(name);
+    CommandResult.runCommand("tls", "create", "--dir=" + output, host).assertExitCode(0);
+    return new TlsFiles(
+        CertificateAuthority.getCaFile(output),
+        output.resolve(host + ".pem"),
+        output.resolve(host + "-key.pem"));
+  }
+
+  private String startNode(@Nullable TlsFiles files, String... joinAddresses) throws IOException {
+    String address;
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      address = HOST + ":" + socket.getLocalPort();
+    }
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "--data-dir=" + directory.resolve("node-" + servers.size()),
+                "--listen=" + address,
+                "--loops=2",
+                "--handshake-timeout=500ms"));
+    Arrays.stream(joinAddresses).forEach(join -> arguments.add("--join=" + join));
+    if (files != null) {
+      arguments.addAll(
+          List.of(
+              "--tls-ca=" + files.caFile(),
+              "--tls-cert=" + files.certificateFile(),
+              "--tls-key=" + files.keyFile()));
+    }
+    servers.add(Server.start(ParsedSettings.parseArguments(arguments), failures::add));
+    return address;
+  }
+
+  private static int countNodes(String address, TlsFiles files) {
+    return runCommand(address, files, "status --json").parseJson().path("nodes").size();
+  }
+
+  private static CommandResult runCommand(
+      String address, @Nullable TlsFiles files, String command) {
+    List<String> arguments = new ArrayList<>(List.of(command.split(" ", -1)));
+    arguments.addAll(
+        List.of("--servers=" + address, "--tls-ca=" + (files == null ? "" : files.caFile())));
+    return CommandResult.runCommand(arguments.toArray(String[]::new));
+  }
+
+  private static void copyFile(@Nullable Path source, @Nullable Path target) throws IOException {
+    Files.copy(requireNonNull(source), requireNonNull(target), StandardCopyOption.REPLACE_EXISTING);
+  }
+
+  private static void appendFile(@Nullable Path source, @Nullable Path target) throws IOException {
+    Files.write(
+        requireNonNull(target),
+        Files.readAllBytes(requireNonNull(source)),
+        StandardOpenOption.APPEND);
+  }
+}
