@@ -15,6 +15,7 @@
     <module>raft</module>
     <module>storage</module>
     <module>server</module>
+    <module>testkit</module>
     <module>checker</module>
     <module>simulator</module>
     <module>bench</module>

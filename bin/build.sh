@@ -32,6 +32,17 @@ create_aot_cache() {
     </dev/null >/dev/null 2>&1 || echo "tandem: cannot create the AOT cache; commands start slowly" >&2
 }
 
+# Creates the AOT cache of the unpacked archive in $1, once. The cache is specific to the JDK, so the
+# archive cannot contain it. Runs in a subshell.
+create_archive_aot_cache() (
+  exec 9<"$1/lib"
+  if flock --nonblock 9 && [ ! -e "$1/client.aot" ]; then
+    echo "tandem: creating the AOT cache, once" >&2
+    create_aot_cache "$1"
+    touch "$1/client.aot"
+  fi
+)
+
 # Builds the project in directory $1, and prints the build's directory. Runs in a subshell.
 build_project() (
   set -e
@@ -59,13 +70,13 @@ build_project() (
     echo "tandem: building" >&2
     cd "$work_directory"
     if ! MAVEN_OPTS="-XX:TieredStopAtLevel=1 -Djansi.noreset=true ${MAVEN_OPTS:-}" mvn --batch-mode \
-      --quiet -Dstyle.color=never --threads 1C --projects cli --also-make -Dmaven.test.skip package </dev/null >&2; then
+      --quiet -Dstyle.color=never --threads 1C --projects cli,testkit --also-make -Dmaven.test.skip package </dev/null >&2; then
       echo "tandem: the build failed" >&2
       exit 1
     fi
     mkdir output
     mv cli/target/lib output
-    mv cli/target/tandem-cli-*.jar output/lib
+    mv cli/target/tandem-cli-*.jar testkit/target/tandem-testkit-*.jar output/lib
     cp cli/src/main/jvm/client-jvm.options output
     cp bench/src/main/resources/io/tandemlog/bench/cluster/server-jvm.options output
     create_aot_cache "$work_directory/output"

@@ -19,5 +19,10 @@
       <groupId>io.tandemlog</groupId>
       <artifactId>tandem-protocol</artifactId>
     </dependency>
+    <dependency>
+      <groupId>tools.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

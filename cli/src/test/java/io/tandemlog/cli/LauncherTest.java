@@ -22,6 +22,7 @@ class LauncherTest {
       echo "Maven output"
       ! grep -q broken cli/src/main/Source.java || exit 1
       mkdir -p cli/target/lib && touch cli/target/tandem-cli-1.jar
+      mkdir -p testkit/target && touch testkit/target/tandem-testkit-1.jar
       """;
 
   @TempDir Path directory;

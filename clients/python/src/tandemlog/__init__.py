@@ -1,0 +1,40 @@
+"""The asyncio client of Tandem. See docs/python-client.md."""
+
+from .client import Client, connect
+from .errors import ErrorCode, TandemError
+from .follow import Follow, FollowSet
+from .settings import Settings
+from .transaction import Transaction
+from .values import (
+    CaughtUp,
+    CommitResult,
+    Ended,
+    FollowEvent,
+    Opened,
+    Position,
+    Record,
+    Statistics,
+    StreamState,
+    StreamSummary,
+)
+
+__all__ = [
+    "CaughtUp",
+    "Client",
+    "CommitResult",
+    "Ended",
+    "ErrorCode",
+    "Follow",
+    "FollowEvent",
+    "FollowSet",
+    "Opened",
+    "Position",
+    "Record",
+    "Settings",
+    "Statistics",
+    "StreamState",
+    "StreamSummary",
+    "TandemError",
+    "Transaction",
+    "connect",
+]

@@ -1,0 +1,41 @@
+"""Chooses the next node to connect to."""
+
+import random
+from collections.abc import Iterable
+
+_MAX_LEARNED_ADDRESSES = 1024
+
+
+def parse_address(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    if not (host and port.isdecimal() and 0 < int(port) < 1 << 16):
+        raise ValueError(f'server address "{address}" is not HOST:PORT')
+    return host.strip("[]"), int(port)
+
+
+class GatewayAddresses:
+    def __init__(self, servers: str | Iterable[str], is_pinned: bool) -> None:
+        addresses = servers.split(",") if isinstance(servers, str) else servers
+        self.seeds = {address.strip() for address in addresses}
+        if not self.seeds:
+            raise ValueError("servers is empty; expected at least one HOST:PORT")
+        for address in self.seeds:
+            parse_address(address)
+        self.failed: set[str] = set()
+        self.known = self.seeds
+        self._is_pinned = is_pinned
+
+    def learn_addresses(self, addresses: list[str]) -> None:
+        """Replaces the learned addresses, so that nodes that left the cluster are forgotten."""
+        if addresses and not self._is_pinned:
+            self.known = self.seeds.union(addresses[:_MAX_LEARNED_ADDRESSES])
+
+    def get_candidates(self) -> list[str]:
+        return list(self.known - self.failed)
+
+    def choose_address(self) -> str:
+        """Returns a random address among those that have not failed since all of them had."""
+        if not self.get_candidates():
+            self.failed.clear()
+        # The application may have seeded the global generator equally in all its processes.
+        return random.SystemRandom().choice(self.get_candidates())

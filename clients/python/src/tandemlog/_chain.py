@@ -1,0 +1,194 @@
+"""A sender's unfinished transactions, and the rules for what to send next."""
+
+from __future__ import annotations
+
+import asyncio
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from ._sequences import SequenceTable
+from .errors import ErrorCode, TandemError, copy_error
+from .transaction import EncodedTransaction
+from .values import CommitResult
+
+# It has no sequence, so nothing of it can commit.
+UNSENT = 0
+IN_FLIGHT = 1
+# The outcome is unknown, and the sequence has to be sent again.
+UNRESOLVED = 2
+# The sequence can never commit, but successors still name it as their predecessor.
+ABORTED = 3
+
+_MAX_WINDOW = 1 << 29
+
+
+class Waiter(NamedTuple):
+    future: asyncio.Future[CommitResult]
+    timeout: float
+    deadline: float
+
+
+class PendingCommit:
+    """One submission of a transaction, across all the sequences that it takes."""
+
+    __slots__ = (
+        "chain",
+        "charged_bytes",
+        "content",
+        "is_retransmitted",
+        "next",
+        "outcome",
+        "owner",
+        "previous",
+        "sequence",
+        "state",
+        "submit_micros",
+        "waiters",
+    )
+
+    def __init__(self, owner: object, content: EncodedTransaction, chain: SenderChain) -> None:
+        self.owner = owner
+        self.content = content
+        self.chain = chain
+        self.state = UNSENT
+        self.sequence = 0
+        self.submit_micros = 0
+        self.charged_bytes = 0
+        self.is_retransmitted = False
+        self.outcome: CommitResult | TandemError | None = None
+        self.waiters: list[Waiter] = []
+        self.previous: PendingCommit | None = None
+        self.next: PendingCommit | None = None
+
+    def has_definitely_failed(self) -> bool:
+        return isinstance(self.outcome, TandemError) and self.outcome.is_outcome_known
+
+    def create_abandon_error(self, cause: TandemError) -> TandemError:
+        """A keyed transaction stays unknown, because an earlier run may have committed its key."""
+        may_commit = self.state in (IN_FLIGHT, UNRESOLVED) or self.content.is_keyed
+        return copy_error(cause, is_outcome_known=not may_commit)
+
+
+class SenderChain:
+    """Transactions in submission order; those with a sequence come first.
+
+    An aborted one keeps its sequence until no other can still commit: a successor that is sent
+    again must name it, or the successor could overtake it. See journal/client-retries.md.
+    """
+
+    __slots__ = (
+        "_send_cursor",
+        "_sequences",
+        "_state_counts",
+        "_tail",
+        "failure_count",
+        "head",
+        "is_backing_off",
+        "is_queued_to_send",
+        "key",
+        "last_error",
+        "probed_cause",
+        "window",
+    )
+
+    def __init__(self, key: object, sequences: SequenceTable) -> None:
+        self.key = key
+        self.head: PendingCommit | None = None
+        # The limit of transmissions in flight. One more per answer doubles it in each round trip.
+        self.window = _MAX_WINDOW
+        self.is_queued_to_send = False
+        self.is_backing_off = False
+        self.failure_count = 0
+        self.last_error: TandemError | None = None
+        # The cause that this chain's next answer tests, for the chains that still wait on it.
+        self.probed_cause: tuple[ErrorCode, int] | None = None
+        self._sequences = sequences
+        self._tail: PendingCommit | None = None
+        # Everything before this transaction is in flight or aborted.
+        self._send_cursor: PendingCommit | None = None
+        self._state_counts = [0, 0, 0, 0]
+
+    def __iter__(self) -> Iterator[PendingCommit]:
+        commit = self.head
+        while commit:
+            yield commit
+            commit = commit.next
+
+    def has_aborted(self) -> bool:
+        return self._state_counts[ABORTED] > 0
+
+    def append_commit(self, commit: PendingCommit) -> None:
+        self._state_counts[UNSENT] += 1
+        commit.previous = self._tail
+        if self._tail:
+            self._tail.next = commit
+        else:
+            self.head = commit
+        self._tail = commit
+        self._send_cursor = self._send_cursor or commit
+
+    def poll_sendable(self) -> PendingCommit | None:
+        """Returns the next transaction that may be sent now, marked as in flight."""
+        commit = self._send_cursor
+        while commit and commit.state in (IN_FLIGHT, ABORTED):
+            commit = commit.next
+        self._send_cursor = commit
+        if commit is None or self.is_backing_off:
+            return None
+        # The head ignores the window, because the transactions that fill it may be waiting for it.
+        if self._state_counts[IN_FLIGHT] >= self.window and commit is not self.head:
+            return None
+        if commit.state == UNRESOLVED:
+            commit.is_retransmitted = True
+        elif self.has_aborted() or (commit.content.is_conditional and commit is not self.head):
+            return None
+        else:
+            self._sequences.assign_sequence(commit)
+        self._set_state(commit, IN_FLIGHT)
+        return commit
+
+    def mark_unresolved(self, commit: PendingCommit) -> None:
+        self._set_state(commit, UNRESOLVED)
+        cursor = self._send_cursor
+        if cursor is None or cursor.state == UNSENT or commit.sequence < cursor.sequence:
+            self._send_cursor = commit
+
+    def mark_aborted(self, commit: PendingCommit) -> None:
+        self._set_state(commit, ABORTED)
+        self._renumber_if_resolved()
+
+    def remove_commit(self, commit: PendingCommit) -> None:
+        self._release_sequence(commit)
+        self._state_counts[UNSENT] -= 1
+        if self._send_cursor is commit:
+            self._send_cursor = commit.next
+        if commit.previous:
+            commit.previous.next = commit.next
+        else:
+            self.head = commit.next
+        if commit.next:
+            commit.next.previous = commit.previous
+        else:
+            self._tail = commit.previous
+        commit.previous = commit.next = None
+        self._renumber_if_resolved()
+
+    def _renumber_if_resolved(self) -> None:
+        counts = self._state_counts
+        if counts[ABORTED] and not counts[IN_FLIGHT] and not counts[UNRESOLVED]:
+            for commit in self:
+                if not counts[ABORTED]:
+                    break
+                self._release_sequence(commit)
+            self._send_cursor = self.head
+            self.window = 1
+
+    def _release_sequence(self, commit: PendingCommit) -> None:
+        if commit.state != UNSENT:
+            self._sequences.finish_sequence(commit.sequence)
+            self._set_state(commit, UNSENT)
+
+    def _set_state(self, commit: PendingCommit, state: int) -> None:
+        self._state_counts[commit.state] -= 1
+        self._state_counts[state] += 1
+        commit.state = state

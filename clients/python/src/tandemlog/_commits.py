@@ -1,0 +1,305 @@
+"""Sends transactions, interprets their results and enforces deadlines."""
+
+import asyncio
+import math
+from collections import deque
+
+from . import _wire as wire
+from ._chain import IN_FLIGHT, PendingCommit, SenderChain, Waiter
+from ._connection import GatewayConnection
+from ._limits import COMMIT_OVERHEAD_BYTES
+from ._retries import RetryScheduler
+from ._sequences import SequenceTable
+from ._wire import MalformedFrameError, Reader
+from .errors import ErrorCode, TandemError, copy_error, create_timeout_message
+from .transaction import Transaction
+from .values import CommitResult
+
+COMMITTED, DUPLICATE, KEY_MISMATCH, ABORTED, REFUSED, RESEND, EXPIRED = range(7)
+
+_COMMITS_PER_TURN = 32
+# The actual value of a refusal that concerns no particular partition.
+_WHOLE_GATEWAY = -1
+# A scan for deadlines visits every transaction, so scans are spaced by this much for each.
+_SCAN_SPACING_SECONDS_PER_COMMIT = 20e-6
+
+
+class CommitPipeline:
+    def __init__(self, gateway: GatewayConnection, buffer_limit_bytes: int) -> None:
+        self.window_bytes = 0
+        # Set while the submission buffer is below its limit, so that any valid transaction fits.
+        self.writable = asyncio.Event()
+        self.writable.set()
+        self._gateway = gateway
+        self._loop = gateway.loop
+        self._sequences = SequenceTable(gateway)
+        self._retries = RetryScheduler(self._queue_to_send)
+        self._chains: dict[object, SenderChain] = {}
+        self._send_queue: deque[SenderChain] = deque()
+        self._buffer_limit_bytes = buffer_limit_bytes
+        self._buffer_bytes = 0
+        self._charged_bytes = 0
+        self._scan_time = math.inf
+        self._close_reason: TandemError | None = None
+
+    def submit(self, transaction: Transaction, timeout: float) -> asyncio.Future[CommitResult]:
+        waiter = Waiter(self._loop.create_future(), timeout, self._loop.time() + timeout)
+        try:
+            commit = self._get_submission(transaction)
+        except TandemError as error:
+            _notify_waiters([waiter], error)
+            return waiter.future
+        if commit.outcome is None:
+            commit.waiters.append(waiter)
+            self._schedule_scan(waiter.deadline)
+        else:
+            _notify_waiters([waiter], commit.outcome)
+        return waiter.future
+
+    def _get_submission(self, transaction: Transaction) -> PendingCommit:
+        """Returns the earlier submission that this call retries, or else starts a new one."""
+        content = transaction._encode_content()
+        earlier = transaction._pending
+        if earlier and not earlier.has_definitely_failed():
+            if earlier.owner is self or (earlier.outcome is not None and not content.is_keyed):
+                return earlier
+            if not content.is_keyed:
+                message = (
+                    "the transaction is pending in another client; only a transaction with an"
+                    " idempotency key can be retried through a different client"
+                )
+                raise TandemError(ErrorCode.INVALID_REQUEST, message, is_outcome_known=False)
+        if self._close_reason:
+            raise copy_error(self._close_reason, is_outcome_known=not content.is_keyed)
+        if not self.writable.is_set():
+            message = f"submission_buffer_bytes ({self._buffer_limit_bytes}) are in use"
+            raise TandemError(ErrorCode.OVERLOADED, message, is_outcome_known=not content.is_keyed)
+        self._buffer_bytes += len(content.body) + COMMIT_OVERHEAD_BYTES
+        if self._buffer_bytes >= self._buffer_limit_bytes:
+            self.writable.clear()
+        key = content.sender if content.is_ordered else object()
+        chain = self._chains.get(key)
+        if chain is None:
+            chain = self._chains[key] = SenderChain(key, self._sequences)
+        commit = transaction._pending = PendingCommit(self, content, chain)
+        chain.append_commit(commit)
+        self._queue_to_send(chain)
+        return commit
+
+    def on_connected(self, window_bytes: int) -> None:
+        self.window_bytes = window_bytes
+        self._sequences.schedule_report()
+
+    def on_disconnected(self) -> None:
+        self._charged_bytes = 0
+        for commit in self._sequences.unfinished.values():
+            if commit.state == IN_FLIGHT:
+                commit.chain.mark_unresolved(commit)
+                self._queue_to_send(commit.chain)
+
+    def on_result(self, reader: Reader) -> None:
+        """Decodes a result before it changes any state, so that a malformed one changes none."""
+        sequence, status = reader.read_varint(), reader.read_byte()
+        commit = self._sequences.unfinished.get(sequence)
+        if commit is None or commit.state != IN_FLIGHT:
+            raise MalformedFrameError(f"sequence {sequence} has no unanswered transmission")
+        refusal = None
+        if status <= KEY_MISMATCH:
+            self._on_offsets(commit, status, reader.read_int64(), reader.read_varints())
+        elif status == ABORTED:
+            self._gateway.statistics.aborts += 1
+            self._on_aborted(commit, reader.read_error())
+        elif status == REFUSED:
+            refusal = reader.read_error()
+            self._on_refused(commit, refusal)
+        elif status == RESEND:
+            self._schedule_resend(commit, None)
+        elif status == EXPIRED:
+            self._on_expired(commit)
+        else:
+            raise MalformedFrameError(f"COMMIT_RESULT has unknown status {status}")
+        self._charged_bytes -= commit.charged_bytes
+        self._queue_to_send(commit.chain)
+        # A node sends GOAWAY when it is cut off, which a client that connects later has missed.
+        if refusal and (refusal.code, refusal.actual_value) == (
+            ErrorCode.UNAVAILABLE,
+            _WHOLE_GATEWAY,
+        ):
+            self._gateway.leave_gateway(refusal.message)
+
+    def send_queued(self) -> None:
+        """Serves the chains in turn, so that one pipelining sender cannot keep the whole window."""
+        while self._send_queue and self._can_send():
+            chain = self._send_queue.popleft()
+            chain.is_queued_to_send = self._send_turn(chain)
+            if chain.is_queued_to_send:
+                self._send_queue.append(chain)
+
+    def close(self, reason: TandemError) -> None:
+        """Abandons everything. No sequence is sent again, so a last FINISHED covers them all."""
+        self._close_reason = reason
+        for commit in self._list_commits():
+            self._finish_commit(commit, commit.create_abandon_error(reason))
+        self._sequences.send_report()
+
+    def _on_offsets(
+        self, commit: PendingCommit, status: int, timestamp: int, offsets: list[int]
+    ) -> None:
+        content = commit.content
+        outcome: CommitResult | TandemError
+        if status == KEY_MISMATCH:
+            outcome = TandemError(
+                ErrorCode.KEY_MISMATCH,
+                f'sender "{content.sender}" has used this idempotency key for other content',
+                content.sender,
+                "idempotency_key",
+                original_result=CommitResult(timestamp, offsets, True),
+            )
+        elif len(offsets) == content.stream_count:
+            outcome = CommitResult(timestamp, content.convert_offsets(offsets), status == DUPLICATE)
+        else:
+            raise MalformedFrameError(f"{len(offsets)} offsets for {content.stream_count} streams")
+        self._gateway.seen_timestamp = max(self._gateway.seen_timestamp, timestamp)
+        self._finish_with_answer(commit, outcome)
+
+    def _on_refused(self, commit: PendingCommit, error: TandemError) -> None:
+        self._gateway.statistics.refusals += 1
+        if not commit.is_retransmitted:
+            # No partition has seen the sequence, so it need not hold the watermark.
+            self._on_aborted(commit, error)
+            return
+        if not error.is_retryable:
+            _notify_waiters(commit.waiters, copy_error(error, is_outcome_known=False))
+        commit.chain.last_error = error
+        commit.chain.window = 1
+        self._schedule_resend(commit, error)
+
+    def _on_expired(self, commit: PendingCommit) -> None:
+        message = f"submit_micros {commit.submit_micros} is older than the retry window"
+        if commit.is_retransmitted:
+            error = TandemError(ErrorCode.EXPIRED, message, is_outcome_known=False)
+            self._finish_with_answer(commit, error)
+            return
+        # The coordinator rejected the only copy, so the cluster time of this client is stale.
+        if not commit.chain.has_aborted():
+            self._gateway.send_ping()
+        self._on_aborted(commit, TandemError(ErrorCode.UNAVAILABLE, message))
+
+    def _on_aborted(self, commit: PendingCommit, error: TandemError) -> None:
+        if not error.is_retryable:
+            self._finish_with_answer(commit, error)
+            return
+        chain = commit.chain
+        if chain.has_aborted():
+            # An abort that follows from an earlier one is progress towards renumbering.
+            chain.window += 1
+        else:
+            chain.last_error = error
+            self._retries.suspend_chain(chain, error)
+        chain.mark_aborted(commit)
+
+    def _schedule_resend(self, commit: PendingCommit, error: TandemError | None) -> None:
+        chain = commit.chain
+        chain.mark_unresolved(commit)
+        self._retries.suspend_chain(chain, error)
+        if chain.failure_count > 1:
+            chain.window = 1
+
+    def _finish_with_answer(
+        self, commit: PendingCommit, outcome: CommitResult | TandemError
+    ) -> None:
+        commit.chain.window += 1
+        self._retries.on_progress(commit.chain)
+        self._finish_commit(commit, outcome)
+
+    def _finish_commit(self, commit: PendingCommit, outcome: CommitResult | TandemError) -> None:
+        commit.chain.remove_commit(commit)
+        if commit.chain.head is None:
+            del self._chains[commit.chain.key]
+        commit.outcome = outcome
+        self._buffer_bytes -= len(commit.content.body) + COMMIT_OVERHEAD_BYTES
+        if self._buffer_bytes < self._buffer_limit_bytes:
+            self.writable.set()
+        _notify_waiters(commit.waiters, outcome)
+
+    def _queue_to_send(self, chain: SenderChain) -> None:
+        if chain.head and not chain.is_queued_to_send and not chain.is_backing_off:
+            chain.is_queued_to_send = True
+            self._send_queue.append(chain)
+            self._gateway.defer_flush()
+
+    def _can_send(self) -> bool:
+        return self._charged_bytes < self.window_bytes and self._gateway.is_writable()
+
+    def _send_turn(self, chain: SenderChain) -> bool:
+        """Returns whether `chain` may have more to send."""
+        for _ in range(_COMMITS_PER_TURN):
+            commit = chain.poll_sendable()
+            if commit is None:
+                return False
+            self._write_commit(commit)
+            if not self._can_send():
+                break
+        return True
+
+    def _write_commit(self, commit: PendingCommit) -> None:
+        sequence = commit.sequence
+        previous_distance = sequence - commit.previous.sequence if commit.previous else 0
+        fields = wire.encode_varints(
+            sequence, previous_distance, sequence - self._sequences.watermark
+        ) + wire.INT64_PAIR.pack(commit.submit_micros, self._gateway.seen_timestamp)
+        self._gateway.send_frame(wire.COMMIT, fields, commit.content.body)
+        commit.charged_bytes = len(fields) + len(commit.content.body) + COMMIT_OVERHEAD_BYTES
+        self._charged_bytes += commit.charged_bytes
+        if commit.is_retransmitted:
+            self._gateway.statistics.resends += 1
+
+    def _list_commits(self) -> list[PendingCommit]:
+        return [commit for chain in self._chains.values() for commit in chain]
+
+    def _schedule_scan(self, scan_time: float) -> None:
+        if scan_time < self._scan_time:
+            self._scan_time = scan_time
+            self._loop.call_at(scan_time, self._scan_deadlines, scan_time)
+
+    def _scan_deadlines(self, scan_time: float) -> None:
+        if scan_time != self._scan_time:
+            return
+        self._scan_time = next_deadline = math.inf
+        now = self._loop.time()
+        commits = self._list_commits()
+        for commit in commits:
+            expired = [waiter for waiter in commit.waiters if waiter.deadline <= now]
+            if expired:
+                commit.waiters = [waiter for waiter in commit.waiters if waiter.deadline > now]
+                self._on_deadline(commit, expired)
+            for waiter in commit.waiters:
+                next_deadline = min(next_deadline, waiter.deadline)
+        spacing_seconds = len(commits) * _SCAN_SPACING_SECONDS_PER_COMMIT
+        self._schedule_scan(max(next_deadline, now + spacing_seconds))
+
+    def _on_deadline(self, commit: PendingCommit, expired: list[Waiter]) -> None:
+        """Reports "failed" and drops the transaction, or reports "unknown" and keeps it."""
+        cause = commit.chain.last_error if self._gateway.is_ready else self._gateway.last_error
+        message = create_timeout_message("the commit", expired[0].timeout, cause)
+        code = cause.code if cause and cause.is_retryable else ErrorCode.TIMEOUT
+        error = commit.create_abandon_error(TandemError(code, message))
+        if error.is_outcome_known and not commit.waiters:
+            self._finish_commit(commit, error)
+            self._queue_to_send(commit.chain)
+        else:
+            message += "; it may still take effect"
+            error = TandemError(ErrorCode.TIMEOUT, message, is_outcome_known=False)
+        _notify_waiters(expired, error)
+
+
+def _notify_waiters(waiters: list[Waiter], outcome: CommitResult | TandemError) -> None:
+    """Completes the futures that the application has not cancelled, and empties `waiters`."""
+    for future, _, _ in waiters:
+        if future.done():
+            continue
+        if isinstance(outcome, TandemError):
+            future.set_exception(copy_error(outcome, is_outcome_known=outcome.is_outcome_known))
+        else:
+            future.set_result(outcome)
+    waiters.clear()

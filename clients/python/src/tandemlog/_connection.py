@@ -1,0 +1,317 @@
+"""Keeps one connection to some node: handshake, liveness, failover and output batching."""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+import secrets
+import ssl
+from collections.abc import Iterable
+from typing import Protocol, cast
+
+from . import _wire as wire
+from ._addresses import GatewayAddresses, parse_address
+from ._clock import ClusterClock, get_backoff_seconds
+from ._wire import MalformedFrameError, Reader
+from .errors import ErrorCode, TandemError
+from .settings import Settings
+from .values import Statistics
+
+_LOGGER = logging.getLogger("tandemlog")
+
+# Silence is counted in timer ticks, so a blocked event loop counts as one tick at most.
+_TICKS_PER_TIMEOUT = 10
+_SILENT_TICKS_BEFORE_PING = 2
+_KEEPALIVE_SECONDS = 5
+_STABLE_SECONDS = 5
+_CLOSE_TIMEOUT_SECONDS = 1
+_FAILURES_WITHOUT_BACKOFF = 2
+_MAX_BATCH_BYTES = 256 << 10
+
+
+class ConnectionListener(Protocol):
+    def on_connected(self, commit_window_bytes: int) -> None: ...
+
+    def on_disconnected(self) -> None: ...
+
+    def on_frame(self, frame_type: int, reader: Reader) -> None: ...
+
+    def on_flush(self) -> None:
+        """Adds pending frames to the batch that is about to be written."""
+
+    def on_rejected(self, error: TandemError) -> None:
+        """The credential is revoked, or every server refused the first connection for good."""
+
+
+class GatewayConnection:
+    def __init__(
+        self, servers: str | Iterable[str], settings: Settings, listener: ConnectionListener
+    ) -> None:
+        self.loop = asyncio.get_running_loop()
+        self.clock = ClusterClock()
+        self.statistics = Statistics()
+        # The highest commit timestamp that the client has seen.
+        self.seen_timestamp = 0
+        # Whether a node of an initialized cluster has completed the handshake.
+        self.is_ready = False
+        self._addresses = GatewayAddresses(servers, settings.pin_gateway)
+        self.last_error = TandemError(
+            ErrorCode.UNAVAILABLE, f"no answer from {', '.join(self._addresses.seeds)} yet"
+        )
+        self._listener = listener
+        self._settings = settings
+        for address in self._addresses.seeds:
+            settings.check_host(parse_address(address)[0])
+        self._tls_context = settings.create_tls_context()
+        self._identity = secrets.token_bytes(16)
+        self._tick_seconds = settings.silence_timeout / _TICKS_PER_TIMEOUT
+        self._attempt: _Attempt | None = None
+        self._output = bytearray()
+        self._cluster_id = 0
+        self._failure_count = 0
+        self._timeout_count = 0
+        self._is_flush_deferred = False
+        self._is_closed = False
+        self._connect()
+        self.loop.call_later(self._tick_seconds, self._on_tick)
+
+    def get_address(self) -> str | None:
+        return self._attempt.address if self._attempt and self.is_ready else None
+
+    def is_writable(self) -> bool:
+        """Returns whether bulk senders may add frames. `on_flush` follows when they may again."""
+        if len(self._output) >= _MAX_BATCH_BYTES:
+            self.defer_flush()
+            return False
+        return self.is_ready and self._attempt is not None and not self._attempt.is_write_paused
+
+    def send_frame(self, frame_type: int, fields: bytes, payload: bytes = b"") -> None:
+        """Queues a frame whose body is `fields` and then `payload`."""
+        output = self._output
+        if not output:
+            self.defer_flush()
+        output += wire.FRAME_HEADER.pack(1 + len(fields) + len(payload), frame_type)
+        output += fields
+        output += payload
+
+    def send_ping(self) -> None:
+        self.clock.on_request_sent()
+        self.send_frame(wire.PING, b"")
+
+    def defer_flush(self) -> None:
+        if not self._is_flush_deferred:
+            self._is_flush_deferred = True
+            self.loop.call_soon(self._flush_output)
+
+    def leave_gateway(self, reason: str) -> None:
+        """Moves to another node, if one is known."""
+        if self._attempt and len(self._addresses.known) > 1:
+            self._fail_attempt(ErrorCode.UNAVAILABLE, reason)
+
+    def close(self) -> asyncio.Future[None] | None:
+        """Writes the queued frames and closes for good. The result completes with the close."""
+        self._is_closed = True
+        attempt = self._attempt
+        if attempt is None or attempt.transport is None or not self.is_ready:
+            self._detach_attempt()
+            return None
+        self._attempt = None
+        self.is_ready = False
+        attempt.transport.write(bytes(self._output))
+        attempt.transport.close()
+        self.loop.call_later(_CLOSE_TIMEOUT_SECONDS, attempt.abort)
+        return attempt.closed
+
+    def _flush_output(self) -> None:
+        self._is_flush_deferred = False
+        if self.is_ready:
+            self._listener.on_flush()
+        if self._output and self._attempt and self._attempt.transport:
+            output, self._output = self._output, bytearray()
+            self._attempt.transport.write(output)
+
+    def _connect(self, address: str | None = None) -> None:
+        if not self._is_closed:
+            attempt = self._attempt = _Attempt(self, address or self._addresses.choose_address())
+            attempt.connect_task = self.loop.create_task(self._open_transport(attempt))
+
+    async def _open_transport(self, attempt: _Attempt) -> None:
+        try:
+            host, port = parse_address(attempt.address)
+            self._settings.check_host(host)
+            await self.loop.create_connection(lambda: attempt, host, port, ssl=self._tls_context)
+        except (OSError, ValueError) as error:
+            if attempt is self._attempt:
+                is_untrusted = isinstance(error, ssl.SSLCertVerificationError)
+                code = ErrorCode.UNAUTHENTICATED if is_untrusted else ErrorCode.UNAVAILABLE
+                self._fail_attempt(code, str(error) or type(error).__name__)
+
+    def _detach_attempt(self) -> None:
+        attempt, self._attempt = self._attempt, None
+        if attempt:
+            attempt.abort()
+        if self.is_ready:
+            self.is_ready = False
+            self.statistics.reconnects += 1
+            self._listener.on_disconnected()
+        self._output.clear()
+
+    def _fail_attempt(self, code: ErrorCode, reason: str) -> None:
+        assert self._attempt is not None
+        address = self._attempt.address
+        _LOGGER.debug("leaving %s: %s", address, reason)
+        self.last_error = TandemError(code, f"connection to {address} failed: {reason}")
+        self._addresses.failed.add(address)
+        self._detach_attempt()
+        if not code.is_retryable and self._cluster_id == 0 and not self._addresses.get_candidates():
+            self._listener.on_rejected(self.last_error)
+            return
+        self._failure_count += 1
+        backoff_level = self._failure_count - _FAILURES_WITHOUT_BACKOFF
+        delay = get_backoff_seconds(backoff_level + 2) if backoff_level > 0 else 0
+        self.loop.call_later(delay, self._connect)
+
+    def on_opened(self) -> None:
+        self.clock.on_hello_sent()
+        hello = wire.encode_hello(self._cluster_id, self._settings.credential, self._identity)
+        self.send_frame(wire.HELLO, hello)
+
+    def on_data(self, attempt: _Attempt, data: bytes) -> None:
+        try:
+            for frame_type, body in attempt.splitter.split_chunk(data):
+                if frame_type > wire.GOAWAY and self.is_ready:
+                    self._listener.on_frame(frame_type, Reader(body))
+                else:
+                    self._on_connection_frame(attempt, frame_type, Reader(body))
+                if attempt is not self._attempt:
+                    return
+        except wire.DECODE_ERRORS as error:
+            _LOGGER.warning("%s sent a malformed frame: %s", attempt.address, error)
+            self._fail_attempt(ErrorCode.UNAVAILABLE, f"malformed frame: {error}")
+        # Results and records free the commit window and the credit.
+        self.defer_flush()
+
+    def on_closed(self, attempt: _Attempt, reason: str) -> None:
+        if attempt is self._attempt:
+            self._fail_attempt(ErrorCode.UNAVAILABLE, reason)
+
+    def _on_connection_frame(self, attempt: _Attempt, frame_type: int, reader: Reader) -> None:
+        if frame_type == wire.CONNECTION_ERROR:
+            error = reader.read_error()
+            if error.condition == "revoked":
+                self._detach_attempt()
+                self._listener.on_rejected(error)
+            else:
+                self._fail_attempt(error.code, error.message)
+        elif frame_type == wire.GOAWAY:
+            reason = reader.read_string()
+            self._addresses.learn_addresses(reader.read_strings())
+            self._fail_attempt(ErrorCode.UNAVAILABLE, reason)
+        elif frame_type == wire.WELCOME and not self.is_ready:
+            self._on_welcome(attempt, reader)
+        elif frame_type == wire.PONG and self.is_ready:
+            self.clock.on_report(reader.read_int64())
+        else:
+            raise MalformedFrameError(f"frame type {frame_type} violates the handshake")
+
+    def _on_welcome(self, attempt: _Attempt, reader: Reader) -> None:
+        _version, _features = reader.read_varint(), reader.read_varint()
+        cluster_id, _node_id = reader.read_int64(), reader.read_varint()
+        cluster_micros, commit_window_bytes = reader.read_int64(), reader.read_varint()
+        addresses = reader.read_strings()
+        if cluster_id == 0:
+            reason = 'the node belongs to no cluster yet; run "tandem cluster init"'
+            self._fail_attempt(ErrorCode.NOT_INITIALIZED, reason)
+            return
+        if self._cluster_id not in (0, cluster_id):
+            reason = f"its cluster id is {cluster_id:x}, expected {self._cluster_id:x}"
+            self._fail_attempt(ErrorCode.WRONG_CLUSTER, reason)
+            return
+        is_first_welcome = self._cluster_id == 0
+        self._cluster_id = cluster_id
+        self._addresses.learn_addresses(addresses)
+        # Clients that were all given the same address would otherwise share one gateway.
+        if is_first_welcome and len(self._addresses.known) > len(self._addresses.seeds):
+            chosen_address = self._addresses.choose_address()
+            if chosen_address != attempt.address:
+                self._detach_attempt()
+                self._connect(chosen_address)
+                return
+        self.clock.on_report(cluster_micros)
+        self.is_ready = True
+        self._listener.on_connected(commit_window_bytes)
+
+    def _on_tick(self) -> None:
+        if not self._is_closed:
+            self.loop.call_later(self._tick_seconds, self._on_tick)
+            if self._attempt:
+                self._check_liveness(self._attempt)
+
+    def _check_liveness(self, attempt: _Attempt) -> None:
+        now = self.loop.time()
+        attempt.silent_tick_count += 1
+        # When node after node times out, the cause is more likely a slow network or a slow client.
+        tick_limit = _TICKS_PER_TIMEOUT << min(self._timeout_count // 2, 3)
+        if attempt.silent_tick_count >= tick_limit:
+            self._timeout_count += 1
+            reason = f"no answer for {tick_limit * self._tick_seconds:g} s"
+            self._fail_attempt(ErrorCode.UNAVAILABLE, reason)
+        elif self.is_ready:
+            is_keepalive_due = now - attempt.last_ping_time > _KEEPALIVE_SECONDS
+            if is_keepalive_due or attempt.silent_tick_count == _SILENT_TICKS_BEFORE_PING:
+                attempt.last_ping_time = now
+                self.send_ping()
+            if attempt.silent_tick_count == 1 and now - attempt.start_time > _STABLE_SECONDS:
+                self._failure_count = self._timeout_count = 0
+                self._addresses.failed.clear()
+
+
+class _Attempt(asyncio.Protocol):
+    """One transport connection. It ignores all events once it is aborted."""
+
+    def __init__(self, owner: GatewayConnection, address: str) -> None:
+        self.address = address
+        self.transport: asyncio.Transport | None = None
+        self.connect_task: asyncio.Task[None] | None = None
+        self.closed: asyncio.Future[None] = owner.loop.create_future()
+        self.splitter = wire.FrameSplitter()
+        self.start_time = self.last_ping_time = owner.loop.time()
+        self.silent_tick_count = 0
+        self.is_write_paused = False
+        self._owner = owner
+        self._is_aborted = False
+
+    def abort(self) -> None:
+        self._is_aborted = True
+        if self.transport:
+            self.transport.abort()
+        elif self.connect_task:
+            self.connect_task.cancel()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+        if self._is_aborted:
+            self.transport.abort()
+        else:
+            self.silent_tick_count = 0
+            self._owner.on_opened()
+
+    def data_received(self, data: bytes) -> None:
+        if self.transport and not self._is_aborted and not self.transport.is_closing():
+            self.silent_tick_count = 0
+            self._owner.on_data(self, data)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.transport = None
+        if not self.closed.done():
+            self.closed.set_result(None)
+        self._owner.on_closed(self, str(exc) if exc else "the node closed the connection")
+
+    def pause_writing(self) -> None:
+        self.is_write_paused = True
+
+    def resume_writing(self) -> None:
+        self.is_write_paused = False
+        # The gateway is reading, so a PING may only be waiting behind earlier output.
+        self.silent_tick_count = min(self.silent_tick_count, _SILENT_TICKS_BEFORE_PING)
+        self._owner.defer_flush()

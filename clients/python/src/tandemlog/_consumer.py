@@ -1,0 +1,137 @@
+"""The queue between a group of subscriptions and the task that iterates over them."""
+
+from __future__ import annotations
+
+import asyncio
+from collections import deque
+from typing import TYPE_CHECKING
+
+from ._subscription import UNRESOLVED_OFFSET, Subscription
+from .errors import TandemError, copy_error
+from .values import Ended, FollowEvent
+
+if TYPE_CHECKING:
+    from ._follows import FollowTable
+
+# A consumer is slow if its records would take more than this many stall checks to drain.
+_MAX_BACKLOG_CHECKS = 8
+_MAX_CHECKS_WITHOUT_PROGRESS = 100
+
+
+class Consumer:
+    """Serves its subscriptions in turn. Stalls are judged per consumer, not per stream."""
+
+    def __init__(self, table: FollowTable, is_headers_only: bool) -> None:
+        self.table = table
+        self.is_headers_only = is_headers_only
+        self.subscriptions: dict[str, Subscription] = {}
+        self.queued_count = 0
+        self.taken_since_check = 0
+        self.is_closed = False
+        self.close_reason: TandemError | None = None
+        self._ready: deque[Subscription] = deque()
+        self._waiters: list[asyncio.Future[None]] = []
+        self._unopened_count = 0
+        self._checks_without_progress = 0
+        self._was_slow = False
+        table.add_consumer(self)
+
+    def add_subscription(self, subscription: Subscription) -> None:
+        self.raise_close_reason()
+        if self.is_closed:
+            raise RuntimeError("the follow set is closed")
+        self.table.open_subscription(subscription)
+        self.subscriptions[subscription.stream] = subscription
+        self._unopened_count += 1
+
+    def remove_subscription(self, subscription: Subscription) -> None:
+        if subscription.next_offset == UNRESOLVED_OFFSET and subscription.error is None:
+            self.on_start_resolved()
+        del self.subscriptions[subscription.stream]
+        self.table.close_subscription(subscription)
+        self._wake_waiters()
+
+    def close(self, reason: TandemError | None = None) -> None:
+        if not self.is_closed:
+            self.is_closed = True
+            self.close_reason = reason
+            for subscription in list(self.subscriptions.values()):
+                self.remove_subscription(subscription)
+            self._ready.clear()
+            self.table.consumers.discard(self)
+            self._wake_waiters()
+
+    def raise_close_reason(self) -> None:
+        if self.close_reason:
+            raise copy_error(self.close_reason, is_outcome_known=True)
+
+    def on_start_resolved(self) -> None:
+        """Counts a subscription that has opened, or that has ended without opening."""
+        self._unopened_count -= 1
+
+    def mark_ready(self, subscription: Subscription) -> None:
+        if not subscription.is_in_ready_queue:
+            subscription.is_in_ready_queue = True
+            self._ready.append(subscription)
+        if self._waiters:
+            self._wake_waiters()
+
+    def take_event(self) -> FollowEvent | None:
+        ready = self._ready
+        while ready:
+            subscription = ready[0]
+            event = subscription.take_event()
+            if event is not None:
+                if type(event) is Ended:
+                    self.remove_subscription(subscription)
+                elif subscription.records:
+                    ready.rotate(-1)
+                return event
+            ready.popleft()
+            subscription.is_in_ready_queue = False
+            if subscription.is_rewound:
+                subscription.is_rewound = False
+                self.table.queue_to_open(subscription)
+        return None
+
+    async def wait_for_change(self) -> None:
+        future = self.table.loop.create_future()
+        self._waiters.append(future)
+        try:
+            await future
+        except asyncio.CancelledError:
+            if future in self._waiters:
+                self._waiters.remove(future)
+            raise
+
+    async def wait_opened(self) -> None:
+        while self._unopened_count:
+            await self.wait_for_change()
+        self.raise_close_reason()
+
+    def rewind_if_stalled(self, is_under_pressure: bool) -> None:
+        """Drops records if the consumer has stalled, or is slow while others need the budget."""
+        taken_count, self.taken_since_check = self.taken_since_check, 0
+        is_slow = taken_count * _MAX_BACKLOG_CHECKS < self.queued_count
+        has_progress = taken_count > 0 or not is_slow
+        self._checks_without_progress = 0 if has_progress else self._checks_without_progress + 1
+        # The first check may come just after the records arrived, so it takes two.
+        is_stalled = (
+            is_slow and self._was_slow and is_under_pressure
+        ) or self._checks_without_progress > _MAX_CHECKS_WITHOUT_PROGRESS
+        self._was_slow = is_slow and not is_stalled
+        if is_stalled:
+            self._checks_without_progress = 0
+            retained_count = taken_count * _MAX_BACKLOG_CHECKS // 2
+            window = max(1, retained_count // len(self._ready))
+            for subscription in reversed(self._ready):
+                if self.queued_count <= retained_count:
+                    break
+                if subscription.records:
+                    self.table.rewind_subscription(subscription, window)
+
+    def _wake_waiters(self) -> None:
+        for future in self._waiters:
+            if not future.done():
+                future.set_result(None)
+        self._waiters.clear()

@@ -1,0 +1,65 @@
+"""Wires a client's state machines to its connection."""
+
+import asyncio
+from collections.abc import Iterable
+
+from . import _wire as wire
+from ._commits import CommitPipeline
+from ._connection import GatewayConnection
+from ._follows import FollowTable
+from ._requests import RequestTable
+from ._wire import MalformedFrameError, Reader
+from .errors import TandemError
+from .settings import Settings
+
+
+class ClientCore:
+    def __init__(self, servers: str | Iterable[str], settings: Settings) -> None:
+        self.gateway = GatewayConnection(servers, settings, self)
+        self.commits = CommitPipeline(self.gateway, settings.submission_buffer_bytes)
+        self.follows = FollowTable(self.gateway, settings.delivery_budget_bytes)
+        self.requests = RequestTable(self.gateway, settings.request_timeout)
+        self.connected_or_closed = asyncio.Event()
+        self.close_reason: TandemError | None = None
+
+    def close(self, reason: TandemError) -> asyncio.Future[None] | None:
+        """Fails everything with `reason`. The result completes when the socket is closed."""
+        if self.close_reason:
+            return None
+        self.close_reason = reason
+        self.connected_or_closed.set()
+        self.commits.close(reason)
+        self.requests.close(reason)
+        self.follows.close(reason)
+        return self.gateway.close()
+
+    def on_connected(self, commit_window_bytes: int) -> None:
+        self.commits.on_connected(commit_window_bytes)
+        self.connected_or_closed.set()
+
+    def on_disconnected(self) -> None:
+        self.connected_or_closed.clear()
+        self.commits.on_disconnected()
+        self.follows.on_disconnected()
+        self.requests.on_disconnected()
+
+    def on_frame(self, frame_type: int, reader: Reader) -> None:
+        if wire.FOLLOW_OPENED <= frame_type <= wire.FOLLOW_CLOSED:
+            self.follows.on_frame(frame_type, reader)
+        elif frame_type == wire.COMMIT_RESULT:
+            self.commits.on_result(reader)
+        elif frame_type == wire.COMMIT_WINDOW:
+            self.commits.window_bytes = reader.read_varint()
+        elif frame_type == wire.RESPONSE:
+            self.requests.on_response(reader)
+        else:
+            raise MalformedFrameError(f"unexpected frame type {frame_type}")
+
+    def on_flush(self) -> None:
+        # Opens are bounded per iteration and commits are not, so commits come last.
+        self.follows.send_queued()
+        self.requests.send_queued()
+        self.commits.send_queued()
+
+    def on_rejected(self, error: TandemError) -> None:
+        self.close(error)

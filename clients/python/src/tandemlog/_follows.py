@@ -1,0 +1,225 @@
+"""Maps subscriptions to follow ids on the current connection, within one delivery budget."""
+
+from collections import deque
+
+from . import _wire as wire
+from ._clock import get_backoff_seconds
+from ._connection import GatewayConnection
+from ._consumer import Consumer
+from ._limits import MAX_FOLLOWS_PER_CONNECTION, check_limit
+from ._subscription import NO_ID, UNRESOLVED_OFFSET, Subscription
+from ._wire import MalformedFrameError, Reader
+from .errors import ErrorCode, TandemError
+from .values import Record
+
+_STALL_CHECK_INTERVAL_SECONDS = 0.01
+_REOPEN_BACKOFF_LEVEL = 7
+# Bounds the work of one loop iteration, so that a bulk open does not delay commits.
+_OPENS_PER_ITERATION = 512
+# The memory that a decoded record takes beyond its frame body.
+_RECORD_OVERHEAD_BYTES = 384
+
+
+class FollowTable:
+    def __init__(self, gateway: GatewayConnection, budget_bytes: int) -> None:
+        self.loop = gateway.loop
+        self.consumers: set[Consumer] = set()
+        self._gateway = gateway
+        self._budget_bytes = budget_bytes
+        # The most that one subscription may hold or have in transit.
+        self._byte_window = budget_bytes // 8
+        self._held_bytes = 0
+        self._credit_bytes = 0
+        # A value is None from FOLLOW_CLOSE on; the id is free once FOLLOW_CLOSED arrives.
+        self._subscriptions_by_id: dict[int, Subscription | None] = {}
+        self._free_ids: list[int] = []
+        self._subscription_count = 0
+        self._open_queue: deque[Subscription] = deque()
+        self._credit_queue: set[Subscription] = set()
+        # The consumers that may have queued records. A stall check is scheduled if there is one.
+        self._watched: set[Consumer] = set()
+        self._close_reason: TandemError | None = None
+
+    def add_consumer(self, consumer: Consumer) -> None:
+        self.consumers.add(consumer)
+        if self._close_reason:
+            consumer.close(self._close_reason)
+
+    def open_subscription(self, subscription: Subscription) -> None:
+        check_limit("follow count", self._subscription_count + 1, MAX_FOLLOWS_PER_CONNECTION)
+        self._subscription_count += 1
+        self.queue_to_open(subscription)
+
+    def close_subscription(self, subscription: Subscription) -> None:
+        self._subscription_count -= 1
+        subscription.is_closed = True
+        self._drop_records(subscription)
+        self._unsubscribe(subscription)
+
+    def rewind_subscription(self, subscription: Subscription, window: int) -> None:
+        self._gateway.statistics.rewinds += 1
+        self._drop_records(subscription)
+        self._unsubscribe(subscription)
+        subscription.is_rewound = True
+        subscription.window = window
+
+    def queue_to_open(self, subscription: Subscription) -> None:
+        self._open_queue.append(subscription)
+        self._gateway.defer_flush()
+
+    def on_record_taken(self, subscription: Subscription, frame_bytes: int) -> None:
+        self._held_bytes -= frame_bytes + _RECORD_OVERHEAD_BYTES
+        consumer = subscription.consumer
+        consumer.queued_count -= 1
+        consumer.taken_since_check += 1
+        if subscription.needs_credit(self._byte_window):
+            self._credit_queue.add(subscription)
+            self._gateway.defer_flush()
+        elif self._credit_bytes < self._byte_window:
+            self._gateway.defer_flush()
+
+    def on_disconnected(self) -> None:
+        self._credit_bytes = 0
+        for subscription in self._subscriptions_by_id.values():
+            if subscription:
+                subscription.follow_id = NO_ID
+                self._open_queue.append(subscription)
+        self._subscriptions_by_id.clear()
+        self._free_ids.clear()
+
+    def on_frame(self, frame_type: int, reader: Reader) -> None:
+        follow_id = reader.read_varint()
+        try:
+            subscription = self._subscriptions_by_id[follow_id]
+        except KeyError:
+            message = f"frame type {frame_type} has unused follow_id {follow_id}"
+            raise MalformedFrameError(message) from None
+        if frame_type == wire.RECORD:
+            self._credit_bytes -= len(reader.data)
+            if subscription:
+                self._on_record(subscription, reader)
+        elif subscription is None:
+            if frame_type == wire.FOLLOW_CLOSED:
+                del self._subscriptions_by_id[follow_id]
+                self._free_ids.append(follow_id)
+        elif frame_type == wire.FOLLOW_OPENED:
+            self._on_opened(subscription, reader.read_varint())
+        elif frame_type == wire.FOLLOW_CAUGHT_UP:
+            subscription.on_caught_up()
+            subscription.consumer.mark_ready(subscription)
+        elif frame_type == wire.FOLLOW_ENDED:
+            self._on_ended(subscription, reader.read_error())
+        else:
+            raise MalformedFrameError(f"FOLLOW_CLOSED for open follow_id {follow_id}")
+
+    def send_queued(self) -> None:
+        gateway = self._gateway
+        free_bytes = self._budget_bytes - self._held_bytes - self._credit_bytes
+        if free_bytes >= self._byte_window and self._subscription_count:
+            self._credit_bytes += free_bytes
+            gateway.send_frame(wire.DELIVERY_CREDIT, wire.encode_varint(free_bytes))
+        for subscription in self._credit_queue:
+            if subscription.follow_id != NO_ID and (
+                body := subscription.encode_credit(self._byte_window)
+            ):
+                gateway.send_frame(wire.FOLLOW_CREDIT, body)
+        self._credit_queue.clear()
+        for _ in range(_OPENS_PER_ITERATION):
+            has_free_id = len(self._subscriptions_by_id) < MAX_FOLLOWS_PER_CONNECTION
+            if not (self._open_queue and has_free_id and gateway.is_writable()):
+                return
+            self._subscribe(self._open_queue.popleft())
+        gateway.defer_flush()
+
+    def close(self, reason: TandemError) -> None:
+        self._close_reason = reason
+        # Closing the connection ends the follows, so none needs a FOLLOW_CLOSE.
+        self.on_disconnected()
+        self._open_queue.clear()
+        for consumer in list(self.consumers):
+            consumer.close(reason)
+
+    def _subscribe(self, subscription: Subscription) -> None:
+        if subscription.follow_id != NO_ID or subscription.is_closed:
+            return
+        if subscription.is_rewound or subscription.error:
+            return
+        follow_id = self._free_ids.pop() if self._free_ids else len(self._subscriptions_by_id)
+        subscription.follow_id = follow_id
+        self._subscriptions_by_id[follow_id] = subscription
+        self._gateway.send_frame(wire.FOLLOW_OPEN, subscription.encode_open(self._byte_window))
+
+    def _unsubscribe(self, subscription: Subscription) -> None:
+        if subscription.follow_id != NO_ID:
+            self._gateway.send_frame(wire.FOLLOW_CLOSE, wire.encode_varint(subscription.follow_id))
+            self._subscriptions_by_id[subscription.follow_id] = None
+            subscription.follow_id = NO_ID
+
+    def _on_opened(self, subscription: Subscription, offset: int) -> None:
+        if subscription.next_offset == UNRESOLVED_OFFSET:
+            subscription.next_offset = subscription.receive_offset = offset
+            subscription.consumer.on_start_resolved()
+            subscription.consumer.mark_ready(subscription)
+        elif offset != subscription.receive_offset:
+            self._on_wrong_offset(subscription, offset)
+
+    def _on_record(self, subscription: Subscription, reader: Reader) -> None:
+        consumer = subscription.consumer
+        record = Record(subscription.stream, reader, consumer.is_headers_only)
+        if record.offset != subscription.receive_offset:
+            self._on_wrong_offset(subscription, record.offset)
+            return
+        if record.timestamp > self._gateway.seen_timestamp:
+            self._gateway.seen_timestamp = record.timestamp
+        frame_bytes = len(reader.data)
+        if subscription.records is None:
+            subscription.records = deque()
+        subscription.records.append((record, frame_bytes))
+        subscription.receive_offset += 1
+        subscription.queued_bytes += frame_bytes
+        subscription.record_credit -= 1
+        subscription.byte_credit -= frame_bytes
+        self._held_bytes += frame_bytes + _RECORD_OVERHEAD_BYTES
+        consumer.queued_count += 1
+        consumer.mark_ready(subscription)
+        if not self._watched:
+            self.loop.call_later(_STALL_CHECK_INTERVAL_SECONDS, self._check_stalls)
+        self._watched.add(consumer)
+
+    def _on_wrong_offset(self, subscription: Subscription, offset: int) -> None:
+        message = (
+            f'the gateway sent offset {offset} of stream "{subscription.stream}",'
+            f" expected {subscription.receive_offset}"
+        )
+        self._on_ended(subscription, TandemError(ErrorCode.MALFORMED_FRAME, message))
+
+    def _on_ended(self, subscription: Subscription, error: TandemError) -> None:
+        self._unsubscribe(subscription)
+        if error.is_retryable:
+            delay = get_backoff_seconds(_REOPEN_BACKOFF_LEVEL)
+            self.loop.call_later(delay, self.queue_to_open, subscription)
+            return
+        error.stream = subscription.stream
+        subscription.error = error
+        if subscription.next_offset == UNRESOLVED_OFFSET:
+            subscription.consumer.on_start_resolved()
+        subscription.consumer.mark_ready(subscription)
+
+    def _drop_records(self, subscription: Subscription) -> None:
+        record_count = len(subscription.records or ())
+        self._held_bytes -= subscription.queued_bytes + record_count * _RECORD_OVERHEAD_BYTES
+        subscription.consumer.queued_count -= record_count
+        subscription.records = None
+        subscription.queued_bytes = 0
+        subscription.receive_offset = subscription.next_offset
+        self._gateway.defer_flush()
+
+    def _check_stalls(self) -> None:
+        # A client's only consumer delays no other, so the connection's credit is enough for it.
+        if len(self.consumers) > 1:
+            is_under_pressure = self._held_bytes > self._budget_bytes // 2
+            for consumer in self._watched:
+                consumer.rewind_if_stalled(is_under_pressure)
+        self._watched = {consumer for consumer in self._watched if consumer.queued_count}
+        if self._watched:
+            self.loop.call_later(_STALL_CHECK_INTERVAL_SECONDS, self._check_stalls)

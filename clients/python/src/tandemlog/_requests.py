@@ -1,0 +1,141 @@
+"""Sends idempotent requests, and repeats them until their timeout."""
+
+import asyncio
+import itertools
+from collections import OrderedDict
+from collections.abc import Callable
+from typing import Any, TypeVar
+
+from . import _wire as wire
+from ._clock import get_backoff_seconds
+from ._connection import GatewayConnection
+from ._limits import MAX_FRAME_BYTES, MAX_REQUESTS_PER_CONNECTION, check_limit
+from ._wire import MalformedFrameError, Reader
+from .errors import ErrorCode, TandemError, copy_error, create_timeout_message
+from .values import StreamState, StreamSummary
+
+_Result = TypeVar("_Result")
+
+_MAX_REQUEST_BYTES = MAX_FRAME_BYTES - 16
+_MUTATING_FRAME_TYPES = (wire.TRIM, wire.DELETE, wire.ADMIN)
+
+
+class _Request:
+    def __init__(self, frame_type: int, body: bytes, decode: Callable[[Reader], object]) -> None:
+        self.frame_type = frame_type
+        self.body = body
+        self.decode = decode
+        self.future: asyncio.Future[Any] = asyncio.get_running_loop().create_future()
+        self.may_have_taken_effect = False
+        self.failure_count = 0
+        self.last_error: TandemError | None = None
+
+    def fail(self, error: TandemError) -> None:
+        if not self.future.done():
+            is_outcome_known = not self.may_have_taken_effect
+            self.future.set_exception(copy_error(error, is_outcome_known=is_outcome_known))
+
+
+class RequestTable:
+    def __init__(self, gateway: GatewayConnection, timeout: float) -> None:
+        self._gateway = gateway
+        self._timeout = timeout
+        self._unfinished: set[_Request] = set()
+        self._unsent: OrderedDict[_Request, None] = OrderedDict()
+        # A request that timed out stays here until its response, as it does at the gateway.
+        self._in_flight: dict[int, _Request] = {}
+        self._request_ids = itertools.count(1)
+        self._close_reason: TandemError | None = None
+
+    async def run_request(
+        self, frame_type: int, body: bytes, decode: Callable[[Reader], _Result]
+    ) -> _Result:
+        check_limit("request size in bytes", len(body), _MAX_REQUEST_BYTES)
+        if self._close_reason:
+            raise copy_error(self._close_reason, is_outcome_known=True)
+        request = _Request(frame_type, body, decode)
+        self._unfinished.add(request)
+        self._queue_to_send(request)
+        timer = self._gateway.loop.call_later(self._timeout, self._on_timeout, request)
+        try:
+            result: _Result = await request.future
+            return result
+        finally:
+            timer.cancel()
+            self._unfinished.remove(request)
+            self._unsent.pop(request, None)
+
+    def on_disconnected(self) -> None:
+        for request in self._in_flight.values():
+            self._queue_to_send(request)
+        self._in_flight.clear()
+
+    def on_response(self, reader: Reader) -> None:
+        request_id = reader.read_varint()
+        request = self._in_flight.get(request_id)
+        if request is None:
+            raise MalformedFrameError(f"RESPONSE has unknown request_id {request_id}")
+        if reader.read_byte():
+            self._on_error(request, reader.read_error())
+        elif not request.future.done():
+            request.future.set_result(request.decode(reader))
+        del self._in_flight[request_id]
+
+    def send_queued(self) -> None:
+        while self._unsent and len(self._in_flight) < MAX_REQUESTS_PER_CONNECTION:
+            request, _ = self._unsent.popitem(last=False)
+            # Its caller may have been told "failed" in this loop iteration.
+            if not request.future.done():
+                request.may_have_taken_effect = request.frame_type in _MUTATING_FRAME_TYPES
+                request_id = next(self._request_ids)
+                self._in_flight[request_id] = request
+                fields = wire.encode_varint(request_id)
+                self._gateway.send_frame(request.frame_type, fields, request.body)
+
+    def close(self, reason: TandemError) -> None:
+        self._close_reason = reason
+        for request in self._unfinished:
+            request.fail(reason)
+
+    def _on_error(self, request: _Request, error: TandemError) -> None:
+        if error.is_retryable:
+            request.last_error = error
+            request.failure_count += 1
+            delay = get_backoff_seconds(request.failure_count)
+            self._gateway.loop.call_later(delay, self._queue_to_send, request)
+        else:
+            request.may_have_taken_effect = False
+            request.fail(error)
+
+    def _queue_to_send(self, request: _Request) -> None:
+        if not request.future.done():
+            self._unsent[request] = None
+            self._gateway.defer_flush()
+
+    def _on_timeout(self, request: _Request) -> None:
+        cause = request.last_error if self._gateway.is_ready else self._gateway.last_error
+        message = create_timeout_message("the request", self._timeout, cause)
+        request.fail(TandemError(ErrorCode.TIMEOUT, message))
+
+
+def read_state(reader: Reader) -> StreamState:
+    return StreamState(
+        reader.read_varint(),
+        reader.read_varint(),
+        bool(reader.read_byte()),
+        {reader.read_string(): reader.read_int64() for _ in range(reader.read_varint())},
+    )
+
+
+def read_stat_result(reader: Reader, stream_count: int) -> tuple[int, list[StreamState]]:
+    timestamp, state_count = reader.read_int64(), reader.read_varint()
+    if state_count != stream_count:
+        raise MalformedFrameError(f"STAT has {state_count} states for {stream_count} streams")
+    return timestamp, [read_state(reader) for _ in range(state_count)]
+
+
+def read_summaries(reader: Reader) -> list[StreamSummary]:
+    return [
+        StreamSummary(reader.read_string(), reader.read_varint(), reader.read_varint())
+        for _ in range(reader.read_varint())
+    ]

@@ -1,0 +1,94 @@
+"""Decides when a sender's chain tries again."""
+
+import asyncio
+import math
+from collections import deque
+from collections.abc import Callable
+from typing import TypeAlias
+
+from ._chain import SenderChain
+from ._clock import get_backoff_seconds
+from .errors import ErrorCode, TandemError
+
+# An error code, and the partition that the error names in its actual value.
+_Cause: TypeAlias = tuple[ErrorCode, int]
+
+_PROBE_BACKOFF_LEVEL = 5
+_MAX_UNPACED_RESENDS = 10
+_RELEASES_PER_SUCCESS = 4
+_RELEASES_PER_SUCCESS_UNDER_OVERLOAD = 2
+_REPEATED_RESEND: _Cause = (ErrorCode.UNKNOWN, 0)
+
+
+class RetryScheduler:
+    """Chains that failed for a shared cause, such as a partition without a leader, share a queue.
+
+    A timer releases a few as probes, and each probe that gets past the cause releases several
+    more. Retry traffic is thus small while the cause lasts, and no other cause waits behind it.
+    """
+
+    def __init__(self, on_ready: Callable[[SenderChain], None]) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._on_ready = on_ready
+        self._queues: dict[_Cause, deque[SenderChain]] = {}
+
+    def suspend_chain(self, chain: SenderChain, error: TandemError | None) -> None:
+        """Suspends `chain` after `error`, which is None for a RESEND."""
+        if chain.is_backing_off:
+            return
+        cause = _get_shared_cause(chain, error)
+        self._finish_probe(chain, cause)
+        chain.is_backing_off = True
+        chain.failure_count += 1
+        if cause is None:
+            delay = get_backoff_seconds(chain.failure_count)
+            self._loop.call_later(delay, self._resume_chain, chain)
+            return
+        if cause not in self._queues:
+            self._queues[cause] = deque()
+            self._schedule_probes(cause, min(chain.failure_count, _PROBE_BACKOFF_LEVEL))
+        self._queues[cause].append(chain)
+
+    def on_progress(self, chain: SenderChain) -> None:
+        """Records that a transaction of `chain` got a final answer."""
+        chain.failure_count = 0
+        chain.last_error = None
+        self._finish_probe(chain, None)
+
+    def _finish_probe(self, chain: SenderChain, new_cause: _Cause | None) -> None:
+        cause, chain.probed_cause = chain.probed_cause, None
+        if cause is not None and cause != new_cause:
+            is_overload = cause[0] == ErrorCode.OVERLOADED
+            count = _RELEASES_PER_SUCCESS_UNDER_OVERLOAD if is_overload else _RELEASES_PER_SUCCESS
+            self._release_chains(cause, count)
+
+    def _schedule_probes(self, cause: _Cause, backoff_level: int) -> None:
+        self._loop.call_later(get_backoff_seconds(backoff_level), self._send_probes, cause)
+
+    def _send_probes(self, cause: _Cause) -> None:
+        if waiting_count := len(self._queues[cause]):
+            self._release_chains(cause, 1 + math.isqrt(waiting_count) // 8)
+            self._schedule_probes(cause, _PROBE_BACKOFF_LEVEL)
+        else:
+            del self._queues[cause]
+
+    def _release_chains(self, cause: _Cause, chain_count: int) -> None:
+        queue = self._queues.get(cause)
+        while queue and chain_count > 0:
+            chain = queue.popleft()
+            if chain.head:
+                chain_count -= 1
+                chain.probed_cause = cause
+                self._resume_chain(chain)
+
+    def _resume_chain(self, chain: SenderChain) -> None:
+        chain.is_backing_off = False
+        self._on_ready(chain)
+
+
+def _get_shared_cause(chain: SenderChain, error: TandemError | None) -> _Cause | None:
+    if error is None:
+        return None if chain.failure_count < _MAX_UNPACED_RESENDS else _REPEATED_RESEND
+    if error.code in (ErrorCode.ABORTED, ErrorCode.CONFLICT):
+        return None
+    return error.code, error.actual_value

@@ -1,0 +1,136 @@
+"""One followed stream: its position, its credit and its received records."""
+
+from __future__ import annotations
+
+from collections import deque
+from typing import TYPE_CHECKING
+
+from ._limits import MAX_INT64
+from ._wire import encode_bytes, encode_string, encode_varints
+from .errors import TandemError
+from .values import CaughtUp, Ended, FollowEvent, Opened, Position, Record
+
+if TYPE_CHECKING:
+    from ._consumer import Consumer
+
+NO_ID = -1
+UNRESOLVED_OFFSET = -1
+INITIAL_WINDOW = 64
+_MAX_WINDOW = 16_384
+
+
+class Subscription:
+    """A client can have a million instances, so an idle one owns no container."""
+
+    __slots__ = (
+        "_caught_up_offset",
+        "_is_caught_up_reported",
+        "_is_opened_reported",
+        "_start",
+        "byte_credit",
+        "consumer",
+        "end_offset",
+        "error",
+        "follow_id",
+        "is_closed",
+        "is_in_ready_queue",
+        "is_rewound",
+        "next_offset",
+        "queued_bytes",
+        "receive_offset",
+        "record_credit",
+        "records",
+        "stream",
+        "window",
+    )
+
+    def __init__(
+        self, consumer: Consumer, stream: str, start: Position, end_offset: int = MAX_INT64
+    ) -> None:
+        self.consumer = consumer
+        self.stream = stream
+        # No credit is granted for this offset or a later one.
+        self.end_offset = end_offset
+        self.follow_id = NO_ID
+        # The consumer's next record, and the gateway's.
+        self.next_offset = self.receive_offset = UNRESOLVED_OFFSET
+        # Each record, with the length of its frame's body.
+        self.records: deque[tuple[Record, int]] | None = None
+        self.queued_bytes = 0
+        self.record_credit = self.byte_credit = 0
+        self.window = INITIAL_WINDOW
+        self.error: TandemError | None = None
+        self.is_closed = False
+        self.is_in_ready_queue = False
+        # Whether its records were dropped. It opens again when its consumer next asks for one.
+        self.is_rewound = False
+        self._start = start
+        self._caught_up_offset = MAX_INT64
+        self._is_opened_reported = self._is_caught_up_reported = False
+
+    def encode_open(self, byte_window: int) -> bytes:
+        """Returns the body of FOLLOW_OPEN, and sets the credit that it grants."""
+        is_resolved = self.receive_offset != UNRESOLVED_OFFSET
+        start = Position.offset(self.receive_offset) if is_resolved else self._start
+        self.record_credit = self.byte_credit = 0
+        self.record_credit = self._get_record_grant()
+        self.byte_credit = self._get_byte_grant(byte_window)
+        return (
+            encode_varints(self.follow_id)
+            + encode_bytes(self.stream.encode())
+            + encode_varints(self.consumer.is_headers_only, start.kind, start.value)
+            + encode_string(start.cursor_name)
+            + encode_varints(self.record_credit, self.byte_credit)
+        )
+
+    def needs_credit(self, byte_window: int) -> bool:
+        """Credit goes out when half of a window is free."""
+        outstanding_count = self.receive_offset - self.next_offset + self.record_credit
+        return (
+            2 * outstanding_count <= self.window
+            or 2 * (self.queued_bytes + self.byte_credit) <= byte_window
+        ) and (self.record_credit > 0 or self.receive_offset < self.end_offset)
+
+    def encode_credit(self, byte_window: int) -> bytes | None:
+        """Returns the body of FOLLOW_CREDIT, and adds the credit that it grants."""
+        # A nearly empty queue shows that the window, and not the consumer, limits the rate.
+        if 4 * (self.receive_offset - self.next_offset) <= self.window:
+            self.window = min(_MAX_WINDOW, 2 * self.window)
+        record_grant, byte_grant = self._get_record_grant(), self._get_byte_grant(byte_window)
+        if record_grant == 0 and 2 * byte_grant < byte_window:
+            return None
+        self.record_credit += record_grant
+        self.byte_credit += byte_grant
+        return encode_varints(self.follow_id, record_grant, byte_grant)
+
+    def on_caught_up(self) -> None:
+        if self._caught_up_offset == MAX_INT64 and self.receive_offset != UNRESOLVED_OFFSET:
+            self._caught_up_offset = self.receive_offset
+
+    def take_event(self) -> FollowEvent | None:
+        if self.is_closed:
+            return None
+        if not self._is_opened_reported and self.next_offset != UNRESOLVED_OFFSET:
+            self._is_opened_reported = True
+            return Opened(self.stream, self.next_offset)
+        if not self._is_caught_up_reported and self.next_offset >= self._caught_up_offset:
+            self._is_caught_up_reported = True
+            return CaughtUp(self.stream)
+        if self.records:
+            record, frame_bytes = self.records.popleft()
+            if not self.records:
+                self.records = None
+            self.next_offset += 1
+            self.queued_bytes -= frame_bytes
+            self.consumer.table.on_record_taken(self, frame_bytes)
+            return record
+        return Ended(self.stream, self.error) if self.error else None
+
+    def _get_record_grant(self) -> int:
+        is_resolved = self.next_offset != UNRESOLVED_OFFSET
+        demand = self.end_offset - (self.next_offset if is_resolved else self._start.value)
+        queued_count = self.receive_offset - self.next_offset
+        return max(0, min(demand, self.window) - queued_count - self.record_credit)
+
+    def _get_byte_grant(self, byte_window: int) -> int:
+        return max(0, byte_window - self.queued_bytes - self.byte_credit)

@@ -1,0 +1,168 @@
+"""The frame types and primitive encodings of docs/protocol.md."""
+
+import struct
+from collections.abc import Iterator
+
+from ._limits import MAX_FRAME_BYTES
+from .errors import ErrorCode, TandemError
+
+HELLO = 1
+WELCOME = 2
+CONNECTION_ERROR = 3
+PING = 4
+PONG = 5
+GOAWAY = 6
+COMMIT = 16
+COMMIT_RESULT = 17
+COMMIT_WINDOW = 18
+FINISHED = 19
+FOLLOW_OPEN = 32
+FOLLOW_CREDIT = 33
+FOLLOW_CLOSE = 34
+DELIVERY_CREDIT = 35
+FOLLOW_OPENED = 36
+RECORD = 37
+FOLLOW_CAUGHT_UP = 38
+FOLLOW_ENDED = 39
+FOLLOW_CLOSED = 40
+STAT = 48
+LIST_STREAMS = 49
+TRIM = 50
+DELETE = 51
+EXPLAIN = 52
+ADMIN = 53
+RESPONSE = 54
+
+FRAME_HEADER = struct.Struct(">IB")
+INT64 = struct.Struct(">q")
+INT64_PAIR = struct.Struct(">qq")
+
+_SINGLE_BYTES = [bytes([value]) for value in range(0x80)]
+
+
+class MalformedFrameError(Exception):
+    """The gateway violated the protocol, which ends the connection."""
+
+
+# Reading past the end of a body raises IndexError or struct.error.
+DECODE_ERRORS = (MalformedFrameError, IndexError, struct.error)
+
+
+def encode_varint(value: int) -> bytes:
+    """Encodes the non-negative `value` as unsigned LEB128."""
+    if value < 0x80:
+        return _SINGLE_BYTES[value]
+    encoded = bytearray()
+    while value >= 0x80:
+        encoded.append(value & 0x7F | 0x80)
+        value >>= 7
+    encoded.append(value)
+    return bytes(encoded)
+
+
+def encode_varints(*values: int) -> bytes:
+    return b"".join(map(encode_varint, values))
+
+
+def encode_bytes(value: bytes) -> bytes:
+    return encode_varint(len(value)) + value
+
+
+def encode_string(value: str) -> bytes:
+    return encode_bytes(value.encode())
+
+
+def encode_hello(cluster_id: int, credential: str, identity: bytes) -> bytes:
+    # The fields are min_version, max_version, features and role.
+    fixed_fields = b"TNDM" + encode_varints(1, 1, 0, 0) + INT64.pack(cluster_id)
+    return fixed_fields + encode_string(credential) + encode_bytes(identity)
+
+
+class Reader:
+    """Decodes the fields of one frame body, in order."""
+
+    __slots__ = ("data", "index")
+
+    def __init__(self, data: bytes) -> None:
+        self.data = data
+        self.index = 0
+
+    def read_byte(self) -> int:
+        self.index += 1
+        return self.data[self.index - 1]
+
+    def read_int64(self) -> int:
+        value: int = INT64.unpack_from(self.data, self.index)[0]
+        self.index += 8
+        return value
+
+    def read_varint(self) -> int:
+        data = self.data
+        index = self.index
+        value = data[index]
+        if value >= 0x80:
+            value &= 0x7F
+            for shift in range(7, 64, 7):
+                index += 1
+                byte = data[index]
+                value |= (byte & 0x7F) << shift
+                if byte < 0x80:
+                    break
+            else:
+                raise MalformedFrameError("varint is longer than 10 bytes")
+        self.index = index + 1
+        return value
+
+    def read_bytes(self) -> bytes:
+        length = self.read_varint()
+        value = self.data[self.index : self.index + length]
+        if len(value) != length:
+            raise MalformedFrameError(f"length {length} exceeds the {len(value)} remaining bytes")
+        self.index += length
+        return value
+
+    def read_string(self) -> str:
+        return self.read_bytes().decode(errors="replace")
+
+    def read_strings(self) -> list[str]:
+        return [self.read_string() for _ in range(self.read_varint())]
+
+    def read_varints(self) -> list[int]:
+        return [self.read_varint() for _ in range(self.read_varint())]
+
+    def read_error(self) -> TandemError:
+        code = ErrorCode(self.read_varint())
+        return TandemError(
+            code, self.read_string(), self.read_string(), self.read_string(), self.read_int64()
+        )
+
+
+class FrameSplitter:
+    """Splits a byte stream into frames. A frame that spans chunks is joined only once."""
+
+    def __init__(self) -> None:
+        self._partial = bytearray()
+        self._required_bytes = 0
+
+    def split_chunk(self, data: bytes) -> Iterator[tuple[int, bytes]]:
+        """Yields the type and the body of each frame that `data` completes."""
+        if self._partial:
+            self._partial += data
+            if len(self._partial) < self._required_bytes:
+                return
+            data = bytes(self._partial)
+        index = 0
+        data_length = len(data)
+        end_index = FRAME_HEADER.size
+        while end_index <= data_length:
+            length, frame_type = FRAME_HEADER.unpack_from(data, index)
+            if not 1 <= length <= MAX_FRAME_BYTES:
+                raise MalformedFrameError(f"frame length {length} is not 1 to {MAX_FRAME_BYTES}")
+            end_index = index + 4 + length
+            if end_index > data_length:
+                break
+            yield frame_type, data[index + 5 : end_index]
+            index = end_index
+            end_index += 5
+        self._partial = bytearray(data[index:])
+        self._required_bytes = end_index - index

@@ -1,0 +1,208 @@
+"""The client that all agents of one event loop share."""
+
+import asyncio
+import json
+from collections.abc import AsyncGenerator, AsyncIterator, Iterable, Mapping
+from contextlib import aclosing, asynccontextmanager
+from typing import Any, Unpack
+
+from . import _limits as limits
+from . import _wire as wire
+from ._core import ClientCore
+from ._limits import check_limit, check_range, check_timeout, encode_stream_name
+from ._reads import plan_ranges, read_ranges
+from ._requests import read_stat_result, read_state, read_summaries
+from ._wire import Reader, encode_bytes, encode_string, encode_varint
+from .errors import ErrorCode, TandemError, copy_error
+from .follow import Follow, FollowSet, list_stream_names
+from .settings import Settings, SettingsArguments
+from .transaction import Transaction
+from .values import (
+    EARLIEST,
+    CommitResult,
+    Position,
+    Record,
+    Statistics,
+    StreamState,
+    StreamSummary,
+    convert_position,
+)
+
+DEFAULT_SERVERS = "127.0.0.1:7400"
+
+_STREAMS_PER_STAT = 10_000
+
+
+class Client:
+    """Keeps one connection. It belongs to the running event loop, and is not thread-safe.
+
+    It connects in the background and accepts calls at once; `connect` also waits and closes.
+    """
+
+    def __init__(
+        self, servers: str | Iterable[str] = DEFAULT_SERVERS, **settings: Unpack[SettingsArguments]
+    ) -> None:
+        self.settings = Settings(**settings)
+        self._core = ClientCore(servers, self.settings)
+
+    @property
+    def gateway_address(self) -> str | None:
+        """The node that the client is connected to, if any."""
+        return self._core.gateway.get_address()
+
+    @property
+    def statistics(self) -> Statistics:
+        return self._core.gateway.statistics
+
+    async def wait_connected(self) -> None:
+        """Waits for a node of an initialized cluster, for up to `connect_timeout`."""
+        timeout = self.settings.connect_timeout
+        try:
+            async with asyncio.timeout(timeout):
+                await self._core.connected_or_closed.wait()
+        except TimeoutError:
+            cause = self._core.gateway.last_error
+            message = f"not connected after {timeout:g} s: {cause.message}"
+            raise TandemError(cause.code, message) from None
+        if self._core.close_reason:
+            raise copy_error(self._core.close_reason, is_outcome_known=True)
+
+    async def close(self) -> None:
+        """Fails unfinished commits, requests and follows with CLIENT_CLOSED, and disconnects."""
+        if closed := self._core.close(TandemError(ErrorCode.CLIENT_CLOSED, "the client is closed")):
+            await closed
+
+    def commit(
+        self, transaction: Transaction, *, timeout: float | None = None
+    ) -> asyncio.Future[CommitResult]:
+        """Submits `transaction` now, so one sender's transactions commit in the order of the calls.
+
+        Committing the same object again is a retry, never a second copy. Cancelling the future
+        does not withdraw the transaction. A full submission buffer fails it with OVERLOADED.
+        """
+        if timeout is None:
+            timeout = self.settings.commit_timeout
+        check_timeout("timeout", timeout)
+        return self._core.commits.submit(transaction, timeout)
+
+    async def wait_writable(self) -> None:
+        """Waits until the submission buffer accepts a `commit` call that follows directly."""
+        writable = self._core.commits.writable
+        while not writable.is_set():
+            await writable.wait()
+
+    def follow(
+        self, stream: str, start: Position | int = EARLIEST, *, headers_only: bool = False
+    ) -> Follow:
+        return Follow(self._core.follows, stream, convert_position(start), headers_only)
+
+    def follow_many(
+        self,
+        streams: str | Iterable[str] = (),
+        start: Position | int = EARLIEST,
+        *,
+        headers_only: bool = False,
+    ) -> FollowSet:
+        follow_set = FollowSet(self._core.follows, headers_only)
+        try:
+            follow_set.add(streams, start)
+        except BaseException:
+            follow_set.close()
+            raise
+        return follow_set
+
+    async def read(
+        self,
+        streams: str | Iterable[str],
+        start: Position | int = EARLIEST,
+        *,
+        limit_per_stream: int = limits.MAX_INT64,
+    ) -> AsyncGenerator[Record, None]:
+        """Yields one snapshot of `streams`, stream by stream."""
+        position = convert_position(start)
+        check_range("limit_per_stream", limit_per_stream, 0)
+        names = list_stream_names(streams)
+        check_limit("stream count of a read", len(names), limits.MAX_STAT_STREAMS)
+        states = await self._request_states(names, is_snapshot=True) if names else {}
+        ranges = plan_ranges(states, position, limit_per_stream)
+        timeout = self.settings.request_timeout
+        async with aclosing(read_ranges(self._core.follows, ranges, timeout)) as records:
+            async for record in records:
+                yield record
+
+    async def stat(self, stream: str) -> StreamState:
+        return (await self.stat_many([stream]))[stream]
+
+    async def stat_many(self, streams: Iterable[str]) -> dict[str, StreamState]:
+        """Returns the state of each stream. Unlike a read, this is not one snapshot."""
+        names = list_stream_names(streams)
+        states = {}
+        for index in range(0, len(names), _STREAMS_PER_STAT):
+            page = names[index : index + _STREAMS_PER_STAT]
+            states.update(await self._request_states(page, is_snapshot=False))
+        return states
+
+    async def list_streams(
+        self, prefix: str = "", *, after: str = "", page_size: int = limits.MAX_LIST_PAGE_STREAMS
+    ) -> AsyncGenerator[StreamSummary, None]:
+        """Yields the streams that start with `prefix` and sort after `after`, in byte order."""
+        check_range("page_size", page_size, 1, limits.MAX_LIST_PAGE_STREAMS)
+        while True:
+            body = encode_string(prefix) + encode_string(after) + encode_varint(page_size)
+            page = await self._core.requests.run_request(wire.LIST_STREAMS, body, read_summaries)
+            for summary in page:
+                yield summary
+            if len(page) < page_size:
+                return
+            after = page[-1].name
+
+    async def trim(self, stream: str, offset: int) -> StreamState:
+        """Makes `offset` the stream's first offset."""
+        check_range("offset", offset, 0)
+        body = _encode_stream(stream) + encode_varint(offset)
+        return await self._core.requests.run_request(wire.TRIM, body, read_state)
+
+    async def delete(self, stream: str) -> StreamState:
+        body = _encode_stream(stream)
+        return await self._core.requests.run_request(wire.DELETE, body, read_state)
+
+    async def explain(self, stream: str) -> Any:
+        """Returns the decoded JSON of `tandem explain`."""
+        return await self._request_json(wire.EXPLAIN, _encode_stream(stream))
+
+    async def run_admin_command(
+        self, command: str, arguments: Mapping[str, object] | None = None
+    ) -> Any:
+        """Runs an ADMIN command, such as "status", and returns its decoded JSON."""
+        body = encode_string(command) + encode_string(json.dumps(dict(arguments or {})))
+        return await self._request_json(wire.ADMIN, body)
+
+    async def _request_json(self, frame_type: int, body: bytes) -> Any:
+        text = await self._core.requests.run_request(frame_type, body, Reader.read_string)
+        return json.loads(text)
+
+    async def _request_states(self, names: list[str], is_snapshot: bool) -> dict[str, StreamState]:
+        body = wire.encode_varints(is_snapshot, len(names)) + b"".join(map(_encode_stream, names))
+        timestamp, states = await self._core.requests.run_request(
+            wire.STAT, body, lambda reader: read_stat_result(reader, len(names))
+        )
+        gateway = self._core.gateway
+        gateway.seen_timestamp = max(gateway.seen_timestamp, timestamp)
+        return dict(zip(names, states, strict=True))
+
+
+@asynccontextmanager
+async def connect(
+    servers: str | Iterable[str] = DEFAULT_SERVERS, **settings: Unpack[SettingsArguments]
+) -> AsyncIterator[Client]:
+    """Yields a connected `Client`, and closes it at the end of the `async with` block."""
+    client = Client(servers, **settings)
+    try:
+        await client.wait_connected()
+        yield client
+    finally:
+        await client.close()
+
+
+def _encode_stream(stream: str) -> bytes:
+    return encode_bytes(encode_stream_name(stream))

@@ -1,0 +1,139 @@
+"""Asynchronous iterators over followed streams."""
+
+from collections.abc import AsyncIterator, Iterable
+from typing import Self
+
+from ._consumer import Consumer
+from ._follows import FollowTable
+from ._limits import MAX_INT64, encode_stream_name
+from ._subscription import UNRESOLVED_OFFSET, Subscription
+from .errors import ErrorCode
+from .values import EARLIEST, Ended, FollowEvent, Position, Record, convert_position
+
+
+class _RecordIterator:
+    """Yields records. Cancelling a wait for the next one loses none."""
+
+    def __init__(self, table: FollowTable, is_headers_only: bool) -> None:
+        self._consumer = Consumer(table, is_headers_only)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self) -> Record:
+        while True:
+            event = self._consumer.take_event() or await self._wait_for_event()
+            if type(event) is Record:
+                return event
+            if event is None:
+                raise StopAsyncIteration
+            if type(event) is Ended:
+                self._on_ended()
+                if event.error.code != ErrorCode.STREAM_DELETED:
+                    raise event.error
+
+    async def iterate_events(self) -> AsyncIterator[FollowEvent]:
+        """Yields each stream's `Opened`, `CaughtUp` and `Ended` in order with its records."""
+        while event := self._consumer.take_event() or await self._wait_for_event():
+            if type(event) is Ended:
+                self._on_ended()
+            yield event
+
+    def close(self) -> None:
+        """Stops following, discards the waiting records and ends the iteration."""
+        self._consumer.close()
+
+    def _on_ended(self) -> None:
+        pass
+
+    async def _wait_for_event(self) -> FollowEvent | None:
+        consumer = self._consumer
+        while not consumer.is_closed:
+            await consumer.wait_for_change()
+            if event := consumer.take_event():
+                return event
+        consumer.raise_close_reason()
+        return None
+
+
+class Follow(_RecordIterator):
+    """The records of one stream, each once and in order.
+
+    The iteration ends when the stream is deleted, and raises `TandemError` for any other end.
+    """
+
+    def __init__(
+        self,
+        table: FollowTable,
+        stream: str,
+        start: Position,
+        is_headers_only: bool,
+        end_offset: int = MAX_INT64,
+    ) -> None:
+        encode_stream_name(stream)
+        super().__init__(table, is_headers_only)
+        try:
+            self._subscription = Subscription(self._consumer, stream, start, end_offset)
+            self._consumer.add_subscription(self._subscription)
+        except BaseException:
+            self.close()
+            raise
+
+    @property
+    def next_offset(self) -> int | None:
+        """The offset of the next record to be yielded, or None until the start is resolved."""
+        offset = self._subscription.next_offset
+        return None if offset == UNRESOLVED_OFFSET else offset
+
+    async def wait_opened(self) -> None:
+        """Waits until the start is resolved: from the tail, every later commit is then yielded."""
+        await self._consumer.wait_opened()
+        if self._subscription.error and self.next_offset is None:
+            raise self._subscription.error
+
+    def _on_ended(self) -> None:
+        self.close()
+
+
+class FollowSet(_RecordIterator):
+    """The records of many streams, in order within each stream.
+
+    A stream that ends leaves the set. Unless it was deleted, the iteration raises its
+    `TandemError`; iterating again continues with the other streams. An empty set waits for `add`.
+    """
+
+    def __len__(self) -> int:
+        return len(self._consumer.subscriptions)
+
+    def __contains__(self, stream: str) -> bool:
+        return stream in self._consumer.subscriptions
+
+    def add(self, streams: str | Iterable[str], start: Position | int = EARLIEST) -> None:
+        """Follows those of `streams` that are not in the set. An invalid name adds none."""
+        position = convert_position(start)
+        names = list_stream_names(streams)
+        for stream in names:
+            encode_stream_name(stream)
+        for stream in names:
+            if stream not in self:
+                self._consumer.add_subscription(Subscription(self._consumer, stream, position))
+
+    def remove(self, streams: str | Iterable[str]) -> None:
+        for stream in list_stream_names(streams):
+            if subscription := self._consumer.subscriptions.get(stream):
+                self._consumer.remove_subscription(subscription)
+
+    async def wait_opened(self) -> None:
+        """Waits until each stream has resolved its start, or has ended."""
+        await self._consumer.wait_opened()
+
+
+def list_stream_names(streams: str | Iterable[str]) -> list[str]:
+    """Returns the distinct names. A `str` is one name, not an iterable of characters."""
+    return [streams] if isinstance(streams, str) else list(dict.fromkeys(streams))

@@ -1,0 +1,180 @@
+"""Builds and encodes transactions."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping
+from typing import TYPE_CHECKING, NamedTuple, Self
+
+from . import _limits as limits
+from ._limits import check_limit, check_range, encode_name, encode_stream_name
+from ._wire import INT64_PAIR, encode_bytes, encode_string, encode_varint
+from .errors import ErrorCode, TandemError
+
+if TYPE_CHECKING:
+    from ._chain import PendingCommit
+
+
+class EncodedTransaction(NamedTuple):
+    # The fields of COMMIT from `key` to `streams`.
+    body: bytes
+    sender: str
+    is_ordered: bool
+    is_keyed: bool
+    # An expected offset or a cursor clashes with an unfinished predecessor.
+    is_conditional: bool
+    stream_count: int
+    # For each append, the index of its stream and its index among that stream's records.
+    append_locations: list[tuple[int, int]]
+
+    def convert_offsets(self, stream_offsets: list[int]) -> list[int]:
+        """Converts a COMMIT_RESULT's offsets, one per stream, to one per append."""
+        return [stream_offsets[stream] + index for stream, index in self.append_locations]
+
+
+class _StreamPart:
+    __slots__ = ("cursors", "expected_offset_plus_one", "index", "name", "records")
+
+    def __init__(self, name: bytes, index: int) -> None:
+        self.name = name
+        self.index = index
+        self.expected_offset_plus_one = 0
+        self.cursors: dict[str, dict[str, int]] = {}
+        self.records: list[tuple[bytes, bytes]] = []
+
+    def write_fields(self, fields: list[bytes]) -> None:
+        fields += (
+            encode_bytes(self.name),
+            encode_varint(self.expected_offset_plus_one),
+            encode_varint(len(self.cursors)),
+        )
+        # An idempotency key is bound to these bytes, so the order must equal the Java client's.
+        for name in sorted(self.cursors, key=lambda name: name.encode("utf-16-be")):
+            cursor = self.cursors[name]
+            flags = ("expect" in cursor) + 2 * ("set" in cursor)
+            values = INT64_PAIR.pack(cursor.get("expect", 0), cursor.get("set", 0))
+            fields += (encode_string(name), bytes([flags]), values)
+        fields.append(encode_varint(len(self.records)))
+        for headers, data in self.records:
+            fields += (encode_bytes(headers), encode_varint(len(data)), data)
+
+
+class Transaction:
+    """Appends and cursor operations that take effect together or not at all.
+
+    One object commits at most once, and cannot be changed after its first `Client.commit`.
+
+    Args:
+        idempotency_key: Any later transaction with this sender and key returns this one's result.
+        sender: Scopes the order and the key. The default is the first stream appended to.
+        ordered: False exempts the transaction from its sender's order.
+    """
+
+    __slots__ = ("_content", "_is_ordered", "_key", "_locations", "_parts", "_pending", "_sender")
+
+    def __init__(
+        self, *, idempotency_key: str | None = None, sender: str | None = None, ordered: bool = True
+    ) -> None:
+        key = idempotency_key
+        self._key = b"" if key is None else encode_name("idempotency key", key)
+        self._sender = None if sender is None else encode_stream_name(sender)
+        self._is_ordered = ordered
+        self._parts: dict[str, _StreamPart] = {}
+        self._locations: list[tuple[int, int]] = []
+        self._content: EncodedTransaction | None = None
+        self._pending: PendingCommit | None = None
+
+    def append(
+        self,
+        stream: str,
+        data: bytes | bytearray | memoryview | str,
+        *,
+        headers: Mapping[str, str] | None = None,
+        expected_offset: int | None = None,
+    ) -> Self:
+        """Appends a record, which must get `expected_offset` if given. A `str` is sent as UTF-8."""
+        if not isinstance(data, bytes):
+            data = data.encode() if isinstance(data, str) else memoryview(data).tobytes()
+        encoded_headers = _encode_headers(headers) if headers else b""
+        check_limit("record size in bytes", len(data), limits.MAX_RECORD_DATA_BYTES)
+        part = self._get_part(stream)
+        record_index = len(part.records)
+        if expected_offset is not None:
+            check_range("expected_offset", expected_offset, 0, limits.MAX_INT64 - 1)
+            # The wire format has one expected offset per stream: that of its first record.
+            value_plus_one = expected_offset - record_index + 1
+            if value_plus_one <= 0 or part.expected_offset_plus_one not in (0, value_plus_one):
+                raise TandemError(
+                    ErrorCode.INVALID_REQUEST,
+                    f"expected offset {expected_offset} is impossible for record {record_index}"
+                    f' of stream "{stream}" in this transaction',
+                )
+            part.expected_offset_plus_one = value_plus_one
+        self._parts[stream] = part
+        self._sender = self._sender or part.name
+        self._locations.append((part.index, record_index))
+        part.records.append((encoded_headers, data))
+        return self
+
+    def expect_cursor(self, stream: str, name: str, value: int) -> Self:
+        """Requires that the cursor has `value`. A new cursor is 0."""
+        return self._add_cursor_operation(stream, name, "expect", value)
+
+    def set_cursor(self, stream: str, name: str, value: int) -> Self:
+        return self._add_cursor_operation(stream, name, "set", value)
+
+    def _add_cursor_operation(self, stream: str, name: str, operation: str, value: int) -> Self:
+        encode_name("cursor name", name)
+        check_range("value", value, -limits.MAX_INT64 - 1)
+        part = self._parts[stream] = self._get_part(stream)
+        cursor = part.cursors.setdefault(name, {})
+        if operation in cursor:
+            message = f'{operation}_cursor is called twice for cursor "{name}" of stream "{stream}"'
+            raise TandemError(ErrorCode.INVALID_REQUEST, message)
+        cursor[operation] = value
+        return self
+
+    def _get_part(self, stream: str) -> _StreamPart:
+        """Returns the stream's part. The caller stores a new one once its arguments are valid."""
+        if self._content is not None:
+            raise RuntimeError("the transaction cannot be changed after Client.commit")
+        return self._parts.get(stream) or _StreamPart(encode_stream_name(stream), len(self._parts))
+
+    def _encode_content(self) -> EncodedTransaction:
+        if self._content is not None:
+            return self._content
+        parts = list(self._parts.values())
+        if not parts:
+            raise TandemError(ErrorCode.INVALID_REQUEST, "transaction has no append and no cursor")
+        sender = self._sender or parts[0].name
+        fields = [encode_bytes(self._key), encode_bytes(sender), encode_varint(len(parts))]
+        payload_bytes = cursor_count = 0
+        has_expected_offset = False
+        for part in parts:
+            part.write_fields(fields)
+            cursor_count += len(part.cursors)
+            has_expected_offset |= part.expected_offset_plus_one > 0
+            for headers, data in part.records:
+                payload_bytes += len(headers) + len(data)
+        check_limit("transaction size in bytes", payload_bytes, limits.MAX_TRANSACTION_BYTES)
+        check_limit("stream count", len(parts), limits.MAX_TRANSACTION_STREAMS)
+        check_limit("record count", len(self._locations), limits.MAX_TRANSACTION_RECORDS)
+        check_limit("cursor count", cursor_count, limits.MAX_TRANSACTION_CURSORS)
+        self._content = EncodedTransaction(
+            b"".join(fields),
+            sender.decode(),
+            self._is_ordered,
+            bool(self._key),
+            has_expected_offset or cursor_count > 0,
+            len(parts),
+            self._locations,
+        )
+        self._parts.clear()
+        return self._content
+
+
+def _encode_headers(headers: Mapping[str, str]) -> bytes:
+    # The order of code points equals the order of UTF-8 bytes, which the protocol requires.
+    pairs = (encode_string(name) + encode_string(headers[name]) for name in sorted(headers))
+    encoded = b"".join(pairs)
+    check_limit("header size in bytes", len(encoded), limits.MAX_RECORD_HEADER_BYTES)
+    return encoded

@@ -1,0 +1,183 @@
+"""The values that operations take and return."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass
+from enum import IntEnum
+from typing import NamedTuple, TypeAlias
+
+from ._limits import check_range, encode_name
+from ._wire import INT64_PAIR, Reader
+from .errors import TandemError
+
+
+class StartKind(IntEnum):
+    OFFSET = 0
+    EARLIEST = 1
+    TAIL = 2
+    LAST = 3
+    CURSOR = 4
+
+
+@dataclass(frozen=True, slots=True)
+class Position:
+    """Where a follow or a read starts."""
+
+    kind: StartKind
+    value: int = 0
+    cursor_name: str = ""
+
+    @staticmethod
+    def offset(offset: int) -> Position:
+        """A follow past the tail waits, and a trimmed offset is an error."""
+        check_range("offset", offset, 0)
+        return Position(StartKind.OFFSET, offset)
+
+    @staticmethod
+    def earliest() -> Position:
+        return Position(StartKind.EARLIEST)
+
+    @staticmethod
+    def tail() -> Position:
+        return Position(StartKind.TAIL)
+
+    @staticmethod
+    def last(record_count: int) -> Position:
+        check_range("record_count", record_count, 0)
+        return Position(StartKind.LAST, record_count)
+
+    @staticmethod
+    def cursor(name: str) -> Position:
+        """Starts at the offset that is the value of the stream's cursor `name`."""
+        encode_name("cursor name", name)
+        return Position(StartKind.CURSOR, 0, name)
+
+
+EARLIEST = Position.earliest()
+
+
+def convert_position(start: Position | int) -> Position:
+    return start if isinstance(start, Position) else Position.offset(start)
+
+
+class CommitResult(NamedTuple):
+    """`timestamp` is in microseconds of cluster time; `offsets` has one entry per append."""
+
+    timestamp: int
+    offsets: list[int]
+    is_duplicate: bool
+
+
+class Record:
+    """A committed record. With headers only, `data` is empty and `data_length` is its real size."""
+
+    __slots__ = (
+        "_client_id",
+        "_headers",
+        "_sender",
+        "_sequence",
+        "data",
+        "data_length",
+        "offset",
+        "stream",
+        "timestamp",
+    )
+
+    def __init__(self, stream: str, reader: Reader, is_headers_only: bool) -> None:
+        """Decodes a RECORD frame's fields after `follow_id`."""
+        self.stream = stream
+        self.offset = reader.read_varint()
+        timestamp, client_id = INT64_PAIR.unpack_from(reader.data, reader.index)
+        reader.index += INT64_PAIR.size
+        self.timestamp: int = timestamp
+        self._client_id: int = client_id
+        self._sequence = reader.read_varint()
+        self._sender = reader.read_bytes()
+        self._headers = reader.read_bytes()
+        self.data = b"" if is_headers_only else reader.read_bytes()
+        self.data_length = reader.read_varint() if is_headers_only else len(self.data)
+
+    @property
+    def sender(self) -> str:
+        return self._sender.decode()
+
+    @property
+    def text(self) -> str:
+        """The data, decoded as UTF-8."""
+        return self.data.decode()
+
+    @property
+    def transaction_id(self) -> str:
+        return f"{self._client_id % (1 << 64):016x}-{self._sequence}"
+
+    @property
+    def headers(self) -> dict[str, str]:
+        reader = Reader(self._headers)
+        headers = {}
+        while reader.index < len(self._headers):
+            name = reader.read_string()
+            headers[name] = reader.read_string()
+        return headers
+
+    def __repr__(self) -> str:
+        return f"Record({self.stream!r}, offset={self.offset}, data_length={self.data_length})"
+
+
+class Opened(NamedTuple):
+    """The follow's start is resolved to `offset`."""
+
+    stream: str
+    offset: int
+
+
+class CaughtUp(NamedTuple):
+    """The follow has reached the tail for the first time."""
+
+    stream: str
+
+
+class Ended(NamedTuple):
+    """The follow's last event: its stream was trimmed or deleted, or the follow was refused."""
+
+    stream: str
+    error: TandemError
+
+
+FollowEvent: TypeAlias = Record | Opened | CaughtUp | Ended
+
+
+class StreamState(NamedTuple):
+    first_offset: int
+    next_offset: int
+    is_deleted: bool
+    cursors: dict[str, int]
+
+    def resolve_start(self, start: Position) -> int:
+        match start.kind:
+            case StartKind.OFFSET:
+                return start.value
+            case StartKind.EARLIEST:
+                return self.first_offset
+            case StartKind.TAIL:
+                return self.next_offset
+            case StartKind.LAST:
+                return max(self.first_offset, self.next_offset - start.value)
+            case StartKind.CURSOR:
+                return self.cursors.get(start.cursor_name, 0)
+
+
+class StreamSummary(NamedTuple):
+    name: str
+    first_offset: int
+    next_offset: int
+
+
+@dataclass(slots=True)
+class Statistics:
+    """Counts of the recovery paths that a client has taken."""
+
+    refusals: int = 0
+    aborts: int = 0
+    resends: int = 0
+    reconnects: int = 0
+    rewinds: int = 0

@@ -1,0 +1,134 @@
+"""The client and the example against real node processes."""
+
+import asyncio
+import os
+import signal
+import sys
+from pathlib import Path
+
+import pytest
+
+import agent_host
+import tandemlog
+from agent_load import AgentLoad
+from assertions import assert_error
+from local_cluster import LocalCluster, run_tandem
+from tandemlog import ErrorCode, Position, Transaction, connect
+
+
+@pytest.fixture(scope="module")
+def nodes(tmp_path_factory):
+    with LocalCluster(tmp_path_factory.mktemp("cluster"), 3, ["--partitions", 6]) as nodes:
+        yield nodes
+
+
+@pytest.fixture
+async def client(nodes):
+    async with connect(nodes.addresses[0]) as client:
+        yield client
+
+
+async def test_commits_reads_and_follows(client):
+    tail = client.follow("b", Position.tail(), headers_only=True)
+    await tail.wait_opened()
+    transaction = Transaction().append("a", "one").append("b", b"\xff", headers={"id": "é"})
+    result = await client.commit(transaction.append("a", bytes(4 << 20)))
+    assert result.offsets == [0, 0, 1]
+    records = [record async for record in client.read(["b", "a"])]
+    assert [record.data for record in records] == [b"\xff", b"one", bytes(4 << 20)]
+    assert {(one.timestamp, one.sender) for one in records} == {(result.timestamp, "a")}
+    header = await anext(tail)
+    assert (header.headers, header.data, header.data_length) == ({"id": "é"}, b"", 1)
+    assert header.transaction_id == records[1].transaction_id
+
+
+async def test_checks_conditions(client):
+    await client.commit(Transaction().append("c", "x", expected_offset=0).set_cursor("c", "p", -5))
+    stale = Transaction().expect_cursor("c", "p", 0).append("d", "x")
+    error = await assert_error(client.commit(stale), ErrorCode.CONDITION_FAILED)
+    assert (error.stream, error.condition, error.actual_value) == ("c", "cursor:p", -5)
+    states = await client.stat_many(["c", "d"])
+    assert states == {"c": (0, 1, False, {"p": -5}), "d": (0, 0, False, {})}
+
+
+async def test_shares_idempotency_keys_with_the_java_client(nodes, client, tmp_path):
+    line = '{"appends":[{"stream":"keyed","data":"x","headers":{"b":"1","a":"2"}}],'
+    (tmp_path / "input").write_text(line + '"idempotency_key":"k"}')
+    arguments = ["commit", "--servers", nodes.addresses[0], tmp_path / "input"]
+    await asyncio.to_thread(run_tandem, *arguments)
+    repeat = Transaction(idempotency_key="k").append("keyed", "x", headers={"a": "2", "b": "1"})
+    assert (await client.commit(repeat)).is_duplicate
+    other = Transaction(idempotency_key="k").append("keyed", "y")
+    await assert_error(client.commit(other), ErrorCode.KEY_MISMATCH)
+
+
+async def test_lists_trims_and_deletes(client):
+    names = [f"listed-{index}" for index in range(5)]
+    await asyncio.gather(*(client.commit(Transaction().append(name, "x")) for name in names * 2))
+    summaries = [summary async for summary in client.list_streams("listed-", page_size=2)]
+    assert summaries == [(name, 0, 2) for name in names]
+    assert (await client.trim(names[0], 1)).first_offset == 1
+    await assert_error(anext(client.follow(names[0], 0)), ErrorCode.OFFSET_TRIMMED)
+    follow = client.follow(names[1], Position.tail())
+    await follow.wait_opened()
+    assert (await client.delete(names[1])).is_deleted
+    assert [record async for record in follow] == []
+    assert "partition" in await client.explain(names[2])
+    assert len((await client.run_admin_command("status"))["nodes"]) == 3
+
+
+async def test_the_example_replies_once_when_hosts_are_killed_and_paused(nodes, client):
+    inboxes = [f"inbox-{index}" for index in range(4)]
+    environment = {**os.environ, "PYTHONPATH": str(Path(tandemlog.__file__).parents[1])}
+    hosts = []
+    try:
+        for round_index, fault in enumerate([signal.SIGKILL, signal.SIGSTOP, None]):
+            command = [sys.executable, agent_host.__file__, nodes.addresses[0], *inboxes]
+            host = await asyncio.create_subprocess_exec(
+                *command, stdout=asyncio.subprocess.PIPE, env=environment
+            )
+            hosts.append(host)
+            assert await host.stdout.readline() == b"serving 4 agents\n"
+            inputs = Transaction(sender="requester")
+            for index in range(20 * round_index, 20 * round_index + 20):
+                for inbox in inboxes:
+                    inputs.append(inbox, f"input {index}")
+            with client.follow("requester", Position.tail()) as replies:
+                await replies.wait_opened()
+                await client.commit(inputs)
+                await anext(replies)
+            if fault:
+                host.send_signal(fault)
+        hosts[1].send_signal(signal.SIGCONT)
+        assert await hosts[1].stdout.readline() == b"fenced by a successor\n"
+        await anext(client.follow("requester", 4 * 60 - 1))
+    finally:
+        for host in hosts:
+            if host.returncode is None:
+                host.kill()
+            await host.wait()
+    replies = [record async for record in client.read("requester")]
+    for inbox in inboxes:
+        actual = [(one.headers["in-reply-to"], one.text) for one in replies if one.sender == inbox]
+        assert actual == [(str(index), f"INPUT {index}") for index in range(60)]
+
+
+@pytest.mark.parametrize("fault", [signal.SIGSTOP, signal.SIGKILL], ids=["pause", "kill"])
+async def test_every_record_is_right_when_the_gateway_fails_under_load(nodes, client, fault):
+    load = AgentLoad(client, agent_count=50, stream_count=300, seed=int(fault))
+    await load.open_follows()
+    sending = asyncio.create_task(load.send_exchanges(rate=300, duration=2))
+    await asyncio.sleep(0.5)
+    await client.wait_connected()
+    address = client.gateway_address
+    nodes.send_signal(address, fault)
+    try:
+        await sending
+        await load.wait_drained()
+        await load.check_records()
+    finally:
+        if fault == signal.SIGSTOP:
+            nodes.send_signal(address, signal.SIGCONT)
+        await asyncio.to_thread(nodes.start_nodes)
+    assert load.checker.violations == []
+    assert client.statistics.reconnects > 0

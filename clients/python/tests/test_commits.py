@@ -1,0 +1,214 @@
+"""The scenarios of the Java client's ClientCommitTest."""
+
+import asyncio
+
+from assertions import assert_error
+from fake_gateway import encode_error, wait_until
+from tandemlog import ErrorCode, Transaction
+from tandemlog._commits import ABORTED, DUPLICATE, EXPIRED, KEY_MISMATCH, REFUSED, RESEND
+
+
+def create_transaction(text, stream="a", **options):
+    return Transaction(**options).append(stream, text)
+
+
+def commit_texts(client, texts):
+    return [client.commit(create_transaction(text)) for text in texts]
+
+
+def describe_commits(commits):
+    return [(commit.text, commit.sequence, commit.previous) for commit in commits]
+
+
+async def assert_nothing_sent(cluster, client):
+    # The second round trip starts after the client has handled all earlier results.
+    await client.stat("a")
+    await client.stat("a")
+    assert cluster.commits.empty()
+
+
+async def test_chains_only_the_ordered_transactions_of_one_sender(cluster, client):
+    commit_texts(client, "xy")
+    client.commit(create_transaction("z", ordered=False))
+    client.commit(create_transaction("w", "b"))
+    commits = await cluster.take_commits(4)
+    assert describe_commits(commits) == [("x", 1, 0), ("y", 2, 1), ("z", 3, 0), ("w", 4, 0)]
+
+
+async def test_resends_the_same_ids_in_order_after_a_reconnect(cluster, client):
+    futures = commit_texts(client, "xyz")
+    originals = await cluster.take_commits(3)
+    originals[0].answer_offset(7)
+    await futures[0]
+    cluster.gateway.transport.abort()
+    copies = await cluster.take_commits(2)
+    assert describe_commits(copies) == [("y", 2, 0), ("z", 3, 2)]
+    assert [copy.submit_micros for copy in copies] == [one.submit_micros for one in originals[1:]]
+    assert (copies[1].watermark, copies[1].seen_timestamp) == (2, 1007)
+
+
+async def test_renumbers_an_aborted_chain_in_order_with_a_doubling_window(cluster, client):
+    commit_texts(client, "xyz")
+    for commit in await cluster.take_commits(3):
+        commit.answer(ABORTED, encode_error(ErrorCode.ABORTED))
+    (first,) = await cluster.take_commits(1)
+    assert describe_commits([first]) == [("x", 4, 0)]
+    await assert_nothing_sent(cluster, client)
+    first.answer_offset()
+    assert describe_commits(await cluster.take_commits(2)) == [("y", 5, 0), ("z", 6, 5)]
+
+
+async def test_keeps_order_around_a_duplicate_in_the_middle_of_a_chain(cluster, client):
+    futures = commit_texts(client, "xyz")
+    first, second, third = await cluster.take_commits(3)
+    second.answer_offset(3, DUPLICATE)
+    third.answer(RESEND)
+    assert await futures[1] == (1003, [3], True)
+    assert describe_commits(await cluster.take_commits(1)) == [("z", 3, first.sequence)]
+
+
+async def test_keeps_a_timed_out_id_in_its_chain_and_retries_it_once(cluster, client):
+    transaction = create_transaction("x")
+    await assert_error(client.commit(transaction, timeout=0.3), ErrorCode.TIMEOUT, False)
+    retry = client.commit(transaction)
+    commit_texts(client, "y")
+    first, second = await cluster.take_commits(2)
+    assert (second.text, second.previous, second.watermark) == ("y", 1, 1)
+    first.answer_offset(5)
+    assert (await retry).offsets == (await client.commit(transaction)).offsets == [5]
+    await assert_nothing_sent(cluster, client)
+
+
+async def test_retires_a_refused_sequence_only_after_its_successor_is_resolved(cluster, client):
+    commit_texts(client, "xy")
+    first, second = await cluster.take_commits(2)
+    first.answer(REFUSED, encode_error(ErrorCode.OVERLOADED))
+    second.answer(RESEND)
+    (copy,) = await cluster.take_commits(1)
+    assert describe_commits([copy]) == [("y", 2, 1)]
+    copy.answer(ABORTED, encode_error(ErrorCode.ABORTED))
+    assert describe_commits(await cluster.take_commits(1)) == [("x", 3, 0)]
+
+
+async def test_reports_failed_at_the_deadline_only_if_nothing_can_commit(cluster, client):
+    def answer_commit(commit):
+        if commit.text == "forwarded" and commit.sequence not in forwarded:
+            forwarded.add(commit.sequence)
+            commit.answer(RESEND)
+        else:
+            commit.answer(REFUSED, encode_error(ErrorCode.DISK_FULL))
+
+    forwarded = set()
+    cluster.on_commit = answer_commit
+    future = client.commit(create_transaction("forwarded"), timeout=0.2)
+    await assert_error(future, ErrorCode.TIMEOUT, False)
+    # These wait behind the unresolved transaction, whose window is 1, and are never sent.
+    await wait_until(lambda: client.statistics.refusals)
+    unsent = Transaction().append("a", "x", expected_offset=1)
+    await assert_error(client.commit(unsent, timeout=0.05), ErrorCode.DISK_FULL)
+    keyed = Transaction(idempotency_key="k").append("a", "x", expected_offset=1)
+    await assert_error(client.commit(keyed, timeout=0.05), ErrorCode.TIMEOUT, False)
+
+
+async def test_sends_a_condition_only_after_its_predecessor_has_finished(cluster, client):
+    commit_texts(client, "x")
+    future = client.commit(Transaction().append("a", "y", expected_offset=1))
+    (first,) = await cluster.take_commits(1)
+    await assert_nothing_sent(cluster, client)
+    first.answer_offset()
+    (second,) = await cluster.take_commits(1)
+    second.answer(ABORTED, encode_error(ErrorCode.CONDITION_FAILED, 9))
+    assert (await assert_error(future, ErrorCode.CONDITION_FAILED)).actual_value == 9
+
+
+async def test_reports_the_original_result_of_a_mismatched_key(cluster, client):
+    cluster.on_commit = lambda commit: commit.answer_offset(4, KEY_MISMATCH)
+    future = client.commit(create_transaction("x", idempotency_key="k"))
+    assert (await assert_error(future, ErrorCode.KEY_MISMATCH)).original_result.offsets == [4]
+
+
+async def test_renumbers_only_a_sequence_whose_only_transmission_expired(cluster, client):
+    transaction = create_transaction("x")
+    future = client.commit(transaction)
+    for sequence, status in [(1, EXPIRED), (2, RESEND), (2, EXPIRED)]:
+        (commit,) = await cluster.take_commits(1)
+        assert commit.sequence == sequence
+        commit.answer(status)
+    await assert_error(future, ErrorCode.EXPIRED, False)
+    await assert_error(client.commit(transaction), ErrorCode.EXPIRED, False)
+    await assert_nothing_sent(cluster, client)
+
+
+async def test_reports_finished_sequences_around_a_stuck_one(cluster, client):
+    for stream in "abc":
+        client.commit(create_transaction("x", stream))
+    first, _, third = await cluster.take_commits(3)
+    first.answer_offset()
+    third.answer_offset()
+    await wait_until(lambda: (4, [2]) in cluster.finished_reports)
+    await client.close()
+    await wait_until(lambda: cluster.finished_reports[-1] == (4, []))
+
+
+async def test_stays_within_the_commit_window_and_the_submission_buffer(cluster, create_client):
+    cluster.commit_window_bytes = 1000
+    client = await create_client(submission_buffer_bytes=1500)
+    commit_texts(client, "xyz")
+    await assert_error(client.commit(create_transaction("w")), ErrorCode.OVERLOADED)
+    writable = asyncio.create_task(client.wait_writable())
+    first, _ = await cluster.take_commits(2)
+    await assert_nothing_sent(cluster, client)
+    assert not writable.done()
+    first.answer_offset()
+    await writable
+    assert describe_commits(await cluster.take_commits(1)) == [("z", 3, 2)]
+
+
+async def test_distinguishes_sent_from_unsent_transactions_on_close(cluster, client):
+    (sent,) = commit_texts(client, "x")
+    await cluster.take_commits(1)
+    (unsent,) = commit_texts(client, "y")
+    await client.close()
+    await assert_error(sent, ErrorCode.CLIENT_CLOSED, False)
+    await assert_error(unsent, ErrorCode.CLIENT_CLOSED)
+    await assert_error(client.commit(create_transaction("z")), ErrorCode.CLIENT_CLOSED)
+
+
+async def test_keeps_a_cancelled_commit_in_its_chain(cluster, client):
+    transaction = create_transaction("x")
+    client.commit(transaction).cancel()
+    (commit,) = await cluster.take_commits(1)
+    commit.answer_offset(2)
+    assert (await client.commit(transaction)).offsets == [2]
+    await assert_nothing_sent(cluster, client)
+
+
+async def test_retries_through_another_client_only_with_a_key(cluster, create_client):
+    first_client, second_client = await create_client(), await create_client()
+    unkeyed, keyed = create_transaction("x"), create_transaction("y", idempotency_key="k")
+    first_client.commit(unkeyed)
+    first_client.commit(keyed)
+    await assert_error(second_client.commit(unkeyed), ErrorCode.INVALID_REQUEST, False)
+    second_client.commit(keyed)
+    assert sorted(commit.text for commit in await cluster.take_commits(3)) == ["x", "y", "y"]
+
+
+async def test_probes_a_dead_partition_without_a_storm_or_a_delay_to_others(cluster, client):
+    def answer_commit(commit):
+        if commit.sender in dead_streams:
+            commit.answer(REFUSED, encode_error(ErrorCode.UNAVAILABLE, 3))
+        else:
+            commit.answer_offset()
+
+    dead_streams = {f"dead-{index}" for index in range(2000)}
+    cluster.on_commit = answer_commit
+    futures = [client.commit(create_transaction("x", stream)) for stream in dead_streams]
+    await wait_until(lambda: client.statistics.refusals >= 2000)
+    loop = asyncio.get_running_loop()
+    start_time, start_count = loop.time(), client.statistics.refusals
+    await client.commit(create_transaction("x", "healthy"))
+    await asyncio.sleep(0.3)
+    # 6 probes per timer period of at least 16 ms.
+    assert client.statistics.refusals - start_count <= 12 + 375 * (loop.time() - start_time)
+    dead_streams.clear()
+    assert len(await asyncio.gather(*futures)) == 2000

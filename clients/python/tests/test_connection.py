@@ -1,0 +1,114 @@
+"""The scenarios of the Java client's ClientConnectionTest."""
+
+import asyncio
+import socket
+import time
+
+import pytest
+
+from assertions import assert_error
+from fake_gateway import encode_addresses, encode_error, wait_until
+from tandemlog import Client, ErrorCode, Settings, Transaction, connect
+from tandemlog import _wire as wire
+from tandemlog._commits import REFUSED
+
+
+async def test_spreads_clients_that_know_one_address(cluster):
+    await cluster.add_node()
+    gateway_addresses = set()
+    for _ in range(40):
+        async with connect(cluster.addresses[0]) as client:
+            gateway_addresses.add(client.gateway_address)
+    assert gateway_addresses == set(cluster.addresses)
+
+
+@pytest.mark.parametrize("fault", ["death", "goaway", "cut_off", "silence", "malformed"])
+async def test_moves_to_another_gateway_and_resends(cluster, create_client, fault):
+    await cluster.add_node()
+    client = await create_client(silence_timeout=0.5 if fault == "silence" else 60)
+    address = client.gateway_address
+    future = client.commit(Transaction().append("a", "x"))
+    (commit,) = await cluster.take_commits(1)
+    match fault:
+        case "death":
+            commit.gateway.transport.abort()
+        case "goaway":
+            commit.gateway.send_frame(wire.GOAWAY, b"\x00" + encode_addresses(cluster.addresses))
+        case "cut_off":
+            commit.answer(REFUSED, encode_error(ErrorCode.UNAVAILABLE, -1))
+        case "silence":
+            commit.gateway.is_silent = True
+        case "malformed":
+            commit.answer(0, b"\x01")
+    (copy,) = await cluster.take_commits(1)
+    assert copy.sequence == (2 if fault == "cut_off" else 1)
+    copy.answer_offset(3)
+    assert (await future).offsets == [3]
+    assert client.gateway_address != address
+    await wait_until(lambda: len(cluster.gateways) == 1)
+
+
+async def test_does_not_count_its_own_pauses_as_silence(create_client):
+    client = await create_client(silence_timeout=0.3)
+    time.sleep(0.7)
+    await asyncio.sleep(0.1)
+    assert client.statistics.reconnects == 0
+
+
+async def test_refuses_a_node_of_another_cluster(cluster, create_client):
+    client = await create_client(connect_timeout=1)
+    cluster.cluster_id += 1
+    cluster.gateway.transport.abort()
+    await wait_until(lambda: client.gateway_address is None)
+    await assert_error(client.wait_connected(), ErrorCode.WRONG_CLUSTER)
+
+
+async def test_waits_for_an_uninitialized_node(cluster):
+    cluster.cluster_id = 0
+    client = Client(cluster.addresses, connect_timeout=1)
+    await assert_error(client.wait_connected(), ErrorCode.NOT_INITIALIZED)
+    cluster.cluster_id = 5
+    assert (await client.stat("a")).next_offset == 0
+    await client.close()
+
+
+async def test_names_the_address_when_no_server_is_reachable():
+    with socket.socket() as unlistening:
+        unlistening.bind(("127.0.0.1", 0))
+        address = f"127.0.0.1:{unlistening.getsockname()[1]}"
+        client = Client(address, connect_timeout=0.1)
+        error = await assert_error(client.wait_connected(), ErrorCode.UNAVAILABLE)
+        await client.close()
+    assert address in error.message
+
+
+async def test_closes_with_a_wrong_credential(cluster, create_client):
+    cluster.credential = "right"
+    await assert_error(create_client(credential="wrong"), ErrorCode.UNAUTHENTICATED)
+    assert "right" not in repr((await create_client(credential="right")).settings)
+
+
+async def test_closes_when_its_token_is_revoked(cluster, client):
+    follow = client.follow("a")
+    error = encode_error(ErrorCode.UNAUTHENTICATED, condition="revoked")
+    cluster.gateway.send_frame(wire.CONNECTION_ERROR, error)
+    await assert_error(anext(follow), ErrorCode.UNAUTHENTICATED)
+
+
+async def test_reports_an_unanswered_trim_as_unknown(create_client):
+    client = await create_client(request_timeout=0.2)
+    await assert_error(client.trim("a", 1), ErrorCode.TIMEOUT, False)
+    await assert_error(client.explain("a"), ErrorCode.TIMEOUT)
+
+
+def test_sends_a_plaintext_credential_only_to_loopback():
+    Settings(credential="token").check_host("127.0.0.1")
+    Settings(credential="token", allow_plaintext_credential=True).check_host("node.invalid")
+    with pytest.raises(ValueError, match="unencrypted"):
+        Settings(credential="token").check_host("node.invalid")
+
+
+@pytest.mark.parametrize("servers", ["", "127.0.0.1", "127.0.0.1:0", "127.0.0.1:70000", []])
+async def test_rejects_invalid_servers(servers):
+    with pytest.raises(ValueError, match="HOST:PORT"):
+        Client(servers)

@@ -1,0 +1,179 @@
+"""The scenarios of the Java client's ClientFollowTest and ClientThreadingTest."""
+
+import asyncio
+from collections import defaultdict
+
+import pytest
+
+from assertions import assert_error
+from fake_gateway import wait_until
+from tandemlog import CaughtUp, ErrorCode, Opened, Position, Record, TandemError
+
+
+async def take_offsets(records, count):
+    async with asyncio.timeout(60):
+        return [(await anext(records)).offset for _ in range(count)]
+
+
+async def test_reports_each_event_once_across_reconnects(cluster, client):
+    cluster.append_records("a", 2)
+    events = client.follow("a").iterate_events()
+    assert await anext(events) == Opened("a", 0)
+    assert await take_offsets(events, 1) == [0]
+    cluster.gateway.transport.abort()
+    assert await take_offsets(events, 1) == [1]
+    assert type(await anext(events)) is CaughtUp
+    await wait_until(lambda: client.statistics.reconnects and cluster.gateways)
+    await wait_until(lambda: cluster.gateway.follows)
+    cluster.append_records("a", 1)
+    assert await take_offsets(events, 1) == [2]
+    cluster.gateway.end_follow(cluster.gateway.find_follow("a"), ErrorCode.STREAM_DELETED)
+    assert [event.error.code async for event in events] == [ErrorCode.STREAM_DELETED]
+
+
+async def test_keeps_the_resolved_offset_of_a_tail_follow(cluster, client):
+    cluster.append_records("a", 5)
+    follow = client.follow("a", Position.tail())
+    await follow.wait_opened()
+    cluster.gateway.transport.abort()
+    cluster.append_records("a", 2)
+    assert await take_offsets(follow, 2) == [5, 6]
+
+
+async def test_reopens_after_a_retryable_end(cluster, client):
+    follow = client.follow("a")
+    await follow.wait_opened()
+    cluster.gateway.end_follow(cluster.gateway.find_follow("a"), ErrorCode.UNAVAILABLE)
+    cluster.append_records("a", 2)
+    assert await take_offsets(follow, 2) == [0, 1]
+
+
+async def test_ends_a_follow_on_a_trimmed_offset_a_gap_or_an_invalid_name(cluster, client):
+    cluster.append_records("trimmed", 9)
+    cluster.first_offsets["trimmed"] = 4
+    trimmed = client.follow("trimmed", 1)
+    await assert_error(trimmed.wait_opened(), ErrorCode.OFFSET_TRIMMED)
+    assert (await assert_error(anext(trimmed), ErrorCode.OFFSET_TRIMMED)).actual_value == 4
+    follow = client.follow("a")
+    await follow.wait_opened()
+    cluster.gateway.find_follow("a").offset = 1
+    cluster.append_records("a", 2)
+    await assert_error(anext(follow), ErrorCode.MALFORMED_FRAME)
+    with pytest.raises(TandemError, match="reserved"):
+        client.follow("$a")
+
+
+async def test_grants_credit_in_few_frames(cluster, client):
+    cluster.append_records("a", 20_000)
+    assert await take_offsets(client.follow("a"), 20_000) == list(range(20_000))
+    assert cluster.credit_frame_count < 100
+
+
+async def test_delivers_records_that_exceed_the_budget(cluster, create_client):
+    client = await create_client(delivery_budget_bytes=1024)
+    cluster.append_records("a", 5, 1 << 20)
+    assert await take_offsets(client.follow("a"), 5) == list(range(5))
+
+
+async def test_stalled_follows_hold_no_budget_and_miss_no_record(cluster, create_client):
+    client = await create_client(delivery_budget_bytes=64 << 10)
+    for index in range(100):
+        cluster.append_records(f"stalled-{index}", 20, 2000)
+    stalled = [client.follow(f"stalled-{index}") for index in range(50)]
+    stalled_set = client.follow_many(f"stalled-{index}" for index in range(50, 100))
+    await stalled_set.wait_opened()
+    cluster.append_records("active", 500, 2000)
+    assert await take_offsets(client.follow("active"), 500) == list(range(500))
+    assert client.statistics.rewinds > 0
+    for follow in stalled[:5]:
+        assert await take_offsets(follow, 20) == list(range(20))
+    assert sorted(await take_offsets(stalled_set, 1000)) == sorted(list(range(20)) * 50)
+
+
+async def test_a_stalled_only_consumer_receives_at_most_the_budget(cluster, create_client):
+    client = await create_client(delivery_budget_bytes=100_000)
+    streams = [f"stream-{index}" for index in range(50)]
+    for stream in streams:
+        cluster.append_records(stream, 100, 1000)
+    await client.follow_many(streams).wait_opened()
+    await asyncio.sleep(0.1)
+    assert 0 < cluster.sent_record_count <= 100
+
+
+async def test_a_slow_follow_set_keeps_each_stream_in_order(cluster, create_client):
+    client = await create_client(delivery_budget_bytes=64 << 10)
+    streams = [f"stream-{index}" for index in range(20)]
+    for stream in streams:
+        cluster.append_records(stream, 10, 2000)
+    client.follow("idle")
+    records = client.follow_many(streams)
+    offsets = defaultdict(list)
+    for index in range(200):
+        record = await anext(records)
+        offsets[record.stream].append(record.offset)
+        await asyncio.sleep(0.03 if index < 10 else 0)
+    assert offsets == {stream: list(range(10)) for stream in streams}
+    assert client.statistics.rewinds > 0
+
+
+async def test_a_follow_set_continues_after_one_stream_ends(cluster, client):
+    cluster.first_offsets["trimmed"] = 1
+    with client.follow_many(["trimmed", "a", "removed"], 0) as records:
+        await records.wait_opened()
+        assert (await assert_error(anext(records), ErrorCode.OFFSET_TRIMMED)).stream == "trimmed"
+        records.remove("removed")
+        cluster.append_records("removed", 1)
+        cluster.append_records("a", 1)
+        assert (await anext(records)).stream == "a"
+        assert len(records) == 1
+    await wait_until(lambda: not cluster.gateway.follows)
+
+
+async def test_a_cancelled_wait_loses_no_record(cluster, client):
+    follow = client.follow("a")
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(anext(follow), 0.02)
+    cluster.append_records("a", 1)
+    assert await take_offsets(follow, 1) == [0]
+
+
+async def test_close_wakes_a_waiting_iterator(client):
+    closed_follow, open_follow = client.follow("a"), client.follow("b")
+    waits = [asyncio.ensure_future(anext(follow, None)) for follow in (closed_follow, open_follow)]
+    await open_follow.wait_opened()
+    closed_follow.close()
+    assert await waits[0] is None
+    await client.close()
+    await assert_error(waits[1], ErrorCode.CLIENT_CLOSED)
+
+
+async def test_reads_exactly_the_snapshot_through_a_reconnect(cluster, create_client):
+    client = await create_client(delivery_budget_bytes=32 << 10)
+    for stream in "abcdefgh":
+        cluster.append_records(stream, 100, 500)
+    records: list[Record] = []
+    async for record in client.read([*"abcdefgh", "empty", "a"], 10):
+        records.append(record)
+        if len(records) == 30:
+            cluster.append_records("b", 50)
+            cluster.gateway.transport.abort()
+    expected = [(stream, offset) for stream in "abcdefgh" for offset in range(10, 100)]
+    assert [(record.stream, record.offset) for record in records] == expected
+    await wait_until(lambda: not cluster.gateway.follows)
+
+
+async def test_a_read_fetches_no_more_than_its_limit(cluster, client):
+    cluster.append_records("a", 1000)
+    assert len([record async for record in client.read("a", limit_per_stream=300)]) == 300
+    assert cluster.sent_record_count == 300
+
+
+async def test_fails_a_read_of_a_trimmed_offset_or_from_a_lost_cluster(cluster, create_client):
+    client = await create_client(request_timeout=1)
+    cluster.append_records("a", 10_000)
+    cluster.first_offsets["a"] = 2
+    await assert_error(anext(client.read("a", 1)), ErrorCode.OFFSET_TRIMMED)
+    records = client.read("a")
+    await anext(records)
+    cluster.gateway.is_silent = True
+    await assert_error(take_offsets(records, 9997), ErrorCode.TIMEOUT)

@@ -1,0 +1,189 @@
+package io.tandemlog.testkit;
+
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.TandemException;
+import io.tandemlog.server.runtime.Server;
+import io.tandemlog.server.runtime.ServerSettings;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Real nodes inside this JVM, on free loopback ports, with real files and no credentials. */
+public final class EmbeddedCluster implements AutoCloseable {
+  private static final int MAX_NODE_COUNT = 16;
+  private static final int PARTITION_COUNT = 6;
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+  /** Below the ephemeral range, so that no outgoing connection takes a killed node's port. */
+  private static final int FIRST_PORT = 18_000;
+
+  private static final int PORT_COUNT = 2000;
+
+  private final Path directory;
+  private final List<String> addresses;
+  private final Map<Integer, Server> runningNodes = new HashMap<>();
+  private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
+
+  private EmbeddedCluster(Path directory, List<String> addresses) {
+    this.directory = directory;
+    this.addresses = addresses;
+  }
+
+  /**
+   * Starts a new cluster with up to 3 replicas, and returns when it is healthy.
+   *
+   * @param directory an empty directory for the nodes' data, which the caller deletes
+   */
+  public static EmbeddedCluster start(Path directory, int nodeCount)
+      throws IOException, InterruptedException {
+    if (nodeCount < 1 || nodeCount > MAX_NODE_COUNT) {
+      throw new IllegalArgumentException(
+          "nodeCount is " + nodeCount + ", expected 1 to " + MAX_NODE_COUNT);
+    }
+    EmbeddedCluster cluster = new EmbeddedCluster(directory, findFreeAddresses(nodeCount));
+    try {
+      for (int index = 0; index < nodeCount; index++) {
+        cluster.startNode(index);
+      }
+      cluster.initialize();
+      cluster.waitUntilHealthy();
+      return cluster;
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      cluster.killAllNodes();
+      throw e;
+    }
+  }
+
+  /** Returns each node's {@code HOST:PORT}, in the order of the node indexes. */
+  public List<String> getAddresses() {
+    return addresses;
+  }
+
+  /** Returns a connected client, which the caller closes. */
+  public TandemClient connectClient() {
+    return TandemClient.builder().servers(addresses).connect();
+  }
+
+  /** Stops a node without a handover, as a crash would. Its data stays. */
+  public synchronized void killNode(int index) {
+    Server node = runningNodes.remove(Objects.checkIndex(index, addresses.size()));
+    if (node != null) {
+      node.kill();
+    }
+  }
+
+  /** Starts a killed node again. It catches up in the background. */
+  public synchronized void startNode(int index) throws IOException {
+    if (!runningNodes.containsKey(index)) {
+      ServerSettings settings =
+          ServerSettings.createEmbedded(
+              directory.resolve("node-" + index), addresses.get(index), addresses);
+      runningNodes.put(
+          index, Server.start(settings, failure -> firstFailure.compareAndSet(null, failure)));
+    }
+  }
+
+  /** Waits until every partition has a leader and all its replicas have caught up. */
+  public void waitUntilHealthy() throws InterruptedException {
+    try (TandemClient client = TandemClient.builder().servers(addresses).build()) {
+      waitUntil(
+          "healthy",
+          () ->
+              JsonMapper.shared()
+                  .readTree(client.admin("status", "{}").join())
+                  .path("healthy")
+                  .asBoolean(false));
+    }
+  }
+
+  /**
+   * Stops all nodes.
+   *
+   * @throws IllegalStateException if a node has failed by itself
+   */
+  @Override
+  public void close() {
+    killAllNodes();
+    checkNoFailure();
+  }
+
+  private synchronized void killAllNodes() {
+    runningNodes.values().forEach(Server::kill);
+    runningNodes.clear();
+  }
+
+  private void initialize() throws InterruptedException {
+    int nodeCount = addresses.size();
+    String arguments =
+        JsonMapper.shared()
+            .createObjectNode()
+            .put("expected_nodes", nodeCount)
+            .put("replicas", nodeCount < 3 ? 1 : 3)
+            .put("partitions", PARTITION_COUNT)
+            .toString();
+    try (TandemClient client = TandemClient.builder().servers(addresses.getFirst()).build()) {
+      waitUntil("initialized", () -> !client.admin("init", arguments).join().isEmpty());
+    }
+  }
+
+  /** Polls {@code condition}, and treats its retryable errors as false. */
+  private void waitUntil(String state, BooleanSupplier condition) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
+    TandemException lastError = null;
+    while (System.nanoTime() - deadlineNanos < 0) {
+      checkNoFailure();
+      try {
+        if (condition.getAsBoolean()) {
+          return;
+        }
+      } catch (CompletionException e) {
+        lastError = TandemException.unwrap(e);
+        if (!lastError.isRetryable()) {
+          throw lastError;
+        }
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+    throw new IllegalStateException(
+        "the cluster is not " + state + " after " + START_TIMEOUT.toSeconds() + " s", lastError);
+  }
+
+  private void checkNoFailure() {
+    Throwable failure = firstFailure.get();
+    if (failure != null) {
+      throw new IllegalStateException("a node in " + directory + " has failed", failure);
+    }
+  }
+
+  private static List<String> findFreeAddresses(int count) throws IOException {
+    List<String> addresses = new ArrayList<>();
+    int startIndex = ThreadLocalRandom.current().nextInt(PORT_COUNT);
+    IOException lastError = null;
+    for (int index = 0; index < PORT_COUNT; index++) {
+      int port = FIRST_PORT + (startIndex + index) % PORT_COUNT;
+      try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.ofLiteral("127.0.0.1"))) {
+        addresses.add("127.0.0.1:" + socket.getLocalPort());
+      } catch (IOException e) {
+        lastError = e;
+      }
+      if (addresses.size() == count) {
+        return List.copyOf(addresses);
+      }
+    }
+    throw new IOException("found no " + count + " free ports from " + FIRST_PORT, lastError);
+  }
+}
