@@ -19,6 +19,7 @@ import io.tandemlog.server.replication.Replica;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.Arrays;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Drives a partition's transactions while this replica leads it: exchanges votes, logs decisions
@@ -126,6 +127,10 @@ public final class CommitDriver {
     TransactionId id = TransactionId.read(body);
     int peer = Wire.readVarintAsInt(body);
     long submitMicros = body.readLong();
+    if (body.readBoolean() && isOtherTransaction(transactions.find(id))) {
+      messages.sendNoVote(peer, id, RECOVERY_ABORT);
+      return;
+    }
     Attempt attempt = getOrCreateAttempt(id);
     if (attempt.transaction != null) {
       recovery.repeatAnswer(attempt, attempt.transaction, peer);
@@ -153,7 +158,9 @@ public final class CommitDriver {
       return;
     }
     if (!attempt.isCoordinator) {
-      return; // A client has sent one id with different senders. The peer asks again later.
+      // A client has sent one id with different senders, so the peer has no coordinator.
+      messages.sendSettled(peer, id);
+      return;
     }
     long[] offsets = attempt.collectOffsets(attempt.transaction);
     for (int remaining = Wire.readLength(body); remaining > 0; remaining--) {
@@ -207,6 +214,15 @@ public final class CommitDriver {
   public int[] findMissingVoters(Transaction transaction) {
     Attempt attempt = requireNonNull(attempts.get(transaction));
     return Arrays.stream(attempt.peers).filter(peer -> !attempt.voters.contains(peer)).toArray();
+  }
+
+  /**
+   * Returns whether {@code known} cannot be the transaction that a coordinator asks about: this
+   * partition coordinates it too, or has settled it. Either a client has reused the id, and without
+   * a no vote the two would wait for ever, or the asking leader is deposed and can log nothing.
+   */
+  private static boolean isOtherTransaction(@Nullable Transaction known) {
+    return known != null && (known.isFinished() ? !known.isAborted() : known.getPrepare().isCoordinator());
   }
 
   private Attempt getOrCreateAttempt(TransactionId id) {
@@ -275,6 +291,9 @@ public final class CommitDriver {
       if (isComplete) {
         logSettle(attempt, transaction, offsets);
       }
+    } else if (attempt.remoteRefusal != null) {
+      // That peer will never publish; see isOtherTransaction. The result waits for the log.
+      logSettle(attempt, transaction, attempt.collectOffsets(transaction));
     }
   }
 

@@ -48,6 +48,7 @@ final class CommitMessages {
     ByteBuf output = beginToPartition(peer, DataMessages.QUERY, transaction);
     if (output != null) {
       output.writeLong(transaction.getSubmitMicros());
+      output.writeBoolean(transaction.getPrepare().isCoordinator());
       messenger.end();
     }
   }

@@ -299,6 +299,32 @@ class DelayedMessageTest {
   }
 
   @Test
+  void sequenceWithTwoCoordinatorsBlocksNoStream() {
+    // Each coordinator would wait for the other's vote before it sent its own.
+    scenario.holdMessages(gateway, participant);
+    rawClient.sendCommit(Commit.of(1, "first", sender, receiver, third));
+    scenario.runFor(STEP_NANOS);
+    rawClient.connectTo(otherGateway);
+    rawClient.sendCommit(Commit.of(1, "reused", receiver, sender, third));
+    scenario.runFor(STEP_NANOS);
+    scenario.network.heal();
+
+    scenario.commit(client, appendToAll("other", sender, receiver, third));
+    cluster.waitUntilQuiescent();
+  }
+
+  @Test
+  void settledSequenceThatIsReusedLeavesNoUnfinishedTransaction() {
+    rawClient.commit(first);
+    scenario.runFor(2 * STEP_NANOS);
+    rawClient.sendCommit(Commit.of(1, "reused", third, receiver));
+    scenario.runFor(STEP_NANOS);
+
+    cluster.waitUntilQuiescent();
+    assertThat(scenario.readTexts(sender, receiver)).containsExactly("first", "first");
+  }
+
+  @Test
   void sequenceThatIsReusedWithAnotherCoordinatorStopsNoNode() {
     scenario.holdMessages(participant, coordinator);
     rawClient.sendCommit(first);

@@ -15,7 +15,7 @@ import java.util.List;
 
 /**
  * A Jazzer target for a client's frames. The input is a series of {@code type:u8 length:u8 body}.
- * Type 0 waits and type 1 reconnects. No node may stop or leak a buffer, and another client must
+ * Type 0 waits and type 1 reconnects. No node may stop or leak a buffer or a transaction, and another client must
  * keep its connection, its follow and its ability to commit to the same streams.
  */
 public final class GatewayFuzzTarget {
@@ -61,6 +61,7 @@ public final class GatewayFuzzTarget {
     }
     assertThat(otherClient.getStatistics().getCount(ClientStatistics.Counter.RECONNECTS)).isZero();
     otherClient.close();
+    cluster.waitUntilQuiescent();
     cluster.waitUntil(
         "the release of all buffers",
         () -> node.getProcess().getAllocator().getLiveBufferCount() == 0);
