@@ -8,7 +8,10 @@ public final class DataMessages {
   /** To a partition: {@code id source_partition vote:i64}, and an error if the vote is no. */
   public static final int VOTE = 65;
 
-  /** To a partition, to ask for its vote and offsets: {@code id source_partition submit:i64 is_coordinator:u8}. */
+  /**
+   * To a partition, to ask for its vote and offsets: {@code id source_partition submit:i64
+   * is_coordinator:u8}.
+   */
   public static final int QUERY = 66;
 
   /** To a coordinator: {@code id source_partition submit:i64 [stream_index offset]}. */

@@ -222,7 +222,8 @@ public final class CommitDriver {
    * a no vote the two would wait for ever, or the asking leader is deposed and can log nothing.
    */
   private static boolean isOtherTransaction(@Nullable Transaction known) {
-    return known != null && (known.isFinished() ? !known.isAborted() : known.getPrepare().isCoordinator());
+    return known != null
+        && (known.isFinished() ? !known.isAborted() : known.getPrepare().isCoordinator());
   }
 
   private Attempt getOrCreateAttempt(TransactionId id) {

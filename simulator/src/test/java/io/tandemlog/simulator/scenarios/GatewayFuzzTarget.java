@@ -15,8 +15,9 @@ import java.util.List;
 
 /**
  * A Jazzer target for a client's frames. The input is a series of {@code type:u8 length:u8 body}.
- * Type 0 waits and type 1 reconnects. No node may stop or leak a buffer or a transaction, and another client must
- * keep its connection, its follow and its ability to commit to the same streams.
+ * Type 0 waits and type 1 reconnects. No node may stop or leak a buffer or a transaction, and
+ * another client must keep its connection, its follow and its ability to commit to the same
+ * streams.
  */
 public final class GatewayFuzzTarget {
   static final int WAIT = 0;
