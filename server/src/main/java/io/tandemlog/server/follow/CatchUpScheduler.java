@@ -45,6 +45,13 @@ final class CatchUpScheduler {
       this.owner = owner;
     }
 
+    /** An {@code ArrayDeque} never shrinks, so a drained one is replaced. */
+    private Follow takeFollow() {
+      Follow follow = follows.remove();
+      follows = follows.isEmpty() ? new ArrayDeque<>(0) : follows;
+      return follow;
+    }
+
     private boolean canFetch() {
       return !follows.isEmpty()
           && outstandingBytes < Math.min(CONNECTION_BUDGET_BYTES, owner.getRoomBytes());
@@ -94,7 +101,7 @@ final class CatchUpScheduler {
       Queue queue = activeQueues.remove();
       queue.isActive = queue.canFetch();
       if (queue.isActive) {
-        startFetch(queue, queue.follows.remove());
+        startFetch(queue, queue.takeFollow());
         activeQueues.add(queue);
       }
     }

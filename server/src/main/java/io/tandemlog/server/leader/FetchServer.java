@@ -161,7 +161,8 @@ public final class FetchServer {
 
   private List<Fetch> readAll(List<Fetch> batch) {
     for (Fetch fetch : batch) {
-      fetch.records = context.loop().getAllocator().buffer(Math.min(fetch.maxBytes, 16 << 10));
+      // A pooled buffer would leave a cache and a chunk of direct memory with each reader thread.
+      fetch.records = Unpooled.buffer(Math.min(fetch.maxBytes / 8, 16 << 10));
       if (fetch.offset < fetch.recent.getFirstOffset()) {
         int partitionId = fetch.responder.partitionId();
         PartitionKeys.scanChunks(
