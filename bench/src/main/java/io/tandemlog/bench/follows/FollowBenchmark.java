@@ -36,6 +36,10 @@ public final class FollowBenchmark {
   private static final FollowOptions FROM_START = FollowOptions.from(Position.offset(0));
   private static final FollowOptions FROM_TAIL = FollowOptions.from(Position.tail());
 
+  /** By default a full collection leaves up to 5% of dead space, which a histogram counts. */
+  private static final List<String> JVM_OPTIONS =
+      List.of("-XX:NativeMemoryTracking=summary", "-XX:MarkSweepDeadRatio=0");
+
   private final LocalCluster nodes;
   private final Consumer<ObjectNode> output;
   private final Consumer<String> progress;
@@ -82,7 +86,7 @@ public final class FollowBenchmark {
             progress,
             options ->
                 options
-                    .jvmOptions(List.of("-XX:NativeMemoryTracking=summary"))
+                    .jvmOptions(JVM_OPTIONS)
                     .serverArguments(
                         List.of(
                             "--checkpoint-interval=" + CHECKPOINT_INTERVAL.toSeconds() + "s")))) {
@@ -106,13 +110,14 @@ public final class FollowBenchmark {
       for (int followCount : settings.followCounts) {
         String name = scenario.name().toLowerCase(java.util.Locale.ROOT);
         progress.accept("%s: %d follows".formatted(name, followCount));
+        long startNanos = System.nanoTime();
         ObjectNode result = createResult(name).put("follows", followCount);
         if (scenario == Scenario.TIMING) {
           measureTimes(followCount, result);
         } else {
           measureMemory(scenario, followCount, result);
         }
-        output.accept(result);
+        output.accept(result.put("duration_s", getSecondsSince(startNanos)));
       }
     }
   }
