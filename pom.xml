@@ -16,6 +16,8 @@
     <module>storage</module>
     <module>server</module>
     <module>testkit</module>
+    <module>json</module>
+    <module>http</module>
     <module>checker</module>
     <module>simulator</module>
     <module>bench</module>
@@ -42,6 +44,13 @@
         <groupId>tools.jackson</groupId>
         <artifactId>jackson-bom</artifactId>
         <version>3.3.0</version>
+        <type>pom</type>
+        <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>io.prometheus</groupId>
+        <artifactId>prometheus-metrics-bom</artifactId>
+        <version>1.10.0</version>
         <type>pom</type>
         <scope>import</scope>
       </dependency>
@@ -75,6 +84,16 @@
       <dependency>
         <groupId>io.tandemlog</groupId>
         <artifactId>tandem-server</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tandemlog</groupId>
+        <artifactId>tandem-json</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tandemlog</groupId>
+        <artifactId>tandem-http</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -21,6 +21,10 @@
     </dependency>
     <dependency>
       <groupId>io.tandemlog</groupId>
+      <artifactId>tandem-http</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tandemlog</groupId>
       <artifactId>tandem-bench</artifactId>
     </dependency>
     <dependency>

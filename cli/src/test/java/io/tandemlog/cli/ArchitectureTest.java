@@ -40,7 +40,7 @@ class ArchitectureTest {
 
   private static final DescribedPredicate<JavaClass> SERVER_STATE_MACHINES =
       resideInAnyPackage("io.tandemlog.raft..", "io.tandemlog.server..")
-          .and(not(resideInAnyPackage("..server.runtime..", "..server.http..")));
+          .and(not(resideInAnyPackage("..server.runtime..")));
 
   /** Excludes the classes that create the default threads or block an application's thread. */
   private static final DescribedPredicate<JavaClass> CLIENT_CORE =
@@ -89,6 +89,8 @@ class ArchitectureTest {
     "raft, raft",
     "storage, storage",
     "server, server protocol raft storage",
+    "json, json client protocol",
+    "http, http json client server protocol raft storage",
     "checker, checker",
     "bench, bench client protocol checker"
   })

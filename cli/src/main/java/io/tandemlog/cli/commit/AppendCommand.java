@@ -11,6 +11,7 @@ import io.tandemlog.client.CommitResult;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
+import io.tandemlog.json.CommitResultFormat;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

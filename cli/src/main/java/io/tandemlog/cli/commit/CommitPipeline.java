@@ -1,5 +1,7 @@
 package io.tandemlog.cli.commit;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tandemlog.cli.io.LineReader;
 import io.tandemlog.cli.io.OutputLoop;
 import io.tandemlog.cli.io.ResultWriter;
@@ -7,6 +9,10 @@ import io.tandemlog.client.CommitResult;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
+import io.tandemlog.json.CommitResultFormat;
+import io.tandemlog.json.MalformedLineException;
+import io.tandemlog.json.TransactionParser;
+import io.tandemlog.protocol.ErrorCode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
@@ -94,8 +100,7 @@ final class CommitPipeline {
   private void submitLine(LineReader lines) {
     long lineNumber = lines.getLineNumber();
     try {
-      CompletableFuture<CommitResult> outcome =
-          submitTransaction(TransactionParser.parseLine(lines));
+      CompletableFuture<CommitResult> outcome = submitTransaction(parseLine(lines));
       var _ =
           outcome.whenComplete(
               (result, error) -> loop.execute(() -> printOutcome(lineNumber, result, error)));
@@ -124,6 +129,14 @@ final class CommitPipeline {
     isBufferStalled = !client.isWritable();
     boolean isUnreachable = hasTimedOut && client.getGatewayAddress() == null;
     return client.commit(transaction, isUnreachable ? UNREACHABLE_TIMEOUT : timeout);
+  }
+
+  private static Transaction parseLine(LineReader lines) throws MalformedLineException {
+    if (lines.isLineTooLong()) {
+      throw new MalformedLineException(
+          ErrorCode.LIMIT_EXCEEDED, requireNonNull(lines.findProblem()));
+    }
+    return TransactionParser.parseLine(lines.getBuffer(), lines.getOffset(), lines.getLength());
   }
 
   private void printOutcome(long lineNumber, CommitResult result, @Nullable Throwable failure) {

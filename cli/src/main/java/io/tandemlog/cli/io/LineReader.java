@@ -1,5 +1,6 @@
 package io.tandemlog.cli.io;
 
+import io.tandemlog.json.Utf8;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
@@ -52,7 +53,7 @@ public final class LineReader {
   public @Nullable String findProblem() {
     if (isLineTooLong) {
       return "the line exceeds the limit of " + maxLineBytes + " bytes";
-    } else if (!TerminalText.isUtf8(buffer, lineStart, getLength())) {
+    } else if (!Utf8.isValid(buffer, lineStart, getLength())) {
       return "the line is not valid UTF-8";
     }
     return null;

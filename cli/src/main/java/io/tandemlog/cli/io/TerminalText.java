@@ -2,8 +2,7 @@ package io.tandemlog.cli.io;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
+import io.tandemlog.json.Utf8;
 
 /** Escapes untrusted text, so that it cannot control a terminal or forge a line or a column. */
 public final class TerminalText {
@@ -23,7 +22,7 @@ public final class TerminalText {
   public static byte[] escapeData(byte[] data) {
     if (isPlainAscii(data)) {
       return data;
-    } else if (isUtf8(data, 0, data.length)) {
+    } else if (Utf8.isValid(data, 0, data.length)) {
       return escape(new String(data, UTF_8)).getBytes(UTF_8);
     }
     StringBuilder escaped = new StringBuilder(data.length * 3);
@@ -37,15 +36,6 @@ public final class TerminalText {
       }
     }
     return escaped.toString().getBytes(UTF_8);
-  }
-
-  public static boolean isUtf8(byte[] bytes, int offset, int length) {
-    int signBits = 0;
-    for (int index = offset; index < offset + length; index++) {
-      signBits |= bytes[index];
-    }
-    return signBits >= 0
-        || ByteBufUtil.isText(Unpooled.wrappedBuffer(bytes), offset, length, UTF_8);
   }
 
   private static boolean isPlainAscii(byte[] data) {

@@ -7,10 +7,8 @@ import io.tandemlog.cli.io.ResultWriter;
 import io.tandemlog.cli.io.TerminalText;
 import io.tandemlog.client.Position;
 import io.tandemlog.client.StreamRecord;
-import java.util.Base64;
-import java.util.Map;
+import io.tandemlog.json.StreamFormat;
 import picocli.CommandLine.Option;
-import tools.jackson.core.JsonGenerator;
 
 /** Where {@code read} and {@code follow} start, and how they print records. */
 final class RecordOptions {
@@ -31,7 +29,7 @@ final class RecordOptions {
 
   void writeRecord(ResultWriter writer, StreamRecord record) {
     if (isJson) {
-      writer.writeJsonLine(json -> writeFields(json, record));
+      writer.writeJsonLine(json -> StreamFormat.writeRecord(json, record));
       return;
     }
     writer.write(TerminalText.escape(record.getStream()).getBytes(UTF_8));
@@ -40,28 +38,5 @@ final class RecordOptions {
     writer.write('\t');
     writer.write(TerminalText.escapeData(record.getData()));
     writer.write('\n');
-  }
-
-  private static void writeFields(JsonGenerator json, StreamRecord record) {
-    json.writeStringProperty("stream", record.getStream());
-    json.writeNumberProperty("offset", record.getOffset());
-    json.writeStringProperty("timestamp", Long.toString(record.getTimestamp()));
-    json.writeStringProperty("transaction", record.getTransactionId());
-    json.writeStringProperty("sender", record.getSender());
-    Map<String, String> headers = record.getHeaders();
-    if (!headers.isEmpty()) {
-      json.writeObjectPropertyStart("headers");
-      headers.forEach(json::writeStringProperty);
-      json.writeEndObject();
-    }
-    byte[] data = record.getData();
-    if (TerminalText.isUtf8(data, 0, data.length)) {
-      json.writeName("data");
-      json.writeUTF8String(data, 0, data.length);
-    } else {
-      json.writeName("data_base64");
-      byte[] encoded = Base64.getEncoder().encode(data);
-      json.writeRawUTF8String(encoded, 0, encoded.length);
-    }
   }
 }

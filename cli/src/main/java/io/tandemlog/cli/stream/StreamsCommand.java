@@ -7,6 +7,7 @@ import io.tandemlog.cli.io.ResultWriter;
 import io.tandemlog.cli.io.TerminalText;
 import io.tandemlog.client.StreamSummary;
 import io.tandemlog.client.TandemClient;
+import io.tandemlog.json.StreamFormat;
 import io.tandemlog.protocol.Limits;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -66,7 +67,7 @@ public final class StreamsCommand implements Callable<Integer> {
     if (isJson) {
       writer.writeJsonLine(
           json ->
-              StateOptions.writeOffsets(
+              StreamFormat.writeOffsets(
                   json, summary.name(), summary.firstOffset(), summary.nextOffset()));
     } else {
       // Backslashes stay as they are, so that the output is valid as a --streams-file.

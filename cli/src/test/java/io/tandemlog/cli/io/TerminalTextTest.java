@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBufUtil;
+import io.tandemlog.json.Utf8;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -32,6 +33,6 @@ class TerminalTextTest {
   })
   void validatesUtf8Strictly(String hex, boolean isValid) {
     byte[] bytes = ByteBufUtil.decodeHexDump(hex);
-    assertThat(TerminalText.isUtf8(bytes, 0, bytes.length)).isEqualTo(isValid);
+    assertThat(Utf8.isValid(bytes, 0, bytes.length)).isEqualTo(isValid);
   }
 }

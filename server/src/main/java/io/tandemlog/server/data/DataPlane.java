@@ -11,6 +11,7 @@ import io.tandemlog.server.core.AdminService;
 import io.tandemlog.server.core.LoopContext;
 import io.tandemlog.server.core.NodeLoop;
 import io.tandemlog.server.gateway.Gateway;
+import io.tandemlog.server.gateway.GatewaySample;
 import io.tandemlog.server.partition.PartitionState;
 import io.tandemlog.server.partition.StateCodec;
 import io.tandemlog.server.partition.Transaction;
@@ -19,6 +20,7 @@ import io.tandemlog.server.replication.StateMachine;
 import io.tandemlog.server.security.Access;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The partitions and the gateway of one loop. Every method is called on that loop. */
@@ -59,6 +61,11 @@ public final class DataPlane {
   /** Takes over a client's connection after its HELLO was validated, and sends WELCOME. */
   public void acceptClient(Connection connection, byte[] identity, Access access) {
     gateway.acceptClient(connection, identity, access);
+  }
+
+  /** Passes the gateway's figures to {@code consumer}, in this or a later iteration. */
+  public void collectGatewaySample(Consumer<GatewaySample> consumer) {
+    gateway.collectSample(consumer);
   }
 
   /** Sends GOAWAY to every client. */

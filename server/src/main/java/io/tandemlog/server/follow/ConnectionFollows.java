@@ -102,6 +102,10 @@ public final class ConnectionFollows {
     follows.clear();
   }
 
+  Follow[] copyFollows() {
+    return follows.values().toArray(new Follow[0]);
+  }
+
   /** Returns how many more record bytes the connection takes now. */
   int getRoomBytes() {
     return output.hasRoom() ? Math.max(deliveryCredit, 0) : 0;

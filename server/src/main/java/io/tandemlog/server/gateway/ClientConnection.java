@@ -32,7 +32,7 @@ final class ClientConnection implements ConnectionHandler {
 
   // Both are null if the node belonged to no cluster when the client connected.
   final @Nullable ConnectionCommits commits;
-  private final @Nullable ConnectionFollows follows;
+  final @Nullable ConnectionFollows follows;
 
   private long lastHeardNanos;
   private long moveNanos;

@@ -16,6 +16,7 @@ final class CommitBudget {
   /** The lowest latency of the last one or two such periods stands for an unloaded cluster's. */
   private static final long BASE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  final LatencyHistogram latencies = new LatencyHistogram();
   private final long maxBudgetBytes;
   private final long minWindowBytes;
   private long budgetBytes;
@@ -55,12 +56,17 @@ final class CommitBudget {
             && connectionBytes < minWindowBytes);
   }
 
+  long getInFlightBytes() {
+    return inFlightBytes;
+  }
+
   void add(long bytes) {
     inFlightBytes += bytes;
   }
 
   void recordCommit(int bytes, long latencyNanos) {
     completedBytes += bytes;
+    latencies.record(latencyNanos);
     slowCountExcess += latencyNanos > targetLatencyNanos ? 1 : -1;
     lowestLatencyNanos = Math.min(lowestLatencyNanos, latencyNanos);
   }

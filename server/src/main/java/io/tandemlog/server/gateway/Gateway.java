@@ -13,12 +13,16 @@ import io.tandemlog.server.core.ClusterView;
 import io.tandemlog.server.core.DataMessages;
 import io.tandemlog.server.core.LoopContext;
 import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.server.follow.ConnectionFollows;
+import io.tandemlog.server.follow.FollowScan;
 import io.tandemlog.server.follow.FollowService;
 import io.tandemlog.server.relay.UpstreamRequests;
 import io.tandemlog.server.security.Access;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The client connections of one loop. */
@@ -99,6 +103,19 @@ public final class Gateway {
 
   public void dismissClients(String reason) {
     clients.values().forEach(client -> client.sendGoAway(reason, getGatewayAddresses()));
+  }
+
+  /** Passes the gateway's figures to {@code consumer}, in this or a later iteration. */
+  public void collectSample(Consumer<GatewaySample> consumer) {
+    List<ConnectionFollows> follows =
+        clients.values().stream().map(client -> client.follows).filter(Objects::nonNull).toList();
+    FollowScan.start(
+        loop,
+        follows,
+        summary ->
+            consumer.accept(
+                new GatewaySample(
+                    clients.size(), budget.getInFlightBytes(), budget.latencies.copy(), summary)));
   }
 
   long getClusterMicros() {

@@ -27,6 +27,7 @@ import io.tandemlog.server.session.ConnectionAcceptor;
 import io.tandemlog.server.session.NodeIdentity;
 import io.tandemlog.server.session.SessionLayer;
 import io.tandemlog.storage.CorruptionException;
+import io.tandemlog.storage.DiskUsage;
 import io.tandemlog.storage.NodeStorage;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -70,6 +71,7 @@ public final class Node {
   // The remaining fields belong to loop 0.
   private @Nullable CommandHandler commands;
   private @Nullable ControlPlane controlPlane;
+  private @Nullable SessionLayer sessionLayer;
   private int nodeId;
   private int openLoopCount;
   private boolean isStopping;
@@ -201,6 +203,16 @@ public final class Node {
     return host == null ? List.of() : host.getStatuses();
   }
 
+  /** Returns the number of open sessions that are relayed, or direct. Called on loop 0. */
+  public int countSessions(boolean isRelayed) {
+    return sessionLayer == null ? 0 : sessionLayer.countSessions(isRelayed);
+  }
+
+  /** May be called on any thread. */
+  public DiskUsage getDiskUsage() {
+    return storage.getDiskUsage();
+  }
+
   private void executeCommand(String command, String argumentsJson, AdminService.Reply reply) {
     if (commands == null) {
       throw new CommandException(ErrorCode.UNAVAILABLE, "the node is recovering its data");
@@ -256,6 +268,7 @@ public final class Node {
             settings.authenticator());
     ControlPlane control = new ControlPlane(services, settings.control(), sessions, membership);
     controlPlane = control;
+    sessionLayer = sessions;
     commands = control.getCommands();
     control.start(() -> runOnEachLoop(index -> openLoop(index, control, sessions, replication)));
     acceptor.attachSessions(sessions);

@@ -27,6 +27,13 @@ final class LinkTable {
     return isConnected(nodeId) && !directNodeIds.contains(nodeId);
   }
 
+  int countSessions(boolean isRelayed) {
+    return isRelayed
+        ? (int) statesByNode.values().stream().filter(LinkState::isConnected).count()
+            - directNodeIds.size()
+        : directNodeIds.size();
+  }
+
   long getLastHeardNanos(int nodeId) {
     LinkState state = statesByNode.get(nodeId);
     return state == null ? Long.MIN_VALUE : state.detector.getLastHeardNanos();

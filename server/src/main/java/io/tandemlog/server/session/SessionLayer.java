@@ -107,4 +107,9 @@ public final class SessionLayer {
   static int getSessionTarget(int nodeId) {
     return nodeId;
   }
+
+  /** Returns the number of open sessions that are relayed, or direct. Called on loop 0. */
+  public int countSessions(boolean isRelayed) {
+    return links.countSessions(isRelayed);
+  }
 }

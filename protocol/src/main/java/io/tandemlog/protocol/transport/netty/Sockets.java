@@ -16,8 +16,8 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 
 /** Chooses between epoll and NIO, and holds the socket options. */
-final class Sockets {
-  static final ByteBufAllocator ALLOCATOR = new PooledByteBufAllocator(true);
+public final class Sockets {
+  public static final ByteBufAllocator ALLOCATOR = new PooledByteBufAllocator(true);
 
   private static final boolean IS_EPOLL = Epoll.isAvailable();
   private static final int CONNECT_TIMEOUT_MILLIS = 3000;
@@ -32,7 +32,7 @@ final class Sockets {
 
   private Sockets() {}
 
-  static IoHandlerFactory createIoHandlerFactory() {
+  public static IoHandlerFactory createIoHandlerFactory() {
     return IS_EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
@@ -40,7 +40,7 @@ final class Sockets {
     return IS_EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
   }
 
-  static Channel createServerChannel() {
+  public static Channel createServerChannel() {
     Channel channel = IS_EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
     channel.config().setOption(ChannelOption.SO_REUSEADDR, true);
     return channel;

@@ -1,11 +1,11 @@
-package io.tandemlog.cli.commit;
+package io.tandemlog.json;
 
 import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.protocol.ErrorCode;
 
 /** A line of {@code commit} input that is not a transaction. */
-final class MalformedLineException extends Exception {
+public final class MalformedLineException extends Exception {
   private static final long serialVersionUID = 1;
 
   private final ErrorCode code;
@@ -14,12 +14,12 @@ final class MalformedLineException extends Exception {
     this(ErrorCode.INVALID_REQUEST, message);
   }
 
-  MalformedLineException(ErrorCode code, String message) {
+  public MalformedLineException(ErrorCode code, String message) {
     super(message, null, false, false);
     this.code = code;
   }
 
-  ErrorCode getCode() {
+  public ErrorCode getCode() {
     return code;
   }
 

@@ -1,13 +1,9 @@
-package io.tandemlog.cli.commit;
+package io.tandemlog.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tandemlog.cli.io.LineReader;
-import io.tandemlog.client.Transaction;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,9 +71,7 @@ class TransactionParserTest {
     assertThat(parseLine(line.getBytes(UTF_8)).getSender()).isEqualTo("a");
   }
 
-  private static Transaction parseLine(byte[] line) throws IOException, MalformedLineException {
-    LineReader lines = new LineReader(new ByteArrayInputStream(line), 1 << 20);
-    assertThat(lines.readLine()).isTrue();
-    return TransactionParser.parseLine(lines);
+  private static Transaction parseLine(byte[] line) throws MalformedLineException {
+    return TransactionParser.parseLine(line, 0, line.length);
   }
 }

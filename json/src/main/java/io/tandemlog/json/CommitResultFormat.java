@@ -1,21 +1,19 @@
-package io.tandemlog.cli.commit;
+package io.tandemlog.json;
 
-import io.tandemlog.client.CommitResult;
-import io.tandemlog.client.TandemException;
 import io.tandemlog.protocol.ErrorCode;
 import tools.jackson.core.JsonGenerator;
 
 /** Writes the JSON fields of a transaction's outcome. */
-final class CommitResultFormat {
+public final class CommitResultFormat {
   private CommitResultFormat() {}
 
-  static void writeCommitted(JsonGenerator json, CommitResult result) {
+  public static void writeCommitted(JsonGenerator json, CommitResult result) {
     json.writeStringProperty("status", "committed");
     json.writeBooleanProperty("duplicate", result.isDuplicate());
     writePosition(json, result);
   }
 
-  static void writeFailure(JsonGenerator json, TandemException error) {
+  public static void writeFailure(JsonGenerator json, TandemException error) {
     writeError(json, error.isOutcomeKnown(), error.getCode(), error.getMessage());
     if (!error.getStream().isEmpty()) {
       json.writeStringProperty("stream", error.getStream());
@@ -34,7 +32,7 @@ final class CommitResultFormat {
     }
   }
 
-  static void writeError(
+  public static void writeError(
       JsonGenerator json, boolean isOutcomeKnown, ErrorCode code, String message) {
     json.writeStringProperty("status", isOutcomeKnown ? "failed" : "unknown");
     json.writeStringProperty("error", code.name());

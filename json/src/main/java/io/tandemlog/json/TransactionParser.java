@@ -1,9 +1,7 @@
-package io.tandemlog.cli.commit;
+package io.tandemlog.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tandemlog.cli.io.LineReader;
-import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.Limits;
 import java.util.Base64;
@@ -25,7 +23,7 @@ import tools.jackson.core.json.JsonFactory;
  * Parses one line of {@code commit} input. It is strict, because a misspelled condition or key that
  * was ignored would write a wrong record. A null optional field counts as absent.
  */
-final class TransactionParser {
+public final class TransactionParser {
   private static final JsonFactory FACTORY =
       JsonFactory.builder()
           .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
@@ -48,17 +46,20 @@ final class TransactionParser {
     this.json = json;
   }
 
-  /** Parses the current line of {@code lines}. */
-  static Transaction parseLine(LineReader lines) throws MalformedLineException {
-    String problem = lines.findProblem();
-    if (problem != null) {
-      throw new MalformedLineException(
-          lines.isLineTooLong() ? ErrorCode.LIMIT_EXCEEDED : ErrorCode.INVALID_REQUEST, problem);
+  public static Transaction parseLine(byte[] bytes, int offset, int length)
+      throws MalformedLineException {
+    return parseLine(bytes, offset, length, null);
+  }
+
+  /** Parses a transaction whose idempotency key, if it has one, must equal {@code externalKey}. */
+  public static Transaction parseLine(
+      byte[] bytes, int offset, int length, @Nullable String externalKey)
+      throws MalformedLineException {
+    if (!Utf8.isValid(bytes, offset, length)) {
+      throw new MalformedLineException("the line is not valid UTF-8");
     }
-    try (JsonParser json =
-        FACTORY.createParser(
-            ObjectReadContext.empty(), lines.getBuffer(), lines.getOffset(), lines.getLength())) {
-      return new TransactionParser(json).parseTransaction();
+    try (JsonParser json = FACTORY.createParser(ObjectReadContext.empty(), bytes, offset, length)) {
+      return new TransactionParser(json).parseTransaction(externalKey);
     } catch (UnexpectedEndOfInputException e) {
       throw new MalformedLineException(
           "invalid JSON: the line ends inside a value; expected one whole object per line");
@@ -70,7 +71,8 @@ final class TransactionParser {
     }
   }
 
-  private Transaction parseTransaction() throws MalformedLineException {
+  private Transaction parseTransaction(@Nullable String externalKey) throws MalformedLineException {
+    String key = externalKey;
     json.nextToken();
     checkToken(JsonToken.START_OBJECT, "the line", "a JSON object");
     int operationCount = 0;
@@ -78,7 +80,7 @@ final class TransactionParser {
       switch (field) {
         case "appends" -> operationCount += parseArray(field, Limits.MAX_TRANSACTION_RECORDS);
         case "cursors" -> operationCount += parseArray(field, Limits.MAX_TRANSACTION_CURSORS);
-        case "idempotency_key" -> readName(field).ifPresent(builder::idempotencyKey);
+        case "idempotency_key" -> key = readName(field).orElse(key);
         case "sender" -> readName(field).ifPresent(builder::sender);
         case "ordered" -> {
           if (json.currentToken() == JsonToken.VALUE_FALSE) {
@@ -95,6 +97,13 @@ final class TransactionParser {
           "the line has more than one JSON value; expected LF or CRLF after each transaction");
     } else if (operationCount == 0) {
       throw new MalformedLineException("the transaction has no appends and no cursors");
+    }
+    if (externalKey != null && !externalKey.equals(key)) {
+      throw rejectValue(
+          "idempotency_key", "differs from the request's key \"" + abbreviate(externalKey) + "\"");
+    }
+    if (key != null) {
+      builder.idempotencyKey(key);
     }
     return builder.build();
   }
