@@ -1,4 +1,5 @@
 package io.tandemlog.json;
+import io.tandemlog.client.Transaction;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

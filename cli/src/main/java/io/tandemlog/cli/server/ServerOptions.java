@@ -1,4 +1,5 @@
 package io.tandemlog.cli.server;
+import io.tandemlog.http.HttpSettings;
 
 import io.tandemlog.cli.admin.ByteSizes;
 import io.tandemlog.cli.io.BadInputException;
@@ -112,7 +113,8 @@ final class ServerOptions {
   Duration stopTimeout = ServerSettings.DEFAULT_STOP_TIMEOUT;
 
   @Mixin SessionOptions sessions = new SessionOptions();
-  @Mixin DataOptions data = new DataOptions();
+  @Mixin HttpOptions http = new HttpOptions();
+@Mixin DataOptions data = new DataOptions();
   @Mixin ReplicationOptions replication = new ReplicationOptions();
 
   /** Validates the options, for a process whose maximum heap is {@code maxHeapBytes}. */
@@ -122,7 +124,9 @@ final class ServerOptions {
     }
     String advertised = Objects.requireNonNullElse(advertisedAddress, listenAddress);
     TlsFiles tls = getTlsFiles();
-    checkExposure();
+    if (checkExposure("--listen", listenAddress).getAddress().isAnyLocalAddress() && advertisedAddress == null) {
+throw new BadInputException("--listen " + listenAddress + " is a wildcard address, so --advertise is required");
+}
     parseAddress("--advertise", advertised);
     List<String> joins = joinAddresses.stream().map(String::strip).toList();
     joins.forEach(address -> parseAddress("--join", address));
@@ -150,7 +154,15 @@ final class ServerOptions {
         tls);
   }
 
-  private @Nullable TlsFiles getTlsFiles() {
+  /** Validates the HTTP options, after {@link #toSettings}. Returns null if HTTP is off. */
+ @Nullable HttpSettings toHttpSettings(long maxHeapBytes) {
+  String address = http.selectAddress(listenAddress);
+  if (address == null) { return null; }
+  checkExposure("--http-listen", address);
+  return http.toSettings(address, Objects.requireNonNullElse(advertisedAddress, listenAddress), Objects.requireNonNullElse(memoryBytes, maxHeapBytes));
+ }
+
+ private @Nullable TlsFiles getTlsFiles() {
     if (caFile == null && certificateFile == null && keyFile == null) {
       return null;
     } else if (caFile == null || certificateFile == null || keyFile == null) {
@@ -159,24 +171,20 @@ final class ServerOptions {
     return new TlsFiles(caFile, certificateFile, keyFile);
   }
 
-  private void checkExposure() {
-    InetSocketAddress parsed = parseAddress("--listen", listenAddress);
+  /** Returns {@code address} resolved, if the node may listen there. */
+private InetSocketAddress checkExposure(String option, String address) {
+InetSocketAddress parsed = parseAddress(option, address);
     InetSocketAddress resolved = new InetSocketAddress(parsed.getHostString(), parsed.getPort());
     if (resolved.isUnresolved()) {
-      throw new BadInputException("--listen " + listenAddress + ": the host name does not resolve");
+      throw new BadInputException(option + " " + address + ": the host name does not resolve");
     }
     if (!resolved.getAddress().isLoopbackAddress()
         && (secretFile == null || certificateFile == null)
         && !isInsecure) {
       throw new BadInputException(
-          "--listen "
-              + listenAddress
-              + " is not a loopback address: give --secret-file and the --tls options (see \"tandem tls create\"), or --insecure to trust the network");
+          option + " " + address + " is not a loopback address: give --secret-file and the --tls options (see \"tandem tls create\"), or --insecure to trust the network");
     }
-    if (resolved.getAddress().isAnyLocalAddress() && advertisedAddress == null) {
-      throw new BadInputException(
-          "--listen " + listenAddress + " is a wildcard address, so --advertise is required");
-    }
+    return resolved;
   }
 
   private static InetSocketAddress parseAddress(String option, String address) {

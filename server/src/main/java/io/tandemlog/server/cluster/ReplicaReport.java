@@ -23,11 +23,11 @@ record ReplicaReport(
     long publishedCount) {
 
   static ReplicaReport fromStatus(ReplicaStatus status, int inDoubtCount, long publishedCount) {
-    long lag = 0;
+    
     boolean isCaughtUp =
         status.isActiveLeader() ? status.isConfigurationCommitted() : status.isCaughtUp();
     for (ReplicaStatus.Follower follower : status.followers()) {
-      lag = Math.max(lag, status.commitIndex() - follower.matchIndex());
+      
       isCaughtUp &= follower.isCaughtUp();
     }
     return new ReplicaReport(
@@ -35,8 +35,7 @@ record ReplicaReport(
         status.isActiveLeader(),
         isCaughtUp,
         status.term(),
-        status.configuration(),
-        lag,
+        status.configuration(), status.computeLag(),
         inDoubtCount,
         publishedCount);
   }

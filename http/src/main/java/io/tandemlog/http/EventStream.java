@@ -1,0 +1,98 @@
+package io.tandemlog.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.tandemlog.client.Position;
+import io.tandemlog.client.StreamRecord;
+import io.tandemlog.client.TandemException;
+import io.tandemlog.protocol.ErrorCode;
+import java.util.function.Consumer;
+import tools.jackson.core.JsonGenerator;
+
+/** One follow as server-sent events. An event's id is the offset of the last record so far. */
+final class EventStream extends FollowEvents {
+  private final BatchedOutput output;
+  private long lastOffset;
+
+  private EventStream(Exchange exchange) {
+    super(exchange);
+    output = new BatchedOutput(exchange.channel, DefaultHttpContent::new);
+  }
+
+  static void start(Exchange exchange) {
+    Parameters parameters = exchange.getQuery().checkNames("streams", "from", "headers_only");
+    String lastEventId = exchange.request.headers().get("last-event-id", "");
+    Position start = lastEventId.isEmpty()
+        ? parameters.getStart()
+        : Position.offset(Parameters.parseLong("Last-Event-ID", lastEventId, -1, Long.MAX_VALUE - 1) + 1);
+    EventStream events = new EventStream(exchange);
+    // Releasing the exchange's client closes the follow.
+    var _ = exchange.getClient().follow(parameters.getSingleStream(), createOptions(start, parameters), events);
+    events.startEvents();
+  }
+
+  @Override
+  public void onOpened(String stream, long offset) {
+    // With this id, a follow from the tail that reconnects before its first record misses none.
+    lastOffset = offset - 1;
+    if (!isStopped()) {
+      exchange.beginChunkedResponse("text/event-stream");
+    }
+    super.onOpened(stream, offset);
+  }
+
+  @Override
+  public void onRecord(StreamRecord record) {
+    lastOffset = record.getOffset();
+    super.onRecord(record);
+  }
+
+  @Override
+  public void onError(String stream, TandemException error) {
+    if (!isStopped()) {
+      if (exchange.isResponseStarted()) {
+        super.onError(stream, error);
+      }
+      finishResponse(HttpError.fromClientFailure(error));
+    }
+  }
+
+  @Override
+  void writeEvent(String type, Consumer<JsonGenerator> fieldWriter) {
+    if (!isStopped()) {
+      ByteBuf buffer = output.getBuffer();
+      ByteBufUtil.writeAscii(buffer, "event: " + type + "\nid: " + lastOffset + "\ndata: ");
+      JsonOutput.writeLine(buffer, fieldWriter);
+      buffer.writeByte('\n');
+    }
+  }
+
+  @Override
+  void writeKeepalive() {
+    if (exchange.isResponseStarted()) {
+      ByteBufUtil.writeAscii(output.getBuffer(), ":\n\n");
+    } else {
+      finishResponse(new HttpError(ErrorCode.UNAVAILABLE, "the stream's partition has no reachable leader"));
+    }
+  }
+
+  @Override
+  void endResponse(HttpError reason) {
+    if (exchange.isResponseStarted()) {
+      writeEvent("closed", reason::writeFields);
+    }
+    finishResponse(reason);
+  }
+
+  private void finishResponse(HttpError reason) {
+    stopEvents();
+    if (exchange.isResponseStarted()) {
+      output.flush();
+      exchange.finishResponse(LastHttpContent.EMPTY_LAST_CONTENT);
+    } else {
+      exchange.sendError(reason);
+    }
+  }
+}

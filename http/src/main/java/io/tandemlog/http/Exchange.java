@@ -1,0 +1,333 @@
+package io.tandemlog.http;
+
+import static java.util.Objects.requireNonNull;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.http.bridge.BridgedClient;
+import io.tandemlog.http.bridge.Quota;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.core.JsonGenerator;
+
+import java.util.stream.Collectors;
+
+/** One request and its response. Owned by the connection's thread. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+final class Exchange {
+  static final String JSON = "application/json";
+  static final String JSON_LINES = "application/x-ndjson";
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Exchange.class);
+  private static final String CONTENT_SECURITY_POLICY =
+      "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
+
+  final Channel channel;
+  final HttpServices services;
+  final HttpRequest request;
+  private final HttpConnection connection;
+  private final HttpHeaders responseHeaders = new DefaultHttpHeaders();
+  private final QueryStringDecoder uri;
+  private ByteBuf body = Unpooled.EMPTY_BUFFER;
+  private long reservedBytes;
+  private @Nullable Route route;
+  private @Nullable BridgedClient client;
+  private boolean isKeepAlive;
+  private boolean isAdmitted;
+  private boolean isRequestRead;
+  private boolean isResponseStarted;
+  private boolean isResponseSent;
+
+  Exchange(HttpConnection connection, HttpRequest request) {
+    this.connection = connection;
+    this.request = request;
+    channel = connection.channel;
+    services = connection.services;
+    uri = new QueryStringDecoder(request.uri(), UTF_8, true, Integer.MAX_VALUE, true);
+    isKeepAlive = HttpUtil.isKeepAlive(request);
+  }
+
+  boolean isComplete() {
+    return isRequestRead && isResponseSent && isKeepAlive;
+  }
+
+  /** The body of a refused request is read and dropped, so that the caller gets the response. */
+  boolean isReadingBody() {
+    return !isRequestRead && (isAdmitted || isResponseStarted);
+  }
+
+  /** Checks the request's head, and has the gateway check its credential. */
+  void start() {
+    HttpHeaders headers = request.headers();
+    RequestChecks.checkHost(headers, services.settings());
+    String foreignOrigin = RequestChecks.checkOrigin(headers, services.settings());
+    if (foreignOrigin != null) {
+      responseHeaders.set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, foreignOrigin);
+    }
+    route = Route.find(uri.rawPath());
+    if (!route.methods().contains(request.method())) {
+      sendAllowedMethods(route);
+    } else if (route.clientUse() == Route.ClientUse.NONE) {
+      admit();
+    } else {
+      client = connection.pool.acquire(RequestChecks.findCredential(headers), route.clientUse() == Route.ClientUse.EXCLUSIVE);
+      if (client == null) {
+        throw new HttpError(services.clients().createError());
+      }
+      client.whenAdmitted(error -> runStep(() -> {
+        if (error != null) {
+          throw new HttpError(error);
+        }
+        admit();
+      }));
+    }
+  }
+
+  void onContent(HttpContent content) {
+    isRequestRead = content instanceof LastHttpContent;
+    if (isResponseStarted) {
+      closeIfFinished();
+      return;
+    }
+    growBody((long) body.readableBytes() + content.content().readableBytes());
+    body.writeBytes(content.content());
+    if (isRequestRead) {
+      connection.cancelTimeout();
+      requireNonNull(route).handler().accept(this);
+    }
+  }
+
+  void rejectMalformedRequest(HttpError error) {
+    isKeepAlive = false;
+    isRequestRead = true;
+    sendError(error);
+  }
+
+  /** Runs {@code step}, and turns what it throws into a response. */
+  void runStep(Runnable step) {
+    try {
+      if (channel.isActive()) {
+        step.run();
+      }
+    } catch (HttpError e) {
+      sendError(e);
+    } catch (RuntimeException | Error e) {
+      // A commit may have been submitted, so no response may claim that the request failed.
+      LOGGER.error("{} {} failed", request.method(), uri.rawPath(), e);
+      channel.close();
+    }
+  }
+
+  /** Passes the result to {@code responder} on this thread, or responds with the client's error. */
+  <T> void respondWhenDone(CompletableFuture<T> future, Consumer<T> responder) {
+    future.whenCompleteAsync((result, failure) -> runStep(() -> {
+      if (failure != null) {
+        throw HttpError.fromClientFailure(failure);
+      }
+      responder.accept(result);
+    }), channel.eventLoop());
+  }
+
+  /** Returns the parameters of the query string. */
+  Parameters getQuery() {
+    try {
+      return Parameters.fromQuery(uri.parameters());
+    } catch (IllegalArgumentException e) {
+      throw HttpError.ofInvalidRequest("invalid query string: " + e.getMessage());
+    }
+  }
+
+  /** Returns the parameters of the JSON body for POST, and of the query string otherwise. */
+  Parameters getParameters() {
+    if (!request.method().equals(HttpMethod.POST)) {
+      return getQuery();
+    } else if (!uri.rawQuery().isEmpty()) {
+      throw HttpError.ofInvalidRequest("a POST to this path takes its parameters in the body, not in the query string");
+    }
+    return Parameters.fromJson(body);
+  }
+
+  /** Returns the body, which has a backing array. */
+  ByteBuf getBody() {
+    return body;
+  }
+
+  BridgedClient getBridgedClient() {
+    return requireNonNull(client);
+  }
+
+  /** Returns the caller's client, for an operation that needs an initialized cluster. */
+  TandemClient getClient() {
+    if (!getBridgedClient().isClusterInitialized()) {
+      throw new HttpError(ErrorCode.NOT_INITIALIZED, "this node is starting, or belongs to no cluster yet (see \"tandem cluster init\")");
+    }
+    return getBridgedClient().getClient();
+  }
+
+  /** Charges {@code byteCount} to the budget of all requests, until the response has left. */
+  void reserveMemory(long byteCount) {
+    Quota quota = services.requestBytes();
+    if (reservedBytes + byteCount > quota.getLimit()) {
+      throw new HttpError(ErrorDetail.ofLimit("the request's memory in bytes", reservedBytes + byteCount, quota.getLimit()));
+    } else if (!quota.tryAcquire(byteCount)) {
+      throw new HttpError(quota.createError());
+    }
+    reservedBytes += byteCount;
+  }
+
+  boolean isResponseStarted() {
+    return isResponseStarted;
+  }
+
+  void sendJson(HttpResponseStatus status, Consumer<JsonGenerator> fieldWriter) {
+    ByteBuf content = channel.alloc().buffer();
+    JsonOutput.writeLine(content, fieldWriter);
+    sendBody(status, JSON, content);
+  }
+
+  /** Responds with the text that {@code document} completes with. */
+  void sendJsonWhenDone(CompletableFuture<String> document) {
+    respondWhenDone(document, text -> sendBody(HttpResponseStatus.OK, JSON, ByteBufUtil.writeUtf8(channel.alloc(), text + "\n")));
+  }
+
+  void sendBody(HttpResponseStatus status, String contentType, ByteBuf content) {
+    FullHttpResponse response = new DefaultFullHttpResponse(request.protocolVersion(), status, content);
+    HttpUtil.setContentLength(response, content.readableBytes());
+    beginResponse(response, contentType);
+    finishResponse(response);
+  }
+
+  /** If the response has started, the connection closes, so that it does not look complete. */
+  void sendError(HttpError error) {
+    if (isResponseStarted) {
+      connection.restartTimeout();
+      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+    } else {
+      sendJson(error.getStatus(), error::writeFields);
+    }
+  }
+
+  /** Starts a response of unknown length, which {@link #finishResponse} ends. */
+  void beginChunkedResponse(String contentType) {
+    HttpResponse response = new DefaultHttpResponse(request.protocolVersion(), HttpResponseStatus.OK);
+    boolean supportsChunks = !request.protocolVersion().equals(HttpVersion.HTTP_1_0);
+    HttpUtil.setTransferEncodingChunked(response, supportsChunks);
+    isKeepAlive &= supportsChunks;
+    beginResponse(response, contentType);
+    channel.write(response);
+  }
+
+  void finishResponse(LastHttpContent lastPart) {
+    connection.restartTimeout();
+    channel.writeAndFlush(lastPart).addListener(ChannelFutureListener.CLOSE_ON_FAILURE).addListener(_ -> {
+      isResponseSent = true;
+      releaseResources();
+      closeIfFinished();
+      connection.drainInput();
+    });
+  }
+
+  /** A caller that does not read stops its client, and so the gateway's delivery. */
+  void onWritabilityChanged() {
+    if (client != null && requireNonNull(route).clientUse() == Route.ClientUse.EXCLUSIVE) {
+      client.getClient().setReading(channel.isWritable());
+    }
+  }
+
+  void releaseResources() {
+    body = Unpooled.EMPTY_BUFFER;
+    services.requestBytes().release(reservedBytes);
+    reservedBytes = 0;
+    BridgedClient released = client;
+    client = null;
+    if (released != null) {
+      connection.pool.release(released);
+    }
+  }
+
+  private void admit() {
+    growBody(HttpUtil.getContentLength(request, 0L));
+    isAdmitted = true;
+    if (HttpUtil.is100ContinueExpected(request)) {
+      channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+    connection.drainInput();
+  }
+
+  private void growBody(long byteCount) {
+    int limit = requireNonNull(route).methods().contains(HttpMethod.POST) ? services.settings().getMaxBodyBytes() : 0;
+    if (byteCount > limit) {
+      throw new HttpError(ErrorDetail.ofLimit("the body's length in bytes", byteCount, limit));
+    } else if (byteCount > body.capacity()) {
+      int capacity = Math.clamp(2L * body.capacity(), (int) byteCount, limit);
+      reserveMemory(capacity - body.capacity());
+      body = Unpooled.wrappedBuffer(new byte[capacity]).clear().writeBytes(body);
+    }
+  }
+
+  /** Answers a CORS preflight, or refuses a method. */
+  private void sendAllowedMethods(Route target) {
+    String methods = target.methods().stream().map(HttpMethod::name).collect(Collectors.joining(", "));
+    responseHeaders.set(HttpHeaderNames.ALLOW, methods);
+    if (!request.method().equals(HttpMethod.OPTIONS)) {
+      throw new HttpError(HttpResponseStatus.METHOD_NOT_ALLOWED, ErrorCode.INVALID_REQUEST, "the method is " + request.method() + "; expected " + methods);
+    }
+    responseHeaders
+        .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, methods)
+        .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "Authorization, Content-Type, Idempotency-Key, Last-Event-ID")
+        .setInt(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, 600);
+    sendBody(HttpResponseStatus.OK, "text/plain", Unpooled.EMPTY_BUFFER);
+  }
+
+  private void beginResponse(HttpResponse response, String contentType) {
+    isResponseStarted = true;
+    // A caller that was not told to continue may or may not send its body.
+    isKeepAlive &= isAdmitted || !HttpUtil.is100ContinueExpected(request);
+    HttpHeaders headers = response.headers()
+        .add(responseHeaders)
+        .set(HttpHeaderNames.CONTENT_TYPE, contentType)
+        .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+        .set("x-content-type-options", "nosniff");
+    if (contentType.startsWith("text/html")) {
+      headers.set(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY);
+    }
+    if (response.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
+      headers.set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+    } else if (response.status().equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
+      headers.setInt(HttpHeaderNames.RETRY_AFTER, 1);
+    }
+    HttpUtil.setKeepAlive(response, isKeepAlive);
+  }
+
+  private void closeIfFinished() {
+    boolean awaitsBody = !isRequestRead && (isAdmitted || !HttpUtil.is100ContinueExpected(request));
+    if (isResponseSent && !isKeepAlive && !awaitsBody) {
+      channel.close();
+    }
+  }
+}

@@ -1,0 +1,202 @@
+package io.tandemlog.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
+import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
+import io.tandemlog.client.FollowOptions;
+import io.tandemlog.client.Position;
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.TandemException;
+import io.tandemlog.http.bridge.Quota;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import tools.jackson.core.JsonGenerator;
+
+import io.tandemlog.client.Follow;
+
+/** Many follows over one WebSocket. Each message to the caller is a JSON array of events. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+final class FollowSocket extends FollowEvents {
+  private static final String SUBPROTOCOL = "tandem.v1";
+  private static final int MAX_MESSAGE_BYTES = 2 << 20;
+  private static final long CLOSE_TIMEOUT_SECONDS = 5;
+
+  private final Channel channel;
+  private final TandemClient client;
+  private final Quota quota;
+  private final BatchedOutput output;
+  private final Map<String, Follow> follows = new HashMap<>();
+
+  private FollowSocket(Exchange exchange) {
+    super(exchange);
+    channel = exchange.channel;
+    client = exchange.getClient();
+    quota = exchange.services.follows();
+    output = new BatchedOutput(channel, events -> new TextWebSocketFrame(events.writeByte(']')));
+  }
+
+  static void start(Exchange exchange) {
+    exchange.getQuery().checkNames();
+    FollowSocket socket = new FollowSocket(exchange);
+    HttpRequest request = exchange.request;
+    if (!request.headers().contains(HttpHeaderNames.SEC_WEBSOCKET_VERSION, "13", false)) {
+      throw HttpError.ofInvalidRequest("expected a WebSocket handshake of version 13");
+    }
+    DefaultFullHttpRequest handshake = new DefaultFullHttpRequest(request.protocolVersion(), request.method(), request.uri());
+    handshake.headers().set(request.headers());
+    WebSocketDecoderConfig limits = WebSocketDecoderConfig.newBuilder().maxFramePayloadLength(MAX_MESSAGE_BYTES).build();
+    try {
+      new WebSocketServerHandshaker13("", SUBPROTOCOL, limits).handshake(exchange.channel, handshake).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    } catch (WebSocketHandshakeException e) {
+      throw HttpError.ofInvalidRequest(String.valueOf(e.getMessage()));
+    } finally {
+      handshake.release();
+    }
+    exchange.channel.pipeline().addLast(new WebSocketFrameAggregator(MAX_MESSAGE_BYTES), socket.new FrameHandler());
+    socket.startEvents();
+  }
+
+  @Override
+  public void onError(String stream, TandemException error) {
+    closeFollow(stream);
+    super.onError(stream, error);
+  }
+
+  @Override
+  void writeEvent(String type, Consumer<JsonGenerator> fieldWriter) {
+    if (!isStopped()) {
+      ByteBuf events = output.getBuffer();
+      events.writeByte(events.isReadable() ? ',' : '[');
+      JsonOutput.writeObject(events, json -> fieldWriter.accept(json.writeStringProperty("type", type)));
+    }
+  }
+
+  @Override
+  void writeKeepalive() {
+    channel.writeAndFlush(new PingWebSocketFrame());
+  }
+
+  @Override
+  void endResponse(HttpError reason) {
+    writeEvent("closed", reason::writeFields);
+    closeSocket(reason.getCode().isRetryable() ? WebSocketCloseStatus.TRY_AGAIN_LATER : WebSocketCloseStatus.POLICY_VIOLATION);
+  }
+
+  private void closeSocket(WebSocketCloseStatus status) {
+    stopEvents();
+    output.flush();
+    channel.writeAndFlush(new CloseWebSocketFrame(status)).addListener(ChannelFutureListener.CLOSE);
+    channel.eventLoop().schedule(() -> channel.close(), CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  private void handleMessage(Parameters message) {
+    String type = message.getString("type", "");
+    switch (type) {
+      case "follow" -> openFollows(message.checkNames("type", "streams", "from", "offsets", "credit", "headers_only"));
+      case "credit" -> grantCredit(message.checkNames("type", "streams", "credit"));
+      case "unfollow" -> {
+        for (String stream : message.checkNames("type", "streams").getStreams()) {
+          closeFollow(stream);
+          writeEvent("unfollowed", json -> json.writeStringProperty("stream", stream));
+        }
+      }
+      default -> throw HttpError.ofInvalidRequest("type is \"" + type + "\"; expected follow, credit or unfollow");
+    }
+  }
+
+  /** Opens all follows of {@code message}, or none. */
+  private void openFollows(Parameters message) {
+    FollowOptions options = createOptions(message.getStart(), message);
+    Map<String, Position> starts = message.getOffsets();
+    if (message.hasValue("streams") || !message.hasValue("offsets")) {
+      message.getStreams().forEach(stream -> starts.putIfAbsent(stream, options.start()));
+    }
+    for (String stream : starts.keySet()) {
+      if (follows.containsKey(stream)) {
+        throw HttpError.ofInvalidRequest("stream \"" + stream + "\" is already followed");
+      }
+    }
+    if (!quota.tryAcquire(starts.size())) {
+      throw new HttpError(quota.createError());
+    }
+    starts.forEach((stream, start) -> follows.put(stream, client.follow(stream, new FollowOptions(start, options.isHeadersOnly(), options.initialDemand()), this)));
+  }
+
+  private void grantCredit(Parameters message) {
+    long recordCount = Parameters.parseLong("credit", message.getString("credit", ""), 0, Long.MAX_VALUE);
+    for (String stream : message.getStreams()) {
+      // The follow may have ended while this message was in transit.
+      Follow follow = follows.get(stream);
+      if (follow != null) {
+        follow.request(recordCount);
+      }
+    }
+  }
+
+  private void closeFollow(String stream) {
+    Follow follow = follows.remove(stream);
+    if (follow != null) {
+      follow.close();
+      quota.release(1);
+    }
+  }
+
+  private final class FrameHandler extends SimpleChannelInboundHandler<WebSocketFrame> {
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
+      if (isStopped()) {
+        return;
+      }
+      switch (frame) {
+        case CloseWebSocketFrame _ -> closeSocket(WebSocketCloseStatus.NORMAL_CLOSURE);
+        case PingWebSocketFrame _ -> channel.writeAndFlush(new PongWebSocketFrame(frame.content().retain()));
+        case PongWebSocketFrame _ -> {}
+        default -> {
+          try {
+            handleMessage(Parameters.fromJson(frame.content()));
+          } catch (HttpError e) {
+            writeEvent("error", e::writeFields);
+          }
+        }
+      }
+    }
+
+    /** Messages cause events, so they are not read while the caller does not read. */
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+      channel.config().setAutoRead(channel.isWritable());
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      quota.release(follows.size());
+      follows.clear();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      if (cause instanceof io.netty.handler.codec.TooLongFrameException) {
+        closeSocket(WebSocketCloseStatus.MESSAGE_TOO_BIG);
+      } else {
+        HttpConnection.closeAfterFailure(channel, cause);
+      }
+    }
+  }
+}

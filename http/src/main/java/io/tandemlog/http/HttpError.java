@@ -1,0 +1,65 @@
+package io.tandemlog.http;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.tandemlog.client.TandemException;
+import io.tandemlog.json.CommitResultFormat;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+import tools.jackson.core.JsonGenerator;
+
+/** Ends a request with an error response. */
+final class HttpError extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  private final int statusCode;
+  private final ErrorCode code;
+
+  HttpError(HttpResponseStatus status, ErrorCode code, String message) {
+    super(message, null, false, false);
+    this.statusCode = status.code();
+    this.code = code;
+  }
+
+  HttpError(ErrorCode code, String message) {
+    this(mapToStatus(code), code, message);
+  }
+
+  HttpError(ErrorDetail detail) {
+    this(detail.code(), detail.message());
+  }
+
+  static HttpError ofInvalidRequest(String message) {
+    return new HttpError(ErrorCode.INVALID_REQUEST, message);
+  }
+
+  static HttpError fromClientFailure(Throwable failure) {
+    TandemException error = TandemException.unwrap(failure);
+    return new HttpError(error.getCode(), error.getMessage());
+  }
+
+  static HttpResponseStatus mapToStatus(ErrorCode code) {
+    return switch (code) {
+      case INVALID_REQUEST -> HttpResponseStatus.BAD_REQUEST;
+      case UNAUTHENTICATED -> HttpResponseStatus.UNAUTHORIZED;
+      case PERMISSION_DENIED -> HttpResponseStatus.FORBIDDEN;
+      case CONDITION_FAILED -> HttpResponseStatus.CONFLICT;
+      case STREAM_DELETED, OFFSET_TRIMMED -> HttpResponseStatus.GONE;
+      case LIMIT_EXCEEDED -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
+      case KEY_MISMATCH -> HttpResponseStatus.UNPROCESSABLE_ENTITY;
+      case TIMEOUT, EXPIRED -> HttpResponseStatus.GATEWAY_TIMEOUT;
+      default -> code.isRetryable() || code == ErrorCode.CLIENT_CLOSED ? HttpResponseStatus.SERVICE_UNAVAILABLE : HttpResponseStatus.INTERNAL_SERVER_ERROR;
+    };
+  }
+
+  HttpResponseStatus getStatus() {
+    return HttpResponseStatus.valueOf(statusCode);
+  }
+
+  ErrorCode getCode() {
+    return code;
+  }
+
+  void writeFields(JsonGenerator json) {
+    CommitResultFormat.writeError(json, true, code, String.valueOf(getMessage()));
+  }
+}

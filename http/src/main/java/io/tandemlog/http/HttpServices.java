@@ -1,0 +1,21 @@
+package io.tandemlog.http;
+
+import io.tandemlog.http.bridge.Quota;
+import io.tandemlog.http.metrics.NodeSampler;
+import io.tandemlog.server.runtime.Server;
+import java.util.List;
+
+/** What the connections of all HTTP threads share. */
+record HttpServices(Server server, HttpSettings settings, NodeSampler sampler, Quota connections, Quota clients, Quota requestBytes, Quota follows) {
+  static HttpServices create(Server server, HttpSettings settings) {
+    return new HttpServices(server, settings, new NodeSampler(server),
+        new Quota("connections", settings.getMaxConnectionCount()),
+        new Quota("clients", settings.maxClientCount()),
+        new Quota("request_bytes", settings.getRequestBudgetBytes()),
+        new Quota("follows", settings.getMaxFollowCount()));
+  }
+
+  List<Quota> listQuotas() {
+    return List.of(connections, clients, requestBytes, follows);
+  }
+}

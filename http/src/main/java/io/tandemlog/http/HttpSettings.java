@@ -1,0 +1,41 @@
+package io.tandemlog.http;
+
+import java.util.Set;
+
+/**
+ * The settings of a node's HTTP interface.
+ *
+ * @param listenAddress HOST:PORT; port 0 selects a free port
+ * @param allowedHosts the names that a Host header may have, besides localhost and IP addresses
+ * @param allowedOrigins the origins of other sites whose pages may call the API
+ * @param maxClientCount bounds the running reads and follow connections, plus one client for each
+ *     credential and thread in recent use
+ * @param memoryBytes the heap size from which the other limits derive
+ */
+public record HttpSettings(String listenAddress, Set<String> allowedHosts, Set<String> allowedOrigins, int threadCount, int maxClientCount, long memoryBytes) {
+  /** The distance of the default port from the node's port for clients and peers. */
+  public static final int PORT_OFFSET = 1000;
+
+  public static HttpSettings createDefault(String listenAddress, long memoryBytes) {
+    int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
+    return new HttpSettings(listenAddress, Set.of(), Set.of(), threadCount, Math.clamp(memoryBytes / (4 << 20), 16, 4096), memoryBytes);
+  }
+
+  /** At most 32 MiB, which holds the largest transaction in base64. */
+  int getMaxBodyBytes() {
+    return (int) Math.min(32 << 20, memoryBytes / 12);
+  }
+
+  /** A commit takes about three times the size of its body from the heap. */
+  long getRequestBudgetBytes() {
+    return memoryBytes / 8;
+  }
+
+  long getMaxConnectionCount() {
+    return Math.clamp(memoryBytes / (256 << 10), 256, 10_000);
+  }
+
+  long getMaxFollowCount() {
+    return memoryBytes / 2048;
+  }
+}

@@ -1,0 +1,49 @@
+package io.tandemlog.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.OutputStream;
+import java.util.function.Consumer;
+import tools.jackson.core.JsonGenerator;
+
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.json.JsonFactory;
+
+/** Writes JSON objects into buffers, with one generator per thread. */
+final class JsonOutput extends OutputStream {
+  private static final JsonFactory FACTORY = JsonFactory.builder().rootValueSeparator("").build();
+  private static final ThreadLocal<JsonOutput> INSTANCE = ThreadLocal.withInitial(JsonOutput::new);
+
+  private final JsonGenerator json = FACTORY.createGenerator(ObjectWriteContext.empty(), this);
+  private ByteBuf target = Unpooled.EMPTY_BUFFER;
+
+  static void writeObject(ByteBuf target, Consumer<JsonGenerator> fieldWriter) {
+    JsonOutput output = INSTANCE.get();
+    output.target = target;
+    try {
+      output.json.writeStartObject();
+      fieldWriter.accept(output.json);
+      output.json.writeEndObject();
+      output.json.flush();
+    } catch (RuntimeException | Error e) {
+      // The generator holds part of this caller's object, which must not reach the next caller.
+      INSTANCE.remove();
+      throw e;
+    }
+  }
+
+  static void writeLine(ByteBuf target, Consumer<JsonGenerator> fieldWriter) {
+    writeObject(target, fieldWriter);
+    target.writeByte('\n');
+  }
+
+  @Override
+  public void write(int value) {
+    target.writeByte(value);
+  }
+
+  @Override
+  public void write(byte[] bytes, int offset, int length) {
+    target.writeBytes(bytes, offset, length);
+  }
+}

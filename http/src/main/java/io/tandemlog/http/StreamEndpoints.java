@@ -1,0 +1,94 @@
+package io.tandemlog.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.tandemlog.json.StreamFormat;
+import io.tandemlog.protocol.Limits;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/** Reads, describes and lists streams. A response has the JSON lines of the matching command. */
+final class StreamEndpoints {
+  private static final int DEFAULT_PAGE_STREAMS = 1000;
+
+  /** What a stream's name, state and response line take. */
+  private static final long BYTES_PER_STREAM = 256;
+
+  private StreamEndpoints() {}
+
+  static void readStreams(Exchange exchange) {
+    Parameters parameters = exchange.getParameters().checkNames("streams", "from", "limit");
+    BatchedOutput output = new BatchedOutput(exchange.channel, DefaultHttpContent::new);
+    // The response starts with the first record, so that an early error gets its own status.
+    Supplier<ByteBuf> bufferSource = () -> {
+      if (!exchange.isResponseStarted()) {
+        exchange.beginChunkedResponse(Exchange.JSON_LINES);
+      }
+      return output.getBuffer();
+    };
+    CompletableFuture<@Nullable HttpError> end = new CompletableFuture<>();
+    var _ = exchange.getClient()
+        .read(reserveStreams(exchange, parameters), parameters.getStart(), parameters.getLong("limit", Long.MAX_VALUE, 0, Long.MAX_VALUE),
+            record -> {
+              if (!end.isDone()) {
+                JsonOutput.writeLine(bufferSource.get(), json -> StreamFormat.writeRecord(json, record));
+              }
+            })
+        .whenComplete((_, failure) -> end.complete(failure == null ? null : HttpError.fromClientFailure(failure)));
+    exchange.getBridgedClient().whenClosed(reason -> end.complete(new HttpError(reason)));
+    exchange.respondWhenDone(end, error -> {
+      if (error != null) {
+        if (exchange.isResponseStarted()) {
+          JsonOutput.writeLine(output.getBuffer(), error::writeFields);
+          output.flush();
+        }
+        throw error;
+      } else if (exchange.isResponseStarted()) {
+        output.flush();
+        exchange.finishResponse(LastHttpContent.EMPTY_LAST_CONTENT);
+      } else {
+        exchange.sendBody(HttpResponseStatus.OK, Exchange.JSON_LINES, Unpooled.EMPTY_BUFFER);
+      }
+    });
+  }
+
+  static void statStreams(Exchange exchange) {
+    List<String> streams = reserveStreams(exchange, exchange.getParameters().checkNames("streams"));
+    Iterator<String> names = streams.iterator();
+    sendLines(exchange, exchange.getClient().stat(streams), (json, state) -> StreamFormat.writeState(json, names.next(), state));
+  }
+
+  static void listStreams(Exchange exchange) {
+    Parameters parameters = exchange.getQuery().checkNames("prefix", "after", "limit");
+    int limit = (int) parameters.getLong("limit", DEFAULT_PAGE_STREAMS, 1, Limits.MAX_LIST_PAGE_STREAMS);
+    exchange.reserveMemory(limit * BYTES_PER_STREAM);
+    sendLines(exchange, exchange.getClient().listStreams(parameters.getString("prefix", ""), parameters.getString("after", ""), limit),
+        (json, stream) -> StreamFormat.writeOffsets(json, stream.name(), stream.firstOffset(), stream.nextOffset()));
+  }
+
+  static void explainStream(Exchange exchange) {
+    exchange.sendJsonWhenDone(exchange.getClient().explain(exchange.getQuery().checkNames("streams").getSingleStream()));
+  }
+
+  private static List<String> reserveStreams(Exchange exchange, Parameters parameters) {
+    List<String> streams = parameters.getStreams();
+    exchange.reserveMemory(streams.size() * BYTES_PER_STREAM);
+    return streams;
+  }
+
+  private static <T> void sendLines(Exchange exchange, CompletableFuture<List<T>> result, BiConsumer<JsonGenerator, T> fieldWriter) {
+    exchange.respondWhenDone(result, items -> {
+      ByteBuf lines = exchange.channel.alloc().buffer();
+      items.forEach(item -> JsonOutput.writeLine(lines, json -> fieldWriter.accept(json, item)));
+      exchange.sendBody(HttpResponseStatus.OK, Exchange.JSON_LINES, lines);
+    });
+  }
+}

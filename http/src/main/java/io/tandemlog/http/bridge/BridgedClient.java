@@ -1,0 +1,150 @@
+package io.tandemlog.http.bridge;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.FrameType;
+import io.tandemlog.protocol.Welcome;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.protocol.transport.Connection;
+import io.tandemlog.protocol.transport.ConnectionHandler;
+import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.server.runtime.Server;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+import java.util.concurrent.ScheduledExecutorService;
+
+/**
+ * A Java client with one caller's credential. It observes the frames that concern the connection,
+ * because an HTTP caller must learn at once what a library would handle by moving to another node.
+ * Owned by one HTTP thread, which also runs the client's handlers.
+ */
+public final class BridgedClient {
+  /** The most record bytes in transit, and so about what a caller that does not read holds. */
+  private static final int DELIVERY_BUDGET_BYTES = 1 << 20;
+
+  private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Never dialed; it names the gateway in error messages. */
+private static final String NOMINAL_ADDRESS = "this-node:1";
+
+private final Server server;
+  private final BridgeLoop loop;
+  private final TandemClient client;
+  private final CompletableFuture<@Nullable ErrorDetail> handshake = new CompletableFuture<>();
+  private final CompletableFuture<ErrorDetail> closeReason = new CompletableFuture<>();
+  private final boolean isExclusive;
+  private boolean isClusterInitialized;
+
+  // Owned by ClientPool.
+  int userCount;
+  long lastUseNanos;
+
+  BridgedClient(Server server, ScheduledExecutorService executor, String credential, long submissionBufferBytes, boolean isExclusive) {
+    this.server = server;
+    this.isExclusive = isExclusive;
+    loop = new BridgeLoop(executor, this::connect);
+    client = TandemClient.builder()
+        .servers(NOMINAL_ADDRESS).allowPlaintextCredential(true)
+        .pinGateway(true)
+        .secret(credential)
+        .silenceTimeout(SILENCE_TIMEOUT)
+        .deliveryBudgetBytes(DELIVERY_BUDGET_BYTES)
+        .submissionBufferBytes(submissionBufferBytes)
+        .eventLoop(loop)
+        .handlerExecutor(Runnable::run)
+        .build();
+    Future<?> timeout = executor.schedule(
+        () -> close(ErrorDetail.of(ErrorCode.UNAVAILABLE, "the node's gateway does not answer")),
+        SILENCE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+    whenAdmitted(_ -> timeout.cancel(false));
+  }
+
+  public TandemClient getClient() {
+    return client;
+  }
+
+  public boolean isClusterInitialized() {
+    return isClusterInitialized;
+  }
+
+  /** Passes null to {@code consumer} once the gateway has accepted the credential, or the error. */
+  public void whenAdmitted(Consumer<@Nullable ErrorDetail> consumer) {
+    var _ = handshake.thenAccept(consumer);
+  }
+
+  public void whenClosed(Consumer<ErrorDetail> consumer) {
+    var _ = closeReason.thenAccept(consumer);
+  }
+
+  boolean isExclusive() {
+    return isExclusive;
+  }
+
+  void close(ErrorDetail reason) {
+    closeReason.complete(reason);
+    handshake.complete(reason);
+    client.close();
+  }
+
+  private void connect(ConnectionHandler clientHandler) {
+    List<NodeLoop> loops = server.getLoops();
+    NodeLoop nodeLoop = loops.get(loop.getRandom().nextInt(loops.size()));
+    // A node is replaced only after its loops have stopped, so a running loop gets its own node.
+    InProcessConnection.connect(loop, new FrameObserver(clientHandler), nodeLoop,
+        () -> server.getNode().createConnectionHandler(nodeLoop.getIndex()));
+  }
+
+  private final class FrameObserver implements ConnectionHandler {
+    private final ConnectionHandler delegate;
+
+    FrameObserver(ConnectionHandler delegate) {
+      this.delegate = delegate;
+    }
+
+    @Override
+    public void onOpen(Connection connection) {
+      delegate.onOpen(connection);
+    }
+
+    @Override
+    public void onFrame(int frameType, ByteBuf body) {
+      int bodyIndex = body.readerIndex();
+      delegate.onFrame(frameType, body);
+body.readerIndex(bodyIndex);
+      if (frameType == FrameType.WELCOME) {
+        isClusterInitialized = Welcome.read(body).clusterId() != 0;
+        handshake.complete(null);
+      } else if (frameType == FrameType.GOAWAY && isExclusive) {
+        close(ErrorDetail.of(ErrorCode.UNAVAILABLE, Wire.readString(body)));
+      } else if (frameType == FrameType.CONNECTION_ERROR) {
+        ErrorDetail error = ErrorDetail.read(body);
+        if (!handshake.isDone() || !error.code().isRetryable()) {
+          close(error);
+        }
+      }
+    }
+
+    @Override
+    public void onMalformedFrame(String description) {
+      delegate.onMalformedFrame(description);
+    }
+
+    @Override
+    public void onWritable() {
+      delegate.onWritable();
+    }
+
+    @Override
+    public void onClosed(String reason) {
+      delegate.onClosed(reason);
+    }
+  }
+}

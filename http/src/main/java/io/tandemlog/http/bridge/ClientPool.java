@@ -1,0 +1,102 @@
+package io.tandemlog.http.bridge;
+
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.server.runtime.Server;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+import java.util.concurrent.ScheduledExecutorService;
+
+/**
+ * The clients of one HTTP thread. Requests with the same credential share one, so that their
+ * commits are batched. A read or a follow has its own, whose flow control is that of its socket.
+ */
+public final class ClientPool {
+  private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final ErrorDetail UNUSED = ErrorDetail.of(ErrorCode.CLIENT_CLOSED, "the client is no longer used");
+
+  private final Server server;
+  private final ScheduledExecutorService executor;
+  private final Quota quota;
+  private final long submissionBufferBytes;
+  private final Map<String, BridgedClient> sharedClients = new HashMap<>();
+  private final Set<BridgedClient> openClients = new HashSet<>();
+  private boolean isIdleCheckScheduled;
+
+  public ClientPool(Server server, ScheduledExecutorService executor, Quota quota, long submissionBufferBytes) {
+    this.server = server;
+    this.executor = executor;
+    this.quota = quota;
+    this.submissionBufferBytes = submissionBufferBytes;
+  }
+
+  /** Returns a client for a later {@link #release} call, or null if the quota is used up. */
+  public @Nullable BridgedClient acquire(String credential, boolean isExclusive) {
+    BridgedClient client = isExclusive ? null : sharedClients.get(credential);
+    if (client == null) {
+      if (quota.getUsedAmount() >= quota.getLimit()) {
+        closeIdleClients(0);
+      }
+      if (!quota.tryAcquire(1)) {
+        return null;
+      }
+      client = createClient(credential, isExclusive);
+    }
+    client.userCount++;
+    return client;
+  }
+
+  public void release(BridgedClient client) {
+    client.userCount--;
+    client.lastUseNanos = System.nanoTime();
+    if (client.isExclusive()) {
+      client.close(UNUSED);
+    } else {
+      scheduleIdleCheck();
+    }
+  }
+
+  public void closeAll(ErrorDetail reason) {
+    List.copyOf(openClients).forEach(client -> client.close(reason));
+  }
+
+  private BridgedClient createClient(String credential, boolean isExclusive) {
+    BridgedClient client = new BridgedClient(server, executor, credential, submissionBufferBytes, isExclusive);
+    openClients.add(client);
+    if (!isExclusive) {
+      sharedClients.put(credential, client);
+    }
+    client.whenClosed(_ -> {
+      openClients.remove(client);
+      sharedClients.remove(credential, client);
+      quota.release(1);
+    });
+    return client;
+  }
+
+  private void scheduleIdleCheck() {
+    if (!isIdleCheckScheduled && !sharedClients.isEmpty()) {
+      isIdleCheckScheduled = true;
+      var _ = executor.schedule(() -> {
+        isIdleCheckScheduled = false;
+        closeIdleClients(IDLE_TIMEOUT_NANOS);
+        scheduleIdleCheck();
+      }, IDLE_TIMEOUT_NANOS, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void closeIdleClients(long minIdleNanos) {
+    long nowNanos = System.nanoTime();
+    for (BridgedClient client : List.copyOf(sharedClients.values())) {
+      if (client.userCount == 0 && nowNanos - client.lastUseNanos >= minIdleNanos) {
+        client.close(UNUSED);
+      }
+    }
+  }
+}

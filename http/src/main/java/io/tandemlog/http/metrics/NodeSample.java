@@ -1,0 +1,64 @@
+package io.tandemlog.http.metrics;
+
+import io.tandemlog.server.follow.FollowSummary;
+import io.tandemlog.server.gateway.GatewaySample;
+import io.tandemlog.server.gateway.LatencyHistogram;
+import io.tandemlog.storage.DiskUsage;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.core.JsonGenerator;
+
+/**
+ * The figures of one node at about one moment.
+ *
+ * @param nodeId 0 while the node belongs to no cluster
+ * @param events the counts of recoveries and refusals, by name
+ */
+public record NodeSample(int nodeId, boolean isReady, int directSessionCount, int relayedSessionCount, DiskUsage disk,
+    GatewaySample gateway, List<Partition> partitions, Map<String, Long> events) {
+
+  /**
+   * One partition's replica on this node.
+   *
+   * @param lag on a leader, how many committed entries its slowest member lacks
+   */
+  public record Partition(int id, boolean isLeader, long lag, int inDoubtCount, long publishedCount) {}
+
+  public long countLeaders() {
+    return partitions.stream().filter(Partition::isLeader).count();
+  }
+
+  /** Counts on leaders only, so that a sum over the nodes counts each partition once. */
+  public int countInDoubt() {
+    return partitions.stream().filter(Partition::isLeader).mapToInt(Partition::inDoubtCount).sum();
+  }
+
+  /** Writes the fields of the response to {@code GET /v1/node}. */
+  public void writeFields(JsonGenerator json) {
+    json.writeNumberProperty("node_id", nodeId);
+    json.writeBooleanProperty("ready", isReady);
+    json.writeNumberProperty("client_connections", gateway.connectionCount());
+    json.writeNumberProperty("sessions", directSessionCount + relayedSessionCount);
+    double[] bounds = LatencyHistogram.getUpperBoundSeconds();
+    long[] counts = gateway.commitLatencies().getCounts();
+    json.writeObjectPropertyStart("commit_latency");
+    json.writeName("upper_bounds_s").writeArray(bounds, 0, bounds.length);
+    json.writeName("counts").writeArray(counts, 0, counts.length);
+    json.writeEndObject();
+    FollowSummary follows = gateway.follows();
+    json.writeObjectPropertyStart("follows");
+    json.writeNumberProperty("count", follows.followCount());
+    json.writeNumberProperty("stalled", follows.stalledCount());
+    json.writeNumberProperty("behind", follows.behindCount());
+    json.writeArrayPropertyStart("slowest");
+    for (FollowSummary.SlowFollow follow : follows.slowest()) {
+      json.writeStartObject();
+      json.writeStringProperty("stream", follow.stream());
+      json.writeNumberProperty("lag", follow.lag());
+      json.writeBooleanProperty("stalled", follow.isStalled());
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+    json.writeEndObject();
+  }
+}

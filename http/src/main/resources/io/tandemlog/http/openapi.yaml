@@ -1,0 +1,296 @@
+openapi: 3.1.0
+info:
+  title: Tandem
+  version: "1"
+  description: The HTTP interface of a Tandem node. Every node serves all streams of its cluster.
+servers:
+  - url: /
+security:
+  - bearer: []
+  - {}
+paths:
+  /v1/commit:
+    post:
+      operationId: commit
+      summary: Commit one transaction, or one per line of application/x-ndjson
+      parameters:
+        - name: Idempotency-Key
+          in: header
+          description: The idempotency_key of a single transaction.
+          schema: { type: string, minLength: 1 }
+        - name: timeout_ms
+          in: query
+          schema: { type: integer, minimum: 1, maximum: 600000, default: 30000 }
+      requestBody:
+        required: true
+        content:
+          application/json: &transaction
+            schema: { $ref: "#/components/schemas/Transaction" }
+          application/x-ndjson: *transaction
+      responses:
+        "200":
+          description: The result, or one result or error per line, in the order of the lines.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/CommitResult" }
+            application/x-ndjson:
+              schema:
+                oneOf:
+                  - $ref: "#/components/schemas/CommitResult"
+                  - $ref: "#/components/schemas/Error"
+        default: &error
+          $ref: "#/components/responses/Error"
+  /v1/read:
+    get:
+      operationId: read
+      summary: Read one snapshot of streams
+      parameters:
+        - $ref: "#/components/parameters/Streams"
+        - $ref: "#/components/parameters/From"
+        - name: limit
+          in: query
+          description: The most records of each stream.
+          schema: { type: integer, format: int64, minimum: 0 }
+      responses: &records
+        "200":
+          description: One record per line. After a late error, the last line is an Error and the connection is aborted.
+          content:
+            application/x-ndjson:
+              schema: { $ref: "#/components/schemas/Record" }
+        default: *error
+    post:
+      operationId: readMany
+      summary: Read one snapshot of more streams than a URL holds
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [streams]
+              additionalProperties: false
+              properties:
+                streams: { $ref: "#/components/schemas/StreamNames" }
+                from: { $ref: "#/components/schemas/Position" }
+                limit: { type: integer, format: int64, minimum: 0 }
+      responses: *records
+  /v1/stat:
+    get:
+      operationId: stat
+      summary: Get the offsets and cursors of streams
+      parameters:
+        - $ref: "#/components/parameters/Streams"
+      responses: &states
+        "200":
+          description: One stream per line.
+          content:
+            application/x-ndjson:
+              schema: { $ref: "#/components/schemas/StreamState" }
+        default: *error
+    post:
+      operationId: statMany
+      summary: Get the states of more streams than a URL holds
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [streams]
+              additionalProperties: false
+              properties:
+                streams: { $ref: "#/components/schemas/StreamNames" }
+      responses: *states
+  /v1/streams:
+    get:
+      operationId: listStreams
+      summary: List one page of streams, without state and cursors; a short page is the last
+      parameters:
+        - { name: prefix, in: query, schema: { type: string } }
+        - { name: after, in: query, description: The last name of the previous page., schema: { type: string } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 10000, default: 1000 } }
+      responses: *states
+  /v1/explain:
+    get:
+      operationId: explain
+      summary: Describe a stream's partition, pending transactions and followers
+      parameters:
+        - $ref: "#/components/parameters/Stream"
+      responses: &document
+        "200":
+          description: A JSON object.
+          content:
+            application/json:
+              schema: { type: object }
+        default: *error
+  /v1/follow:
+    get:
+      operationId: follow
+      summary: Follow one stream as server-sent events
+      parameters:
+        - $ref: "#/components/parameters/Stream"
+        - $ref: "#/components/parameters/From"
+        - { name: headers_only, in: query, schema: { type: boolean, default: false } }
+        - name: Last-Event-ID
+          in: header
+          description: Resumes after this offset, and overrides from.
+          schema: { type: integer, format: int64, minimum: -1 }
+      responses:
+        "200":
+          description: The events opened, record (a Record), caught_up, ended and closed (each an Error).
+          content:
+            text/event-stream:
+              schema: { type: string }
+        default: *error
+  /v1/websocket:
+    get:
+      operationId: openWebSocket
+      summary: Follow many streams over one WebSocket
+      description: >-
+        The caller sends one SocketRequest per message, and receives JSON arrays of events. A browser
+        offers the subprotocols tandem.v1 and tandem.token.BASE64URL instead of an Authorization header.
+      responses:
+        "101": { description: The connection is a WebSocket. }
+        default: *error
+  /v1/status:
+    get:
+      operationId: getClusterStatus
+      summary: Get the document of "tandem status --json"
+      responses: *document
+  /v1/node:
+    get:
+      operationId: getNodeStatus
+      summary: Get this node's commit latencies and slowest follows
+      responses: *document
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Get this node's metrics in the Prometheus text format
+      responses:
+        "200":
+          description: The metrics.
+          content:
+            text/plain:
+              schema: { type: string }
+        default: *error
+  /ready:
+    get:
+      operationId: checkReady
+      summary: Check that the node serves and reaches most of its cluster
+      security: []
+      responses:
+        "200": { description: The node is ready. }
+        "503": { description: "The node is starting, stopping, cut off or in no cluster." }
+components:
+  securitySchemes:
+    bearer: { type: http, scheme: bearer, description: A token or the cluster's secret. }
+  parameters:
+    Stream: { name: stream, in: query, required: true, schema: { type: string } }
+    Streams: { name: stream, in: query, required: true, schema: { $ref: "#/components/schemas/StreamNames" } }
+    From: { name: from, in: query, schema: { $ref: "#/components/schemas/Position" } }
+  responses:
+    Error:
+      description: A refusal or a failure.
+      content:
+        application/json:
+          schema: { $ref: "#/components/schemas/Error" }
+  schemas:
+    StreamNames: { type: array, items: { type: string } }
+    Offset: { type: integer, format: int64, minimum: 0 }
+    Headers: { type: object, additionalProperties: { type: string } }
+    Timestamp: { type: string, description: "Microseconds since 1970, in decimal." }
+    Position:
+      type: [string, integer]
+      default: earliest
+      description: An offset, earliest, tail, last:N or cursor:NAME.
+    Transaction:
+      type: object
+      additionalProperties: false
+      properties:
+        appends:
+          type: array
+          maxItems: 10000
+          items:
+            type: object
+            required: [stream]
+            additionalProperties: false
+            description: Has either data or data_base64.
+            properties:
+              stream: { type: string }
+              data: { type: string }
+              data_base64: { type: string, contentEncoding: base64 }
+              expected_offset: { $ref: "#/components/schemas/Offset" }
+              headers: { $ref: "#/components/schemas/Headers" }
+        cursors:
+          type: array
+          maxItems: 1024
+          items:
+            type: object
+            required: [stream, name]
+            additionalProperties: false
+            properties:
+              stream: { type: string }
+              name: { type: string }
+              expect: { type: integer, format: int64 }
+              set: { type: integer, format: int64 }
+        idempotency_key: { type: string }
+        sender: { type: string, description: "Default: the first stream." }
+        ordered: { type: boolean, default: true }
+    CommitResult:
+      type: object
+      required: [status, duplicate, timestamp, offsets]
+      properties:
+        line: { type: integer }
+        status: { const: committed }
+        duplicate: { type: boolean }
+        timestamp: { $ref: "#/components/schemas/Timestamp" }
+        offsets: { type: array, items: { $ref: "#/components/schemas/Offset" } }
+    Error:
+      type: object
+      required: [status, error, retryable, message]
+      properties:
+        line: { type: integer }
+        status:
+          enum: [failed, unknown]
+          description: With failed, nothing was or will be written; with unknown, it may have been.
+        error: { type: string, examples: [CONDITION_FAILED] }
+        retryable: { type: boolean }
+        message: { type: string }
+        stream: { type: string }
+        condition: { type: string }
+        actual: { type: integer, format: int64 }
+        first_offset: { $ref: "#/components/schemas/Offset" }
+        original: { type: object, description: "For KEY_MISMATCH, the key's timestamp and offsets." }
+    Record:
+      type: object
+      required: [stream, offset, timestamp, transaction, sender]
+      properties:
+        stream: { type: string }
+        offset: { $ref: "#/components/schemas/Offset" }
+        timestamp: { $ref: "#/components/schemas/Timestamp" }
+        transaction: { type: string }
+        sender: { type: string }
+        headers: { $ref: "#/components/schemas/Headers" }
+        data: { type: string }
+        data_base64: { type: string, contentEncoding: base64, description: Replaces data that is not UTF-8. }
+        data_length: { type: integer, description: Replaces data that is not empty with headers_only. }
+    StreamState:
+      type: object
+      required: [stream, first_offset, next_offset]
+      properties:
+        stream: { type: string }
+        first_offset: { $ref: "#/components/schemas/Offset" }
+        next_offset: { $ref: "#/components/schemas/Offset" }
+        state: { enum: [empty, active, deleted] }
+        cursors: { type: object, additionalProperties: { type: integer, format: int64 } }
+    SocketRequest:
+      type: object
+      required: [type]
+      additionalProperties: false
+      properties:
+        type: { enum: [follow, credit, unfollow] }
+        streams: { $ref: "#/components/schemas/StreamNames" }
+        from: { $ref: "#/components/schemas/Position" }
+        offsets: { type: object, additionalProperties: { $ref: "#/components/schemas/Offset" } }
+        credit: { type: integer, format: int64, minimum: 0, description: Records for each stream. }
+        headers_only: { type: boolean }
