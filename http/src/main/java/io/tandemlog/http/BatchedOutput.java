@@ -37,7 +37,9 @@ final class BatchedOutput {
     ByteBuf written = batch;
     if (written != null) {
       batch = null;
-      channel.writeAndFlush(messageFactory.apply(written)).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+      channel
+          .writeAndFlush(messageFactory.apply(written))
+          .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     }
   }
 }

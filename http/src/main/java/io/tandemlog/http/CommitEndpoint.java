@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.tandemlog.client.CommitResult;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
+import io.tandemlog.client.Transaction;
 import io.tandemlog.json.CommitResultFormat;
 import io.tandemlog.json.MalformedLineException;
 import io.tandemlog.json.TransactionParser;
@@ -20,8 +21,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
-
-import io.tandemlog.client.Transaction;
 
 /** Commits one transaction, or with the media type of JSON lines, one per line. */
 final class CommitEndpoint {
@@ -37,17 +36,25 @@ final class CommitEndpoint {
   private record Outcome(HttpResponseStatus status, Consumer<JsonGenerator> fieldWriter) {
     static Outcome fromResult(CommitResult result, @Nullable Throwable failure) {
       if (failure == null) {
-        return new Outcome(HttpResponseStatus.OK, json -> CommitResultFormat.writeCommitted(json, result));
+        return new Outcome(
+            HttpResponseStatus.OK, json -> CommitResultFormat.writeCommitted(json, result));
       }
       TandemException error = TandemException.unwrap(failure);
-      return new Outcome(HttpError.mapToStatus(error.getCode()), json -> CommitResultFormat.writeFailure(json, error));
+      return new Outcome(
+          HttpError.mapToStatus(error.getCode()),
+          json -> CommitResultFormat.writeFailure(json, error));
     }
   }
 
   private record Line(int number, int startIndex, int endIndex) {}
 
   private CommitEndpoint(Exchange exchange) {
-    timeout = Duration.ofMillis(exchange.getQuery().checkNames("timeout_ms").getLong("timeout_ms", DEFAULT_TIMEOUT_MILLIS, 1, MAX_TIMEOUT_MILLIS));
+    timeout =
+        Duration.ofMillis(
+            exchange
+                .getQuery()
+                .checkNames("timeout_ms")
+                .getLong("timeout_ms", DEFAULT_TIMEOUT_MILLIS, 1, MAX_TIMEOUT_MILLIS));
     client = exchange.getClient();
     body = exchange.getBody();
   }
@@ -55,12 +62,16 @@ final class CommitEndpoint {
   static void commit(Exchange exchange) {
     CommitEndpoint endpoint = new CommitEndpoint(exchange);
     String key = findIdempotencyKey(exchange.request.headers());
-    if (!Exchange.JSON_LINES.equalsIgnoreCase(String.valueOf(HttpUtil.getMimeType(exchange.request)))) {
-      exchange.respondWhenDone(endpoint.submit(0, endpoint.body.writerIndex(), key), outcome -> exchange.sendJson(outcome.status, outcome.fieldWriter));
+    if (!Exchange.JSON_LINES.equalsIgnoreCase(
+        String.valueOf(HttpUtil.getMimeType(exchange.request)))) {
+      exchange.respondWhenDone(
+          endpoint.submit(0, endpoint.body.writerIndex(), key),
+          outcome -> exchange.sendJson(outcome.status, outcome.fieldWriter));
     } else if (key == null) {
       endpoint.commitLines(exchange);
     } else {
-      throw HttpError.ofInvalidRequest("Idempotency-Key applies to one transaction; give each line an idempotency_key");
+      throw HttpError.ofInvalidRequest(
+          "Idempotency-Key applies to one transaction; give each line an idempotency_key");
     }
   }
 
@@ -82,15 +93,25 @@ final class CommitEndpoint {
   private void commitLines(Exchange exchange) {
     List<Line> lines = splitLines();
     exchange.reserveMemory((long) lines.size() * Limits.COMMIT_OVERHEAD_BYTES);
-    List<CompletableFuture<Outcome>> outcomes = lines.stream().map(line -> submit(line.startIndex, line.endIndex, null)).toList();
-    exchange.respondWhenDone(CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new)), _ -> {
-      ByteBuf results = exchange.channel.alloc().buffer();
-      Iterator<CompletableFuture<Outcome>> remaining = outcomes.iterator();
-      for (Line line : lines) {
-        JsonOutput.writeLine(results, json -> remaining.next().resultNow().fieldWriter.accept(json.writeNumberProperty("line", line.number)));
-      }
-      exchange.sendBody(HttpResponseStatus.OK, Exchange.JSON_LINES, results);
-    });
+    List<CompletableFuture<Outcome>> outcomes =
+        lines.stream().map(line -> submit(line.startIndex, line.endIndex, null)).toList();
+    exchange.respondWhenDone(
+        CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new)),
+        _ -> {
+          ByteBuf results = exchange.channel.alloc().buffer();
+          Iterator<CompletableFuture<Outcome>> remaining = outcomes.iterator();
+          for (Line line : lines) {
+            JsonOutput.writeLine(
+                results,
+                json ->
+                    remaining
+                        .next()
+                        .resultNow()
+                        .fieldWriter
+                        .accept(json.writeNumberProperty("line", line.number)));
+          }
+          exchange.sendBody(HttpResponseStatus.OK, Exchange.JSON_LINES, results);
+        });
   }
 
   /** Returns the lines that are not blank. */
@@ -102,7 +123,9 @@ final class CommitEndpoint {
       int endIndex = feedIndex < 0 ? body.writerIndex() : feedIndex;
       if (body.forEachByte(startIndex, endIndex - startIndex, Character::isWhitespace) >= 0) {
         if (lines.size() == MAX_LINE_COUNT) {
-          throw new HttpError(ErrorCode.LIMIT_EXCEEDED, "the body exceeds the limit of " + MAX_LINE_COUNT + " transactions");
+          throw new HttpError(
+              ErrorCode.LIMIT_EXCEEDED,
+              "the body exceeds the limit of " + MAX_LINE_COUNT + " transactions");
         }
         lines.add(new Line(number, startIndex, endIndex));
       }
@@ -112,10 +135,12 @@ final class CommitEndpoint {
   }
 
   private CompletableFuture<Outcome> submit(int startIndex, int endIndex, @Nullable String key) {
-    boolean hasByteOrderMark = startIndex == 0 && endIndex >= 3 && body.getUnsignedMedium(0) == 0xEFBBBF;
+    boolean hasByteOrderMark =
+        startIndex == 0 && endIndex >= 3 && body.getUnsignedMedium(0) == 0xEFBBBF;
     int textIndex = hasByteOrderMark ? 3 : startIndex;
     try {
-      Transaction transaction = TransactionParser.parseLine(body.array(), textIndex, endIndex - textIndex, key);
+      Transaction transaction =
+          TransactionParser.parseLine(body.array(), textIndex, endIndex - textIndex, key);
       return client.commit(transaction, timeout).handle(Outcome::fromResult);
     } catch (MalformedLineException e) {
       HttpError error = new HttpError(e.getCode(), e.getMessage());

@@ -24,12 +24,17 @@ final class EventStream extends FollowEvents {
   static void start(Exchange exchange) {
     Parameters parameters = exchange.getQuery().checkNames("streams", "from", "headers_only");
     String lastEventId = exchange.request.headers().get("last-event-id", "");
-    Position start = lastEventId.isEmpty()
-        ? parameters.getStart()
-        : Position.offset(Parameters.parseLong("Last-Event-ID", lastEventId, -1, Long.MAX_VALUE - 1) + 1);
+    Position start =
+        lastEventId.isEmpty()
+            ? parameters.getStart()
+            : Position.offset(
+                Parameters.parseLong("Last-Event-ID", lastEventId, -1, Long.MAX_VALUE - 1) + 1);
     EventStream events = new EventStream(exchange);
     // Releasing the exchange's client closes the follow.
-    var _ = exchange.getClient().follow(parameters.getSingleStream(), createOptions(start, parameters), events);
+    var _ =
+        exchange
+            .getClient()
+            .follow(parameters.getSingleStream(), createOptions(start, parameters), events);
     events.startEvents();
   }
 
@@ -74,7 +79,8 @@ final class EventStream extends FollowEvents {
     if (exchange.isResponseStarted()) {
       ByteBufUtil.writeAscii(output.getBuffer(), ":\n\n");
     } else {
-      finishResponse(new HttpError(ErrorCode.UNAVAILABLE, "the stream's partition has no reachable leader"));
+      finishResponse(
+          new HttpError(ErrorCode.UNAVAILABLE, "the stream's partition has no reachable leader"));
     }
   }
 

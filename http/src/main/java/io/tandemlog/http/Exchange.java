@@ -1,7 +1,8 @@
 package io.tandemlog.http;
 
-import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -30,12 +31,11 @@ import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.JsonGenerator;
-
-import java.util.stream.Collectors;
 
 /** One request and its response. Owned by the connection's thread. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
@@ -95,16 +95,22 @@ final class Exchange {
     } else if (route.clientUse() == Route.ClientUse.NONE) {
       admit();
     } else {
-      client = connection.pool.acquire(RequestChecks.findCredential(headers), route.clientUse() == Route.ClientUse.EXCLUSIVE);
+      client =
+          connection.pool.acquire(
+              RequestChecks.findCredential(headers),
+              route.clientUse() == Route.ClientUse.EXCLUSIVE);
       if (client == null) {
         throw new HttpError(services.clients().createError());
       }
-      client.whenAdmitted(error -> runStep(() -> {
-        if (error != null) {
-          throw new HttpError(error);
-        }
-        admit();
-      }));
+      client.whenAdmitted(
+          error ->
+              runStep(
+                  () -> {
+                    if (error != null) {
+                      throw new HttpError(error);
+                    }
+                    admit();
+                  }));
     }
   }
 
@@ -145,12 +151,16 @@ final class Exchange {
 
   /** Passes the result to {@code responder} on this thread, or responds with the client's error. */
   <T> void respondWhenDone(CompletableFuture<T> future, Consumer<T> responder) {
-    future.whenCompleteAsync((result, failure) -> runStep(() -> {
-      if (failure != null) {
-        throw HttpError.fromClientFailure(failure);
-      }
-      responder.accept(result);
-    }), channel.eventLoop());
+    future.whenCompleteAsync(
+        (result, failure) ->
+            runStep(
+                () -> {
+                  if (failure != null) {
+                    throw HttpError.fromClientFailure(failure);
+                  }
+                  responder.accept(result);
+                }),
+        channel.eventLoop());
   }
 
   /** Returns the parameters of the query string. */
@@ -167,7 +177,8 @@ final class Exchange {
     if (!request.method().equals(HttpMethod.POST)) {
       return getQuery();
     } else if (!uri.rawQuery().isEmpty()) {
-      throw HttpError.ofInvalidRequest("a POST to this path takes its parameters in the body, not in the query string");
+      throw HttpError.ofInvalidRequest(
+          "a POST to this path takes its parameters in the body, not in the query string");
     }
     return Parameters.fromJson(body);
   }
@@ -184,7 +195,9 @@ final class Exchange {
   /** Returns the caller's client, for an operation that needs an initialized cluster. */
   TandemClient getClient() {
     if (!getBridgedClient().isClusterInitialized()) {
-      throw new HttpError(ErrorCode.NOT_INITIALIZED, "this node is starting, or belongs to no cluster yet (see \"tandem cluster init\")");
+      throw new HttpError(
+          ErrorCode.NOT_INITIALIZED,
+          "this node is starting, or belongs to no cluster yet (see \"tandem cluster init\")");
     }
     return getBridgedClient().getClient();
   }
@@ -193,7 +206,9 @@ final class Exchange {
   void reserveMemory(long byteCount) {
     Quota quota = services.requestBytes();
     if (reservedBytes + byteCount > quota.getLimit()) {
-      throw new HttpError(ErrorDetail.ofLimit("the request's memory in bytes", reservedBytes + byteCount, quota.getLimit()));
+      throw new HttpError(
+          ErrorDetail.ofLimit(
+              "the request's memory in bytes", reservedBytes + byteCount, quota.getLimit()));
     } else if (!quota.tryAcquire(byteCount)) {
       throw new HttpError(quota.createError());
     }
@@ -212,11 +227,16 @@ final class Exchange {
 
   /** Responds with the text that {@code document} completes with. */
   void sendJsonWhenDone(CompletableFuture<String> document) {
-    respondWhenDone(document, text -> sendBody(HttpResponseStatus.OK, JSON, ByteBufUtil.writeUtf8(channel.alloc(), text + "\n")));
+    respondWhenDone(
+        document,
+        text ->
+            sendBody(
+                HttpResponseStatus.OK, JSON, ByteBufUtil.writeUtf8(channel.alloc(), text + "\n")));
   }
 
   void sendBody(HttpResponseStatus status, String contentType, ByteBuf content) {
-    FullHttpResponse response = new DefaultFullHttpResponse(request.protocolVersion(), status, content);
+    FullHttpResponse response =
+        new DefaultFullHttpResponse(request.protocolVersion(), status, content);
     HttpUtil.setContentLength(response, content.readableBytes());
     beginResponse(response, contentType);
     finishResponse(response);
@@ -234,7 +254,8 @@ final class Exchange {
 
   /** Starts a response of unknown length, which {@link #finishResponse} ends. */
   void beginChunkedResponse(String contentType) {
-    HttpResponse response = new DefaultHttpResponse(request.protocolVersion(), HttpResponseStatus.OK);
+    HttpResponse response =
+        new DefaultHttpResponse(request.protocolVersion(), HttpResponseStatus.OK);
     boolean supportsChunks = !request.protocolVersion().equals(HttpVersion.HTTP_1_0);
     HttpUtil.setTransferEncodingChunked(response, supportsChunks);
     isKeepAlive &= supportsChunks;
@@ -244,12 +265,16 @@ final class Exchange {
 
   void finishResponse(LastHttpContent lastPart) {
     connection.restartTimeout();
-    channel.writeAndFlush(lastPart).addListener(ChannelFutureListener.CLOSE_ON_FAILURE).addListener(_ -> {
-      isResponseSent = true;
-      releaseResources();
-      closeIfFinished();
-      connection.drainInput();
-    });
+    channel
+        .writeAndFlush(lastPart)
+        .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
+        .addListener(
+            _ -> {
+              isResponseSent = true;
+              releaseResources();
+              closeIfFinished();
+              connection.drainInput();
+            });
   }
 
   /** A caller that does not read stops its client, and so the gateway's delivery. */
@@ -274,13 +299,17 @@ final class Exchange {
     growBody(HttpUtil.getContentLength(request, 0L));
     isAdmitted = true;
     if (HttpUtil.is100ContinueExpected(request)) {
-      channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+      channel.writeAndFlush(
+          new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
     }
     connection.drainInput();
   }
 
   private void growBody(long byteCount) {
-    int limit = requireNonNull(route).methods().contains(HttpMethod.POST) ? services.settings().getMaxBodyBytes() : 0;
+    int limit =
+        requireNonNull(route).methods().contains(HttpMethod.POST)
+            ? services.settings().getMaxBodyBytes()
+            : 0;
     if (byteCount > limit) {
       throw new HttpError(ErrorDetail.ofLimit("the body's length in bytes", byteCount, limit));
     } else if (byteCount > body.capacity()) {
@@ -292,14 +321,20 @@ final class Exchange {
 
   /** Answers a CORS preflight, or refuses a method. */
   private void sendAllowedMethods(Route target) {
-    String methods = target.methods().stream().map(HttpMethod::name).collect(Collectors.joining(", "));
+    String methods =
+        target.methods().stream().map(HttpMethod::name).collect(Collectors.joining(", "));
     responseHeaders.set(HttpHeaderNames.ALLOW, methods);
     if (!request.method().equals(HttpMethod.OPTIONS)) {
-      throw new HttpError(HttpResponseStatus.METHOD_NOT_ALLOWED, ErrorCode.INVALID_REQUEST, "the method is " + request.method() + "; expected " + methods);
+      throw new HttpError(
+          HttpResponseStatus.METHOD_NOT_ALLOWED,
+          ErrorCode.INVALID_REQUEST,
+          "the method is " + request.method() + "; expected " + methods);
     }
     responseHeaders
         .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, methods)
-        .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "Authorization, Content-Type, Idempotency-Key, Last-Event-ID")
+        .set(
+            HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS,
+            "Authorization, Content-Type, Idempotency-Key, Last-Event-ID")
         .setInt(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, 600);
     sendBody(HttpResponseStatus.OK, "text/plain", Unpooled.EMPTY_BUFFER);
   }
@@ -308,11 +343,13 @@ final class Exchange {
     isResponseStarted = true;
     // A caller that was not told to continue may or may not send its body.
     isKeepAlive &= isAdmitted || !HttpUtil.is100ContinueExpected(request);
-    HttpHeaders headers = response.headers()
-        .add(responseHeaders)
-        .set(HttpHeaderNames.CONTENT_TYPE, contentType)
-        .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
-        .set("x-content-type-options", "nosniff");
+    HttpHeaders headers =
+        response
+            .headers()
+            .add(responseHeaders)
+            .set(HttpHeaderNames.CONTENT_TYPE, contentType)
+            .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+            .set("x-content-type-options", "nosniff");
     if (contentType.startsWith("text/html")) {
       headers.set(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY);
     }

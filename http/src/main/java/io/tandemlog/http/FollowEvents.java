@@ -1,6 +1,7 @@
 package io.tandemlog.http;
 
 import static java.util.Objects.requireNonNull;
+
 import io.netty.channel.Channel;
 import io.tandemlog.client.FollowHandler;
 import io.tandemlog.client.FollowOptions;
@@ -37,7 +38,9 @@ abstract class FollowEvents implements FollowHandler {
 
   @Override
   public void onOpened(String stream, long offset) {
-    writeEvent("opened", json -> json.writeStringProperty("stream", stream).writeNumberProperty("offset", offset));
+    writeEvent(
+        "opened",
+        json -> json.writeStringProperty("stream", stream).writeNumberProperty("offset", offset));
   }
 
   @Override
@@ -52,31 +55,47 @@ abstract class FollowEvents implements FollowHandler {
 
   @Override
   public void onError(String stream, TandemException error) {
-    writeEvent("ended", json -> {
-      HttpError.fromClientFailure(error).writeFields(json.writeStringProperty("stream", stream));
-      if (error.getCode() == ErrorCode.OFFSET_TRIMMED) {
-        json.writeNumberProperty("first_offset", error.getActualValue());
-      }
-    });
+    writeEvent(
+        "ended",
+        json -> {
+          HttpError.fromClientFailure(error)
+              .writeFields(json.writeStringProperty("stream", stream));
+          if (error.getCode() == ErrorCode.OFFSET_TRIMMED) {
+            json.writeNumberProperty("first_offset", error.getActualValue());
+          }
+        });
   }
 
   static FollowOptions createOptions(Position start, Parameters parameters) {
-    return new FollowOptions(start, parameters.getBoolean("headers_only"), parameters.getLong("credit", Long.MAX_VALUE, 0, Long.MAX_VALUE));
+    return new FollowOptions(
+        start,
+        parameters.getBoolean("headers_only"),
+        parameters.getLong("credit", Long.MAX_VALUE, 0, Long.MAX_VALUE));
   }
 
   final void startEvents() {
     Channel channel = exchange.channel;
-    keepalive = channel.eventLoop().scheduleWithFixedDelay(() -> {
-      if (channel.isWritable()) {
-        writeKeepalive();
-      }
-    }, KEEPALIVE_SECONDS, KEEPALIVE_SECONDS, TimeUnit.SECONDS);
-    exchange.getBridgedClient().whenClosed(reason -> {
-      if (!isStopped && channel.isActive()) {
-        endResponse(new HttpError(reason));
-      }
-      stopEvents();
-    });
+    keepalive =
+        channel
+            .eventLoop()
+            .scheduleWithFixedDelay(
+                () -> {
+                  if (channel.isWritable()) {
+                    writeKeepalive();
+                  }
+                },
+                KEEPALIVE_SECONDS,
+                KEEPALIVE_SECONDS,
+                TimeUnit.SECONDS);
+    exchange
+        .getBridgedClient()
+        .whenClosed(
+            reason -> {
+              if (!isStopped && channel.isActive()) {
+                endResponse(new HttpError(reason));
+              }
+              stopEvents();
+            });
   }
 
   final boolean isStopped() {

@@ -18,6 +18,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
+import io.tandemlog.client.Follow;
 import io.tandemlog.client.FollowOptions;
 import io.tandemlog.client.Position;
 import io.tandemlog.client.TandemClient;
@@ -28,8 +29,6 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
-
-import io.tandemlog.client.Follow;
 
 /** Many follows over one WebSocket. Each message to the caller is a JSON array of events. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
@@ -59,17 +58,24 @@ final class FollowSocket extends FollowEvents {
     if (!request.headers().contains(HttpHeaderNames.SEC_WEBSOCKET_VERSION, "13", false)) {
       throw HttpError.ofInvalidRequest("expected a WebSocket handshake of version 13");
     }
-    DefaultFullHttpRequest handshake = new DefaultFullHttpRequest(request.protocolVersion(), request.method(), request.uri());
+    DefaultFullHttpRequest handshake =
+        new DefaultFullHttpRequest(request.protocolVersion(), request.method(), request.uri());
     handshake.headers().set(request.headers());
-    WebSocketDecoderConfig limits = WebSocketDecoderConfig.newBuilder().maxFramePayloadLength(MAX_MESSAGE_BYTES).build();
+    WebSocketDecoderConfig limits =
+        WebSocketDecoderConfig.newBuilder().maxFramePayloadLength(MAX_MESSAGE_BYTES).build();
     try {
-      new WebSocketServerHandshaker13("", SUBPROTOCOL, limits).handshake(exchange.channel, handshake).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+      new WebSocketServerHandshaker13("", SUBPROTOCOL, limits)
+          .handshake(exchange.channel, handshake)
+          .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     } catch (WebSocketHandshakeException e) {
       throw HttpError.ofInvalidRequest(String.valueOf(e.getMessage()));
     } finally {
       handshake.release();
     }
-    exchange.channel.pipeline().addLast(new WebSocketFrameAggregator(MAX_MESSAGE_BYTES), socket.new FrameHandler());
+    exchange
+        .channel
+        .pipeline()
+        .addLast(new WebSocketFrameAggregator(MAX_MESSAGE_BYTES), socket.new FrameHandler());
     socket.startEvents();
   }
 
@@ -84,7 +90,8 @@ final class FollowSocket extends FollowEvents {
     if (!isStopped()) {
       ByteBuf events = output.getBuffer();
       events.writeByte(events.isReadable() ? ',' : '[');
-      JsonOutput.writeObject(events, json -> fieldWriter.accept(json.writeStringProperty("type", type)));
+      JsonOutput.writeObject(
+          events, json -> fieldWriter.accept(json.writeStringProperty("type", type)));
     }
   }
 
@@ -96,7 +103,10 @@ final class FollowSocket extends FollowEvents {
   @Override
   void endResponse(HttpError reason) {
     writeEvent("closed", reason::writeFields);
-    closeSocket(reason.getCode().isRetryable() ? WebSocketCloseStatus.TRY_AGAIN_LATER : WebSocketCloseStatus.POLICY_VIOLATION);
+    closeSocket(
+        reason.getCode().isRetryable()
+            ? WebSocketCloseStatus.TRY_AGAIN_LATER
+            : WebSocketCloseStatus.POLICY_VIOLATION);
   }
 
   private void closeSocket(WebSocketCloseStatus status) {
@@ -109,7 +119,9 @@ final class FollowSocket extends FollowEvents {
   private void handleMessage(Parameters message) {
     String type = message.getString("type", "");
     switch (type) {
-      case "follow" -> openFollows(message.checkNames("type", "streams", "from", "offsets", "credit", "headers_only"));
+      case "follow" ->
+          openFollows(
+              message.checkNames("type", "streams", "from", "offsets", "credit", "headers_only"));
       case "credit" -> grantCredit(message.checkNames("type", "streams", "credit"));
       case "unfollow" -> {
         for (String stream : message.checkNames("type", "streams").getStreams()) {
@@ -117,7 +129,9 @@ final class FollowSocket extends FollowEvents {
           writeEvent("unfollowed", json -> json.writeStringProperty("stream", stream));
         }
       }
-      default -> throw HttpError.ofInvalidRequest("type is \"" + type + "\"; expected follow, credit or unfollow");
+      default ->
+          throw HttpError.ofInvalidRequest(
+              "type is \"" + type + "\"; expected follow, credit or unfollow");
     }
   }
 
@@ -136,11 +150,19 @@ final class FollowSocket extends FollowEvents {
     if (!quota.tryAcquire(starts.size())) {
       throw new HttpError(quota.createError());
     }
-    starts.forEach((stream, start) -> follows.put(stream, client.follow(stream, new FollowOptions(start, options.isHeadersOnly(), options.initialDemand()), this)));
+    starts.forEach(
+        (stream, start) ->
+            follows.put(
+                stream,
+                client.follow(
+                    stream,
+                    new FollowOptions(start, options.isHeadersOnly(), options.initialDemand()),
+                    this)));
   }
 
   private void grantCredit(Parameters message) {
-    long recordCount = Parameters.parseLong("credit", message.getString("credit", ""), 0, Long.MAX_VALUE);
+    long recordCount =
+        Parameters.parseLong("credit", message.getString("credit", ""), 0, Long.MAX_VALUE);
     for (String stream : message.getStreams()) {
       // The follow may have ended while this message was in transit.
       Follow follow = follows.get(stream);
@@ -166,7 +188,8 @@ final class FollowSocket extends FollowEvents {
       }
       switch (frame) {
         case CloseWebSocketFrame _ -> closeSocket(WebSocketCloseStatus.NORMAL_CLOSURE);
-        case PingWebSocketFrame _ -> channel.writeAndFlush(new PongWebSocketFrame(frame.content().retain()));
+        case PingWebSocketFrame _ ->
+            channel.writeAndFlush(new PongWebSocketFrame(frame.content().retain()));
         case PongWebSocketFrame _ -> {}
         default -> {
           try {

@@ -1,9 +1,12 @@
 package io.tandemlog.http;
 
 import static java.util.Objects.requireNonNull;
+
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpObject;
@@ -20,9 +23,6 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
-import io.netty.handler.codec.DecoderException;
-import io.netty.handler.codec.TooLongFrameException;
 
 /**
  * Serves a connection's requests, one at a time. A request's body is read only after its credential
@@ -52,7 +52,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   static void install(Channel channel, HttpServices services, ClientPool pool) {
     HttpConnection connection = new HttpConnection(channel, services, pool);
-    HttpDecoderConfig limits = new HttpDecoderConfig().setMaxInitialLineLength(MAX_HEAD_BYTES).setMaxHeaderSize(MAX_HEAD_BYTES).setMaxChunkSize(64 << 10);
+    HttpDecoderConfig limits =
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(MAX_HEAD_BYTES)
+            .setMaxHeaderSize(MAX_HEAD_BYTES)
+            .setMaxChunkSize(64 << 10);
     channel.pipeline().addLast(new HttpServerCodec(limits), connection);
     connection.restartTimeout();
   }
@@ -103,7 +107,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   void restartTimeout() {
     cancelTimeout();
     if (channel.isOpen()) {
-      timeout = channel.eventLoop().schedule(() -> channel.close(), TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      timeout =
+          channel.eventLoop().schedule(() -> channel.close(), TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
   }
 
@@ -113,14 +118,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** Handles the input that the current request's state allows, and stops reading if some is left. */
+  /**
+   * Handles the input that the current request's state allows, and stops reading if some is left.
+   */
   void drainInput() {
     if (isDraining) {
       return;
     }
     isDraining = true;
     try {
-      while (!input.isEmpty() && (exchange == null || exchange.isComplete() || exchange.isReadingBody())) {
+      while (!input.isEmpty()
+          && (exchange == null || exchange.isComplete() || exchange.isReadingBody())) {
         HttpObject part = input.remove();
         try {
           handlePart(part);
@@ -141,9 +149,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     Exchange current = requireNonNull(exchange);
     Throwable failure = part.decoderResult().cause();
     if (failure != null) {
-      current.rejectMalformedRequest(failure instanceof TooLongFrameException
-          ? new HttpError(ErrorCode.LIMIT_EXCEEDED, "the request line or the headers exceed " + MAX_HEAD_BYTES + " bytes")
-          : HttpError.ofInvalidRequest("the request is not valid HTTP/1.1"));
+      current.rejectMalformedRequest(
+          failure instanceof TooLongFrameException
+              ? new HttpError(
+                  ErrorCode.LIMIT_EXCEEDED,
+                  "the request line or the headers exceed " + MAX_HEAD_BYTES + " bytes")
+              : HttpError.ofInvalidRequest("the request is not valid HTTP/1.1"));
     } else if (part instanceof HttpContent content) {
       current.runStep(() -> current.onContent(content));
     } else {

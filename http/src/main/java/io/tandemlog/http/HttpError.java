@@ -47,7 +47,10 @@ final class HttpError extends RuntimeException {
       case LIMIT_EXCEEDED -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
       case KEY_MISMATCH -> HttpResponseStatus.UNPROCESSABLE_ENTITY;
       case TIMEOUT, EXPIRED -> HttpResponseStatus.GATEWAY_TIMEOUT;
-      default -> code.isRetryable() || code == ErrorCode.CLIENT_CLOSED ? HttpResponseStatus.SERVICE_UNAVAILABLE : HttpResponseStatus.INTERNAL_SERVER_ERROR;
+      default ->
+          code.isRetryable() || code == ErrorCode.CLIENT_CLOSED
+              ? HttpResponseStatus.SERVICE_UNAVAILABLE
+              : HttpResponseStatus.INTERNAL_SERVER_ERROR;
     };
   }
 

@@ -1,23 +1,9 @@
 package io.tandemlog.http;
-import io.tandemlog.protocol.transport.netty.TlsContexts;
-
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.tandemlog.http.bridge.ClientPool;
-import io.tandemlog.protocol.ErrorCode;
-import io.tandemlog.protocol.ErrorDetail;
-import io.tandemlog.protocol.transport.netty.Addresses;
-import io.tandemlog.protocol.transport.netty.Sockets;
-import io.tandemlog.server.runtime.Server;
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.util.Map;
-import java.util.concurrent.TimeUnit;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -25,7 +11,20 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
+import io.tandemlog.http.bridge.ClientPool;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.transport.netty.Addresses;
+import io.tandemlog.protocol.transport.netty.Sockets;
+import io.tandemlog.protocol.transport.netty.TlsContexts;
+import io.tandemlog.server.runtime.Server;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Serves HTTP for one node, on threads of its own: parsing, JSON and TLS never run on the node's
@@ -42,26 +41,40 @@ public final class HttpServer implements AutoCloseable {
 
   private HttpServer(Server server, HttpSettings settings) {
     services = HttpServices.create(server, settings);
-    threads = new MultiThreadIoEventLoopGroup(settings.threadCount(), new DefaultThreadFactory("tandem-http", true), Sockets.createIoHandlerFactory());
+    threads =
+        new MultiThreadIoEventLoopGroup(
+            settings.threadCount(),
+            new DefaultThreadFactory("tandem-http", true),
+            Sockets.createIoHandlerFactory());
   }
 
   public static HttpServer start(Server server, HttpSettings settings) throws IOException {
     InetSocketAddress address = Addresses.parse(settings.listenAddress());
     HttpServer http = new HttpServer(server, settings);
-    ChannelFactory<ServerChannel> channelFactory = () -> (ServerChannel) Sockets.createServerChannel();
-    ChannelFuture binding = new ServerBootstrap()
-        .group(http.threads)
-        .channelFactory(channelFactory)
-        .childOption(ChannelOption.SO_KEEPALIVE, true)
-        .childHandler(http.new Acceptor())
-        .bind(new InetSocketAddress(address.getHostString(), address.getPort()))
-        .awaitUninterruptibly();
+    ChannelFactory<ServerChannel> channelFactory =
+        () -> (ServerChannel) Sockets.createServerChannel();
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(http.threads)
+            .channelFactory(channelFactory)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childHandler(http.new Acceptor())
+            .bind(new InetSocketAddress(address.getHostString(), address.getPort()))
+            .awaitUninterruptibly();
     if (!binding.isSuccess()) {
       http.close();
-      throw new IOException("cannot listen for HTTP on " + settings.listenAddress() + ": " + binding.cause().getMessage(), binding.cause());
+      throw new IOException(
+          "cannot listen for HTTP on "
+              + settings.listenAddress()
+              + ": "
+              + binding.cause().getMessage(),
+          binding.cause());
     }
     http.port = ((InetSocketAddress) binding.channel().localAddress()).getPort();
-    LOGGER.info("serving {} on {}", server.getTls() == null ? "HTTP" : "HTTPS", Addresses.format(address.getHostString(), http.port));
+    LOGGER.info(
+        "serving {} on {}",
+        server.getTls() == null ? "HTTP" : "HTTPS",
+        Addresses.format(address.getHostString(), http.port));
     return http;
   }
 
@@ -73,9 +86,13 @@ public final class HttpServer implements AutoCloseable {
   @Override
   public void close() {
     ErrorDetail reason = ErrorDetail.of(ErrorCode.UNAVAILABLE, "the node is stopping");
-    pools.forEach((thread, pool) -> thread.submit(() -> pool.closeAll(reason)).awaitUninterruptibly(CLOSE_TIMEOUT_MILLIS));
+    pools.forEach(
+        (thread, pool) ->
+            thread.submit(() -> pool.closeAll(reason)).awaitUninterruptibly(CLOSE_TIMEOUT_MILLIS));
     pools.clear();
-    threads.shutdownGracefully(0, CLOSE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS).awaitUninterruptibly(2 * CLOSE_TIMEOUT_MILLIS);
+    threads
+        .shutdownGracefully(0, CLOSE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+        .awaitUninterruptibly(2 * CLOSE_TIMEOUT_MILLIS);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // A failed close leaves nothing to do.
@@ -88,13 +105,20 @@ public final class HttpServer implements AutoCloseable {
       }
       channel.closeFuture().addListener(_ -> services.connections().release(1));
       channel.config().setAllocator(Sockets.ALLOCATOR).setOption(ChannelOption.TCP_NODELAY, true);
-      ClientPool pool = pools.computeIfAbsent(channel.eventLoop(),
-          thread -> new ClientPool(services.server(), thread, services.clients(), services.settings().getRequestBudgetBytes()));
+      ClientPool pool =
+          pools.computeIfAbsent(
+              channel.eventLoop(),
+              thread ->
+                  new ClientPool(
+                      services.server(),
+                      thread,
+                      services.clients(),
+                      services.settings().getRequestBudgetBytes()));
       TlsContexts tls = services.server().getTls();
-if (tls != null) {
-  channel.pipeline().addLast(tls.getHttpsContext().newHandler(channel.alloc()));
-}
-HttpConnection.install(channel, services, pool);
+      if (tls != null) {
+        channel.pipeline().addLast(tls.getHttpsContext().newHandler(channel.alloc()));
+      }
+      HttpConnection.install(channel, services, pool);
     }
   }
 }

@@ -6,9 +6,19 @@ import io.tandemlog.server.runtime.Server;
 import java.util.List;
 
 /** What the connections of all HTTP threads share. */
-record HttpServices(Server server, HttpSettings settings, NodeSampler sampler, Quota connections, Quota clients, Quota requestBytes, Quota follows) {
+record HttpServices(
+    Server server,
+    HttpSettings settings,
+    NodeSampler sampler,
+    Quota connections,
+    Quota clients,
+    Quota requestBytes,
+    Quota follows) {
   static HttpServices create(Server server, HttpSettings settings) {
-    return new HttpServices(server, settings, new NodeSampler(server),
+    return new HttpServices(
+        server,
+        settings,
+        new NodeSampler(server),
         new Quota("connections", settings.getMaxConnectionCount()),
         new Quota("clients", settings.maxClientCount()),
         new Quota("request_bytes", settings.getRequestBudgetBytes()),

@@ -12,13 +12,25 @@ import java.util.Set;
  *     credential and thread in recent use
  * @param memoryBytes the heap size from which the other limits derive
  */
-public record HttpSettings(String listenAddress, Set<String> allowedHosts, Set<String> allowedOrigins, int threadCount, int maxClientCount, long memoryBytes) {
+public record HttpSettings(
+    String listenAddress,
+    Set<String> allowedHosts,
+    Set<String> allowedOrigins,
+    int threadCount,
+    int maxClientCount,
+    long memoryBytes) {
   /** The distance of the default port from the node's port for clients and peers. */
   public static final int PORT_OFFSET = 1000;
 
   public static HttpSettings createDefault(String listenAddress, long memoryBytes) {
     int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
-    return new HttpSettings(listenAddress, Set.of(), Set.of(), threadCount, Math.clamp(memoryBytes / (4 << 20), 16, 4096), memoryBytes);
+    return new HttpSettings(
+        listenAddress,
+        Set.of(),
+        Set.of(),
+        threadCount,
+        Math.clamp(memoryBytes / (4 << 20), 16, 4096),
+        memoryBytes);
   }
 
   /** At most 32 MiB, which holds the largest transaction in base64. */

@@ -8,22 +8,31 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
-import tools.jackson.core.StreamReadConstraints;
-import tools.jackson.core.StreamReadFeature;
-import tools.jackson.core.json.JsonFactory;
-
-/** The parameters of a query string, a JSON body or a WebSocket message. Bad ones throw {@link HttpError}. */
+/**
+ * The parameters of a query string, a JSON body or a WebSocket message. Bad ones throw {@link
+ * HttpError}.
+ */
 final class Parameters {
   /** The token limit bounds the tree, which can be many times larger than its text. */
-  private static final JsonMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
-      .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-      .streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(2).maxTokenCount(2L * Limits.MAX_STAT_STREAMS + 100).build())
-      .build()).build();
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder(
+              JsonFactory.builder()
+                  .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder()
+                          .maxNestingDepth(2)
+                          .maxTokenCount(2L * Limits.MAX_STAT_STREAMS + 100)
+                          .build())
+                  .build())
+          .build();
 
   private final JsonNode values;
 
@@ -34,15 +43,16 @@ final class Parameters {
   /** The repeatable query parameter {@code stream} becomes the array {@code streams}. */
   static Parameters fromQuery(Map<String, List<String>> query) {
     ObjectNode values = JsonNodeFactory.instance.objectNode();
-    query.forEach((name, texts) -> {
-      if (name.equals("stream")) {
-        texts.forEach(values.putArray("streams")::add);
-      } else if (texts.size() > 1) {
-        throw HttpError.ofInvalidRequest("parameter " + name + " is given more than once");
-      } else {
-        values.put(name, texts.getFirst());
-      }
-    });
+    query.forEach(
+        (name, texts) -> {
+          if (name.equals("stream")) {
+            texts.forEach(values.putArray("streams")::add);
+          } else if (texts.size() > 1) {
+            throw HttpError.ofInvalidRequest("parameter " + name + " is given more than once");
+          } else {
+            values.put(name, texts.getFirst());
+          }
+        });
     return new Parameters(values);
   }
 
@@ -64,7 +74,11 @@ final class Parameters {
     List<String> known = List.of(knownNames);
     for (String name : values.propertyNames()) {
       if (!known.contains(name)) {
-        throw HttpError.ofInvalidRequest("parameter " + name + " is unknown; expected " + (known.isEmpty() ? "none" : String.join(", ", known)));
+        throw HttpError.ofInvalidRequest(
+            "parameter "
+                + name
+                + " is unknown; expected "
+                + (known.isEmpty() ? "none" : String.join(", ", known)));
       }
     }
     return this;
@@ -77,7 +91,8 @@ final class Parameters {
   List<String> getStreams() {
     JsonNode streams = values.path("streams");
     if (!streams.isArray() || !streams.valueStream().allMatch(JsonNode::isString)) {
-      throw HttpError.ofInvalidRequest("expected stream=NAME in a query, or \"streams\": [NAME, ...] in JSON");
+      throw HttpError.ofInvalidRequest(
+          "expected stream=NAME in a query, or \"streams\": [NAME, ...] in JSON");
     }
     return streams.valueStream().map(JsonNode::stringValue).toList();
   }
@@ -85,7 +100,8 @@ final class Parameters {
   String getSingleStream() {
     List<String> streams = getStreams();
     if (streams.size() != 1) {
-      throw HttpError.ofInvalidRequest("the request names " + streams.size() + " streams; expected 1");
+      throw HttpError.ofInvalidRequest(
+          "the request names " + streams.size() + " streams; expected 1");
     }
     return streams.getFirst();
   }
@@ -121,10 +137,15 @@ final class Parameters {
     if (hasValue("offsets") && !values.path("offsets").isObject()) {
       throw HttpError.ofInvalidRequest("offsets is not an object from stream names to offsets");
     }
-    values.path("offsets").forEachEntry((stream, value) -> {
-      String name = "offsets." + stream;
-      offsets.put(stream, Position.offset(parseLong(name, convertToText(name, value), 0, Long.MAX_VALUE)));
-    });
+    values
+        .path("offsets")
+        .forEachEntry(
+            (stream, value) -> {
+              String name = "offsets." + stream;
+              offsets.put(
+                  stream,
+                  Position.offset(parseLong(name, convertToText(name, value), 0, Long.MAX_VALUE)));
+            });
     return offsets;
   }
 

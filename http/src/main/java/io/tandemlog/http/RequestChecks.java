@@ -1,6 +1,7 @@
 package io.tandemlog.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.NetUtil;
@@ -24,9 +25,15 @@ final class RequestChecks {
   static void checkHost(HttpHeaders headers, HttpSettings settings) {
     for (String authority : headers.getAll(HttpHeaderNames.HOST)) {
       int portIndex = authority.lastIndexOf(':');
-      String host = (portIndex > authority.lastIndexOf(']') ? authority.substring(0, portIndex) : authority).toLowerCase(Locale.ROOT);
-      if (!NetUtil.isValidIpV4Address(host) && !NetUtil.isValidIpV6Address(host) && !host.equals("localhost") && !settings.allowedHosts().contains(host)) {
-        throw new HttpError(ErrorCode.PERMISSION_DENIED, "host \"" + host + "\" is not in --http-allowed-hosts");
+      String host =
+          (portIndex > authority.lastIndexOf(']') ? authority.substring(0, portIndex) : authority)
+              .toLowerCase(Locale.ROOT);
+      if (!NetUtil.isValidIpV4Address(host)
+          && !NetUtil.isValidIpV6Address(host)
+          && !host.equals("localhost")
+          && !settings.allowedHosts().contains(host)) {
+        throw new HttpError(
+            ErrorCode.PERMISSION_DENIED, "host \"" + host + "\" is not in --http-allowed-hosts");
       }
     }
   }
@@ -36,18 +43,22 @@ final class RequestChecks {
     String origin = headers.get(HttpHeaderNames.ORIGIN);
     if (origin == null) {
       // A script or image element sends no Origin. A followed link is harmless: GET only reads.
-      if (headers.get("sec-fetch-site", "").matches("(cross|same)-site") && !headers.contains("sec-fetch-dest", "document", false)) {
-        throw new HttpError(ErrorCode.PERMISSION_DENIED, "a cross-site request needs an Origin header");
+      if (headers.get("sec-fetch-site", "").matches("(cross|same)-site")
+          && !headers.contains("sec-fetch-dest", "document", false)) {
+        throw new HttpError(
+            ErrorCode.PERMISSION_DENIED, "a cross-site request needs an Origin header");
       }
       return null;
     }
     String host = headers.get(HttpHeaderNames.HOST, "");
     if (settings.allowedOrigins().contains(origin)) {
       return origin;
-    } else if (origin.equalsIgnoreCase("http://" + host) || origin.equalsIgnoreCase("https://" + host)) {
+    } else if (origin.equalsIgnoreCase("http://" + host)
+        || origin.equalsIgnoreCase("https://" + host)) {
       return null;
     }
-    throw new HttpError(ErrorCode.PERMISSION_DENIED, "origin \"" + origin + "\" is not in --http-allowed-origins");
+    throw new HttpError(
+        ErrorCode.PERMISSION_DENIED, "origin \"" + origin + "\" is not in --http-allowed-origins");
   }
 
   /** Returns the token or secret, or an empty string. An error never quotes it. */
@@ -59,12 +70,16 @@ final class RequestChecks {
       }
       return decodeUtf8(authorization.substring(BEARER_PREFIX.length()).strip());
     }
-    for (String protocol : headers.get(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL, "").split("\\s*,\\s*", -1)) {
+    for (String protocol :
+        headers.get(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL, "").split("\\s*,\\s*", -1)) {
       if (protocol.startsWith(TOKEN_PROTOCOL_PREFIX)) {
         try {
-          return new String(Base64.getUrlDecoder().decode(protocol.substring(TOKEN_PROTOCOL_PREFIX.length())), UTF_8);
+          return new String(
+              Base64.getUrlDecoder().decode(protocol.substring(TOKEN_PROTOCOL_PREFIX.length())),
+              UTF_8);
         } catch (IllegalArgumentException _) {
-          throw new HttpError(ErrorCode.UNAUTHENTICATED, "expected base64url after " + TOKEN_PROTOCOL_PREFIX);
+          throw new HttpError(
+              ErrorCode.UNAUTHENTICATED, "expected base64url after " + TOKEN_PROTOCOL_PREFIX);
         }
       }
     }

@@ -1,6 +1,7 @@
 package io.tandemlog.http;
 
 import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -25,27 +26,37 @@ record Route(List<HttpMethod> methods, ClientUse clientUse, Consumer<Exchange> h
   private static final List<HttpMethod> GET_OR_HEAD = List.of(HttpMethod.GET, HttpMethod.HEAD);
   private static final List<HttpMethod> GET_OR_POST = List.of(HttpMethod.GET, HttpMethod.POST);
 
-  private static final Map<String, Route> ROUTES_BY_PATH = Map.ofEntries(
-      Map.entry("/v1/commit", new Route(List.of(HttpMethod.POST), ClientUse.SHARED, CommitEndpoint::commit)),
-      Map.entry("/v1/read", new Route(GET_OR_POST, ClientUse.EXCLUSIVE, StreamEndpoints::readStreams)),
-      Map.entry("/v1/stat", new Route(GET_OR_POST, ClientUse.SHARED, StreamEndpoints::statStreams)),
-      Map.entry("/v1/streams", new Route(GET, ClientUse.SHARED, StreamEndpoints::listStreams)),
-      Map.entry("/v1/explain", new Route(GET, ClientUse.SHARED, StreamEndpoints::explainStream)),
-      Map.entry("/v1/follow", new Route(GET, ClientUse.EXCLUSIVE, EventStream::start)),
-      Map.entry("/v1/websocket", new Route(GET, ClientUse.EXCLUSIVE, FollowSocket::start)),
-      Map.entry("/v1/status", new Route(GET, ClientUse.SHARED, MonitorEndpoints::sendStatus)),
-      Map.entry("/v1/node", new Route(GET, ClientUse.NONE, MonitorEndpoints::sendNode)),
-      Map.entry("/metrics", new Route(GET, ClientUse.NONE, MonitorEndpoints::sendMetrics)),
-      Map.entry("/ready", new Route(GET_OR_HEAD, ClientUse.NONE, MonitorEndpoints::sendReady)),
-      Map.entry("/", createFileRoute("status.html", "text/html; charset=utf-8")),
-      Map.entry("/status.js", createFileRoute("status.js", "text/javascript; charset=utf-8")),
-      Map.entry("/status.css", createFileRoute("status.css", "text/css; charset=utf-8")),
-      Map.entry("/openapi.yaml", createFileRoute("openapi.yaml", "application/yaml")));
+  private static final Map<String, Route> ROUTES_BY_PATH =
+      Map.ofEntries(
+          Map.entry(
+              "/v1/commit",
+              new Route(List.of(HttpMethod.POST), ClientUse.SHARED, CommitEndpoint::commit)),
+          Map.entry(
+              "/v1/read",
+              new Route(GET_OR_POST, ClientUse.EXCLUSIVE, StreamEndpoints::readStreams)),
+          Map.entry(
+              "/v1/stat", new Route(GET_OR_POST, ClientUse.SHARED, StreamEndpoints::statStreams)),
+          Map.entry("/v1/streams", new Route(GET, ClientUse.SHARED, StreamEndpoints::listStreams)),
+          Map.entry(
+              "/v1/explain", new Route(GET, ClientUse.SHARED, StreamEndpoints::explainStream)),
+          Map.entry("/v1/follow", new Route(GET, ClientUse.EXCLUSIVE, EventStream::start)),
+          Map.entry("/v1/websocket", new Route(GET, ClientUse.EXCLUSIVE, FollowSocket::start)),
+          Map.entry("/v1/status", new Route(GET, ClientUse.SHARED, MonitorEndpoints::sendStatus)),
+          Map.entry("/v1/node", new Route(GET, ClientUse.NONE, MonitorEndpoints::sendNode)),
+          Map.entry("/metrics", new Route(GET, ClientUse.NONE, MonitorEndpoints::sendMetrics)),
+          Map.entry("/ready", new Route(GET_OR_HEAD, ClientUse.NONE, MonitorEndpoints::sendReady)),
+          Map.entry("/", createFileRoute("status.html", "text/html; charset=utf-8")),
+          Map.entry("/status.js", createFileRoute("status.js", "text/javascript; charset=utf-8")),
+          Map.entry("/status.css", createFileRoute("status.css", "text/css; charset=utf-8")),
+          Map.entry("/openapi.yaml", createFileRoute("openapi.yaml", "application/yaml")));
 
   static Route find(String path) {
     Route route = ROUTES_BY_PATH.get(path);
     if (route == null) {
-      throw new HttpError(HttpResponseStatus.NOT_FOUND, ErrorCode.INVALID_REQUEST, "path " + path + " does not exist; see /openapi.yaml");
+      throw new HttpError(
+          HttpResponseStatus.NOT_FOUND,
+          ErrorCode.INVALID_REQUEST,
+          "path " + path + " does not exist; see /openapi.yaml");
     }
     return route;
   }
@@ -55,12 +66,16 @@ record Route(List<HttpMethod> methods, ClientUse clientUse, Consumer<Exchange> h
   }
 
   private static Route createFileRoute(String fileName, String contentType) {
-    return new Route(GET_OR_HEAD, ClientUse.NONE, exchange -> {
-      try (InputStream input = requireNonNull(Route.class.getResourceAsStream(fileName))) {
-        exchange.sendBody(HttpResponseStatus.OK, contentType, Unpooled.wrappedBuffer(input.readAllBytes()));
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    });
+    return new Route(
+        GET_OR_HEAD,
+        ClientUse.NONE,
+        exchange -> {
+          try (InputStream input = requireNonNull(Route.class.getResourceAsStream(fileName))) {
+            exchange.sendBody(
+                HttpResponseStatus.OK, contentType, Unpooled.wrappedBuffer(input.readAllBytes()));
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
   }
 }

@@ -28,54 +28,77 @@ final class StreamEndpoints {
     Parameters parameters = exchange.getParameters().checkNames("streams", "from", "limit");
     BatchedOutput output = new BatchedOutput(exchange.channel, DefaultHttpContent::new);
     // The response starts with the first record, so that an early error gets its own status.
-    Supplier<ByteBuf> bufferSource = () -> {
-      if (!exchange.isResponseStarted()) {
-        exchange.beginChunkedResponse(Exchange.JSON_LINES);
-      }
-      return output.getBuffer();
-    };
+    Supplier<ByteBuf> bufferSource =
+        () -> {
+          if (!exchange.isResponseStarted()) {
+            exchange.beginChunkedResponse(Exchange.JSON_LINES);
+          }
+          return output.getBuffer();
+        };
     CompletableFuture<@Nullable HttpError> end = new CompletableFuture<>();
-    var _ = exchange.getClient()
-        .read(reserveStreams(exchange, parameters), parameters.getStart(), parameters.getLong("limit", Long.MAX_VALUE, 0, Long.MAX_VALUE),
-            record -> {
-              if (!end.isDone()) {
-                JsonOutput.writeLine(bufferSource.get(), json -> StreamFormat.writeRecord(json, record));
-              }
-            })
-        .whenComplete((_, failure) -> end.complete(failure == null ? null : HttpError.fromClientFailure(failure)));
+    var _ =
+        exchange
+            .getClient()
+            .read(
+                reserveStreams(exchange, parameters),
+                parameters.getStart(),
+                parameters.getLong("limit", Long.MAX_VALUE, 0, Long.MAX_VALUE),
+                record -> {
+                  if (!end.isDone()) {
+                    JsonOutput.writeLine(
+                        bufferSource.get(), json -> StreamFormat.writeRecord(json, record));
+                  }
+                })
+            .whenComplete(
+                (_, failure) ->
+                    end.complete(failure == null ? null : HttpError.fromClientFailure(failure)));
     exchange.getBridgedClient().whenClosed(reason -> end.complete(new HttpError(reason)));
-    exchange.respondWhenDone(end, error -> {
-      if (error != null) {
-        if (exchange.isResponseStarted()) {
-          JsonOutput.writeLine(output.getBuffer(), error::writeFields);
-          output.flush();
-        }
-        throw error;
-      } else if (exchange.isResponseStarted()) {
-        output.flush();
-        exchange.finishResponse(LastHttpContent.EMPTY_LAST_CONTENT);
-      } else {
-        exchange.sendBody(HttpResponseStatus.OK, Exchange.JSON_LINES, Unpooled.EMPTY_BUFFER);
-      }
-    });
+    exchange.respondWhenDone(
+        end,
+        error -> {
+          if (error != null) {
+            if (exchange.isResponseStarted()) {
+              JsonOutput.writeLine(output.getBuffer(), error::writeFields);
+              output.flush();
+            }
+            throw error;
+          } else if (exchange.isResponseStarted()) {
+            output.flush();
+            exchange.finishResponse(LastHttpContent.EMPTY_LAST_CONTENT);
+          } else {
+            exchange.sendBody(HttpResponseStatus.OK, Exchange.JSON_LINES, Unpooled.EMPTY_BUFFER);
+          }
+        });
   }
 
   static void statStreams(Exchange exchange) {
     List<String> streams = reserveStreams(exchange, exchange.getParameters().checkNames("streams"));
     Iterator<String> names = streams.iterator();
-    sendLines(exchange, exchange.getClient().stat(streams), (json, state) -> StreamFormat.writeState(json, names.next(), state));
+    sendLines(
+        exchange,
+        exchange.getClient().stat(streams),
+        (json, state) -> StreamFormat.writeState(json, names.next(), state));
   }
 
   static void listStreams(Exchange exchange) {
     Parameters parameters = exchange.getQuery().checkNames("prefix", "after", "limit");
-    int limit = (int) parameters.getLong("limit", DEFAULT_PAGE_STREAMS, 1, Limits.MAX_LIST_PAGE_STREAMS);
+    int limit =
+        (int) parameters.getLong("limit", DEFAULT_PAGE_STREAMS, 1, Limits.MAX_LIST_PAGE_STREAMS);
     exchange.reserveMemory(limit * BYTES_PER_STREAM);
-    sendLines(exchange, exchange.getClient().listStreams(parameters.getString("prefix", ""), parameters.getString("after", ""), limit),
-        (json, stream) -> StreamFormat.writeOffsets(json, stream.name(), stream.firstOffset(), stream.nextOffset()));
+    sendLines(
+        exchange,
+        exchange
+            .getClient()
+            .listStreams(
+                parameters.getString("prefix", ""), parameters.getString("after", ""), limit),
+        (json, stream) ->
+            StreamFormat.writeOffsets(
+                json, stream.name(), stream.firstOffset(), stream.nextOffset()));
   }
 
   static void explainStream(Exchange exchange) {
-    exchange.sendJsonWhenDone(exchange.getClient().explain(exchange.getQuery().checkNames("streams").getSingleStream()));
+    exchange.sendJsonWhenDone(
+        exchange.getClient().explain(exchange.getQuery().checkNames("streams").getSingleStream()));
   }
 
   private static List<String> reserveStreams(Exchange exchange, Parameters parameters) {
@@ -84,11 +107,17 @@ final class StreamEndpoints {
     return streams;
   }
 
-  private static <T> void sendLines(Exchange exchange, CompletableFuture<List<T>> result, BiConsumer<JsonGenerator, T> fieldWriter) {
-    exchange.respondWhenDone(result, items -> {
-      ByteBuf lines = exchange.channel.alloc().buffer();
-      items.forEach(item -> JsonOutput.writeLine(lines, json -> fieldWriter.accept(json, item)));
-      exchange.sendBody(HttpResponseStatus.OK, Exchange.JSON_LINES, lines);
-    });
+  private static <T> void sendLines(
+      Exchange exchange,
+      CompletableFuture<List<T>> result,
+      BiConsumer<JsonGenerator, T> fieldWriter) {
+    exchange.respondWhenDone(
+        result,
+        items -> {
+          ByteBuf lines = exchange.channel.alloc().buffer();
+          items.forEach(
+              item -> JsonOutput.writeLine(lines, json -> fieldWriter.accept(json, item)));
+          exchange.sendBody(HttpResponseStatus.OK, Exchange.JSON_LINES, lines);
+        });
   }
 }

@@ -1,7 +1,7 @@
 package io.tandemlog.json;
+
 import io.tandemlog.client.CommitResult;
 import io.tandemlog.client.TandemException;
-
 import io.tandemlog.protocol.ErrorCode;
 import tools.jackson.core.JsonGenerator;
 

@@ -1,8 +1,8 @@
 package io.tandemlog.json;
-import io.tandemlog.client.Transaction;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.Limits;
 import java.util.Base64;

@@ -1,7 +1,7 @@
 package io.tandemlog.cli.server;
-import io.tandemlog.http.HttpSettings;
-import io.tandemlog.http.HttpServer;
 
+import io.tandemlog.http.HttpServer;
+import io.tandemlog.http.HttpSettings;
 import io.tandemlog.server.runtime.Server;
 import io.tandemlog.server.runtime.ServerSettings;
 import java.io.IOException;
@@ -26,23 +26,27 @@ public final class ServerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    ServerOptions merged = SettingSources.merge(spec.commandLine().getParseResult(), System.getenv());
-ServerSettings settings = merged.toSettings(Runtime.getRuntime().maxMemory());
-HttpSettings httpSettings = merged.toHttpSettings(Runtime.getRuntime().maxMemory());
+    ServerOptions merged =
+        SettingSources.merge(spec.commandLine().getParseResult(), System.getenv());
+    ServerSettings settings = merged.toSettings(Runtime.getRuntime().maxMemory());
+    HttpSettings httpSettings = merged.toHttpSettings(Runtime.getRuntime().maxMemory());
     // Shutdown hooks could wait for the failed thread, and state may be half changed.
     Server server = Server.start(settings, _ -> Runtime.getRuntime().halt(ExitCode.SOFTWARE));
     HttpServer http;
-try {
-  http = httpSettings == null ? null : HttpServer.start(server, httpSettings);
-} catch (IOException e) {
-  server.kill();
-  throw new IOException(e.getMessage() + "; see --http-listen", e);
-}
-Runtime.getRuntime().addShutdownHook(
+    try {
+      http = httpSettings == null ? null : HttpServer.start(server, httpSettings);
+    } catch (IOException e) {
+      server.kill();
+      throw new IOException(e.getMessage() + "; see --http-listen", e);
+    }
+    Runtime.getRuntime()
+        .addShutdownHook(
             new Thread(
                 () -> {
                   server.close();
-if (http != null) { http.close(); }
+                  if (http != null) {
+                    http.close();
+                  }
                   // The JVM would otherwise report a requested stop as death by a signal.
                   Runtime.getRuntime().halt(ExitCode.OK);
                 },

@@ -1,10 +1,10 @@
 package io.tandemlog.cli.server;
-import io.tandemlog.http.HttpSettings;
 
 import io.tandemlog.cli.admin.ByteSizes;
 import io.tandemlog.cli.io.BadInputException;
 import io.tandemlog.cli.io.DurationConverter;
 import io.tandemlog.cli.io.SecretOption;
+import io.tandemlog.http.HttpSettings;
 import io.tandemlog.protocol.transport.netty.Addresses;
 import io.tandemlog.protocol.transport.netty.TlsFiles;
 import io.tandemlog.server.core.NodeLoop;
@@ -114,7 +114,7 @@ final class ServerOptions {
 
   @Mixin SessionOptions sessions = new SessionOptions();
   @Mixin HttpOptions http = new HttpOptions();
-@Mixin DataOptions data = new DataOptions();
+  @Mixin DataOptions data = new DataOptions();
   @Mixin ReplicationOptions replication = new ReplicationOptions();
 
   /** Validates the options, for a process whose maximum heap is {@code maxHeapBytes}. */
@@ -124,9 +124,11 @@ final class ServerOptions {
     }
     String advertised = Objects.requireNonNullElse(advertisedAddress, listenAddress);
     TlsFiles tls = getTlsFiles();
-    if (checkExposure("--listen", listenAddress).getAddress().isAnyLocalAddress() && advertisedAddress == null) {
-throw new BadInputException("--listen " + listenAddress + " is a wildcard address, so --advertise is required");
-}
+    if (checkExposure("--listen", listenAddress).getAddress().isAnyLocalAddress()
+        && advertisedAddress == null) {
+      throw new BadInputException(
+          "--listen " + listenAddress + " is a wildcard address, so --advertise is required");
+    }
     parseAddress("--advertise", advertised);
     List<String> joins = joinAddresses.stream().map(String::strip).toList();
     joins.forEach(address -> parseAddress("--join", address));
@@ -155,14 +157,19 @@ throw new BadInputException("--listen " + listenAddress + " is a wildcard addres
   }
 
   /** Validates the HTTP options, after {@link #toSettings}. Returns null if HTTP is off. */
- @Nullable HttpSettings toHttpSettings(long maxHeapBytes) {
-  String address = http.selectAddress(listenAddress);
-  if (address == null) { return null; }
-  checkExposure("--http-listen", address);
-  return http.toSettings(address, Objects.requireNonNullElse(advertisedAddress, listenAddress), Objects.requireNonNullElse(memoryBytes, maxHeapBytes));
- }
+  @Nullable HttpSettings toHttpSettings(long maxHeapBytes) {
+    String address = http.selectAddress(listenAddress);
+    if (address == null) {
+      return null;
+    }
+    checkExposure("--http-listen", address);
+    return http.toSettings(
+        address,
+        Objects.requireNonNullElse(advertisedAddress, listenAddress),
+        Objects.requireNonNullElse(memoryBytes, maxHeapBytes));
+  }
 
- private @Nullable TlsFiles getTlsFiles() {
+  private @Nullable TlsFiles getTlsFiles() {
     if (caFile == null && certificateFile == null && keyFile == null) {
       return null;
     } else if (caFile == null || certificateFile == null || keyFile == null) {
@@ -172,8 +179,8 @@ throw new BadInputException("--listen " + listenAddress + " is a wildcard addres
   }
 
   /** Returns {@code address} resolved, if the node may listen there. */
-private InetSocketAddress checkExposure(String option, String address) {
-InetSocketAddress parsed = parseAddress(option, address);
+  private InetSocketAddress checkExposure(String option, String address) {
+    InetSocketAddress parsed = parseAddress(option, address);
     InetSocketAddress resolved = new InetSocketAddress(parsed.getHostString(), parsed.getPort());
     if (resolved.isUnresolved()) {
       throw new BadInputException(option + " " + address + ": the host name does not resolve");
@@ -182,7 +189,10 @@ InetSocketAddress parsed = parseAddress(option, address);
         && (secretFile == null || certificateFile == null)
         && !isInsecure) {
       throw new BadInputException(
-          option + " " + address + " is not a loopback address: give --secret-file and the --tls options (see \"tandem tls create\"), or --insecure to trust the network");
+          option
+              + " "
+              + address
+              + " is not a loopback address: give --secret-file and the --tls options (see \"tandem tls create\"), or --insecure to trust the network");
     }
     return resolved;
   }

@@ -4,18 +4,18 @@ import io.netty.buffer.ByteBufAllocator;
 import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.protocol.transport.EventLoop;
 import io.tandemlog.protocol.transport.netty.Sockets;
+import java.security.SecureRandom;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-import java.security.SecureRandom;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ScheduledExecutorService;
-
 /** Runs one client on an HTTP thread, and connects it to the node of this process. */
-record BridgeLoop(ScheduledExecutorService executor, Consumer<ConnectionHandler> connector) implements EventLoop {
+record BridgeLoop(ScheduledExecutorService executor, Consumer<ConnectionHandler> connector)
+    implements EventLoop {
   private static final Logger LOGGER = LoggerFactory.getLogger(BridgeLoop.class);
 
   /** The source of client identities, which are secrets. */

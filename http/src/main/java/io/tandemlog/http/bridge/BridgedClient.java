@@ -15,11 +15,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-
-import java.util.concurrent.ScheduledExecutorService;
 
 /**
  * A Java client with one caller's credential. It observes the frames that concern the connection,
@@ -33,9 +32,9 @@ public final class BridgedClient {
   private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(5);
 
   /** Never dialed; it names the gateway in error messages. */
-private static final String NOMINAL_ADDRESS = "this-node:1";
+  private static final String NOMINAL_ADDRESS = "this-node:1";
 
-private final Server server;
+  private final Server server;
   private final BridgeLoop loop;
   private final TandemClient client;
   private final CompletableFuture<@Nullable ErrorDetail> handshake = new CompletableFuture<>();
@@ -47,23 +46,33 @@ private final Server server;
   int userCount;
   long lastUseNanos;
 
-  BridgedClient(Server server, ScheduledExecutorService executor, String credential, long submissionBufferBytes, boolean isExclusive) {
+  BridgedClient(
+      Server server,
+      ScheduledExecutorService executor,
+      String credential,
+      long submissionBufferBytes,
+      boolean isExclusive) {
     this.server = server;
     this.isExclusive = isExclusive;
     loop = new BridgeLoop(executor, this::connect);
-    client = TandemClient.builder()
-        .servers(NOMINAL_ADDRESS).allowPlaintextCredential(true)
-        .pinGateway(true)
-        .secret(credential)
-        .silenceTimeout(SILENCE_TIMEOUT)
-        .deliveryBudgetBytes(DELIVERY_BUDGET_BYTES)
-        .submissionBufferBytes(submissionBufferBytes)
-        .eventLoop(loop)
-        .handlerExecutor(Runnable::run)
-        .build();
-    Future<?> timeout = executor.schedule(
-        () -> close(ErrorDetail.of(ErrorCode.UNAVAILABLE, "the node's gateway does not answer")),
-        SILENCE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+    client =
+        TandemClient.builder()
+            .servers(NOMINAL_ADDRESS)
+            .allowPlaintextCredential(true)
+            .pinGateway(true)
+            .secret(credential)
+            .silenceTimeout(SILENCE_TIMEOUT)
+            .deliveryBudgetBytes(DELIVERY_BUDGET_BYTES)
+            .submissionBufferBytes(submissionBufferBytes)
+            .eventLoop(loop)
+            .handlerExecutor(Runnable::run)
+            .build();
+    Future<?> timeout =
+        executor.schedule(
+            () ->
+                close(ErrorDetail.of(ErrorCode.UNAVAILABLE, "the node's gateway does not answer")),
+            SILENCE_TIMEOUT.toNanos(),
+            TimeUnit.NANOSECONDS);
     whenAdmitted(_ -> timeout.cancel(false));
   }
 
@@ -98,7 +107,10 @@ private final Server server;
     List<NodeLoop> loops = server.getLoops();
     NodeLoop nodeLoop = loops.get(loop.getRandom().nextInt(loops.size()));
     // A node is replaced only after its loops have stopped, so a running loop gets its own node.
-    InProcessConnection.connect(loop, new FrameObserver(clientHandler), nodeLoop,
+    InProcessConnection.connect(
+        loop,
+        new FrameObserver(clientHandler),
+        nodeLoop,
         () -> server.getNode().createConnectionHandler(nodeLoop.getIndex()));
   }
 
@@ -118,7 +130,7 @@ private final Server server;
     public void onFrame(int frameType, ByteBuf body) {
       int bodyIndex = body.readerIndex();
       delegate.onFrame(frameType, body);
-body.readerIndex(bodyIndex);
+      body.readerIndex(bodyIndex);
       if (frameType == FrameType.WELCOME) {
         isClusterInitialized = Welcome.read(body).clusterId() != 0;
         handshake.complete(null);

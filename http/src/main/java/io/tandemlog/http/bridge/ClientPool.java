@@ -8,10 +8,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-
-import java.util.concurrent.ScheduledExecutorService;
 
 /**
  * The clients of one HTTP thread. Requests with the same credential share one, so that their
@@ -19,7 +18,8 @@ import java.util.concurrent.ScheduledExecutorService;
  */
 public final class ClientPool {
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
-  private static final ErrorDetail UNUSED = ErrorDetail.of(ErrorCode.CLIENT_CLOSED, "the client is no longer used");
+  private static final ErrorDetail UNUSED =
+      ErrorDetail.of(ErrorCode.CLIENT_CLOSED, "the client is no longer used");
 
   private final Server server;
   private final ScheduledExecutorService executor;
@@ -29,7 +29,8 @@ public final class ClientPool {
   private final Set<BridgedClient> openClients = new HashSet<>();
   private boolean isIdleCheckScheduled;
 
-  public ClientPool(Server server, ScheduledExecutorService executor, Quota quota, long submissionBufferBytes) {
+  public ClientPool(
+      Server server, ScheduledExecutorService executor, Quota quota, long submissionBufferBytes) {
     this.server = server;
     this.executor = executor;
     this.quota = quota;
@@ -67,27 +68,33 @@ public final class ClientPool {
   }
 
   private BridgedClient createClient(String credential, boolean isExclusive) {
-    BridgedClient client = new BridgedClient(server, executor, credential, submissionBufferBytes, isExclusive);
+    BridgedClient client =
+        new BridgedClient(server, executor, credential, submissionBufferBytes, isExclusive);
     openClients.add(client);
     if (!isExclusive) {
       sharedClients.put(credential, client);
     }
-    client.whenClosed(_ -> {
-      openClients.remove(client);
-      sharedClients.remove(credential, client);
-      quota.release(1);
-    });
+    client.whenClosed(
+        _ -> {
+          openClients.remove(client);
+          sharedClients.remove(credential, client);
+          quota.release(1);
+        });
     return client;
   }
 
   private void scheduleIdleCheck() {
     if (!isIdleCheckScheduled && !sharedClients.isEmpty()) {
       isIdleCheckScheduled = true;
-      var _ = executor.schedule(() -> {
-        isIdleCheckScheduled = false;
-        closeIdleClients(IDLE_TIMEOUT_NANOS);
-        scheduleIdleCheck();
-      }, IDLE_TIMEOUT_NANOS, TimeUnit.NANOSECONDS);
+      var _ =
+          executor.schedule(
+              () -> {
+                isIdleCheckScheduled = false;
+                closeIdleClients(IDLE_TIMEOUT_NANOS);
+                scheduleIdleCheck();
+              },
+              IDLE_TIMEOUT_NANOS,
+              TimeUnit.NANOSECONDS);
     }
   }
 

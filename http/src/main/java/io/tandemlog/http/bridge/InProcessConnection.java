@@ -1,6 +1,7 @@
 package io.tandemlog.http.bridge;
 
 import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.ConnectionHandler;
@@ -33,7 +34,11 @@ final class InProcessConnection implements Connection {
   }
 
   /** Connects two loops. {@code serverHandlerFactory} is called on {@code serverLoop}. */
-  static void connect(EventLoop clientLoop, ConnectionHandler clientHandler, EventLoop serverLoop, Supplier<ConnectionHandler> serverHandlerFactory) {
+  static void connect(
+      EventLoop clientLoop,
+      ConnectionHandler clientHandler,
+      EventLoop serverLoop,
+      Supplier<ConnectionHandler> serverHandlerFactory) {
     InProcessConnection client = new InProcessConnection(clientLoop);
     InProcessConnection server = new InProcessConnection(serverLoop);
     client.peer = server;
@@ -128,12 +133,14 @@ final class InProcessConnection implements Connection {
 
   /** Called on the peer's loop. */
   private void onOutputRead(int byteCount) {
-    if (outputBytes.addAndGet(-byteCount) <= MAX_OUTPUT_BYTES / 2 && isAwaitingWritable.getAndSet(false)) {
-      loop.execute(() -> {
-        if (!isClosed) {
-          requireNonNull(splitter).getHandler().onWritable();
-        }
-      });
+    if (outputBytes.addAndGet(-byteCount) <= MAX_OUTPUT_BYTES / 2
+        && isAwaitingWritable.getAndSet(false)) {
+      loop.execute(
+          () -> {
+            if (!isClosed) {
+              requireNonNull(splitter).getHandler().onWritable();
+            }
+          });
     }
   }
 

@@ -31,7 +31,9 @@ public final class Quota {
 
   /** Returns the error for a failed {@link #tryAcquire}. */
   public ErrorDetail createError() {
-    return ErrorDetail.of(ErrorCode.OVERLOADED, "the node is at its limit of " + limit + " HTTP " + resourceName.replace('_', ' '));
+    return ErrorDetail.of(
+        ErrorCode.OVERLOADED,
+        "the node is at its limit of " + limit + " HTTP " + resourceName.replace('_', ' '));
   }
 
   public String getResourceName() {

@@ -14,15 +14,23 @@ import tools.jackson.core.JsonGenerator;
  * @param nodeId 0 while the node belongs to no cluster
  * @param events the counts of recoveries and refusals, by name
  */
-public record NodeSample(int nodeId, boolean isReady, int directSessionCount, int relayedSessionCount, DiskUsage disk,
-    GatewaySample gateway, List<Partition> partitions, Map<String, Long> events) {
+public record NodeSample(
+    int nodeId,
+    boolean isReady,
+    int directSessionCount,
+    int relayedSessionCount,
+    DiskUsage disk,
+    GatewaySample gateway,
+    List<Partition> partitions,
+    Map<String, Long> events) {
 
   /**
    * One partition's replica on this node.
    *
    * @param lag on a leader, how many committed entries its slowest member lacks
    */
-  public record Partition(int id, boolean isLeader, long lag, int inDoubtCount, long publishedCount) {}
+  public record Partition(
+      int id, boolean isLeader, long lag, int inDoubtCount, long publishedCount) {}
 
   public long countLeaders() {
     return partitions.stream().filter(Partition::isLeader).count();

@@ -1,5 +1,6 @@
 package io.tandemlog.http.metrics;
 
+import io.tandemlog.http.metrics.NodeSample.Partition;
 import io.tandemlog.server.core.ClusterView;
 import io.tandemlog.server.core.NodeLoop;
 import io.tandemlog.server.core.Targets;
@@ -16,8 +17,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-import io.tandemlog.http.metrics.NodeSample.Partition;
-
 /** Reads a node's figures, each on the loop that owns it. Thread-safe. */
 public final class NodeSampler {
   private static final long TIMEOUT_SECONDS = 5;
@@ -25,7 +24,8 @@ public final class NodeSampler {
   private final Server server;
   private @Nullable CompletableFuture<NodeSample> latestSample;
 
-  private record LoopSample(GatewaySample gateway, List<Partition> partitions, Map<String, Long> events) {
+  private record LoopSample(
+      GatewaySample gateway, List<Partition> partitions, Map<String, Long> events) {
     LoopSample plus(LoopSample other) {
       partitions.addAll(other.partitions);
       other.events.forEach((name, count) -> events.merge(name, count, Long::sum));
@@ -33,7 +33,8 @@ public final class NodeSampler {
     }
   }
 
-  private record ControlSample(int nodeId, boolean isReady, int directSessionCount, int relayedSessionCount) {}
+  private record ControlSample(
+      int nodeId, boolean isReady, int directSessionCount, int relayedSessionCount) {}
 
   public NodeSampler(Server server) {
     this.server = server;
@@ -41,54 +42,81 @@ public final class NodeSampler {
 
   /** Returns whether the node has opened its replicas and reaches most of its cluster. */
   public CompletableFuture<Boolean> checkReady() {
-    return sampleControlPlane().thenApply(ControlSample::isReady).completeOnTimeout(false, TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    return sampleControlPlane()
+        .thenApply(ControlSample::isReady)
+        .completeOnTimeout(false, TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
   /** Concurrent callers share one sample, which bounds the work that callers give the loops. */
   public synchronized CompletableFuture<NodeSample> collectSample() {
     if (latestSample == null || latestSample.isDone()) {
-      latestSample = server.getLoops().stream()
-          .map(this::sampleLoop)
-          .reduce((first, second) -> first.thenCombine(second, LoopSample::plus))
-          .orElseThrow()
-          .thenCombine(sampleControlPlane(), this::createSample)
-          .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      latestSample =
+          server.getLoops().stream()
+              .map(this::sampleLoop)
+              .reduce((first, second) -> first.thenCombine(second, LoopSample::plus))
+              .orElseThrow()
+              .thenCombine(sampleControlPlane(), this::createSample)
+              .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
     return latestSample;
   }
 
   private NodeSample createSample(LoopSample loops, ControlSample control) {
-    return new NodeSample(control.nodeId, control.isReady, control.directSessionCount, control.relayedSessionCount,
-        server.getNode().getDiskUsage(), loops.gateway, loops.partitions, loops.events);
+    return new NodeSample(
+        control.nodeId,
+        control.isReady,
+        control.directSessionCount,
+        control.relayedSessionCount,
+        server.getNode().getDiskUsage(),
+        loops.gateway,
+        loops.partitions,
+        loops.events);
   }
 
   private CompletableFuture<ControlSample> sampleControlPlane() {
     CompletableFuture<ControlSample> result = new CompletableFuture<>();
-    server.getLoops().getFirst().execute(() -> {
-      Node node = server.getNode();
-      ClusterView cluster = node.getClusterView(0);
-      boolean isReady = node.isServing() && cluster != null && cluster.isAcceptingWrites();
-      result.complete(new ControlSample(node.getNodeId(), isReady, node.countSessions(false), node.countSessions(true)));
-    });
+    server
+        .getLoops()
+        .getFirst()
+        .execute(
+            () -> {
+              Node node = server.getNode();
+              ClusterView cluster = node.getClusterView(0);
+              boolean isReady = node.isServing() && cluster != null && cluster.isAcceptingWrites();
+              result.complete(
+                  new ControlSample(
+                      node.getNodeId(),
+                      isReady,
+                      node.countSessions(false),
+                      node.countSessions(true)));
+            });
     return result;
   }
 
   private CompletableFuture<LoopSample> sampleLoop(NodeLoop loop) {
     CompletableFuture<LoopSample> result = new CompletableFuture<>();
-    loop.execute(() -> {
-      Node node = server.getNode();
-      DataPlane dataPlane = node.getDataPlane(loop.getIndex());
-      List<Partition> partitions = new ArrayList<>();
-      for (ReplicaStatus replica : node.getReplicaStatuses(loop.getIndex())) {
-        int id = replica.groupId();
-        if (id != Targets.CONTROLLER_GROUP) {
-          partitions.add(new Partition(id, replica.isActiveLeader(), replica.computeLag(), dataPlane.getInDoubtCount(id), dataPlane.getPublishedCount(id)));
-        }
-      }
-      Map<String, Long> events = new TreeMap<>();
-      node.getCounters(loop.getIndex()).addTo(events);
-      dataPlane.collectGatewaySample(gateway -> result.complete(new LoopSample(gateway, partitions, events)));
-    });
+    loop.execute(
+        () -> {
+          Node node = server.getNode();
+          DataPlane dataPlane = node.getDataPlane(loop.getIndex());
+          List<Partition> partitions = new ArrayList<>();
+          for (ReplicaStatus replica : node.getReplicaStatuses(loop.getIndex())) {
+            int id = replica.groupId();
+            if (id != Targets.CONTROLLER_GROUP) {
+              partitions.add(
+                  new Partition(
+                      id,
+                      replica.isActiveLeader(),
+                      replica.computeLag(),
+                      dataPlane.getInDoubtCount(id),
+                      dataPlane.getPublishedCount(id)));
+            }
+          }
+          Map<String, Long> events = new TreeMap<>();
+          node.getCounters(loop.getIndex()).addTo(events);
+          dataPlane.collectGatewaySample(
+              gateway -> result.complete(new LoopSample(gateway, partitions, events)));
+        });
     return result;
   }
 }

@@ -1,19 +1,6 @@
 package io.tandemlog.http.metrics;
 
 import io.netty.buffer.ByteBuf;
-import io.tandemlog.http.bridge.Quota;
-import io.tandemlog.server.follow.FollowSummary;
-import io.tandemlog.server.gateway.GatewaySample;
-import io.tandemlog.server.gateway.LatencyHistogram;
-import io.tandemlog.storage.DiskUsage;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.Arrays;
-import java.util.Collection;
-import java.util.List;
-import java.util.Map;
-import java.util.function.Function;
-
 import io.netty.buffer.ByteBufOutputStream;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmBufferPoolMetrics;
@@ -27,7 +14,19 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.tandemlog.http.bridge.Quota;
 import io.tandemlog.http.metrics.NodeSample.Partition;
+import io.tandemlog.server.follow.FollowSummary;
+import io.tandemlog.server.gateway.GatewaySample;
+import io.tandemlog.server.gateway.LatencyHistogram;
+import io.tandemlog.storage.DiskUsage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
@@ -49,7 +48,8 @@ public final class PrometheusExport {
     export.addQuotas(quotas);
     JVM_METRICS.scrape().forEach(export.metrics::metricSnapshot);
     try {
-      PrometheusTextFormatWriter.create().write(new ByteBufOutputStream(output), export.metrics.build());
+      PrometheusTextFormatWriter.create()
+          .write(new ByteBufOutputStream(output), export.metrics.build());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -66,69 +66,132 @@ public final class PrometheusExport {
   }
 
   private void addNode(NodeSample sample) {
-    addGauge("node_id", "The node's id, or 0 while it belongs to no cluster", withoutLabel(sample.nodeId()));
-    addGauge("ready", "1 if the node serves and reaches most of the cluster", withoutLabel(sample.isReady() ? 1 : 0));
+    addGauge(
+        "node_id",
+        "The node's id, or 0 while it belongs to no cluster",
+        withoutLabel(sample.nodeId()));
+    addGauge(
+        "ready",
+        "1 if the node serves and reaches most of the cluster",
+        withoutLabel(sample.isReady() ? 1 : 0));
     addGauge("leaders", "Partitions led by this node", withoutLabel(sample.countLeaders()));
-    addGauge("replicas", "Partition replicas on this node", withoutLabel(sample.partitions().size()));
-    addGauge("transactions_in_doubt", "Undecided transactions in the partitions led here", withoutLabel(sample.countInDoubt()));
-    addGauge("sessions", "Open sessions to other nodes", Map.of(
-        Labels.of("route", "direct"), (long) sample.directSessionCount(),
-        Labels.of("route", "relayed"), (long) sample.relayedSessionCount()));
+    addGauge(
+        "replicas", "Partition replicas on this node", withoutLabel(sample.partitions().size()));
+    addGauge(
+        "transactions_in_doubt",
+        "Undecided transactions in the partitions led here",
+        withoutLabel(sample.countInDoubt()));
+    addGauge(
+        "sessions",
+        "Open sessions to other nodes",
+        Map.of(
+            Labels.of("route", "direct"), (long) sample.directSessionCount(),
+            Labels.of("route", "relayed"), (long) sample.relayedSessionCount()));
     DiskUsage disk = sample.disk();
     addGauge("disk_used_bytes", "Size of the log and the store", withoutLabel(disk.usedBytes()));
     addGauge("disk_free_bytes", "Space that the log can still use", withoutLabel(disk.freeBytes()));
     addCounter("log_written_bytes", "Bytes written to the log", withoutLabel(disk.writtenBytes()));
     addCounter("log_syncs", "Group commits of the log", withoutLabel(disk.syncCount()));
-    addCounter("events", "Recoveries and refusals", withLabel("event", sample.events().entrySet(), Map.Entry::getKey, Map.Entry::getValue));
+    addCounter(
+        "events",
+        "Recoveries and refusals",
+        withLabel("event", sample.events().entrySet(), Map.Entry::getKey, Map.Entry::getValue));
   }
 
   private void addPartitions(List<Partition> partitions) {
     Function<Partition, String> id = partition -> Integer.toString(partition.id());
     List<Partition> ledPartitions = partitions.stream().filter(Partition::isLeader).toList();
-    addGauge("partition_leader", "1 on the partition's leader, 0 on its other replicas", withLabel("partition", partitions, id, partition -> partition.isLeader() ? 1 : 0));
-    addGauge("partition_lag_entries", "Committed entries that the slowest replica lacks", withLabel("partition", ledPartitions, id, Partition::lag));
-    addCounter("partition_records", "Records published by this replica", withLabel("partition", partitions, id, Partition::publishedCount));
+    addGauge(
+        "partition_leader",
+        "1 on the partition's leader, 0 on its other replicas",
+        withLabel("partition", partitions, id, partition -> partition.isLeader() ? 1 : 0));
+    addGauge(
+        "partition_lag_entries",
+        "Committed entries that the slowest replica lacks",
+        withLabel("partition", ledPartitions, id, Partition::lag));
+    addCounter(
+        "partition_records",
+        "Records published by this replica",
+        withLabel("partition", partitions, id, Partition::publishedCount));
   }
 
   private void addGateway(GatewaySample gateway) {
-    addGauge("client_connections", "Client connections, including those of the HTTP interface", withoutLabel(gateway.connectionCount()));
-    addGauge("commit_in_flight_bytes", "Bytes of transactions that await a result", withoutLabel(gateway.inFlightBytes()));
+    addGauge(
+        "client_connections",
+        "Client connections, including those of the HTTP interface",
+        withoutLabel(gateway.connectionCount()));
+    addGauge(
+        "commit_in_flight_bytes",
+        "Bytes of transactions that await a result",
+        withoutLabel(gateway.inFlightBytes()));
     FollowSummary follows = gateway.follows();
     addGauge("follows", "Open follows", withoutLabel(follows.followCount()));
-    addGauge("slow_follows", "Follows with undelivered records", Map.of(
-        Labels.of("state", "stalled"), (long) follows.stalledCount(),
-        Labels.of("state", "behind"), (long) follows.behindCount()));
-    addGauge("follow_max_lag_records", "Undelivered records of the slowest follow", withoutLabel(follows.getMaxLag()));
+    addGauge(
+        "slow_follows",
+        "Follows with undelivered records",
+        Map.of(
+            Labels.of("state", "stalled"), (long) follows.stalledCount(),
+            Labels.of("state", "behind"), (long) follows.behindCount()));
+    addGauge(
+        "follow_max_lag_records",
+        "Undelivered records of the slowest follow",
+        withoutLabel(follows.getMaxLag()));
 
     long[] counts = gateway.commitLatencies().getCounts();
     double[] bounds = Arrays.copyOf(LatencyHistogram.getUpperBoundSeconds(), counts.length);
     bounds[counts.length - 1] = Double.POSITIVE_INFINITY;
-    addCounter("commits", "Transactions committed through this node", withoutLabel(Arrays.stream(counts).sum()));
-    metrics.metricSnapshot(HistogramSnapshot.builder()
-        .name("tandem_commit_latency_seconds")
-        .help("Time from a transaction's arrival at this node to its acknowledgement")
-        .dataPoint(HistogramSnapshot.HistogramDataPointSnapshot.builder()
-            .classicHistogramBuckets(ClassicHistogramBuckets.of(bounds, counts))
-            .sum(gateway.commitLatencies().getSumSeconds())
-            .build())
-        .build());
+    addCounter(
+        "commits",
+        "Transactions committed through this node",
+        withoutLabel(Arrays.stream(counts).sum()));
+    metrics.metricSnapshot(
+        HistogramSnapshot.builder()
+            .name("tandem_commit_latency_seconds")
+            .help("Time from a transaction's arrival at this node to its acknowledgement")
+            .dataPoint(
+                HistogramSnapshot.HistogramDataPointSnapshot.builder()
+                    .classicHistogramBuckets(ClassicHistogramBuckets.of(bounds, counts))
+                    .sum(gateway.commitLatencies().getSumSeconds())
+                    .build())
+            .build());
   }
 
   private void addQuotas(List<Quota> quotas) {
-    addGauge("http_used", "Use of a bounded resource of the HTTP interface", withLabel("resource", quotas, Quota::getResourceName, Quota::getUsedAmount));
-    addGauge("http_limit", "The resource's limit", withLabel("resource", quotas, Quota::getResourceName, Quota::getLimit));
-    addCounter("http_refusals", "Refusals at the resource's limit", withLabel("resource", quotas, Quota::getResourceName, Quota::getRefusalCount));
+    addGauge(
+        "http_used",
+        "Use of a bounded resource of the HTTP interface",
+        withLabel("resource", quotas, Quota::getResourceName, Quota::getUsedAmount));
+    addGauge(
+        "http_limit",
+        "The resource's limit",
+        withLabel("resource", quotas, Quota::getResourceName, Quota::getLimit));
+    addCounter(
+        "http_refusals",
+        "Refusals at the resource's limit",
+        withLabel("resource", quotas, Quota::getResourceName, Quota::getRefusalCount));
   }
 
   private void addGauge(String name, String help, Map<Labels, Long> values) {
     GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name("tandem_" + name).help(help);
-    values.forEach((labels, value) -> gauge.dataPoint(GaugeSnapshot.GaugeDataPointSnapshot.builder().labels(labels).value(value.doubleValue()).build()));
+    values.forEach(
+        (labels, value) ->
+            gauge.dataPoint(
+                GaugeSnapshot.GaugeDataPointSnapshot.builder()
+                    .labels(labels)
+                    .value(value.doubleValue())
+                    .build()));
     metrics.metricSnapshot(gauge.build());
   }
 
   private void addCounter(String name, String help, Map<Labels, Long> values) {
     CounterSnapshot.Builder counter = CounterSnapshot.builder().name("tandem_" + name).help(help);
-    values.forEach((labels, value) -> counter.dataPoint(CounterSnapshot.CounterDataPointSnapshot.builder().labels(labels).value(value.doubleValue()).build()));
+    values.forEach(
+        (labels, value) ->
+            counter.dataPoint(
+                CounterSnapshot.CounterDataPointSnapshot.builder()
+                    .labels(labels)
+                    .value(value.doubleValue())
+                    .build()));
     metrics.metricSnapshot(counter.build());
   }
 
@@ -136,7 +199,14 @@ public final class PrometheusExport {
     return Map.of(Labels.EMPTY, value);
   }
 
-  private static <T> Map<Labels, Long> withLabel(String labelName, Collection<T> items, Function<T, String> labelValue, ToLongFunction<T> value) {
-    return items.stream().collect(Collectors.toMap(item -> Labels.of(labelName, labelValue.apply(item)), value::applyAsLong));
+  private static <T> Map<Labels, Long> withLabel(
+      String labelName,
+      Collection<T> items,
+      Function<T, String> labelValue,
+      ToLongFunction<T> value) {
+    return items.stream()
+        .collect(
+            Collectors.toMap(
+                item -> Labels.of(labelName, labelValue.apply(item)), value::applyAsLong));
   }
 }

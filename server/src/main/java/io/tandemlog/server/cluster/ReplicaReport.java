@@ -23,11 +23,11 @@ record ReplicaReport(
     long publishedCount) {
 
   static ReplicaReport fromStatus(ReplicaStatus status, int inDoubtCount, long publishedCount) {
-    
+
     boolean isCaughtUp =
         status.isActiveLeader() ? status.isConfigurationCommitted() : status.isCaughtUp();
     for (ReplicaStatus.Follower follower : status.followers()) {
-      
+
       isCaughtUp &= follower.isCaughtUp();
     }
     return new ReplicaReport(
@@ -35,7 +35,8 @@ record ReplicaReport(
         status.isActiveLeader(),
         isCaughtUp,
         status.term(),
-        status.configuration(), status.computeLag(),
+        status.configuration(),
+        status.computeLag(),
         inDoubtCount,
         publishedCount);
   }

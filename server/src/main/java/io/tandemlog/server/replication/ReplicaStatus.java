@@ -30,8 +30,15 @@ public record ReplicaStatus(
   /** A leader's view of another member. */
   public record Follower(int nodeId, long matchIndex, boolean isCaughtUp) {}
 
-/** Returns how many committed entries a leader's slowest member lacks, or 0 on another replica. */
-public long computeLag() {
- return Math.max(0, followers.stream().mapToLong(follower -> commitIndex - follower.matchIndex()).max().orElse(0));
-}
+  /**
+   * Returns how many committed entries a leader's slowest member lacks, or 0 on another replica.
+   */
+  public long computeLag() {
+    return Math.max(
+        0,
+        followers.stream()
+            .mapToLong(follower -> commitIndex - follower.matchIndex())
+            .max()
+            .orElse(0));
+  }
 }
