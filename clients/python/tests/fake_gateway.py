@@ -59,6 +59,7 @@ class FakeFollow:
     offset: int
     record_credit: int
     byte_credit: int
+    is_resumed: bool = False
     is_caught_up: bool = False
     is_ended: bool = False
 
@@ -212,12 +213,13 @@ class FakeGateway(asyncio.Protocol):
         self.send_frame(wire.WELCOME, body + encode_addresses(cluster.addresses))
 
     def _on_follow_open(self, reader: Reader) -> None:
-        follow_id, stream, _flags = reader.read_varint(), reader.read_string(), reader.read_byte()
+        follow_id, stream, flags = reader.read_varint(), reader.read_string(), reader.read_byte()
         start = Position(StartKind(reader.read_byte()), reader.read_varint(), reader.read_string())
         state = self.cluster.get_state(stream)
         offset = state.resolve_start(start)
         assert follow_id not in self.follows
         follow = FakeFollow(follow_id, stream, offset, reader.read_varint(), reader.read_varint())
+        follow.is_resumed = bool(flags & 2)
         self.follows[follow_id] = follow
         if offset < state.first_offset:
             self.end_follow(follow, ErrorCode.OFFSET_TRIMMED, state.first_offset)

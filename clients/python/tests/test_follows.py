@@ -35,9 +35,11 @@ async def test_keeps_the_resolved_offset_of_a_tail_follow(cluster, client):
     cluster.append_records("a", 5)
     follow = client.follow("a", Position.tail())
     await follow.wait_opened()
+    assert not cluster.gateway.find_follow("a").is_resumed
     cluster.gateway.transport.abort()
     cluster.append_records("a", 2)
     assert await take_offsets(follow, 2) == [5, 6]
+    assert cluster.gateway.find_follow("a").is_resumed
 
 
 async def test_reopens_after_a_retryable_end(cluster, client):

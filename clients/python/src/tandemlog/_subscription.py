@@ -17,6 +17,8 @@ NO_ID = -1
 UNRESOLVED_OFFSET = -1
 INITIAL_WINDOW = 64
 _MAX_WINDOW = 16_384
+_HEADERS_ONLY_FLAG = 1
+_RESUMED_FLAG = 2
 
 
 class Subscription:
@@ -72,13 +74,17 @@ class Subscription:
         """Returns the body of FOLLOW_OPEN, and sets the credit that it grants."""
         is_resolved = self.receive_offset != UNRESOLVED_OFFSET
         start = Position.offset(self.receive_offset) if is_resolved else self._start
+        flags = _HEADERS_ONLY_FLAG if self.consumer.is_headers_only else 0
+        # Only a read has an end offset, and its start comes from a STAT.
+        if is_resolved or self.end_offset != MAX_INT64:
+            flags |= _RESUMED_FLAG
         self.record_credit = self.byte_credit = 0
         self.record_credit = self._get_record_grant()
         self.byte_credit = self._get_byte_grant(byte_window)
         return (
             encode_varints(self.follow_id)
             + encode_bytes(self.stream.encode())
-            + encode_varints(self.consumer.is_headers_only, start.kind, start.value)
+            + encode_varints(flags, start.kind, start.value)
             + encode_string(start.cursor_name)
             + encode_varints(self.record_credit, self.byte_credit)
         )

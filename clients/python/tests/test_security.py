@@ -1,0 +1,75 @@
+"""TLS and tokens against a real node."""
+
+import asyncio
+import secrets
+import ssl
+
+import pytest
+
+from assertions import assert_error
+from local_cluster import LocalCluster, run_tandem
+from tandemlog import ErrorCode, Transaction, connect
+
+
+class SecureCluster(LocalCluster):
+    def __init__(self, directory):
+        self.secret_file = directory / "secret"
+        self.secret_file.touch(0o600)
+        self.secret_file.write_text(secrets.token_hex(32))
+        self.ca_file = directory / "cluster/tls/ca.pem"
+        options = ["--partitions", 2, "--tls", "--secret-file", self.secret_file]
+        super().__init__(directory / "cluster", 1, options)
+
+    async def run_token_command(self, *arguments):
+        options = ["--servers", self.addresses[0], "--secret-file", self.secret_file]
+        options += ["--tls-ca", self.ca_file]
+        return (await asyncio.to_thread(run_tandem, "token", *arguments, *options)).strip()
+
+
+@pytest.fixture(scope="module")
+def nodes(tmp_path_factory):
+    with SecureCluster(tmp_path_factory.mktemp("secure")) as nodes:
+        yield nodes
+
+
+async def open_and_close(nodes, **settings):
+    async with connect(nodes.addresses, **settings):
+        pass
+
+
+async def test_commits_a_large_record_with_the_secret_and_an_ssl_context(nodes):
+    context = ssl.create_default_context(cafile=nodes.ca_file)
+    context.verify_flags |= ssl.VERIFY_X509_STRICT
+    secret = nodes.secret_file.read_text()
+    data = secrets.token_bytes(4 << 20)
+    async with connect(nodes.addresses, tls=context, credential=secret) as client:
+        await client.commit(Transaction().append("a", data))
+        assert (await anext(client.follow("a"))).data == data
+
+
+async def test_a_token_is_limited_to_its_scope_until_it_is_revoked(nodes):
+    token = await nodes.run_token_command("create", "a", "--allow", "append,read,sender:team/")
+    async with connect(nodes.addresses, tls=nodes.ca_file, credential=token) as client:
+        denied = ErrorCode.PERMISSION_DENIED
+        await assert_error(client.commit(Transaction().append("other/1", "x")), denied)
+        await assert_error(anext(client.follow("other/1")), denied)
+        await assert_error(client.delete("team/1"), denied)
+        await client.commit(Transaction().append("team/1", "x"))
+        follow = client.follow("team/1")
+        assert (await anext(follow)).text == "x"
+        await nodes.run_token_command("revoke", "a")
+        await assert_error(anext(follow), ErrorCode.UNAUTHENTICATED)
+    attempt = open_and_close(nodes, tls=nodes.ca_file, credential=token)
+    await assert_error(attempt, ErrorCode.UNAUTHENTICATED)
+
+
+@pytest.mark.parametrize("mistake", ["no_credential", "wrong_credential", "no_tls", "untrusted"])
+async def test_fails_to_connect_with_wrong_settings(nodes, mistake):
+    settings = {"tls": nodes.ca_file, "credential": nodes.secret_file.read_text()}
+    settings |= {
+        "no_credential": {"credential": ""},
+        "wrong_credential": {"credential": "wrong"},
+        "no_tls": {"tls": None},
+        "untrusted": {"tls": ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)},
+    }[mistake]
+    await assert_error(open_and_close(nodes, **settings), ErrorCode.UNAUTHENTICATED)
