@@ -15,6 +15,7 @@ import io.tandemlog.server.relay.UpstreamRequest;
 import io.tandemlog.server.relay.UpstreamRequests;
 import io.tandemlog.server.security.Access;
 import io.tandemlog.server.stream.StreamName;
+import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.Set;
@@ -61,7 +62,7 @@ public final class FollowService {
     if (subscription == null) {
       subscription = new Subscription(name, partitionId);
       subscriptionsByPartition
-          .computeIfAbsent(partitionId, _ -> new ObjectOpenHashSet<>(2))
+          .computeIfAbsent(partitionId, _ -> new ObjectOpenHashSet<>(2, Hash.FAST_LOAD_FACTOR))
           .add(subscription);
       subscribe(subscription);
     }

@@ -45,7 +45,7 @@ final class ClientConnection implements ConnectionHandler {
     this.connection = connection;
     this.clientId = clientId;
     GatewayServices services = gateway.services;
-    output = new ClientOutput(gateway.loop, connection);
+    output = new ClientOutput(gateway.loop, connection, gateway.coalescer);
     requests = new ConnectionRequests(gateway.loop, output, gateway.admin, services, access);
     commits =
         services == null

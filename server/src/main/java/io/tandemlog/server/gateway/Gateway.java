@@ -10,6 +10,7 @@ import io.tandemlog.protocol.Welcome;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.server.core.AdminService;
 import io.tandemlog.server.core.ClusterView;
+import io.tandemlog.server.core.Coalescer;
 import io.tandemlog.server.core.DataMessages;
 import io.tandemlog.server.core.LoopContext;
 import io.tandemlog.server.core.NodeLoop;
@@ -19,6 +20,7 @@ import io.tandemlog.server.follow.FollowService;
 import io.tandemlog.server.relay.UpstreamRequests;
 import io.tandemlog.server.security.Access;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -36,9 +38,15 @@ public final class Gateway {
       "the node is cut off from most of the cluster, or is stopping";
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** Above this rate a loop holds its clients' output, to send fewer and larger packets. */
+  private static final int CLIENT_PACKETS_PER_SECOND = 2000;
+
+  private static final Duration MAX_CLIENT_HOLD = Duration.ofMillis(4);
+
   final NodeLoop loop;
   final AdminService admin;
   final CommitBudget budget;
+  final Coalescer coalescer;
   @Nullable GatewayServices services;
   private final Long2ObjectLinkedOpenHashMap<ClientConnection> clients =
       new Long2ObjectLinkedOpenHashMap<>();
@@ -47,6 +55,7 @@ public final class Gateway {
   public Gateway(NodeLoop loop, AdminService admin, long budgetBytes) {
     this.loop = loop;
     this.admin = admin;
+    coalescer = new Coalescer(loop, CLIENT_PACKETS_PER_SECOND, MAX_CLIENT_HOLD);
     budget = new CommitBudget(budgetBytes, loop.getNanos());
   }
 

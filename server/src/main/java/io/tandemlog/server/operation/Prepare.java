@@ -91,6 +91,10 @@ public record Prepare(
     }
   }
 
+  public TransactionId getPreviousId() {
+    return new TransactionId(id.getClientId(), previousSequence);
+  }
+
   public int getPayloadBytes() {
     int total = 0;
     for (StreamWrite write : writes) {

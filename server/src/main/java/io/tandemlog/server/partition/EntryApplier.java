@@ -18,6 +18,7 @@ import java.util.Set;
 public final class EntryApplier {
   private final PartitionState state;
   private final Runnable resumeApply;
+  private final CacheWarmer warmer = new CacheWarmer();
   private final ArrayDeque<byte[]> upcomingEntries = new ArrayDeque<>();
   private final List<Stream> resolved = new ArrayList<>();
   private final Set<StreamName> loadingNames = new HashSet<>();
@@ -38,6 +39,7 @@ public final class EntryApplier {
     }
     dropAnnouncements(operations);
     Entry entry = Entry.decode(operations);
+    warmer.warm(entry, state);
     resolveStreams(entry);
     if (!loadingNames.isEmpty()) {
       while (!upcomingEntries.isEmpty()) {

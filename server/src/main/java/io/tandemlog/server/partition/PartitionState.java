@@ -15,7 +15,6 @@ import io.tandemlog.server.operation.TransactionId;
 import io.tandemlog.server.stream.IndexChunk;
 import io.tandemlog.server.stream.RecentIndex;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -145,7 +144,9 @@ public final class PartitionState {
   private void applyPrepare(
       Prepare prepare, Iterator<Stream> resolved, long payloadPosition, long clusterMicros) {
     if (!isNewId(prepare.id(), prepare.submitMicros())) {
-      Arrays.stream(prepare.writes()).forEach(_ -> resolved.next());
+      for (int i = 0; i < prepare.writes().length; i++) {
+        resolved.next();
+      }
       return;
     }
     Transaction predecessor = findPredecessor(prepare);
@@ -183,11 +184,8 @@ public final class PartitionState {
     }
   }
 
-  @Nullable Transaction findPredecessor(Prepare prepare) {
-    return prepare.previousSequence() == 0
-        ? null
-        : transactions.find(
-            new TransactionId(prepare.id().getClientId(), prepare.previousSequence()));
+  private @Nullable Transaction findPredecessor(Prepare prepare) {
+    return prepare.previousSequence() == 0 ? null : transactions.find(prepare.getPreviousId());
   }
 
   static void createWrites(Transaction transaction, Prepare prepare, Iterator<Stream> resolved) {

@@ -13,8 +13,10 @@ import io.tandemlog.server.operation.TransactionId;
 import io.tandemlog.server.stream.PartitionKeys;
 import io.tandemlog.storage.KeyValueReader;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Encodes a partition's clock, clients and transactions. Replicas at one applied index produce the
@@ -44,8 +46,9 @@ public final class StateCodec {
     for (long clientId : clientIds) {
       writeClient(output.writeLong(clientId), requireNonNull(table.clients.get(clientId)));
     }
-    Wire.writeVarint(output, table.unfinished.size());
-    table.unfinished.values().forEach(transaction -> writeUnfinished(output, transaction));
+    List<Transaction> unfinished = table.getUnfinished();
+    Wire.writeVarint(output, unfinished.size());
+    unfinished.forEach(transaction -> writeUnfinished(output, transaction));
     return ByteBufUtil.getBytes(output);
   }
 
@@ -82,8 +85,9 @@ public final class StateCodec {
     for (int remaining = Wire.readLength(input); remaining > 0; remaining--) {
       readClient(input, table);
     }
+    Map<TransactionId, Transaction> restored = new HashMap<>();
     for (int remaining = Wire.readLength(input); remaining > 0; remaining--) {
-      readUnfinished(input, state, store);
+      readUnfinished(input, state, store, restored);
     }
     for (PayloadLocation location : PayloadLocation.load(store, state.partitionId)) {
       requireNonNull(table.unfinished.get(location.ordinal())).payloadPosition =
@@ -91,14 +95,11 @@ public final class StateCodec {
     }
   }
 
-  private static void writeClient(ByteBuf output, TransactionTable.Client client) {
+  private static void writeClient(ByteBuf output, ClientHistory client) {
     output.writeLong(client.watermark).writeLong(client.finishedBound);
     Wire.writeVarints(output.writeLong(client.lastSubmitMicros), client.exceptions);
     List<Transaction> finished =
-        client.finished.stream()
-            .filter(next -> !client.hasFinished(next.getSequence()))
-            .sorted()
-            .toList();
+        client.listTransactions().stream().filter(Transaction::isFinished).toList();
     Wire.writeVarint(output, finished.size());
     for (Transaction transaction : finished) {
       Wire.writeVarint(output, transaction.getSequence());
@@ -110,7 +111,7 @@ public final class StateCodec {
 
   private static void readClient(ByteBuf input, TransactionTable table) {
     long clientId = input.readLong();
-    TransactionTable.Client client = new TransactionTable.Client();
+    ClientHistory client = new ClientHistory();
     table.clients.put(clientId, client);
     client.watermark = input.readLong();
     client.finishedBound = input.readLong();
@@ -121,8 +122,7 @@ public final class StateCodec {
       Transaction transaction = new Transaction(id, Wire.readVarint(input), input.readLong());
       transaction.outcome = input.readLong();
       transaction.settledOffsets = Wire.readVarints(input);
-      table.add(transaction);
-      table.finish(transaction);
+      client.add(transaction);
     }
   }
 
@@ -136,7 +136,11 @@ public final class StateCodec {
     }
   }
 
-  private static void readUnfinished(ByteBuf input, PartitionState state, KeyValueReader store) {
+  private static void readUnfinished(
+      ByteBuf input,
+      PartitionState state,
+      KeyValueReader store,
+      Map<TransactionId, Transaction> restored) {
     Prepare prepare = Prepare.read(input, 0);
     Transaction transaction =
         new Transaction(prepare.id(), Wire.readVarint(input), prepare.submitMicros());
@@ -144,7 +148,7 @@ public final class StateCodec {
     transaction.outcome = input.readLong();
     transaction.remoteVote = input.readLong();
     if (input.readBoolean()) {
-      transaction.waitFor(requireNonNull(state.findPredecessor(prepare)));
+      transaction.waitFor(requireNonNull(restored.get(prepare.getPreviousId())));
     }
     Iterator<Stream> streams =
         Arrays.stream(prepare.writes())
@@ -157,6 +161,7 @@ public final class StateCodec {
         PartitionState.enqueueWrite(write);
       }
     }
-    state.transactions.add(transaction);
+    state.transactions.restore(transaction);
+    restored.put(transaction, transaction);
   }
 }

@@ -5,6 +5,7 @@ import io.tandemlog.server.stream.PartitionKeys;
 import io.tandemlog.server.stream.StreamName;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -28,7 +29,7 @@ public final class StreamCache {
   private final NodeLoop loop;
   private final KeyValueStore store;
   private final IntSupplier capacity;
-  private final ObjectOpenHashSet<Stream> streams = new ObjectOpenHashSet<>();
+  private final StreamSet streams = new StreamSet();
   private final ArrayDeque<Stream> evictionOrder = new ArrayDeque<>();
   private final ArrayDeque<Load> writeLoads = new ArrayDeque<>();
   private final ArrayDeque<Load> readLoads = new ArrayDeque<>();
@@ -37,6 +38,20 @@ public final class StreamCache {
   private int loadJobCount;
   private boolean isLoadScheduled;
   private boolean isClosed;
+
+  @SuppressWarnings("serial")
+  private static final class StreamSet extends ObjectOpenHashSet<Stream> {
+    StreamSet() {
+      super(4, FAST_LOAD_FACTOR);
+    }
+
+    long touch(StreamName name) {
+      Object[] slots = key;
+      return slots[HashCommon.mix(name.hashCode()) & mask] instanceof Stream stream
+          ? stream.getBytes().length + stream.pinCount
+          : 0;
+    }
+  }
 
   private record Load(Stream stream, Runnable callback) {}
 
@@ -50,6 +65,11 @@ public final class StreamCache {
 
   public @Nullable Stream find(StreamName name) {
     return streams.get(name);
+  }
+
+  /** Reads what a lookup of {@code name} will probably touch; see {@link CacheWarmer}. */
+  long touch(StreamName name) {
+    return streams.touch(name);
   }
 
   /** Returns the stream, which may not be loaded yet, and keeps it until {@link #unpin}. */

@@ -5,52 +5,36 @@ import static java.util.Objects.requireNonNull;
 import io.tandemlog.server.core.SafetyRule;
 import io.tandemlog.server.operation.Operation;
 import io.tandemlog.server.operation.TransactionId;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
-import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Collection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The transactions that a partition remembers, and the rule for forgetting them.
  *
  * <p>An id is obsolete once its client has promised not to send it again, or once it is older than
- * the horizon. It is forgotten when it is both obsolete and finished. {@link #find} hides it from
- * that moment, so the time at which its memory is released is not part of the replicated state.
+ * the horizon. From then on it cannot be found by id, and is never logged again. Until it is also
+ * finished it can still be found by ordinal, and its leader still answers for it.
  */
 public final class TransactionTable {
-  private final ObjectOpenHashSet<Transaction> transactions = new ObjectOpenHashSet<>();
-  final Long2ObjectLinkedOpenHashMap<Transaction> unfinished = new Long2ObjectLinkedOpenHashMap<>();
-  final Long2ObjectOpenHashMap<Client> clients = new Long2ObjectOpenHashMap<>();
+  final UnfinishedTransactions unfinished = new UnfinishedTransactions();
+
+  /** A client is dropped when the horizon passes its last id. */
+  final Long2ObjectOpenHashMap<ClientHistory> clients = new Long2ObjectOpenHashMap<>(4, 0.5f);
+
   long horizonMicros = Long.MIN_VALUE;
   long nextOrdinal;
 
-  /** What a partition knows of one client. It is dropped when the horizon passes its last id. */
-  static final class Client {
-    long watermark;
-    long finishedBound;
-    long[] exceptions = Transaction.NO_OFFSETS;
-    long lastSubmitMicros = Long.MIN_VALUE;
-    final ArrayDeque<Transaction> finished = new ArrayDeque<>(2);
-
-    boolean hasFinished(long sequence) {
-      return sequence < watermark
-          || (sequence < finishedBound && Arrays.binarySearch(exceptions, sequence) < 0);
-    }
-  }
-
+  /** Returns the transaction if its id is known and not obsolete. */
   public @Nullable Transaction find(TransactionId id) {
-    Transaction transaction = transactions.get(id);
-    return transaction != null && transaction.isFinished() && isObsolete(transaction)
-        ? null
-        : transaction;
+    ClientHistory client = clients.get(id.getClientId());
+    return client == null ? null : client.find(id.getSequence());
   }
 
   /** Returns the transactions that are neither aborted nor settled, oldest first. */
-  public Collection<Transaction> getUnfinished() {
-    return unfinished.values();
+  public List<Transaction> getUnfinished() {
+    return unfinished.toList();
   }
 
   /** Returns whether an unknown id may have been forgotten, so that it must never be logged. */
@@ -63,24 +47,10 @@ public final class TransactionTable {
     return nextOrdinal;
   }
 
-  public boolean isObsolete(TransactionId id, long submitMicros) {
-    Client client = clients.get(id.getClientId());
-    return submitMicros < horizonMicros || (client != null && client.hasFinished(id.getSequence()));
-  }
-
-  private boolean isObsolete(Transaction transaction) {
-    return isObsolete(transaction, transaction.submitMicros);
-  }
-
   /** Returns whether a horizon of {@code candidateMicros} would release any memory. */
   public boolean hasStateBefore(long candidateMicros) {
-    for (Client client : clients.values()) {
-      Transaction oldest = client.finished.peek();
-      if ((oldest != null ? oldest.submitMicros : client.lastSubmitMicros) < candidateMicros) {
-        return true;
-      }
-    }
-    return false;
+    return clients.values().stream()
+        .anyMatch(client -> client.getOldestSubmitMicros() < candidateMicros);
   }
 
   public boolean hasClient(long clientId) {
@@ -90,35 +60,31 @@ public final class TransactionTable {
   /** Adds an id that is unknown and not obsolete, and raises its client's watermark. */
   Transaction create(TransactionId id, long submitMicros, long watermark) {
     Transaction transaction = new Transaction(id, nextOrdinal++, submitMicros);
-    Client client = clients.computeIfAbsent(id.getClientId(), _ -> new Client());
+    ClientHistory client = clients.computeIfAbsent(id.getClientId(), _ -> new ClientHistory());
     client.lastSubmitMicros = Math.max(client.lastSubmitMicros, submitMicros);
-    client.watermark = Math.max(client.watermark, watermark);
-    while (!client.finished.isEmpty() && client.hasFinished(client.finished.peek().getSequence())) {
-      transactions.remove(client.finished.remove());
-    }
-    add(transaction);
+    client.raiseWatermark(watermark);
+    client.add(transaction);
+    unfinished.add(transaction);
     return transaction;
   }
 
-  void add(Transaction transaction) {
-    transactions.add(transaction);
-    unfinished.put(transaction.ordinal, transaction);
+  /** Adds an unfinished transaction from a checkpoint, whose clients are restored already. */
+  void restore(Transaction transaction) {
+    unfinished.add(transaction);
+    if (!isObsolete(transaction, transaction.submitMicros)) {
+      requireNonNull(clients.get(transaction.getClientId())).add(transaction);
+    }
   }
 
   /** Marks a transaction as aborted or settled. */
   void finish(Transaction transaction) {
     transaction.prepare = null;
     transaction.writes = Transaction.NO_WRITES;
-    unfinished.remove(transaction.ordinal);
-    if (isObsolete(transaction)) {
-      transactions.remove(transaction);
-    } else {
-      requireNonNull(clients.get(transaction.getClientId())).finished.add(transaction);
-    }
+    unfinished.remove(transaction);
   }
 
   void applyFinish(Operation.Finish finish) {
-    Client client = clients.get(finish.clientId());
+    ClientHistory client = clients.get(finish.clientId());
     if (client == null || finish.bound() < client.finishedBound) {
       return;
     }
@@ -130,23 +96,17 @@ public final class TransactionTable {
             .toArray();
     client.finishedBound = finish.bound();
     client.lastSubmitMicros = Math.max(client.lastSubmitMicros, finish.submitMicros());
-    forgetObsolete(client);
+    client.removeObsolete(horizonMicros);
   }
 
   void advanceHorizon(long newHorizonMicros) {
     horizonMicros = Math.max(horizonMicros, newHorizonMicros);
-    clients.values().forEach(this::forgetObsolete);
     clients.values().removeIf(client -> client.lastSubmitMicros < horizonMicros);
+    clients.values().forEach(client -> client.removeObsolete(horizonMicros));
   }
 
-  private void forgetObsolete(Client client) {
-    for (int remaining = client.finished.size(); remaining > 0; remaining--) {
-      Transaction transaction = client.finished.remove();
-      if (isObsolete(transaction)) {
-        transactions.remove(transaction);
-      } else {
-        client.finished.add(transaction);
-      }
-    }
+  public boolean isObsolete(TransactionId id, long submitMicros) {
+    ClientHistory client = clients.get(id.getClientId());
+    return submitMicros < horizonMicros || (client != null && client.hasFinished(id.getSequence()));
   }
 }

@@ -6,9 +6,10 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.EventLoop;
+import io.tandemlog.server.core.Coalescer;
 import org.jspecify.annotations.Nullable;
 
-/** Collects the frames for one client, and writes them once per loop iteration. */
+/** Collects the frames for one client, and writes them at most once per loop iteration. */
 public final class ClientOutput {
   /** The most record bytes that one iteration adds. Further follows catch up later. */
   private static final int MAX_BATCH_BYTES = 4 << 20;
@@ -16,17 +17,25 @@ public final class ClientOutput {
   /** How much a client that does not read may be sent, before its requests are no longer read. */
   private static final int MAX_UNWRITABLE_BYTES = 1 << 20;
 
+  /** A batch of this size gains little from waiting for more. */
+  private static final int MAX_HELD_BYTES = 48 << 10;
+
   private final EventLoop loop;
   private final Connection connection;
   private final Runnable flushTask = this::flush;
+  private final Coalescer coalescer;
+  private final Runnable endHoldTask = this::endHold;
   private Runnable roomListener = () -> {};
   private @Nullable ByteBuf buffer;
   private int frameStartIndex;
   private int sizeHint;
   private long unwritableBytes;
   private boolean isReadingSuspended;
+  private boolean isHeld;
+  private boolean isFlushDeferred;
 
-  public ClientOutput(EventLoop loop, Connection connection) {
+  public ClientOutput(EventLoop loop, Connection connection, Coalescer coalescer) {
+    this.coalescer = coalescer;
     this.loop = loop;
     this.connection = connection;
   }
@@ -56,7 +65,10 @@ public final class ClientOutput {
   public ByteBuf getBuffer() {
     if (buffer == null) {
       buffer = loop.getAllocator().buffer(Math.max(sizeHint, 256));
-      loop.deferFlush(flushTask);
+      isHeld = isHeld || coalescer.tryHold(endHoldTask);
+    }
+    if (!isHeld || buffer.readableBytes() >= MAX_HELD_BYTES) {
+      requestFlush();
     }
     return buffer;
   }
@@ -71,6 +83,7 @@ public final class ClientOutput {
   }
 
   public void flush() {
+    isFlushDeferred = false;
     ByteBuf output = buffer;
     if (output == null) {
       return;
@@ -87,9 +100,22 @@ public final class ClientOutput {
       isReadingSuspended = true;
       connection.setReading(false);
     }
+    coalescer.recordWrite();
     connection.write(output);
     if (size >= MAX_BATCH_BYTES) {
       loop.execute(roomListener);
+    }
+  }
+
+  private void endHold() {
+    isHeld = false;
+    requestFlush();
+  }
+
+  private void requestFlush() {
+    if (!isFlushDeferred) {
+      isFlushDeferred = true;
+      loop.deferFlush(flushTask);
     }
   }
 }

@@ -14,10 +14,12 @@ import org.jspecify.annotations.Nullable;
 /** Drives a group's {@link StateMachine}: applies entries, and serves its proposals and reads. */
 final class LocalReplica implements Replica {
   private static final long NOT_LEADING = 0;
-  private static final int PREFETCH_ENTRY_COUNT = 64;
+  private static final int PREFETCH_ENTRY_COUNT = 256;
 
   /** Limits one iteration's work, so that a backlog does not delay the loop's other groups. */
   private static final int MAX_APPLY_BYTES = 128 << 10;
+
+  private static final long BURST_INTERVAL_NANOS = 60_000_000;
 
   private static final int RELOAD_CHUNK_COUNT = 4;
 
@@ -29,6 +31,9 @@ final class LocalReplica implements Replica {
   private @Nullable StateMachine machine;
   private long activeTerm = NOT_LEADING;
   private long prefetchedIndex;
+  private long burstEndIndex;
+  private long nextBurstNanos;
+  private boolean isBurstScheduled;
   private boolean isApplyPaused;
   private boolean isReloading;
   private boolean isProposerWaiting;
@@ -41,6 +46,7 @@ final class LocalReplica implements Replica {
     this.member = member;
     this.raft = member.raft;
     this.state = member.group.state;
+    nextBurstNanos = host.loop.getNanos();
   }
 
   @Override
@@ -154,8 +160,10 @@ final class LocalReplica implements Replica {
     if (!isActiveLeader()) {
       stopLeading(loaded);
     }
-    prefetchEntries(loaded);
-    applyEntries(loaded);
+    if (isApplyDue()) {
+      prefetchEntries(loaded);
+      applyEntries(loaded);
+    }
     if (activeTerm == NOT_LEADING
         && raft.isLeader()
         && state.appliedIndex >= raft.getFirstLeaderIndex()) {
@@ -189,6 +197,37 @@ final class LocalReplica implements Replica {
               + state.groupId
               + " is damaged, and there is no other voter");
     }
+  }
+
+  /**
+   * A follower applies in bursts. A transaction's operations then meet its state in the processor's
+   * cache, instead of milliseconds apart. See {@code journal/speed.md}.
+   */
+  private boolean isApplyDue() {
+    if (raft.isLeader() || state.appliedIndex < burstEndIndex) {
+      return true;
+    }
+    if (state.appliedIndex == state.commitIndex || isBurstScheduled) {
+      return false;
+    }
+    long delayNanos = nextBurstNanos - host.loop.getNanos();
+    if (delayNanos > 0) {
+      isBurstScheduled = true;
+      host.loop.schedule(
+          delayNanos,
+          () -> {
+            isBurstScheduled = false;
+            member.scheduleUpdate();
+          });
+      return false;
+    }
+    // The jitter keeps the bursts of a loop's groups apart.
+    nextBurstNanos =
+        host.loop.getNanos()
+            + BURST_INTERVAL_NANOS
+            + host.loop.getRandom().nextLong(BURST_INTERVAL_NANOS / 2);
+    burstEndIndex = state.commitIndex;
+    return true;
   }
 
   private boolean hasProposalCapacity() {

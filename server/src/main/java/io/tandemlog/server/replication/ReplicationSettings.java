@@ -27,7 +27,7 @@ public record ReplicationSettings(
   /** Returns the defaults for a node whose maximum heap size is {@code heapBytes}. */
   public static ReplicationSettings createDefault(long heapBytes) {
     return new ReplicationSettings(
-        1L << 30,
+        Math.clamp(heapBytes / 2, 1L << 30, 4L << 30),
         Duration.ofSeconds(30),
         16 << 20,
         8 << 20,

@@ -54,8 +54,11 @@ public record ServerSettings(
         null);
   }
 
-  /** Leaves half of the processors to the log writer, the workers and the garbage collector. */
+  /**
+   * Leaves a quarter of the processors to the log writer, the workers and the garbage collector.
+   */
   public static int getDefaultLoopCount() {
-    return Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_DEFAULT_LOOP_COUNT);
+    return Math.clamp(
+        Runtime.getRuntime().availableProcessors() * 3L / 4, 1, MAX_DEFAULT_LOOP_COUNT);
   }
 }

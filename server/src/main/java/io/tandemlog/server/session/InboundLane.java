@@ -103,7 +103,7 @@ final class InboundLane {
   }
 
   private void postMessages(ByteBuf messages) {
-    int frameLoopMask = 0;
+
     for (int index = messages.readerIndex(); index < messages.writerIndex(); ) {
       int messageBytes = readMessageBytes(messages, index);
       if (messageBytes > messages.writerIndex() - index) {
@@ -114,13 +114,16 @@ final class InboundLane {
           PeerFrames.getLoopMask(
               messages.getInt(index + PeerFrames.MESSAGE_TARGET_OFFSET), shard.loopCount);
       unhandledBytes += (long) messageBytes * Integer.bitCount(loopMask);
-      frameLoopMask |= loopMask;
+
       index += messageBytes;
     }
-    for (int mask = frameLoopMask; mask != 0; mask &= mask - 1) {
-      int loopIndex = Integer.numberOfTrailingZeros(mask);
-      ByteBuf slice = messages.retainedSlice();
-      shard.mailboxes.post(loopIndex, () -> handleOnTargetLoop(loopIndex, slice));
+    @Nullable InboundMessages[] byLoop = InboundMessages.splitByLoop(messages, shard.loopCount);
+    for (int i = 0; i < byLoop.length; i++) {
+      int loopIndex = i;
+      InboundMessages share = byLoop[loopIndex];
+      if (share != null) {
+        shard.mailboxes.post(loopIndex, () -> handleOnTargetLoop(loopIndex, share));
+      }
     }
   }
 
@@ -136,7 +139,7 @@ final class InboundLane {
     return PeerFrames.getMessageBytes(messages, index);
   }
 
-  private void handleOnTargetLoop(int loopIndex, ByteBuf messages) {
+  private void handleOnTargetLoop(int loopIndex, InboundMessages messages) {
     SessionShard target = shard.layer.getShard(loopIndex);
     int handledBytes =
         unreportedBytesByLoop[loopIndex] + target.messenger.dispatch(nodeId, messages);

@@ -51,9 +51,7 @@ final class LoopMessenger implements Messenger {
       }
       batches.add(batch);
     }
-    if (nodeId == localNodeId) {
-      batch.localLoopMask |= PeerFrames.getLoopMask(target, shard.loopCount);
-    }
+
     startedBatch = batch;
     startedIndex = batch.messages.writerIndex();
     return batch.messages.writeInt(0).writeByte(messageType).writeInt(target);
@@ -100,26 +98,23 @@ final class LoopMessenger implements Messenger {
     listeners.add(listener);
   }
 
-  /** Handles this loop's messages among {@code messages}, releases it, and returns their size. */
-  int dispatch(int sourceNodeId, ByteBuf messages) {
-    int ownLoopBit = 1 << shard.loop.getIndex();
+  /** Handles the messages, releases their buffer, and returns their size. */
+  int dispatch(int sourceNodeId, InboundMessages inbound) {
+    inbound.warmCache();
+    ByteBuf messages = inbound.buffer;
     int handledBytes = 0;
-    int endIndex = messages.writerIndex();
-    for (int index = messages.readerIndex(); index < endIndex; ) {
+    for (int i = 0; i < inbound.indexes.size(); i++) {
+      int index = inbound.indexes.getInt(i);
       int messageBytes = PeerFrames.getMessageBytes(messages, index);
-      int target = messages.getInt(index + PeerFrames.MESSAGE_TARGET_OFFSET);
-      if ((PeerFrames.getLoopMask(target, shard.loopCount) & ownLoopBit) != 0) {
-        handledBytes += messageBytes;
-        Handler handler =
-            handlers[messages.getUnsignedByte(index + PeerFrames.MESSAGE_TYPE_OFFSET)];
-        if (handler == null) {
-          shard.counters.increment("session.message_without_handler");
-        } else {
-          messages.setIndex(index + PeerFrames.MESSAGE_HEADER_BYTES, index + messageBytes);
-          handler.onMessage(sourceNodeId, target, messages);
-        }
+      handledBytes += messageBytes;
+      Handler handler = handlers[messages.getUnsignedByte(index + PeerFrames.MESSAGE_TYPE_OFFSET)];
+      if (handler == null) {
+        shard.counters.increment("session.message_without_handler");
+      } else {
+        messages.setIndex(index + PeerFrames.MESSAGE_HEADER_BYTES, index + messageBytes);
+        handler.onMessage(
+            sourceNodeId, messages.getInt(index + PeerFrames.MESSAGE_TARGET_OFFSET), messages);
       }
-      index += messageBytes;
     }
     messages.release();
     return handledBytes;
@@ -191,11 +186,14 @@ final class LoopMessenger implements Messenger {
   }
 
   private void deliverLocally(Batch batch) {
-    for (int mask = batch.localLoopMask; mask != 0; mask &= mask - 1) {
-      int loopIndex = Integer.numberOfTrailingZeros(mask);
-      LoopMessenger receiver = shard.layer.getShard(loopIndex).messenger;
-      ByteBuf messages = batch.messages.retainedSlice();
-      shard.mailboxes.post(loopIndex, () -> receiver.dispatch(localNodeId, messages));
+    @Nullable InboundMessages[] byLoop =
+        InboundMessages.splitByLoop(batch.messages, shard.loopCount);
+    for (int loopIndex = 0; loopIndex < byLoop.length; loopIndex++) {
+      InboundMessages share = byLoop[loopIndex];
+      if (share != null) {
+        LoopMessenger receiver = shard.layer.getShard(loopIndex).messenger;
+        shard.mailboxes.post(loopIndex, () -> receiver.dispatch(localNodeId, share));
+      }
     }
     batch.messages.release();
   }

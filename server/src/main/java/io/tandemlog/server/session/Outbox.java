@@ -63,9 +63,6 @@ final class Outbox {
     final Outbox outbox;
     final ByteBuf messages;
 
-    /** For messages to this node, the loops that they address. */
-    int localLoopMask;
-
     Batch(Outbox outbox, ByteBuf messages) {
       this.outbox = outbox;
       this.messages = messages;

@@ -24,6 +24,7 @@ final class PeerLink implements ConnectionHandler {
   private final InboundLane[] inbound = new InboundLane[PeerFrames.LANE_COUNT];
   private final SilenceDetector silenceDetector;
   private final Runnable flushTask = this::flush;
+  private final Runnable endHoldTask = this::endHold;
   private boolean isFlushDeferred;
   private boolean isHeld;
   private boolean isPingDue;
@@ -75,7 +76,7 @@ final class PeerLink implements ConnectionHandler {
       return;
     }
     if (lane != Lane.CONTROL && outbound.getQueuedBytes() < MAX_HELD_BYTES) {
-      isHeld = isHeld || shard.coalescer.tryHold(this);
+      isHeld = isHeld || shard.coalescer.tryHold(endHoldTask);
       if (isHeld) {
         return;
       }
@@ -83,7 +84,7 @@ final class PeerLink implements ConnectionHandler {
     requestFlush();
   }
 
-  void endHold() {
+  private void endHold() {
     isHeld = false;
     requestFlush();
   }

@@ -1,6 +1,7 @@
 package io.tandemlog.server.session;
 
 import io.tandemlog.protocol.transport.Connection;
+import io.tandemlog.server.core.Coalescer;
 import io.tandemlog.server.core.Counters;
 import io.tandemlog.server.core.NodeLoop;
 import io.tandemlog.server.session.Outbox.Batch;
@@ -32,7 +33,8 @@ final class SessionShard {
     this.loopCount = loops.size();
     this.counters = counters;
     this.mailboxes = new Mailboxes(loops, loopIndex);
-    this.coalescer = new Coalescer(loop, layer.settings);
+    this.coalescer =
+        new Coalescer(loop, layer.settings.packetsPerSecond(), layer.settings.maxHold());
     this.messenger = new LoopMessenger(this);
     this.relay = new Relay(this, messenger);
   }

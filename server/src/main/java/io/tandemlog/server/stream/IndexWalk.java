@@ -1,8 +1,12 @@
 package io.tandemlog.server.stream;
 
+import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.StreamState;
 import io.tandemlog.server.core.StoreKeys;
 import io.tandemlog.storage.KeyValueReader;
-import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * Visits a partition's stored index chunks in order of stream and offset, one page per job, so that
@@ -10,13 +14,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IndexWalk {
   private static final int PAGE_CHUNKS = 2048;
+  private static final int READ_AHEAD_STREAMS = 256;
 
   private final KeyValueReader store;
   private final int partitionId;
   private final Visitor visitor;
+
+  /** The first offsets of the next streams. One scan costs far less than a lookup for each. */
+  private final NavigableMap<byte[], Long> firstOffsets = new TreeMap<>(Arrays::compareUnsigned);
+
   private byte[] nextKey;
-  private @Nullable StreamName stream;
-  private long streamFirstOffset;
   private int pageChunkCount;
   private boolean isPageCut;
 
@@ -50,15 +57,28 @@ public final class IndexWalk {
 
   private boolean visitEntry(byte[] key, byte[] value) {
     StreamName name = PartitionKeys.getChunkStream(key);
-    if (stream == null || !name.equals(stream)) {
-      stream = name;
-      streamFirstOffset = PartitionKeys.readFirstOffset(store, partitionId, name);
-    }
     IndexChunk chunk = IndexChunk.decode(PartitionKeys.getChunkEndOffset(key), value);
-    long liveOffset = Math.clamp(streamFirstOffset, chunk.getFirstOffset(), chunk.getEndOffset());
+    long liveOffset =
+        Math.clamp(findFirstOffset(name), chunk.getFirstOffset(), chunk.getEndOffset());
     boolean isVisited = visitor.visitChunk(name, chunk, liveOffset);
     nextKey = isVisited ? PartitionKeys.getSuccessor(key) : key;
     isPageCut = !isVisited || ++pageChunkCount == PAGE_CHUNKS;
     return !isPageCut;
+  }
+
+  /** The value may be out of date, which only makes trimmed records look untrimmed. */
+  private long findFirstOffset(StreamName name) {
+    if (!firstOffsets.containsKey(name.getBytes())) {
+      firstOffsets.clear();
+      store.scan(
+          PartitionKeys.getStreamKey(partitionId, name),
+          StoreKeys.getTableStart(partitionId, PartitionKeys.STREAM_TABLE + 1),
+          (key, value) -> {
+            long firstOffset = StreamState.read(Unpooled.wrappedBuffer(value)).firstOffset();
+            firstOffsets.put(PartitionKeys.getSuffix(key), firstOffset);
+            return firstOffsets.size() < READ_AHEAD_STREAMS;
+          });
+    }
+    return firstOffsets.getOrDefault(name.getBytes(), 0L);
   }
 }

@@ -16,6 +16,7 @@ import io.tandemlog.server.partition.PartitionState;
 import io.tandemlog.server.partition.Transaction;
 import io.tandemlog.server.partition.TransactionTable;
 import io.tandemlog.server.replication.Replica;
+import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.Arrays;
 import java.util.Objects;
@@ -36,7 +37,8 @@ public final class CommitDriver {
   private final CommitMessages messages;
   private final Admission admission;
   private final Recovery recovery;
-  private final ObjectOpenHashSet<Attempt> attempts = new ObjectOpenHashSet<>();
+  private final ObjectOpenHashSet<Attempt> attempts =
+      new ObjectOpenHashSet<>(64, Hash.VERY_FAST_LOAD_FACTOR);
 
   public CommitDriver(
       LoopContext context,

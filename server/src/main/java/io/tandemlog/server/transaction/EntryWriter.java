@@ -14,12 +14,19 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects a leader's operations into log entries: one per loop iteration, or more if they are
- * large. Entries that the replica cannot take yet wait here in order.
+ * Collects a leader's operations into log entries: at most one per loop iteration, or more if they
+ * are large. Entries that the replica cannot take yet wait here in order.
  */
 public final class EntryWriter {
   /** How long an operation that nobody waits for may wait for other traffic. */
   private static final long LAZY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /**
+   * While an entry is in flight, the next is sealed at a multiple of this. An entry costs each
+   * replica as much as several operations, and entries that a loop seals together share their
+   * packets.
+   */
+  private static final long BUSY_SEAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   private final LoopContext context;
   private final Replica replica;
@@ -27,8 +34,11 @@ public final class EntryWriter {
   private final ArrayDeque<Batch> sealedBatches = new ArrayDeque<>();
   private final ArrayDeque<List<Runnable>> proposedCallbacks = new ArrayDeque<>();
   private final Runnable sealTask = this::sealScheduled;
+  private final Runnable busyTimeoutTask = this::onBusyTimeout;
   private @Nullable Batch openBatch;
   private int payloadSizeHint;
+  private long lastSealPeriod;
+  private boolean isBusyTimerSet;
   private long sealedBytes;
   private boolean isSealScheduled;
   private boolean isLazyTimerSet;
@@ -149,6 +159,11 @@ public final class EntryWriter {
     }
   }
 
+  private void onBusyTimeout() {
+    isBusyTimerSet = false;
+    scheduleSeal();
+  }
+
   private void onLazyTimeout() {
     isLazyTimerSet = false;
     scheduleSeal();
@@ -156,10 +171,19 @@ public final class EntryWriter {
 
   private void sealScheduled() {
     isSealScheduled = false;
-    if (!isClosed) {
-      sealOpenBatch();
-      proposeSealed();
+    if (isClosed) {
+      return;
     }
+    long nowNanos = context.loop().getNanos();
+    long period = Math.floorDiv(nowNanos, BUSY_SEAL_NANOS);
+    if (proposedCallbacks.isEmpty() || period != lastSealPeriod) {
+      lastSealPeriod = period;
+      sealOpenBatch();
+    } else if (openBatch != null && !isBusyTimerSet) {
+      isBusyTimerSet = true;
+      context.loop().schedule((period + 1) * BUSY_SEAL_NANOS - nowNanos, busyTimeoutTask);
+    }
+    proposeSealed();
   }
 
   private void sealOpenBatch() {

@@ -1,47 +1,48 @@
-package io.tandemlog.server.session;
+package io.tandemlog.server.core;
 
 import io.tandemlog.protocol.transport.EventLoop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Decides when the sessions of one loop write. While the loop stays within its packet rate they
- * write at once; above it they wait together, at most {@code maxHold}. See {@code
+ * Decides when a set of one loop's connections write. While they stay within a packet rate they
+ * write at once; above it they wait together, for a bounded time. See {@code
  * journal/coalescing.md}.
  */
-final class Coalescer {
+public final class Coalescer {
   /** The writes that may be sent back to back after a quiet period. */
   private static final int BURST_WRITES = 32;
 
   private final EventLoop loop;
   private final long writeIntervalNanos;
   private final long maxHoldNanos;
-  private final List<PeerLink> heldLinks = new ArrayList<>();
-  private final Runnable releaseTask = this::releaseHeldLinks;
+  private final List<Runnable> heldWrites = new ArrayList<>();
+  private final Runnable releaseTask = this::releaseHeldWrites;
 
   /** The time from which the next write is within the rate. */
   private long nextWriteNanos = Long.MIN_VALUE;
 
-  Coalescer(EventLoop loop, SessionSettings settings) {
+  public Coalescer(EventLoop loop, int packetsPerSecond, Duration maxHold) {
     this.loop = loop;
-    this.writeIntervalNanos = TimeUnit.SECONDS.toNanos(1) / settings.packetsPerSecond();
-    this.maxHoldNanos = settings.maxHold().toNanos();
+    this.writeIntervalNanos = TimeUnit.SECONDS.toNanos(1) / packetsPerSecond;
+    this.maxHoldNanos = maxHold.toNanos();
   }
 
-  /** Returns false if {@code link} may write now. Otherwise {@code endHold} is called later. */
-  boolean tryHold(PeerLink link) {
-    if (heldLinks.isEmpty()) {
+  /** Returns false if a connection may write now. Otherwise {@code onRelease} runs later. */
+  public boolean tryHold(Runnable onRelease) {
+    if (heldWrites.isEmpty()) {
       if (nextWriteNanos <= loop.getNanos()) {
         return false;
       }
       loop.schedule(nextWriteNanos - loop.getNanos(), releaseTask);
     }
-    heldLinks.add(link);
+    heldWrites.add(onRelease);
     return true;
   }
 
-  void recordWrite() {
+  public void recordWrite() {
     long nowNanos = loop.getNanos();
     long earliestNanos = nowNanos - BURST_WRITES * writeIntervalNanos;
     nextWriteNanos =
@@ -49,8 +50,8 @@ final class Coalescer {
             Math.max(nextWriteNanos, earliestNanos) + writeIntervalNanos, nowNanos + maxHoldNanos);
   }
 
-  private void releaseHeldLinks() {
-    heldLinks.forEach(PeerLink::endHold);
-    heldLinks.clear();
+  private void releaseHeldWrites() {
+    heldWrites.forEach(Runnable::run);
+    heldWrites.clear();
   }
 }
