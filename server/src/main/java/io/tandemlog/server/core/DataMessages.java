@@ -73,6 +73,9 @@ public final class DataMessages {
   /** {@code [rule]} to set; the result is {@code [rule]}, all the partition's rules. */
   public static final int RETENTION = 88;
 
+  /** No fields; the result is {@code is_full:u8}, whether a replica's disk is nearly full. */
+  public static final int CHECK_DISKS = 95;
+
   /** To gateways: {@code partition name reply_loop:u8 token:i64}. */
   public static final int FOLLOW_LAG_QUERY = 96;
 

@@ -45,6 +45,7 @@ final class PartitionHost
     DataMessages.DELETE,
     DataMessages.LIST,
     DataMessages.EXPLAIN,
+    DataMessages.CHECK_DISKS,
     DataMessages.RETENTION
   };
 

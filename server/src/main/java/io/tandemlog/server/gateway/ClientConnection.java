@@ -50,7 +50,7 @@ final class ClientConnection implements ConnectionHandler {
     commits =
         services == null
             ? null
-            : new ConnectionCommits(services.context(), output, gateway.budget, clientId, access);
+            : new ConnectionCommits(services, output, gateway.budget, clientId, access);
     follows = services == null ? null : services.follows().createConnectionFollows(output, access);
     lastHeardNanos = gateway.loop.getNanos();
     moveNanos = lastHeardNanos + MOVE_DELAY_NANOS;

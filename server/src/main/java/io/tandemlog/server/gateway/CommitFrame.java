@@ -87,6 +87,10 @@ final class CommitFrame {
             : IdempotencyKey.of(sender, keyName, computeDigest(contentIndex));
   }
 
+  boolean hasRecords() {
+    return recordCount > 0;
+  }
+
   /** Returns the touched partitions: the coordinator, and then the others in ascending order. */
   int[] listPartitions() {
     int[] partitions = new int[parts.length + 1];

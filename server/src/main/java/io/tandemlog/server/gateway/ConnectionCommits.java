@@ -42,6 +42,7 @@ final class ConnectionCommits {
   private static final long ACTIVE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final LoopContext context;
+  private final FullPartitions fullPartitions;
   private final ClientOutput output;
   private final CommitBudget budget;
   private final long clientId;
@@ -60,9 +61,14 @@ final class ConnectionCommits {
   private record InFlight(long sequence, int chargedBytes, int[] partitions, long startNanos) {}
 
   ConnectionCommits(
-      LoopContext context, ClientOutput output, CommitBudget budget, long clientId, Access access) {
+      GatewayServices services,
+      ClientOutput output,
+      CommitBudget budget,
+      long clientId,
+      Access access) {
     this.access = access;
-    this.context = context;
+    this.context = services.context();
+    this.fullPartitions = services.fullPartitions();
     this.output = output;
     this.budget = budget;
     this.clientId = clientId;
@@ -83,7 +89,7 @@ final class ConnectionCommits {
       TransactionId id = new TransactionId(clientId, sequence);
       CommitFrame frame = new CommitFrame(id, body, context.cluster().getPartitionCount(), access);
       int[] partitions = frame.listPartitions();
-      InvalidRequestException.throwIfPresent(findRefusal(partitions));
+      InvalidRequestException.throwIfPresent(findRefusal(partitions, frame.hasRecords()));
       inFlight.put(sequence, new InFlight(sequence, chargedBytes, partitions, nowNanos));
       charge(chargedBytes);
       highestSequence = Math.max(highestSequence, sequence);
@@ -101,7 +107,10 @@ final class ConnectionCommits {
     InFlight transaction = inFlight.remove(sequence);
     if (transaction != null) {
       charge(-transaction.chargedBytes);
-      if (body.getByte(body.readerIndex()) == CommitStatus.COMMITTED) {
+      int status = body.getByte(body.readerIndex());
+      if (status == CommitStatus.ABORTED) {
+        fullPartitions.onAbort(ErrorDetail.read(body.slice().skipBytes(1)));
+      } else if (status == CommitStatus.COMMITTED) {
         budget.recordCommit(
             transaction.chargedBytes, context.loop().getNanos() - transaction.startNanos);
       }
@@ -163,7 +172,7 @@ final class ConnectionCommits {
     forwardFinish();
   }
 
-  private @Nullable ErrorDetail findRefusal(int[] partitions) {
+  private @Nullable ErrorDetail findRefusal(int[] partitions, boolean hasRecords) {
     ClusterView cluster = context.cluster();
     if (!cluster.isAcceptingWrites()) {
       String message =
@@ -174,6 +183,10 @@ final class ConnectionCommits {
       if (cluster.getLeader(partitionId) == ClusterView.NO_NODE) {
         String message = "partition " + partitionId + " has no reachable leader";
         return new ErrorDetail(ErrorCode.UNAVAILABLE, message, "", "", partitionId);
+      }
+      ErrorDetail diskError = hasRecords ? fullPartitions.findRefusal(partitionId) : null;
+      if (diskError != null) {
+        return diskError;
       }
     }
     if (!budget.admits(inFlightBytes)) {

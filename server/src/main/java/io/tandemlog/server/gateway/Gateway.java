@@ -62,7 +62,13 @@ public final class Gateway {
   /** Starts to serve data. Clients that connected earlier are asked to connect again. */
   public void start(LoopContext context, UpstreamRequests upstream) {
     FollowService follows = new FollowService(context, upstream);
-    services = new GatewayServices(context, upstream, follows, new ExplainRequests(context));
+    services =
+        new GatewayServices(
+            context,
+            upstream,
+            follows,
+            new ExplainRequests(context),
+            new FullPartitions(context, upstream));
     context.messenger().register(DataMessages.RESULT, (_, _, body) -> onResult(body));
     context
         .cluster()

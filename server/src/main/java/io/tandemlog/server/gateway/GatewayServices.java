@@ -10,7 +10,8 @@ record GatewayServices(
     LoopContext context,
     UpstreamRequests upstream,
     FollowService follows,
-    ExplainRequests explains) {
+    ExplainRequests explains,
+    FullPartitions fullPartitions) {
   int getPartition(StreamName name) {
     return name.getPartition(context.cluster().getPartitionCount());
   }

@@ -140,6 +140,9 @@ public final class PartitionLeader implements PartitionObserver {
                   responder.sendResult(
                       Lane.DELIVERY,
                       output -> Explanation.write(output, stream, context.cluster(), commits)));
+      case DataMessages.CHECK_DISKS ->
+          responder.sendResult(
+              Lane.DELIVERY, output -> output.writeBoolean(commits.isAnyDiskFull()));
       case DataMessages.RETENTION -> onRetention(responder, body);
       default -> throw new IllegalStateException("unknown request type " + messageType);
     }

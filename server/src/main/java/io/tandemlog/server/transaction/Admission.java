@@ -136,7 +136,7 @@ final class Admission {
     return null;
   }
 
-  private boolean isAnyDiskFull() {
+  boolean isAnyDiskFull() {
     long nowNanos = context.loop().getNanos();
     if (nowNanos - diskCheckNanos >= 0) {
       diskCheckNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(20);

@@ -76,6 +76,10 @@ public final class CommitDriver {
     recovery.close();
   }
 
+  public boolean isAnyDiskFull() {
+    return admission.isAnyDiskFull();
+  }
+
   public Recovery getRecovery() {
     return recovery;
   }
