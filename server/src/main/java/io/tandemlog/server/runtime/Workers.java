@@ -8,6 +8,7 @@ import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -15,6 +16,7 @@ import java.util.function.Consumer;
 /** A node's thread pools for blocking work. Threads start on demand and end when idle. */
 final class Workers {
   private static final long IDLE_SECONDS = 30;
+  private static final int MAINTENANCE_NICENESS = 8;
 
   private final Map<WorkClass, ThreadPoolExecutor> pools = new EnumMap<>(WorkClass.class);
   private final Consumer<Throwable> failureHandler;
@@ -40,7 +42,7 @@ final class Workers {
               IDLE_SECONDS,
               TimeUnit.SECONDS,
               new LinkedBlockingQueue<>(),
-              new DefaultThreadFactory(name, true),
+              createThreadFactory(name, workClass),
               new ThreadPoolExecutor.DiscardPolicy());
       pool.allowCoreThreadTimeOut(true);
       pools.put(workClass, pool);
@@ -70,5 +72,18 @@ final class Workers {
     } catch (Throwable e) {
       failureHandler.accept(e);
     }
+  }
+
+  private static ThreadFactory createThreadFactory(String name, WorkClass workClass) {
+    ThreadFactory factory = new DefaultThreadFactory(name, true);
+    // A checkpoint keeps a core busy for seconds, and must not take it from a loop.
+    return workClass != WorkClass.MAINTENANCE
+        ? factory
+        : task ->
+            factory.newThread(
+                () -> {
+                  ThreadNiceness.raise(MAINTENANCE_NICENESS);
+                  task.run();
+                });
   }
 }
