@@ -88,6 +88,10 @@ final class CommitPipeline {
     deferSend();
   }
 
+  boolean hasBacklog() {
+    return !sendQueue.isEmpty() && !canSend();
+  }
+
   void onDisconnected() {
     chargedBytes = 0;
     for (PendingCommit commit : sequences.getUnfinished()) {

@@ -48,6 +48,9 @@ final class GatewayConnection {
     void onRejected(ErrorDetail error);
 
     boolean hasAdminRequests();
+
+    /** Returns whether transactions wait for the commit window or for the socket. */
+    boolean hasCommitBacklog();
   }
 
   private final ClientContext context;
@@ -59,6 +62,7 @@ final class GatewayConnection {
   private final byte[] identity;
   private final long tickNanos;
   private final ClusterClock clock;
+  private final GatewayRedraw redraw = new GatewayRedraw();
 
   private @Nullable Attempt attempt;
   private @Nullable ByteBuf output;
@@ -223,6 +227,17 @@ final class GatewayConnection {
       if (attempt != null) {
         attempt.checkLiveness();
       }
+      if (isReady && redraw.recordTick(listener.hasCommitBacklog())) {
+        redrawGateway(requireNonNull(attempt));
+      }
+    }
+  }
+
+  private void redrawGateway(Attempt current) {
+    addresses.clearFailures();
+    String chosenAddress = addresses.choose(loop.getRandom());
+    if (!chosenAddress.equals(current.address)) {
+      current.detach(() -> connect(chosenAddress));
     }
   }
 
@@ -386,6 +401,7 @@ final class GatewayConnection {
       LOG.debug("leaving {}: {}", address, reason);
       lastError = ErrorDetail.of(code, "connection to " + address + " failed: " + reason);
       addresses.markFailed(address);
+      redraw.onGatewayLost(loop.getRandom());
       detach(GatewayConnection.this::connectAfterFailure);
     }
 
