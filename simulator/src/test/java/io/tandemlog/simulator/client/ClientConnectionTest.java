@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ClientConnectionTest extends ScriptedClientFixture {
@@ -49,6 +51,29 @@ class ClientConnectionTest extends ScriptedClientFixture {
     TandemClient client = connectToThreeNodes();
     nodes.get(client.getGatewayAddress()).crash();
     assertMovesWithin(client, 30 * MILLISECOND);
+  }
+
+  @Test
+  void returnsToARestartedNodeOnlyWithABacklog() {
+    cluster.commitWindowBytes = 1;
+    List<TandemClient> clients = Stream.generate(this::connectToThreeNodes).limit(90).toList();
+    LongSupplier restartedNodeClientCount =
+        () -> clients.stream().filter(each -> "n2:7400".equals(each.getGatewayAddress())).count();
+    nodes.get("n2:7400").crash();
+    runUntilQuiet();
+    nodes.get("n2:7400").getHost().startProcess(1).listen(7400, cluster::accept);
+    scheduler.runFor(10 * SECOND);
+    assertThat(restartedNodeClientCount.getAsLong()).isZero();
+
+    for (TandemClient client : clients) {
+      var _ = client.commit(createAppend("s", "in flight").build());
+      var _ = client.commit(createAppend("s", "waits for the window").build());
+    }
+    scheduler.runFor(7 * SECOND);
+    assertThat(restartedNodeClientCount.getAsLong()).isPositive();
+    List<String> addresses = clients.stream().map(TandemClient::getGatewayAddress).toList();
+    scheduler.runFor(20 * SECOND);
+    assertThat(clients).map(TandemClient::getGatewayAddress).isEqualTo(addresses);
   }
 
   @Test
