@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -19,6 +20,16 @@ class BenchCommandTest {
       ",'faults':[{'at_s':1,'for_s':0.5,'action':'kill','target':'busiest'}]";
 
   @TempDir Path directory;
+
+  @Test
+  void reportsEachScenarioOfFollows() {
+    List<JsonNode> results = CommandResult.runCommand("bench", "follows", "--follows", "500", "--scenarios", "cancelled,timing", "--dir", directory.toString()).assertExitCode(0).parseJsonLines();
+
+    assertThat(results).map(result -> result.get("scenario").asString()).containsExactly("restart", "cancelled", "timing");
+    assertThat(results.get(1).get("remaining_bytes_per_follow").propertyNames()).containsExactly("server_heap", "server_direct", "client_heap", "client_direct");
+    assertThat(results.get(2).get("resume_on_other_node_s")).hasSize(5);
+    assertThat(directory).isEmptyDirectory();
+  }
 
   @Test
   void survivesKilledNodeAndRemovesItsCluster() throws IOException {

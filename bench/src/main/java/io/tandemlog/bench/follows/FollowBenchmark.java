@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import tools.jackson.databind.node.ArrayNode;
@@ -108,7 +109,7 @@ public final class FollowBenchmark {
     }
     for (Scenario scenario : settings.scenarios) {
       for (int followCount : settings.followCounts) {
-        String name = scenario.name().toLowerCase(java.util.Locale.ROOT);
+        String name = scenario.name().toLowerCase(Locale.ROOT);
         progress.accept("%s: %d follows".formatted(name, followCount));
         long startNanos = System.nanoTime();
         ObjectNode result = createResult(name).put("follows", followCount);

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import org.junit.jupiter.params.provider.MethodSource;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 
@@ -40,14 +42,14 @@ class CommitCrashSweepTest {
   }
 
   @ParameterizedTest
-  @org.junit.jupiter.params.provider.MethodSource("listRoleSets")
+  @MethodSource("listRoleSets")
   void exchangeSurvivesAKillAtEveryStep(String roles) {
     sweepSteps(step -> new Run(1, roles).crashAtStep(step, SimulatedNode::kill));
   }
 
   /** A kill closes sockets and keeps unsynced writes. A power loss does neither. */
   @ParameterizedTest
-  @org.junit.jupiter.params.provider.MethodSource("listRoleSets")
+  @MethodSource("listRoleSets")
   void keyedChainSurvivesAKillOrPowerLossAtEveryStep(String roles) {
     sweepSteps(
         step ->
@@ -55,7 +57,7 @@ class CommitCrashSweepTest {
                 .crashAtStep(step, step % 2 == 0 ? SimulatedNode::kill : SimulatedNode::powerOff));
   }
 
-  private static void sweepSteps(java.util.function.IntPredicate run) {
+  private static void sweepSteps(IntPredicate run) {
     int step = 0;
     try {
       while (run.test(step)) {

@@ -24,6 +24,7 @@ import io.tandemlog.simulator.runtime.SimulatedProcess;
 import io.tandemlog.storage.memory.MemoryStore;
 import java.util.ArrayList;
 import java.util.List;
+import io.tandemlog.server.partition.Transaction;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -48,7 +49,7 @@ class PublishOrderTest {
         new PartitionObserver() {
           @Override
           public void onWriteResolved(
-              Stream stream, io.tandemlog.server.partition.Transaction transaction) {
+              Stream stream, Transaction transaction) {
             publishedClientIds.add(transaction.getClientId());
           }
         });
