@@ -20,6 +20,7 @@ import io.tandemlog.server.security.Right;
 import io.tandemlog.server.stream.StoredRecord;
 import io.tandemlog.server.stream.StreamName;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** The follows of one client connection, and the frames that concern them. */
@@ -30,7 +31,7 @@ public final class ConnectionFollows {
   private final FollowService service;
   private final ClientOutput output;
   private final Access access;
-  private final Int2ObjectOpenHashMap<Follow> follows = new Int2ObjectOpenHashMap<>(2);
+  private final ObjectOpenHashSet<Follow> follows = new ObjectOpenHashSet<>(2);
 
   /** The request that resolves a follow's start, or fetches for it. */
   private final Int2ObjectOpenHashMap<UpstreamRequest> requests = new Int2ObjectOpenHashMap<>(2);
@@ -54,7 +55,7 @@ public final class ConnectionFollows {
     long startValue = Wire.readVarint(body);
     byte[] cursorName = Wire.readBytes(body);
     follow.addCredit(Wire.readVarint(body), Wire.readVarint(body));
-    if (follows.containsKey(followId)) {
+    if (follows.contains(follow)) {
       throw new MalformedFrameException("follow_id " + followId + " is in use");
     }
     ErrorDetail error = checkOpen(name, startKind, startValue, cursorName);
@@ -62,7 +63,7 @@ public final class ConnectionFollows {
       sendEnded(followId, error);
       return;
     }
-    follows.put(followId, follow);
+    follows.add(follow);
     service.attach(follow, name);
     // A new follow asks the leader even for an offset: a deposed one would serve trimmed records.
     if (startKind == StartKind.OFFSET && (flags & RESUMED_FLAG) != 0) {
@@ -74,7 +75,7 @@ public final class ConnectionFollows {
   }
 
   public void onCredit(ByteBuf body) {
-    Follow follow = follows.get(Wire.readVarintAsInt(body));
+    Follow follow = follows.get(new FollowId(Wire.readVarintAsInt(body)));
     long records = Wire.readVarint(body);
     long bytes = Wire.readVarint(body);
     if (follow != null) {
@@ -90,20 +91,21 @@ public final class ConnectionFollows {
 
   public void onClose(ByteBuf body) {
     int followId = Wire.readVarintAsInt(body);
-    Follow follow = follows.remove(followId);
+    Follow follow = follows.get(new FollowId(followId));
     if (follow != null) {
+      follows.remove(follow);
       release(follow);
     }
     sendEvent(FrameType.FOLLOW_CLOSED, followId);
   }
 
   public void closeAll() {
-    follows.values().forEach(this::release);
+    follows.forEach(this::release);
     follows.clear();
   }
 
   Follow[] copyFollows() {
-    return follows.values().toArray(new Follow[0]);
+    return follows.toArray(new Follow[0]);
   }
 
   /** Returns how many more record bytes the connection takes now. */

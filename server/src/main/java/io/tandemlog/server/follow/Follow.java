@@ -3,7 +3,7 @@ package io.tandemlog.server.follow;
 import org.jspecify.annotations.Nullable;
 
 /** One follow: a position and its credit, never a buffer. Its fields are sized to fit 48 bytes. */
-final class Follow {
+final class Follow extends FollowId {
   enum Phase {
     /** The start offset, or the stream's tail, is not known yet. */
     OPENING,
@@ -18,7 +18,6 @@ final class Follow {
   static final long UNRESOLVED = -1;
 
   final ConnectionFollows owner;
-  final int id;
   final boolean isHeadersOnly;
   @Nullable Subscription subscription;
   @Nullable Follow previous;
@@ -32,8 +31,8 @@ final class Follow {
   private static final Phase[] PHASES = Phase.values();
 
   Follow(ConnectionFollows owner, int id, boolean isHeadersOnly) {
+    super(id);
     this.owner = owner;
-    this.id = id;
     this.isHeadersOnly = isHeadersOnly;
   }
 

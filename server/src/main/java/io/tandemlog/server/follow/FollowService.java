@@ -17,6 +17,7 @@ import io.tandemlog.server.security.Access;
 import io.tandemlog.server.stream.StreamName;
 import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,10 @@ public final class FollowService {
   final CatchUpScheduler catchUp;
   private final Int2ObjectOpenHashMap<ObjectOpenHashSet<Subscription>> subscriptionsByPartition =
       new Int2ObjectOpenHashMap<>();
+
+  /** Few subscriptions have one, so it is not a field of each. */
+  private final Object2ObjectOpenHashMap<Subscription, UpstreamRequest> subscribeRequests =
+      new Object2ObjectOpenHashMap<>();
 
   public FollowService(LoopContext context, UpstreamRequests upstream) {
     this.context = context;
@@ -81,8 +86,9 @@ public final class FollowService {
     if (subscriptions.isEmpty()) {
       subscriptionsByPartition.remove(partitionId);
     }
-    if (subscription.subscribeRequest != null) {
-      upstream.cancel(subscription.subscribeRequest);
+    UpstreamRequest request = subscribeRequests.remove(subscription);
+    if (request != null) {
+      upstream.cancel(request);
     }
     unsubscribe(context.cluster().getLeader(partitionId), partitionId, subscription);
   }
@@ -93,10 +99,10 @@ public final class FollowService {
   }
 
   private void subscribe(Subscription subscription) {
-    if (subscription.subscribeRequest != null) {
+    if (subscribeRequests.containsKey(subscription)) {
       return;
     }
-    subscription.subscribeRequest =
+    UpstreamRequest request =
         new UpstreamRequest(subscription.partitionId, DataMessages.SUBSCRIBE) {
           @Override
           protected void writeBody(ByteBuf output) {
@@ -105,13 +111,14 @@ public final class FollowService {
 
           @Override
           protected void onResult(ByteBuf result) {
-            subscription.subscribeRequest = null;
+            subscribeRequests.remove(subscription);
             subscription.updateTail(Wire.readVarint(result), result.readBoolean());
             // Follows that were behind while the partition had no leader can fetch again.
             subscription.advanceFollows();
           }
         };
-    upstream.submit(subscription.subscribeRequest);
+    subscribeRequests.put(subscription, request);
+    upstream.submit(request);
   }
 
   private void unsubscribe(int nodeId, int partitionId, StreamName name) {

@@ -1,22 +1,23 @@
 package io.tandemlog.server.follow;
 
-import io.tandemlog.server.relay.UpstreamRequest;
 import io.tandemlog.server.stream.StreamName;
 import org.jspecify.annotations.Nullable;
 
-/** One loop's interest in a stream, shared by all its follows of that stream. */
+/**
+ * One loop's interest in a stream, shared by all its follows of that stream. Its fields are sized
+ * to fit 32 bytes; a cluster has at most 16,384 partitions.
+ */
 final class Subscription extends StreamName {
   static final long UNKNOWN_TAIL = -1;
 
-  final int partitionId;
+  final short partitionId;
   long tailOffset = UNKNOWN_TAIL;
   boolean isDeleted;
   @Nullable Follow firstFollow;
-  @Nullable UpstreamRequest subscribeRequest;
 
   Subscription(StreamName name, int partitionId) {
     super(name);
-    this.partitionId = partitionId;
+    this.partitionId = (short) partitionId;
   }
 
   void link(Follow follow) {

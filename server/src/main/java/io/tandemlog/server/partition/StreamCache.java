@@ -6,6 +6,7 @@ import io.tandemlog.server.stream.StreamName;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.objects.ObjectArrayFIFOQueue;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -31,8 +32,8 @@ public final class StreamCache {
   private final IntSupplier capacity;
   private final StreamSet streams = new StreamSet();
   private final ArrayDeque<Stream> evictionOrder = new ArrayDeque<>();
-  private final ArrayDeque<Load> writeLoads = new ArrayDeque<>();
-  private final ArrayDeque<Load> readLoads = new ArrayDeque<>();
+  private final ObjectArrayFIFOQueue<Load> writeLoads = new ObjectArrayFIFOQueue<>();
+  private final ObjectArrayFIFOQueue<Load> readLoads = new ObjectArrayFIFOQueue<>();
   private List<Stream> dirtyStreams = new ArrayList<>();
   private List<Stream> checkpointStreams = List.of();
   private int loadJobCount;
@@ -193,8 +194,8 @@ public final class StreamCache {
     return stream;
   }
 
-  private void enqueueLoad(ArrayDeque<Load> queue, Load load) {
-    queue.add(load);
+  private void enqueueLoad(ObjectArrayFIFOQueue<Load> queue, Load load) {
+    queue.enqueue(load);
     if (!isLoadScheduled) {
       isLoadScheduled = true;
       loop.deferWork(
@@ -207,10 +208,10 @@ public final class StreamCache {
 
   private void startLoads() {
     while (loadJobCount < MAX_LOAD_JOBS && !(writeLoads.isEmpty() && readLoads.isEmpty())) {
-      ArrayDeque<Load> queue = writeLoads.isEmpty() ? readLoads : writeLoads;
+      ObjectArrayFIFOQueue<Load> queue = writeLoads.isEmpty() ? readLoads : writeLoads;
       List<Load> batch = new ArrayList<>();
       while (batch.size() < MAX_LOAD_BATCH && !queue.isEmpty()) {
-        batch.add(queue.remove());
+        batch.add(queue.dequeue());
       }
       loadJobCount++;
       loop.runBlocking(
