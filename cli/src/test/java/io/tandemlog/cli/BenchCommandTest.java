@@ -23,10 +23,24 @@ class BenchCommandTest {
 
   @Test
   void reportsEachScenarioOfFollows() {
-    List<JsonNode> results = CommandResult.runCommand("bench", "follows", "--follows", "500", "--scenarios", "cancelled,timing", "--dir", directory.toString()).assertExitCode(0).parseJsonLines();
+    List<JsonNode> results =
+        CommandResult.runCommand(
+                "bench",
+                "follows",
+                "--follows",
+                "500",
+                "--scenarios",
+                "cancelled,timing",
+                "--dir",
+                directory.toString())
+            .assertExitCode(0)
+            .parseJsonLines();
 
-    assertThat(results).map(result -> result.get("scenario").asString()).containsExactly("restart", "cancelled", "timing");
-    assertThat(results.get(1).get("remaining_bytes_per_follow").propertyNames()).containsExactly("server_heap", "server_direct", "client_heap", "client_direct");
+    assertThat(results)
+        .map(result -> result.get("scenario").asString())
+        .containsExactly("restart", "cancelled", "timing");
+    assertThat(results.get(1).get("remaining_bytes_per_follow").propertyNames())
+        .containsExactly("server_heap", "server_direct", "client_heap", "client_direct");
     assertThat(results.get(2).get("resume_on_other_node_s")).hasSize(5);
     assertThat(directory).isEmptyDirectory();
   }

@@ -41,6 +41,14 @@ public final class FollowBenchmark {
   private static final List<String> JVM_OPTIONS =
       List.of("-XX:NativeMemoryTracking=summary", "-XX:MarkSweepDeadRatio=0");
 
+  /** With the default timeouts, the pause of one node's measurement would start a failover. */
+  private static final List<String> SERVER_ARGUMENTS =
+      List.of(
+          "--checkpoint-interval=" + CHECKPOINT_INTERVAL.toSeconds() + "s",
+          "--peer-timeout=20s",
+          "--silence-timeout=20s",
+          "--disk-timeout=20s");
+
   private final LocalCluster nodes;
   private final Consumer<ObjectNode> output;
   private final Consumer<String> progress;
@@ -106,6 +114,7 @@ public final class FollowBenchmark {
     try (FollowGroup group = new FollowGroup(configureClient(), warmupCount)) {
       group.cancelDuringDelivery(FROM_START);
       group.openAll(FROM_TAIL);
+      checkLiveDelivery(group);
     }
     for (Scenario scenario : settings.scenarios) {
       for (int followCount : settings.followCounts) {

@@ -118,6 +118,8 @@ class NodeFaultTest {
 
   @Test
   void acknowledgedRecordsSurvivePowerLossOnOneNodeAndOnAll() {
+    // With fast syncs, an acknowledgement that did not wait for them would still come after them.
+    cluster.getNodes().forEach(node -> node.getDisk().setExtraSyncDelayNanos(STEP_NANOS));
     for (int round = 0; round < 12; round++) {
       commitExchange(client);
       List<SimulatedNode> victims =

@@ -17,6 +17,7 @@ import io.tandemlog.server.partition.PartitionObserver;
 import io.tandemlog.server.partition.PartitionState;
 import io.tandemlog.server.partition.Stream;
 import io.tandemlog.server.partition.StreamCache;
+import io.tandemlog.server.partition.Transaction;
 import io.tandemlog.server.stream.StreamName;
 import io.tandemlog.simulator.runtime.Scheduler;
 import io.tandemlog.simulator.runtime.SimulatedNetwork;
@@ -24,7 +25,6 @@ import io.tandemlog.simulator.runtime.SimulatedProcess;
 import io.tandemlog.storage.memory.MemoryStore;
 import java.util.ArrayList;
 import java.util.List;
-import io.tandemlog.server.partition.Transaction;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -48,8 +48,7 @@ class PublishOrderTest {
     state.setObserver(
         new PartitionObserver() {
           @Override
-          public void onWriteResolved(
-              Stream stream, Transaction transaction) {
+          public void onWriteResolved(Stream stream, Transaction transaction) {
             publishedClientIds.add(transaction.getClientId());
           }
         });
