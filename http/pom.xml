@@ -31,5 +31,10 @@
       <groupId>io.prometheus</groupId>
       <artifactId>prometheus-metrics-exposition-textformats</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.tandemlog</groupId>
+      <artifactId>tandem-bench</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class DeliveryBudget {
   /** The heap that a decoded record takes beyond its frame body. */
-  private static final int RECORD_OVERHEAD_BYTES = 128;
+  static final int RECORD_OVERHEAD_BYTES = 128;
 
   private final ClientContext context;
   private final GatewayConnection gateway;
@@ -30,9 +30,10 @@ final class DeliveryBudget {
     return limitBytes / 8;
   }
 
-  boolean isUnderPressure() {
-    return heldBytes.get() > limitBytes / 2;
-  }
+  /** Returns how much may wait for consumers before slow follows are rewound. */
+int getPressureBytes() { return limitBytes / 2; }
+
+boolean isUnderPressure() { return heldBytes.get() > getPressureBytes(); }
 
   void onDisconnected() {
     creditBytes = 0;

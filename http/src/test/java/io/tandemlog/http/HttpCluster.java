@@ -1,0 +1,195 @@
+package io.tandemlog.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.tandemlog.client.ClientBuilder;
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.Transaction;
+import io.tandemlog.protocol.transport.netty.TlsFiles;
+import io.tandemlog.server.node.NodeSettings;
+import io.tandemlog.server.runtime.Server;
+import io.tandemlog.server.runtime.ServerSettings;
+import io.tandemlog.server.security.SharedSecret;
+import io.tandemlog.server.security.Tokens;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+import io.tandemlog.bench.cluster.CertificateAuthority;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.util.concurrent.Callable;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+
+/** Nodes in this process, with HTTP, and calls to the first of them. */
+final class HttpCluster implements AutoCloseable {
+  static final String SECRET = "secret-of-the-test-cluster";
+  static final String ALLOWED_ORIGIN = "https://dashboard.example";
+  static final JsonMapper JSON = new JsonMapper();
+
+  final List<Server> servers = new ArrayList<>();
+  final TandemClient client;
+  final HttpClient http;
+  private final List<HttpServer> httpServers = new ArrayList<>();
+  private final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
+  private final boolean isSecure;
+
+  /** Starts nodes that belong to no cluster. Secure ones have TLS and {@link #SECRET}. */
+  HttpCluster(Path directory, int nodeCount, boolean isSecure, long httpMemoryBytes) throws Exception {
+    this.isSecure = isSecure;
+    TlsFiles tls = isSecure ? new CertificateAuthority(directory.resolve("tls")).issueCertificate(List.of("127.0.0.1"), Duration.ofDays(1)) : null;
+    List<String> addresses = findFreeAddresses(nodeCount);
+    for (String address : addresses) {
+      ServerSettings plain = ServerSettings.createEmbedded(directory.resolve("node-" + servers.size()), address, addresses);
+      NodeSettings node = plain.node();
+      servers.add(Server.start(!isSecure ? plain : new ServerSettings(plain.dataDirectory(), address, plain.loopCount(), plain.loopCadence(), plain.stopTimeout(), plain.storage(),
+          new NodeSettings(address, addresses, "", new SharedSecret(SECRET, true), node.sessions(), node.data(), node.replication(), node.control()), tls), failures::add));
+      httpServers.add(HttpServer.start(servers.getLast(), new HttpSettings("127.0.0.1:0", Set.of("tandem.example"), Set.of(ALLOWED_ORIGIN), 1, 16, httpMemoryBytes)));
+    }
+    ClientBuilder clientBuilder = TandemClient.builder().servers(addresses.getLast());
+    HttpClient.Builder httpBuilder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+    if (isSecure) {
+      clientBuilder.secret(SECRET).tls(tls.caFile());
+      httpBuilder.sslContext(createTlsContext(tls.caFile()));
+    }
+    client = clientBuilder.build();
+    http = httpBuilder.build();
+  }
+
+  HttpCluster initialize() throws Exception {
+    waitUntil(() -> getStatus().path("nodes").size() == servers.size());
+    client.admin("init", "{\"partitions\":4,\"replicas\":" + servers.size() + "}").join();
+    waitUntil(() -> getStatus().path("healthy").asBoolean() && send("/ready", null).statusCode() == 200);
+    return this;
+  }
+
+  /** The test's own timeout ends a wait for a condition that never holds. */
+  static void waitUntil(Callable<Boolean> condition) throws Exception {
+    while (!condition.call()) {
+      Thread.sleep(20);
+    }
+  }
+
+  /** Returns the executable {@code name} in PATH, or skips the test. */
+  static String findProgram(String name) {
+    Path program = Arrays.stream(System.getenv("PATH").split(":", -1)).map(directory -> Path.of(directory, name)).filter(Files::isExecutable).findFirst().orElse(null);
+    if (program == null) {
+      System.err.println("SKIPPED: a test needs " + name + ", which is not in PATH");
+    }
+    org.junit.jupiter.api.Assumptions.assumeTrue(program != null, name + " is not in PATH");
+    return program.toString();
+  }
+
+  static String formatAppend(String stream, String data) {
+    return JSON.writeValueAsString(Map.of("appends", List.of(Map.of("stream", stream, "data", data))));
+  }
+
+  static List<JsonNode> parseLines(String text) {
+    return text.lines().map(JSON::readTree).toList();
+  }
+
+  int getPort(int nodeIndex) {
+    return httpServers.get(nodeIndex).getPort();
+  }
+
+  URI getUri(String path) {
+    return URI.create((isSecure ? "https" : "http") + "://127.0.0.1:" + getPort(0) + path);
+  }
+
+  /** Returns a GET if {@code body} is null, and a POST otherwise. Headers are names and values. */
+  HttpRequest createRequest(String path, String body, String... headers) {
+    HttpRequest.Builder request = HttpRequest.newBuilder(getUri(path));
+    if (body != null) {
+      request.POST(HttpRequest.BodyPublishers.ofString(body));
+    }
+    return (headers.length == 0 ? request : request.headers(headers)).build();
+  }
+
+  HttpResponse<String> send(String path, String body, String... headers) throws Exception {
+    return http.send(createRequest(path, body, headers), HttpResponse.BodyHandlers.ofString());
+  }
+
+  /** Writes {@code request} to a new socket, whose receive buffer is small. */
+  Socket sendRaw(String request) throws IOException {
+    Socket socket = new Socket();
+    socket.setReceiveBufferSize(64 << 10);
+    socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), getPort(0)));
+    socket.getOutputStream().write(request.getBytes(UTF_8));
+    return socket;
+  }
+
+  double getMetric(String series) throws Exception {
+    String text = send("/metrics", null, "Authorization", "Bearer " + SECRET).body();
+    return text.lines().filter(line -> line.startsWith(series + " ")).mapToDouble(line -> Double.parseDouble(line.substring(series.length()))).findFirst().orElseThrow();
+  }
+
+  void append(String stream, String... records) {
+    Transaction.Builder transaction = Transaction.builder();
+    Arrays.stream(records).forEach(data -> transaction.append(stream, data));
+    client.commit(transaction.build()).join();
+  }
+
+  String createToken(String name, String... grants) {
+    String token = Tokens.createToken(new java.security.SecureRandom());
+    client.admin("token.create", JSON.writeValueAsString(Map.of("name", name, "sha256", Tokens.hashToken(token), "grants", grants))).join();
+    return token;
+  }
+
+  @Override
+  public void close() {
+    http.shutdownNow();
+    client.close();
+    httpServers.forEach(HttpServer::close);
+    servers.forEach(Server::kill);
+    assertThat(failures).isEmpty();
+  }
+
+  private JsonNode getStatus() {
+    return JSON.readTree(client.admin("status", "{}").join());
+  }
+
+  private static List<String> findFreeAddresses(int count) throws IOException {
+    List<ServerSocket> sockets = new ArrayList<>();
+    while (sockets.size() < count) {
+      sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
+    }
+    for (ServerSocket socket : sockets) {
+      socket.close();
+    }
+    return sockets.stream().map(socket -> "127.0.0.1:" + socket.getLocalPort()).toList();
+  }
+
+  private static SSLContext createTlsContext(Path caFile) throws IOException, GeneralSecurityException {
+    KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
+    authorities.load(null, null);
+    try (InputStream input = Files.newInputStream(caFile)) {
+      authorities.setCertificateEntry("ca", CertificateFactory.getInstance("X.509").generateCertificate(input));
+    }
+    TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    trust.init(authorities);
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(null, trust.getTrustManagers(), null);
+    return context;
+  }
+}
