@@ -31,9 +31,13 @@ final class DeliveryBudget {
   }
 
   /** Returns how much may wait for consumers before slow follows are rewound. */
-int getPressureBytes() { return limitBytes / 2; }
+  int getPressureBytes() {
+    return limitBytes / 2;
+  }
 
-boolean isUnderPressure() { return heldBytes.get() > getPressureBytes(); }
+  boolean isUnderPressure() {
+    return heldBytes.get() > getPressureBytes();
+  }
 
   void onDisconnected() {
     creditBytes = 0;

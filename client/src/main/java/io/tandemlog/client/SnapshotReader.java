@@ -36,8 +36,8 @@ final class SnapshotReader implements Runnable {
   private volatile boolean hasProgressed;
   private int prefetchRecordCount;
 
-/** A moving average of what a record takes from the delivery budget. It starts with a guess. */
-private int averageRecordBytes = 4096;
+  /** A moving average of what a record takes from the delivery budget. It starts with a guess. */
+  private int averageRecordBytes = 4096;
 
   private final class Range extends BufferedFollow {
     final long endOffset;
@@ -141,7 +141,8 @@ private int averageRecordBytes = 4096;
       } else if (item instanceof StreamRecord record) {
         consumer.accept(record);
         hasProgressed = true;
-averageRecordBytes += (record.frameBytes + DeliveryBudget.RECORD_OVERHEAD_BYTES - averageRecordBytes) / 16;
+        averageRecordBytes +=
+            (record.frameBytes + DeliveryBudget.RECORD_OVERHEAD_BYTES - averageRecordBytes) / 16;
         if (record.getOffset() + 1 == range.endOffset) {
           opened.remove().close();
           prefetchRecordCount -= range.prefetchCost;
@@ -152,8 +153,9 @@ averageRecordBytes += (record.frameBytes + DeliveryBudget.RECORD_OVERHEAD_BYTES 
 
   private void openAhead() {
     // Under pressure the waiting follows would be rewound, and then fetched one at a time.
- int limit = Math.min(MAX_PREFETCH_RECORDS, table.budget.getPressureBytes() / 2 / averageRecordBytes);
- while (!unopened.isEmpty() && prefetchRecordCount <= limit) {
+    int limit =
+        Math.min(MAX_PREFETCH_RECORDS, table.budget.getPressureBytes() / 2 / averageRecordBytes);
+    while (!unopened.isEmpty() && prefetchRecordCount <= limit) {
       Range range = unopened.remove();
       prefetchRecordCount += range.prefetchCost;
       opened.add(range);

@@ -4,8 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.tandemlog.client.FollowOptions;
 import io.tandemlog.client.Position;
 import io.tandemlog.client.StreamRecord;
+import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.protocol.ErrorCode;
 import java.util.function.Consumer;
@@ -29,13 +31,13 @@ final class EventStream extends FollowEvents {
             ? parameters.getStart()
             : Position.offset(
                 Parameters.parseLong("Last-Event-ID", lastEventId, -1, Long.MAX_VALUE - 1) + 1);
+    String stream = parameters.getSingleStream();
+    FollowOptions options = createOptions(start, parameters);
+    TandemClient client = exchange.getClient();
     EventStream events = new EventStream(exchange);
-    // Releasing the exchange's client closes the follow.
-    var _ =
-        exchange
-            .getClient()
-            .follow(parameters.getSingleStream(), createOptions(start, parameters), events);
     events.startEvents();
+    // Releasing the exchange's client closes the follow.
+    var _ = client.follow(stream, options, events);
   }
 
   @Override

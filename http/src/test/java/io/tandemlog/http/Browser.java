@@ -1,6 +1,9 @@
 package io.tandemlog.http;
 
+import static io.tandemlog.http.HttpCluster.JSON;
+import static io.tandemlog.http.HttpCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -13,9 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import tools.jackson.databind.JsonNode;
-
-import static io.tandemlog.http.HttpCluster.JSON;
-import static io.tandemlog.http.HttpCluster.waitUntil;
 
 /** One page in headless Chromium, driven through the DevTools protocol. */
 final class Browser implements AutoCloseable {
@@ -32,23 +32,40 @@ final class Browser implements AutoCloseable {
 
   /** Skips the test if Chromium is not in PATH. */
   Browser(Path profileDirectory, URI page) throws Exception {
-    List<String> command = new ArrayList<>(List.of(HttpCluster.findProgram("chromium"), "--user-data-dir=" + profileDirectory));
+    List<String> command =
+        new ArrayList<>(
+            List.of(HttpCluster.findProgram("chromium"), "--user-data-dir=" + profileDirectory));
     command.addAll(List.of(FLAGS.split(" ", -1)));
     if (System.getProperty("user.name").equals("root")) {
       command.add("--no-sandbox");
     }
     command.add("about:blank");
     Path logFile = profileDirectory.resolve("chromium.log");
-    process = new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(logFile.toFile()).start();
+    process =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(logFile.toFile())
+            .start();
     try {
       http = HttpClient.newHttpClient();
       Path portFile = profileDirectory.resolve("DevToolsActivePort");
-      waitUntil(() -> !process.isAlive() || (Files.exists(portFile) && Files.readAllLines(portFile).size() > 1));
+      waitUntil(
+          () ->
+              !process.isAlive()
+                  || (Files.exists(portFile) && Files.readAllLines(portFile).size() > 1));
       assertThat(process.isAlive()).as(Files.readString(logFile)).isTrue();
-      HttpRequest newPage = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + Files.readAllLines(portFile).getFirst() + "/json/new"))
-          .PUT(HttpRequest.BodyPublishers.noBody()).build();
-      JsonNode target = JSON.readTree(http.send(newPage, HttpResponse.BodyHandlers.ofString()).body());
-      devTools = new JsonSocket(http.newWebSocketBuilder(), URI.create(target.path("webSocketDebuggerUrl").asString()));
+      HttpRequest newPage =
+          HttpRequest.newBuilder(
+                  URI.create(
+                      "http://127.0.0.1:" + Files.readAllLines(portFile).getFirst() + "/json/new"))
+              .PUT(HttpRequest.BodyPublishers.noBody())
+              .build();
+      JsonNode target =
+          JSON.readTree(http.send(newPage, HttpResponse.BodyHandlers.ofString()).body());
+      devTools =
+          new JsonSocket(
+              http.newWebSocketBuilder(),
+              URI.create(target.path("webSocketDebuggerUrl").asString()));
       callMethod("Runtime.enable", Map.of());
       callMethod("Page.navigate", Map.of("url", page.toString()));
     } catch (Exception | AssertionError e) {
@@ -59,28 +76,47 @@ final class Browser implements AutoCloseable {
 
   /** Returns the value of a JavaScript expression, after its promise has settled. */
   JsonNode evaluate(String expression) throws InterruptedException {
-    JsonNode result = callMethod("Runtime.evaluate", Map.of("expression", expression, "awaitPromise", true, "returnByValue", true));
+    JsonNode result =
+        callMethod(
+            "Runtime.evaluate",
+            Map.of("expression", expression, "awaitPromise", true, "returnByValue", true));
     assertThat(result.has("exceptionDetails")).as(result.toString()).isFalse();
     return result.at("/result/value");
   }
 
   void waitForText(String selector, String expectedText) throws Exception {
-    waitUntil(() -> evaluate("document.querySelector('" + selector + "')?.innerText ?? ''").asString().contains(expectedText));
+    waitUntil(
+        () ->
+            evaluate("document.querySelector('" + selector + "')?.innerText ?? ''")
+                .asString()
+                .contains(expectedText));
   }
 
   void submitForm(String inputSelector, String value) throws InterruptedException {
-    evaluate("{ const input = document.querySelector('" + inputSelector + "'); input.value = " + JSON.writeValueAsString(value) + "; input.form.requestSubmit(); }");
+    evaluate(
+        "{ const input = document.querySelector('"
+            + inputSelector
+            + "'); input.value = "
+            + JSON.writeValueAsString(value)
+            + "; input.form.requestSubmit(); }");
   }
 
   void setViewport(int width, int height, String colorScheme) throws InterruptedException {
-    callMethod("Emulation.setDeviceMetricsOverride", Map.of("width", width, "height", height, "deviceScaleFactor", 1, "mobile", false));
-    callMethod("Emulation.setEmulatedMedia", Map.of("features", List.of(Map.of("name", "prefers-color-scheme", "value", colorScheme))));
+    callMethod(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", width, "height", height, "deviceScaleFactor", 1, "mobile", false));
+    callMethod(
+        "Emulation.setEmulatedMedia",
+        Map.of("features", List.of(Map.of("name", "prefers-color-scheme", "value", colorScheme))));
   }
 
   /** Writes target/screenshots/NAME.png. */
   void saveScreenshot(String name) throws Exception {
     Path file = Files.createDirectories(Path.of("target", "screenshots")).resolve(name + ".png");
-    Files.write(file, Base64.getDecoder().decode(callMethod("Page.captureScreenshot", Map.of()).path("data").asString()));
+    Files.write(
+        file,
+        Base64.getDecoder()
+            .decode(callMethod("Page.captureScreenshot", Map.of()).path("data").asString()));
   }
 
   @Override
@@ -89,12 +125,16 @@ final class Browser implements AutoCloseable {
     List<ProcessHandle> children = process.descendants().toList();
     process.destroyForcibly().onExit().join();
     children.forEach(ProcessHandle::destroyForcibly);
-    children.forEach(child -> child.onExit().completeOnTimeout(child, 100, TimeUnit.MILLISECONDS).join());
+    children.forEach(
+        child -> child.onExit().completeOnTimeout(child, 100, TimeUnit.MILLISECONDS).join());
     http.shutdownNow();
   }
 
-  private JsonNode callMethod(String method, Map<String, ?> parameters) throws InterruptedException {
-    devTools.sendExactly(JSON.writeValueAsString(Map.of("id", ++lastCallId, "method", method, "params", parameters)));
+  private JsonNode callMethod(String method, Map<String, ?> parameters)
+      throws InterruptedException {
+    devTools.sendExactly(
+        JSON.writeValueAsString(
+            Map.of("id", ++lastCallId, "method", method, "params", parameters)));
     while (true) {
       JsonNode message = devTools.takeEvent();
       if (message.path("id").asInt(0) == lastCallId) {

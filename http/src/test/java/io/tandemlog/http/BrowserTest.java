@@ -1,19 +1,18 @@
 package io.tandemlog.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tandemlog.client.Transaction;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.net.http.WebSocket;
 import java.nio.file.Path;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 
 /** The status page and a large WebSocket follow in headless Chromium, on three nodes. */
 @Timeout(240)
@@ -22,7 +21,8 @@ class BrowserTest {
   private static final String MARKUP = "<img src=x onerror=document.title='injected'><b>bold</b>";
 
   /** Follows every stream with one record of credit, and checks the order of the offsets. */
-  private static final String FOLLOW_SCRIPT = """
+  private static final String FOLLOW_SCRIPT =
+      """
       window.streams = Array.from({ length: %d }, (_, index) => `agent-${index}`);
       window.nextOffsets = Object.fromEntries(streams.map((stream) => [stream, 0]));
       window.counts = { opened: 0, caught_up: 0, record: 0, unexpected: 0 };
@@ -36,7 +36,8 @@ class BrowserTest {
           counts[isExpected ? event.type : "unexpected"]++;
         });
       };
-      openSocket({ streams, credit: 1 });""".formatted(STREAM_COUNT);
+      openSocket({ streams, credit: 1 });"""
+          .formatted(STREAM_COUNT);
 
   @TempDir Path clusterDirectory;
   @TempDir Path profileDirectory;
@@ -75,8 +76,12 @@ class BrowserTest {
   }
 
   private static void showMarkupAsText(HttpCluster cluster, Browser browser) throws Exception {
-    cluster.append(MARKUP, MARKUP, "{\"tool\":\"search\",\"result\":\"" + "text ".repeat(200) + "\"}");
-    browser.evaluate("socket.send(JSON.stringify({ type: 'follow', streams: [\"" + MARKUP + "\"], credit: 0 }))");
+    cluster.append(
+        MARKUP, MARKUP, "{\"tool\":\"search\",\"result\":\"" + "text ".repeat(200) + "\"}");
+    browser.evaluate(
+        "socket.send(JSON.stringify({ type: 'follow', streams: [\""
+            + MARKUP
+            + "\"], credit: 0 }))");
     browser.submitForm("#stream", MARKUP);
     browser.waitForText("#records", MARKUP);
     browser.waitForText("#slow-follows", MARKUP);
@@ -86,8 +91,14 @@ class BrowserTest {
     assertThat(browser.evaluate("document.title").asString()).isEqualTo("Tandem");
 
     try (ScheduledExecutorService load = Executors.newSingleThreadScheduledExecutor()) {
-      HttpRequest commit = cluster.createRequest("/v1/commit", HttpCluster.formatAppend("load", "x"));
-      var _ = load.scheduleWithFixedDelay(() -> cluster.http.sendAsync(commit, HttpResponse.BodyHandlers.discarding()).join(), 0, 10, TimeUnit.MILLISECONDS);
+      HttpRequest commit =
+          cluster.createRequest("/v1/commit", HttpCluster.formatAppend("load", "x"));
+      var _ =
+          load.scheduleWithFixedDelay(
+              () -> cluster.http.sendAsync(commit, HttpResponse.BodyHandlers.discarding()).join(),
+              0,
+              10,
+              TimeUnit.MILLISECONDS);
       browser.waitForText("#latency", "ms");
       browser.saveScreenshot("status");
     }
@@ -96,13 +107,20 @@ class BrowserTest {
   private static void appendToEveryStream(HttpCluster cluster, int offset) {
     for (int firstIndex = 0; firstIndex < STREAM_COUNT; firstIndex += 1000) {
       Transaction.Builder transaction = Transaction.builder();
-      IntStream.range(firstIndex, firstIndex + 1000).mapToObj(index -> "agent-" + index).forEach(stream -> transaction.append(stream, stream + ":" + offset));
+      IntStream.range(firstIndex, firstIndex + 1000)
+          .mapToObj(index -> "agent-" + index)
+          .forEach(stream -> transaction.append(stream, stream + ":" + offset));
       cluster.client.commit(transaction.build()).join();
     }
   }
 
-  private static void waitForCount(Browser browser, String eventType, int expectedCount) throws Exception {
-    HttpCluster.waitUntil(() -> browser.evaluate("counts.unexpected > 0 || counts." + eventType + " >= " + expectedCount).asBoolean());
+  private static void waitForCount(Browser browser, String eventType, int expectedCount)
+      throws Exception {
+    HttpCluster.waitUntil(
+        () ->
+            browser
+                .evaluate("counts.unexpected > 0 || counts." + eventType + " >= " + expectedCount)
+                .asBoolean());
     assertThat(browser.evaluate("counts.unexpected").asInt()).isZero();
     assertThat(browser.evaluate("counts." + eventType).asInt()).isEqualTo(expectedCount);
   }

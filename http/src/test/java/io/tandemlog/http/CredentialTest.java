@@ -1,7 +1,11 @@
 package io.tandemlog.http;
 
+import static io.tandemlog.http.HttpCluster.formatAppend;
+import static io.tandemlog.http.HttpCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.io.InputStream;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
@@ -14,10 +18,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-
-import static io.tandemlog.http.HttpCluster.formatAppend;
-import static io.tandemlog.http.HttpCluster.waitUntil;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 /** Credentials on every endpoint, over HTTPS. */
 @Timeout(120)
@@ -46,7 +46,10 @@ class CredentialTest {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
       /v1/commit             | {"appends":[{"stream":"a/2","data":"x"}]} | 403
       /v1/read?stream=a/1    |                                           | 403
       /v1/read               | {"streams":["a/1"]}                       | 403
@@ -59,12 +62,15 @@ class CredentialTest {
       /v1/node               |                                           | 403
       /metrics               |                                           | 403
       """)
-  void endpointRefusesBadCredentials(String path, String body, int expectedForeignStatus) throws Exception {
+  void endpointRefusesBadCredentials(String path, String body, int expectedForeignStatus)
+      throws Exception {
     assertThat(cluster.send(path, body).statusCode()).isEqualTo(401);
     for (String token : List.of("wrong", validToken + "x", revokedToken)) {
       HttpResponse<String> response = cluster.send(path, body, "Authorization", "Bearer " + token);
       assertThat(response.statusCode()).isEqualTo(401);
-      assertThat(response.body()).contains("UNAUTHENTICATED").doesNotContain(validToken, revokedToken);
+      assertThat(response.body())
+          .contains("UNAUTHENTICATED")
+          .doesNotContain(validToken, revokedToken);
     }
     assertThat(getStatusCode(path, body, foreignToken)).isEqualTo(expectedForeignStatus);
     assertThat(getStatusCode(path, body, validToken)).isEqualTo(200);
@@ -72,18 +78,24 @@ class CredentialTest {
 
   @Test
   void listingOmitsUnreadableStreams() throws Exception {
-    assertThat(cluster.send("/v1/streams", null, "Authorization", "Bearer " + validToken).body()).contains("a/1");
-    assertThat(cluster.send("/v1/streams", null, "Authorization", "Bearer " + foreignToken).body()).doesNotContain("a/1");
+    assertThat(cluster.send("/v1/streams", null, "Authorization", "Bearer " + validToken).body())
+        .contains("a/1");
+    assertThat(cluster.send("/v1/streams", null, "Authorization", "Bearer " + foreignToken).body())
+        .doesNotContain("a/1");
   }
 
   @Test
   void webSocketRefusesBadCredentials() throws Exception {
-    assertThatThrownBy(() -> new JsonSocket(cluster.http.newWebSocketBuilder(), cluster.getUri("/v1/websocket"))).hasStackTraceContaining("401");
+    assertThatThrownBy(
+            () ->
+                new JsonSocket(cluster.http.newWebSocketBuilder(), cluster.getUri("/v1/websocket")))
+        .hasStackTraceContaining("401");
     for (String token : List.of("wrong", revokedToken)) {
       assertThatThrownBy(() -> openSocket(token)).hasStackTraceContaining("401");
     }
     try (JsonSocket socket = openSocket(foreignToken)) {
-      assertThat(socket.send("{'type':'follow','streams':['a/1']}").takeSummary()).isEqualTo("ended PERMISSION_DENIED");
+      assertThat(socket.send("{'type':'follow','streams':['a/1']}").takeSummary())
+          .isEqualTo("ended PERMISSION_DENIED");
     }
   }
 
@@ -93,7 +105,8 @@ class CredentialTest {
     assertThat(getStatusCode("/v1/commit", formatAppend("a/3", "x"), token)).isEqualTo(200);
     try (JsonSocket socket = openSocket(token);
         InputStream events = open("/v1/follow?stream=a/4", null, token).body()) {
-      assertThat(socket.send("{'type':'follow','streams':['a/4']}").takeSummary()).isEqualTo("opened 0");
+      assertThat(socket.send("{'type':'follow','streams':['a/4']}").takeSummary())
+          .isEqualTo("opened 0");
       revokeToken("temporary", token);
       assertThat(socket.takeSummary()).isEqualTo("closed UNAUTHENTICATED");
       assertThat(socket.closeStatus.join()).isEqualTo(1008);
@@ -106,7 +119,9 @@ class CredentialTest {
   @Test
   void readinessAndThePageNeedNoCredential() throws Exception {
     assertThat(cluster.send("/ready", null).statusCode()).isEqualTo(200);
-    assertThat(cluster.send("/", null).headers().firstValue("Content-Security-Policy").orElseThrow()).startsWith("default-src 'none'");
+    assertThat(
+            cluster.send("/", null).headers().firstValue("Content-Security-Policy").orElseThrow())
+        .startsWith("default-src 'none'");
   }
 
   @Test
@@ -134,8 +149,11 @@ class CredentialTest {
     waitUntil(() -> getStatusCode("/v1/node", null, token) == 401);
   }
 
-  private static HttpResponse<InputStream> open(String path, String body, String token) throws Exception {
-    return cluster.http.send(cluster.createRequest(path, body, "Authorization", "Bearer " + token), HttpResponse.BodyHandlers.ofInputStream());
+  private static HttpResponse<InputStream> open(String path, String body, String token)
+      throws Exception {
+    return cluster.http.send(
+        cluster.createRequest(path, body, "Authorization", "Bearer " + token),
+        HttpResponse.BodyHandlers.ofInputStream());
   }
 
   private static int getStatusCode(String path, String body, String token) throws Exception {
@@ -145,7 +163,11 @@ class CredentialTest {
   }
 
   private static JsonSocket openSocket(String token) {
-    String protocol = "tandem.token." + Base64.getUrlEncoder().withoutPadding().encodeToString(token.getBytes(UTF_8));
-    return new JsonSocket(cluster.http.newWebSocketBuilder().subprotocols("tandem.v1", protocol), cluster.getUri("/v1/websocket"));
+    String protocol =
+        "tandem.token."
+            + Base64.getUrlEncoder().withoutPadding().encodeToString(token.getBytes(UTF_8));
+    return new JsonSocket(
+        cluster.http.newWebSocketBuilder().subprotocols("tandem.v1", protocol),
+        cluster.getUri("/v1/websocket"));
   }
 }

@@ -1,7 +1,12 @@
 package io.tandemlog.http;
 
+import static io.tandemlog.http.HttpCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpResponse;
@@ -10,18 +15,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-
-import static io.tandemlog.http.HttpCluster.waitUntil;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.io.BufferedReader;
-import java.io.InputStreamReader;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
 
 /** Follows over WebSockets and server-sent events. */
 @Timeout(120)
@@ -45,7 +45,11 @@ class FollowTest {
   @AfterEach
   @Timeout(60)
   void waitForRelease() throws Exception {
-    for (String series : List.of("tandem_follows", "tandem_http_used{resource=\"follows\"}", "tandem_http_used{resource=\"clients\"}")) {
+    for (String series :
+        List.of(
+            "tandem_follows",
+            "tandem_http_used{resource=\"follows\"}",
+            "tandem_http_used{resource=\"clients\"}")) {
       waitUntil(() -> cluster.getMetric(series) == 0);
     }
   }
@@ -60,12 +64,16 @@ class FollowTest {
       assertNextEvents(socket, "opened 0");
       assertThat(socket.takeEvent().path("type").asString()).isEqualTo("caught_up");
       cluster.append("free", "abc");
-      assertThat(socket.takeEvent().toString()).contains("\"stream\":\"free\"", "\"data_length\":3");
-      assertThat(cluster.send("/v1/node", null).body()).contains("\"slowest\":[{\"stream\":\"limited\",\"lag\":3,\"stalled\":true}]");
+      assertThat(socket.takeEvent().toString())
+          .contains("\"stream\":\"free\"", "\"data_length\":3");
+      assertThat(cluster.send("/v1/node", null).body())
+          .contains("\"slowest\":[{\"stream\":\"limited\",\"lag\":3,\"stalled\":true}]");
 
       socket.send("{'type':'credit','streams':['limited'],'credit':2}");
       assertNextEvents(socket, "record 1", "record 2");
-      socket.send("{'type':'unfollow','streams':['limited']}").send("{'type':'follow','offsets':{'limited':3}}");
+      socket
+          .send("{'type':'unfollow','streams':['limited']}")
+          .send("{'type':'follow','offsets':{'limited':3}}");
       assertNextEvents(socket, "unfollowed", "opened 3", "record 3");
       cluster.client.delete("limited").join();
       assertNextEvents(socket, "ended STREAM_DELETED");
@@ -76,30 +84,44 @@ class FollowTest {
   void badMessagesLeaveTheSocketUsable() throws Exception {
     try (JsonSocket socket = openSocket()) {
       socket.send("nonsense").send("{'type':'other'}").send("{'type':'follow','streams':['$a']}");
-      assertNextEvents(socket, "error INVALID_REQUEST", "error INVALID_REQUEST", "ended INVALID_REQUEST");
-      socket.send(HttpCluster.JSON.writeValueAsString(Map.of("type", "follow", "streams", IntStream.range(0, 13_000).mapToObj(index -> "s" + index).toList())));
+      assertNextEvents(
+          socket, "error INVALID_REQUEST", "error INVALID_REQUEST", "ended INVALID_REQUEST");
+      socket.send(
+          HttpCluster.JSON.writeValueAsString(
+              Map.of(
+                  "type",
+                  "follow",
+                  "streams",
+                  IntStream.range(0, 13_000).mapToObj(index -> "s" + index).toList())));
       assertNextEvents(socket, "error OVERLOADED");
       socket.send("{'type':'follow','streams':['a']}");
       assertNextEvents(socket, "opened 0");
       socket.send("{'type':'follow','streams':['a']}");
       assertNextEvents(socket, "error INVALID_REQUEST");
     }
-    assertThatThrownBy(() -> new JsonSocket(cluster.http.newWebSocketBuilder().header("Origin", "https://other.example"), cluster.getUri("/v1/websocket")))
+    assertThatThrownBy(
+            () ->
+                new JsonSocket(
+                    cluster.http.newWebSocketBuilder().header("Origin", "https://other.example"),
+                    cluster.getUri("/v1/websocket")))
         .hasStackTraceContaining("403");
   }
 
   @Test
   void eventStreamResumesAfterLastEventId() throws Exception {
     cluster.append("events", "0", "1", "2");
-    assertThat(readEventHeads("/v1/follow?stream=events&from=tail", 2)).containsExactly("event: opened", "id: 2");
+    assertThat(readEventHeads("/v1/follow?stream=events&from=tail", 2))
+        .containsExactly("event: opened", "id: 2");
     assertThat(readEventHeads("/v1/follow?stream=events&from=tail", 6, "Last-Event-ID", "0"))
-        .containsExactly("event: opened", "id: 0", "event: record", "id: 1", "event: record", "id: 2");
+        .containsExactly(
+            "event: opened", "id: 0", "event: record", "id: 1", "event: record", "id: 2");
   }
 
   @Test
   void clientCountIsLimited() throws Exception {
     List<JsonSocket> sockets = Stream.generate(FollowTest::openSocket).limit(16).toList();
-    assertThat(cluster.send("/v1/follow?stream=a", null).body()).contains("OVERLOADED", "16 HTTP clients");
+    assertThat(cluster.send("/v1/follow?stream=a", null).body())
+        .contains("OVERLOADED", "16 HTTP clients");
     sockets.forEach(JsonSocket::close);
   }
 
@@ -108,16 +130,26 @@ class FollowTest {
     int recordCount = 640;
     try (Socket follow = cluster.sendRaw("GET /v1/follow?stream=backlog HTTP/1.0\r\n\r\n")) {
       for (int count = 0; count < recordCount; count += 32) {
-        cluster.append("backlog", Collections.nCopies(32, "x".repeat(64 << 10)).toArray(String[]::new));
+        cluster.append(
+            "backlog", Collections.nCopies(32, "x".repeat(64 << 10)).toArray(String[]::new));
       }
       try (Socket read = cluster.sendRaw("GET /v1/read?stream=backlog HTTP/1.0\r\n\r\n")) {
         waitUntil(() -> cluster.getMetric("tandem_slow_follows{state=\"stalled\"}") == 2);
         // Of 40 MiB, the kernel's socket buffers hold most of what has left the log.
-        assertThat(cluster.getMetric("tandem_follow_max_lag_records")).isGreaterThan(recordCount * 0.75);
+        assertThat(cluster.getMetric("tandem_follow_max_lag_records"))
+            .isGreaterThan(recordCount * 0.75);
         for (Socket socket : List.of(follow, read)) {
-          assertThat(new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8)).lines()
-              .filter(line -> line.contains("\"data\":")).limit(recordCount)
-              .map(line -> HttpCluster.JSON.readTree(line.substring(line.indexOf('{'))).path("offset").asInt()))
+          assertThat(
+                  new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8))
+                      .lines()
+                      .filter(line -> line.contains("\"data\":"))
+                      .limit(recordCount)
+                      .map(
+                          line ->
+                              HttpCluster.JSON
+                                  .readTree(line.substring(line.indexOf('{')))
+                                  .path("offset")
+                                  .asInt()))
               .isEqualTo(IntStream.range(0, recordCount).boxed().toList());
         }
       }
@@ -127,15 +159,20 @@ class FollowTest {
   @Test
   void followResumesOnAnotherNodeAfterAStop(@TempDir Path directory) throws Exception {
     try (HttpCluster three = new HttpCluster(directory, 3, false, HTTP_MEMORY_BYTES).initialize();
-        JsonSocket first = new JsonSocket(three.http.newWebSocketBuilder(), three.getUri("/v1/websocket"))) {
+        JsonSocket first =
+            new JsonSocket(three.http.newWebSocketBuilder(), three.getUri("/v1/websocket"))) {
       three.append("moved", "0");
       assertNextEvents(first.send("{'type':'follow','streams':['moved']}"), "opened 0", "record 0");
       three.servers.getFirst().close();
       assertNextEvents(first, "closed UNAVAILABLE");
       assertThat(first.closeStatus.join()).isEqualTo(1013);
       three.append("moved", "1");
-      try (JsonSocket second = new JsonSocket(three.http.newWebSocketBuilder(), URI.create("ws://127.0.0.1:" + three.getPort(1) + "/v1/websocket"))) {
-        assertNextEvents(second.send("{'type':'follow','offsets':{'moved':1}}"), "opened 1", "record 1");
+      try (JsonSocket second =
+          new JsonSocket(
+              three.http.newWebSocketBuilder(),
+              URI.create("ws://127.0.0.1:" + three.getPort(1) + "/v1/websocket"))) {
+        assertNextEvents(
+            second.send("{'type':'follow','offsets':{'moved':1}}"), "opened 1", "record 1");
       }
     }
   }
@@ -144,14 +181,20 @@ class FollowTest {
     return new JsonSocket(cluster.http.newWebSocketBuilder(), cluster.getUri("/v1/websocket"));
   }
 
-  private static void assertNextEvents(JsonSocket socket, String... expectedSummaries) throws InterruptedException {
+  private static void assertNextEvents(JsonSocket socket, String... expectedSummaries)
+      throws InterruptedException {
     for (String expectedSummary : expectedSummaries) {
       assertThat(socket.takeSummary()).isEqualTo(expectedSummary);
     }
   }
 
-  private static List<String> readEventHeads(String path, int lineCount, String... headers) throws Exception {
-    try (Stream<String> lines = cluster.http.send(cluster.createRequest(path, null, headers), HttpResponse.BodyHandlers.ofLines()).body()) {
+  private static List<String> readEventHeads(String path, int lineCount, String... headers)
+      throws Exception {
+    try (Stream<String> lines =
+        cluster
+            .http
+            .send(cluster.createRequest(path, null, headers), HttpResponse.BodyHandlers.ofLines())
+            .body()) {
       return lines.filter(line -> line.matches("(event|id): .*")).limit(lineCount).toList();
     }
   }

@@ -2,6 +2,8 @@ package io.tandemlog.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tandemlog.bench.cluster.CertificateAuthority;
 import io.tandemlog.client.ClientBuilder;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
@@ -13,7 +15,9 @@ import io.tandemlog.server.security.SharedSecret;
 import io.tandemlog.server.security.Tokens;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -21,6 +25,9 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,19 +35,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
-
-import io.tandemlog.bench.cluster.CertificateAuthority;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.CertificateFactory;
 import java.util.concurrent.Callable;
+import java.util.concurrent.LinkedBlockingQueue;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Nodes in this process, with HTTP, and calls to the first of them. */
 final class HttpCluster implements AutoCloseable {
@@ -56,16 +56,52 @@ final class HttpCluster implements AutoCloseable {
   private final boolean isSecure;
 
   /** Starts nodes that belong to no cluster. Secure ones have TLS and {@link #SECRET}. */
-  HttpCluster(Path directory, int nodeCount, boolean isSecure, long httpMemoryBytes) throws Exception {
+  HttpCluster(Path directory, int nodeCount, boolean isSecure, long httpMemoryBytes)
+      throws Exception {
     this.isSecure = isSecure;
-    TlsFiles tls = isSecure ? new CertificateAuthority(directory.resolve("tls")).issueCertificate(List.of("127.0.0.1"), Duration.ofDays(1)) : null;
+    TlsFiles tls =
+        isSecure
+            ? new CertificateAuthority(directory.resolve("tls"))
+                .issueCertificate(List.of("127.0.0.1"), Duration.ofDays(1))
+            : null;
     List<String> addresses = findFreeAddresses(nodeCount);
     for (String address : addresses) {
-      ServerSettings plain = ServerSettings.createEmbedded(directory.resolve("node-" + servers.size()), address, addresses);
+      ServerSettings plain =
+          ServerSettings.createEmbedded(
+              directory.resolve("node-" + servers.size()), address, addresses);
       NodeSettings node = plain.node();
-      servers.add(Server.start(!isSecure ? plain : new ServerSettings(plain.dataDirectory(), address, plain.loopCount(), plain.loopCadence(), plain.stopTimeout(), plain.storage(),
-          new NodeSettings(address, addresses, "", new SharedSecret(SECRET, true), node.sessions(), node.data(), node.replication(), node.control()), tls), failures::add));
-      httpServers.add(HttpServer.start(servers.getLast(), new HttpSettings("127.0.0.1:0", Set.of("tandem.example"), Set.of(ALLOWED_ORIGIN), 1, 16, httpMemoryBytes)));
+      servers.add(
+          Server.start(
+              !isSecure
+                  ? plain
+                  : new ServerSettings(
+                      plain.dataDirectory(),
+                      address,
+                      plain.loopCount(),
+                      plain.loopCadence(),
+                      plain.stopTimeout(),
+                      plain.storage(),
+                      new NodeSettings(
+                          address,
+                          addresses,
+                          "",
+                          new SharedSecret(SECRET, true),
+                          node.sessions(),
+                          node.data(),
+                          node.replication(),
+                          node.control()),
+                      tls),
+              failures::add));
+      httpServers.add(
+          HttpServer.start(
+              servers.getLast(),
+              new HttpSettings(
+                  "127.0.0.1:0",
+                  Set.of("tandem.example"),
+                  Set.of(ALLOWED_ORIGIN),
+                  1,
+                  16,
+                  httpMemoryBytes)));
     }
     ClientBuilder clientBuilder = TandemClient.builder().servers(addresses.getLast());
     HttpClient.Builder httpBuilder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
@@ -80,7 +116,8 @@ final class HttpCluster implements AutoCloseable {
   HttpCluster initialize() throws Exception {
     waitUntil(() -> getStatus().path("nodes").size() == servers.size());
     client.admin("init", "{\"partitions\":4,\"replicas\":" + servers.size() + "}").join();
-    waitUntil(() -> getStatus().path("healthy").asBoolean() && send("/ready", null).statusCode() == 200);
+    waitUntil(
+        () -> getStatus().path("healthy").asBoolean() && send("/ready", null).statusCode() == 200);
     return this;
   }
 
@@ -93,7 +130,12 @@ final class HttpCluster implements AutoCloseable {
 
   /** Returns the executable {@code name} in PATH, or skips the test. */
   static String findProgram(String name) {
-    Path program = Arrays.stream(System.getenv("PATH").split(":", -1)).map(directory -> Path.of(directory, name)).filter(Files::isExecutable).findFirst().orElse(null);
+    Path program =
+        Arrays.stream(System.getenv("PATH").split(":", -1))
+            .map(directory -> Path.of(directory, name))
+            .filter(Files::isExecutable)
+            .findFirst()
+            .orElse(null);
     if (program == null) {
       System.err.println("SKIPPED: a test needs " + name + ", which is not in PATH");
     }
@@ -102,7 +144,8 @@ final class HttpCluster implements AutoCloseable {
   }
 
   static String formatAppend(String stream, String data) {
-    return JSON.writeValueAsString(Map.of("appends", List.of(Map.of("stream", stream, "data", data))));
+    return JSON.writeValueAsString(
+        Map.of("appends", List.of(Map.of("stream", stream, "data", data))));
   }
 
   static List<JsonNode> parseLines(String text) {
@@ -141,7 +184,11 @@ final class HttpCluster implements AutoCloseable {
 
   double getMetric(String series) throws Exception {
     String text = send("/metrics", null, "Authorization", "Bearer " + SECRET).body();
-    return text.lines().filter(line -> line.startsWith(series + " ")).mapToDouble(line -> Double.parseDouble(line.substring(series.length()))).findFirst().orElseThrow();
+    return text.lines()
+        .filter(line -> line.startsWith(series + " "))
+        .mapToDouble(line -> Double.parseDouble(line.substring(series.length())))
+        .findFirst()
+        .orElseThrow();
   }
 
   void append(String stream, String... records) {
@@ -152,7 +199,12 @@ final class HttpCluster implements AutoCloseable {
 
   String createToken(String name, String... grants) {
     String token = Tokens.createToken(new java.security.SecureRandom());
-    client.admin("token.create", JSON.writeValueAsString(Map.of("name", name, "sha256", Tokens.hashToken(token), "grants", grants))).join();
+    client
+        .admin(
+            "token.create",
+            JSON.writeValueAsString(
+                Map.of("name", name, "sha256", Tokens.hashToken(token), "grants", grants)))
+        .join();
     return token;
   }
 
@@ -180,13 +232,16 @@ final class HttpCluster implements AutoCloseable {
     return sockets.stream().map(socket -> "127.0.0.1:" + socket.getLocalPort()).toList();
   }
 
-  private static SSLContext createTlsContext(Path caFile) throws IOException, GeneralSecurityException {
+  private static SSLContext createTlsContext(Path caFile)
+      throws IOException, GeneralSecurityException {
     KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
     authorities.load(null, null);
     try (InputStream input = Files.newInputStream(caFile)) {
-      authorities.setCertificateEntry("ca", CertificateFactory.getInstance("X.509").generateCertificate(input));
+      authorities.setCertificateEntry(
+          "ca", CertificateFactory.getInstance("X.509").generateCertificate(input));
     }
-    TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    TrustManagerFactory trust =
+        TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
     trust.init(authorities);
     SSLContext context = SSLContext.getInstance("TLS");
     context.init(null, trust.getTrustManagers(), null);

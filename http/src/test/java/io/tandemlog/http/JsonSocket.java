@@ -17,7 +17,8 @@ final class JsonSocket implements WebSocket.Listener, AutoCloseable {
   private final WebSocket socket;
 
   JsonSocket(WebSocket.Builder builder, URI uri) {
-    socket = builder.buildAsync(URI.create(uri.toString().replaceFirst("^http", "ws")), this).join();
+    socket =
+        builder.buildAsync(URI.create(uri.toString().replaceFirst("^http", "ws")), this).join();
   }
 
   /** Sends {@code message}, with single quotes for double ones. */
@@ -38,7 +39,9 @@ final class JsonSocket implements WebSocket.Listener, AutoCloseable {
   String takeSummary() throws InterruptedException {
     JsonNode event = events.take();
     String type = event.path("type").asString();
-    return type.equals("caught_up") ? takeSummary() : (type + " " + event.path("offset").asString() + event.path("error").asString()).strip();
+    return type.equals("caught_up")
+        ? takeSummary()
+        : (type + " " + event.path("offset").asString() + event.path("error").asString()).strip();
   }
 
   @Override

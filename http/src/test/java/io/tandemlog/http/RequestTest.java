@@ -1,17 +1,21 @@
 package io.tandemlog.http;
-import java.util.Map;
-import java.util.stream.IntStream;
-import io.tandemlog.client.Transaction;
 
+import static io.tandemlog.http.HttpCluster.JSON;
+import static io.tandemlog.http.HttpCluster.formatAppend;
+import static io.tandemlog.http.HttpCluster.parseLines;
+import static io.tandemlog.http.HttpCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tandemlog.client.Transaction;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.net.http.WebSocket;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -20,11 +24,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
-
-import static io.tandemlog.http.HttpCluster.JSON;
-import static io.tandemlog.http.HttpCluster.formatAppend;
-import static io.tandemlog.http.HttpCluster.parseLines;
-import static io.tandemlog.http.HttpCluster.waitUntil;
 
 /** Commits, reads, limits and browser checks, on one node. */
 @Timeout(120)
@@ -49,20 +48,25 @@ class RequestTest {
 
   @Test
   void commitIsVisibleToReadStatAndListing() throws Exception {
-    String transaction = """
+    String transaction =
+        """
         {"appends": [{"stream": "é/a b", "data": "x\\ny", "headers": {"trace": "1"}},
                      {"stream": "é/c", "data_base64": "/w=="}],
          "cursors": [{"stream": "é/c", "name": "read", "set": 7}]}""";
     assertThat(cluster.send("/v1/commit", transaction).body()).contains("\"offsets\":[0,0]");
-    List<JsonNode> records = parseLines(cluster.send("/v1/read?stream=%C3%A9/a+b&stream=%C3%A9/c&stream=none", null).body());
+    List<JsonNode> records =
+        parseLines(
+            cluster.send("/v1/read?stream=%C3%A9/a+b&stream=%C3%A9/c&stream=none", null).body());
     assertThat(records).hasSize(2);
     assertThat(records.get(0).path("data").asString()).isEqualTo("x\ny");
     assertThat(records.get(0).at("/headers/trace").asString()).isEqualTo("1");
     assertThat(records.get(1).path("data_base64").asString()).isEqualTo("/w==");
     assertThat(cluster.send("/v1/stat", "{\"streams\":[\"é/c\"]}").body())
-        .isEqualTo("{\"stream\":\"é/c\",\"first_offset\":0,\"next_offset\":1,\"state\":\"active\",\"cursors\":{\"read\":7}}\n");
+        .isEqualTo(
+            "{\"stream\":\"é/c\",\"first_offset\":0,\"next_offset\":1,\"state\":\"active\",\"cursors\":{\"read\":7}}\n");
     assertThat(cluster.send("/v1/streams?prefix=%C3%A9/", null).body()).hasLineCount(2);
-    assertThat(cluster.send("/v1/explain?stream=%C3%A9/c", null).body()).contains("\"next_offset\":1");
+    assertThat(cluster.send("/v1/explain?stream=%C3%A9/c", null).body())
+        .contains("\"next_offset\":1");
     assertThat(cluster.getMetric("tandem_commits_total")).isPositive();
     assertThat(cluster.getMetric("tandem_leaders")).isEqualTo(4);
   }
@@ -73,30 +77,61 @@ class RequestTest {
     Transaction.Builder transaction = Transaction.builder();
     streams.forEach(stream -> transaction.append(stream, "x".repeat(8192)));
     cluster.client.commit(transaction.build()).join();
-    assertThat(parseLines(cluster.send("/v1/read", JSON.writeValueAsString(Map.of("streams", streams))).body()))
-        .extracting(record -> record.path("stream").asString()).isEqualTo(streams);
+    assertThat(
+            parseLines(
+                cluster
+                    .send("/v1/read", JSON.writeValueAsString(Map.of("streams", streams)))
+                    .body()))
+        .extracting(record -> record.path("stream").asString())
+        .isEqualTo(streams);
   }
 
   @Test
   void idempotencyKeyCommitsOnce() throws Exception {
     String body = formatAppend("keyed", "x");
-    assertThat(cluster.send("/v1/commit", body, "Idempotency-Key", "k").body()).contains("\"duplicate\":false");
-    assertThat(cluster.send("/v1/commit", body, "Idempotency-Key", "\"k\"").body()).contains("\"duplicate\":true");
-    assertThat(cluster.send("/v1/commit", formatAppend("keyed", "y"), "Idempotency-Key", "k").statusCode()).isEqualTo(422);
-    assertThat(cluster.send("/v1/commit", "{\"idempotency_key\":\"other\"," + body.substring(1), "Idempotency-Key", "k").statusCode()).isEqualTo(400);
+    assertThat(cluster.send("/v1/commit", body, "Idempotency-Key", "k").body())
+        .contains("\"duplicate\":false");
+    assertThat(cluster.send("/v1/commit", body, "Idempotency-Key", "\"k\"").body())
+        .contains("\"duplicate\":true");
+    assertThat(
+            cluster
+                .send("/v1/commit", formatAppend("keyed", "y"), "Idempotency-Key", "k")
+                .statusCode())
+        .isEqualTo(422);
+    assertThat(
+            cluster
+                .send(
+                    "/v1/commit",
+                    "{\"idempotency_key\":\"other\"," + body.substring(1),
+                    "Idempotency-Key",
+                    "k")
+                .statusCode())
+        .isEqualTo(400);
     assertThat(cluster.client.stat("keyed").join().nextOffset()).isEqualTo(1);
   }
 
   @Test
   void linesCommitInOrderAndFailSeparately() throws Exception {
-    String body = "\uFEFF" + formatAppend("lines", "0") + "\r\n\r\nnonsense\n" + formatAppend("lines", "1");
-    assertThat(parseLines(cluster.send("/v1/commit", body, "Content-Type", "application/x-ndjson").body()))
-        .extracting(result -> result.path("line") + " " + result.path("status").asString() + " " + result.at("/offsets/0"))
+    String body =
+        "\uFEFF" + formatAppend("lines", "0") + "\r\n\r\nnonsense\n" + formatAppend("lines", "1");
+    assertThat(
+            parseLines(
+                cluster.send("/v1/commit", body, "Content-Type", "application/x-ndjson").body()))
+        .extracting(
+            result ->
+                result.path("line")
+                    + " "
+                    + result.path("status").asString()
+                    + " "
+                    + result.at("/offsets/0"))
         .containsExactly("1 committed 0", "3 failed ", "4 committed 1");
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
       /nowhere                       |                     | 404 | does not exist
       /v1/commit                     |                     | 405 | expected POST
       /v1/commit                     | {"append":[]}       | 400 | append is an unknown field
@@ -113,7 +148,8 @@ class RequestTest {
       /v1/follow?stream=$a           |                     | 400 | reserved
       /v1/websocket                  |                     | 400 | WebSocket handshake
       """)
-  void badRequestNamesItsCause(String path, String body, int expectedStatus, String expectedText) throws Exception {
+  void badRequestNamesItsCause(String path, String body, int expectedStatus, String expectedText)
+      throws Exception {
     HttpResponse<String> response = cluster.send(path, body);
     assertThat(response.body()).contains(expectedText, "\"status\":\"failed\"");
     assertThat(response.statusCode()).isEqualTo(expectedStatus);
@@ -125,20 +161,30 @@ class RequestTest {
     cluster.client.trim("trimmed", 1).join();
     assertThat(cluster.send("/v1/read?stream=trimmed&from=0", null).statusCode()).isEqualTo(410);
     assertThat(cluster.send("/v1/follow?stream=trimmed&from=0", null).statusCode()).isEqualTo(410);
-    assertThat(cluster.send("/v1/read", "{\"streams\":[\"trimmed\"],\"from\":1,\"limit\":1}").body()).hasLineCount(1).contains("\"data\":\"1\"");
+    assertThat(
+            cluster.send("/v1/read", "{\"streams\":[\"trimmed\"],\"from\":1,\"limit\":1}").body())
+        .hasLineCount(1)
+        .contains("\"data\":\"1\"");
   }
 
   @Test
   void bodiesAreLimitedSinglyAndTogether() throws Exception {
     byte[] largeBody = formatAppend("large", "x".repeat(3 << 20)).getBytes(UTF_8);
-    HttpRequest chunked = HttpRequest.newBuilder(cluster.getUri("/v1/commit"))
-        .POST(HttpRequest.BodyPublishers.ofInputStream(() -> new java.io.ByteArrayInputStream(largeBody))).build();
-    assertThat(cluster.http.send(chunked, HttpResponse.BodyHandlers.ofString()).statusCode()).isEqualTo(413);
-    assertThat(cluster.send("/v1/commit", new String(largeBody, UTF_8)).body()).contains("LIMIT_EXCEEDED", "2097152");
+    HttpRequest chunked =
+        HttpRequest.newBuilder(cluster.getUri("/v1/commit"))
+            .POST(
+                HttpRequest.BodyPublishers.ofInputStream(
+                    () -> new java.io.ByteArrayInputStream(largeBody)))
+            .build();
+    assertThat(cluster.http.send(chunked, HttpResponse.BodyHandlers.ofString()).statusCode())
+        .isEqualTo(413);
+    assertThat(cluster.send("/v1/commit", new String(largeBody, UTF_8)).body())
+        .contains("LIMIT_EXCEEDED", "2097152");
 
     String body = formatAppend("large", "x".repeat(1_500_000));
     try (var _ = cluster.sendRaw("POST /v1/commit HTTP/1.1\r\nContent-Length: 2000000\r\n\r\n")) {
-      waitUntil(() -> cluster.getMetric("tandem_http_used{resource=\"request_bytes\"}") == 2_000_000);
+      waitUntil(
+          () -> cluster.getMetric("tandem_http_used{resource=\"request_bytes\"}") == 2_000_000);
       assertThat(cluster.send("/v1/commit", body).body()).contains("OVERLOADED");
     }
     waitUntil(() -> cluster.getMetric("tandem_http_used{resource=\"request_bytes\"}") == 0);
@@ -149,20 +195,37 @@ class RequestTest {
   void pipelinedRequestsAreAnsweredInOrder() throws Exception {
     String body = formatAppend("pipelined", "x");
     String head = " HTTP/1.1\r\nContent-Length: " + body.length() + "\r\n\r\n";
-    assertThat(exchangeRaw("POST /nowhere" + head + body + "POST /v1/commit" + head + body + "GET /v1/read?stream=pipelined HTTP/1.1\r\nConnection: close\r\n\r\n"))
-        .containsSubsequence("404", "committed", "\"data\":\"x\"").endsWith("0\r\n\r\n");
+    assertThat(
+            exchangeRaw(
+                "POST /nowhere"
+                    + head
+                    + body
+                    + "POST /v1/commit"
+                    + head
+                    + body
+                    + "GET /v1/read?stream=pipelined HTTP/1.1\r\nConnection: close\r\n\r\n"))
+        .containsSubsequence("404", "committed", "\"data\":\"x\"")
+        .endsWith("0\r\n\r\n");
   }
 
   @Test
   void malformedHttpEndsItsConnection() throws Exception {
     assertThat(exchangeRaw("nonsense\r\n\r\n")).contains(" 400 ");
-    assertThat(exchangeRaw("POST /v1/commit HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n")).contains(" 400 ");
-    assertThat(exchangeRaw("GET /v1/read?stream=%zz HTTP/1.0\r\n\r\n")).contains("invalid query string");
-    assertThat(exchangeRaw("POST /v1/commit HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 99999999999\r\n\r\n")).contains(" 413 ");
+    assertThat(exchangeRaw("POST /v1/commit HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n"))
+        .contains(" 400 ");
+    assertThat(exchangeRaw("GET /v1/read?stream=%zz HTTP/1.0\r\n\r\n"))
+        .contains("invalid query string");
+    assertThat(
+            exchangeRaw(
+                "POST /v1/commit HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 99999999999\r\n\r\n"))
+        .contains(" 413 ");
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
       localhost:1     | Origin: http://localhost:1         | 200
       [::1]:1         | Accept: */*                        | 200
       Tandem.example  | Origin: https://tandem.example     | 200
@@ -175,31 +238,79 @@ class RequestTest {
   void hostAndOriginAreChecked(String host, String header, int expectedStatus) throws Exception {
     String body = formatAppend("origin", "x");
     long offset = cluster.client.stat("origin").join().nextOffset();
-    assertThat(exchangeRaw("POST /v1/commit HTTP/1.0\r\nHost: " + host + "\r\n" + header + "\r\nContent-Length: " + body.length() + "\r\n\r\n" + body))
+    assertThat(
+            exchangeRaw(
+                "POST /v1/commit HTTP/1.0\r\nHost: "
+                    + host
+                    + "\r\n"
+                    + header
+                    + "\r\nContent-Length: "
+                    + body.length()
+                    + "\r\n\r\n"
+                    + body))
         .startsWith("HTTP/1.0 " + expectedStatus);
-    assertThat(cluster.client.stat("origin").join().nextOffset()).isEqualTo(expectedStatus == 200 ? offset + 1 : offset);
+    assertThat(cluster.client.stat("origin").join().nextOffset())
+        .isEqualTo(expectedStatus == 200 ? offset + 1 : offset);
   }
 
   @Test
   void allowedOriginPassesThePreflight() throws Exception {
-    assertThat(exchangeRaw("OPTIONS /v1/commit HTTP/1.0\r\nOrigin: " + HttpCluster.ALLOWED_ORIGIN + "\r\n\r\n"))
-        .contains(" 200 ", "access-control-allow-origin: " + HttpCluster.ALLOWED_ORIGIN, "Idempotency-Key");
+    assertThat(
+            exchangeRaw(
+                "OPTIONS /v1/commit HTTP/1.0\r\nOrigin: "
+                    + HttpCluster.ALLOWED_ORIGIN
+                    + "\r\n\r\n"))
+        .contains(
+            " 200 ",
+            "access-control-allow-origin: " + HttpCluster.ALLOWED_ORIGIN,
+            "Idempotency-Key");
   }
 
   @Test
   void openApiFileListsEveryEndpoint() throws Exception {
-    assertThat(cluster.send("/openapi.yaml", null).body().lines().filter(line -> line.startsWith("  /")).map(line -> line.strip().replace(":", "")))
-        .containsExactlyInAnyOrderElementsOf(Route.getPaths().stream().filter(path -> !path.equals("/") && !path.contains(".")).toList());
+    assertThat(
+            cluster
+                .send("/openapi.yaml", null)
+                .body()
+                .lines()
+                .filter(line -> line.startsWith("  /"))
+                .map(line -> line.strip().replace(":", "")))
+        .containsExactlyInAnyOrderElementsOf(
+            Route.getPaths().stream()
+                .filter(path -> !path.equals("/") && !path.contains("."))
+                .toList());
   }
 
   @Test
   void curlCommitsAndFollows() throws Exception {
     String curl = HttpCluster.findProgram("curl");
-    Process follow = new ProcessBuilder(curl, "-sN", "--noproxy", "*", cluster.getUri("/v1/follow?stream=curl").toString()).start();
+    Process follow =
+        new ProcessBuilder(
+                curl, "-sN", "--noproxy", "*", cluster.getUri("/v1/follow?stream=curl").toString())
+            .start();
     try {
-      Process commit = new ProcessBuilder(curl, "-s", "--noproxy", "*", "-H", "Expect: 100-continue", "-d", formatAppend("curl", "hello"), cluster.getUri("/v1/commit").toString()).start();
-      assertThat(JSON.readTree(commit.getInputStream()).path("status").asString()).isEqualTo("committed");
-      assertThat(follow.inputReader().lines().filter(line -> line.contains("\"data\":")).findFirst().orElseThrow()).contains("\"data\":\"hello\"");
+      Process commit =
+          new ProcessBuilder(
+                  curl,
+                  "-s",
+                  "--noproxy",
+                  "*",
+                  "-H",
+                  "Expect: 100-continue",
+                  "-d",
+                  formatAppend("curl", "hello"),
+                  cluster.getUri("/v1/commit").toString())
+              .start();
+      assertThat(JSON.readTree(commit.getInputStream()).path("status").asString())
+          .isEqualTo("committed");
+      assertThat(
+              follow
+                  .inputReader()
+                  .lines()
+                  .filter(line -> line.contains("\"data\":"))
+                  .findFirst()
+                  .orElseThrow())
+          .contains("\"data\":\"hello\"");
     } finally {
       follow.destroy();
     }
@@ -209,7 +320,8 @@ class RequestTest {
   void nodeWithoutClusterIsNotReady(@TempDir Path directory) throws Exception {
     try (HttpCluster empty = new HttpCluster(directory, 1, false, HTTP_MEMORY_BYTES)) {
       assertThat(empty.send("/ready", null).statusCode()).isEqualTo(503);
-      assertThat(empty.send("/v1/commit", formatAppend("a", "x")).body()).contains("NOT_INITIALIZED");
+      assertThat(empty.send("/v1/commit", formatAppend("a", "x")).body())
+          .contains("NOT_INITIALIZED");
       assertThat(empty.getMetric("tandem_ready")).isZero();
       empty.initialize();
       waitUntil(() -> empty.send("/v1/commit", formatAppend("a", "x")).statusCode() == 200);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tandemlog.cli.io.BadInputException;
+import io.tandemlog.http.HttpSettings;
 import io.tandemlog.server.runtime.ServerSettings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -84,6 +85,28 @@ class ServerOptionsTest {
     ServerSettings settings = parseSettings(environment, advertise, secret, "--insecure");
     assertThat(settings.node().authenticator().getOwnCredential()).isEqualTo("hunter2");
     assertThat(settings.toString()).doesNotContain("hunter2");
+  }
+
+  @Test
+  void httpFollowsTheListenAddressAndItsExposureRule() {
+    assertThat(parseHttpSettings("--listen=localhost:7000").listenAddress())
+        .isEqualTo("localhost:8000");
+    assertThat(
+            parseHttpSettings("--advertise=Node-1:7400", "--http-allowed-hosts=proxy")
+                .allowedHosts())
+        .contains("node-1", "proxy");
+    assertThat(parseHttpSettings("--http-listen=off")).isNull();
+    assertThatThrownBy(() -> parseHttpSettings("--http-listen=0.0.0.0:8400"))
+        .hasMessageContaining("--http-listen 0.0.0.0:8400 is not a loopback address");
+    assertThatThrownBy(() -> parseHttpSettings("--listen=127.0.0.1:65000"))
+        .hasMessageContaining("give --http-listen");
+    assertThatThrownBy(() -> parseHttpSettings("--http-allowed-origins=*"))
+        .hasMessageContaining("expected SCHEME://HOST");
+  }
+
+  private static HttpSettings parseHttpSettings(String... arguments) {
+    return SettingSources.merge(new CommandLine(new ServerCommand()).parseArgs(arguments), Map.of())
+        .toHttpSettings(1L << 30);
   }
 
   private Path writeFile(String content) throws IOException {
