@@ -220,7 +220,7 @@ class JavaClientClusterTest {
     assertThat(awaitError(client.readAll(List.of("doomed"), Position.offset(1))))
         .returns(ErrorCode.OFFSET_TRIMMED, TandemException::getCode)
         .returns(2L, TandemException::getActualValue);
-    follow("doomed", Position.offset(1)).expect("opened 1", "OFFSET_TRIMMED 2");
+    follow("doomed", Position.offset(1)).expect("OFFSET_TRIMMED 2");
 
     EventQueue events = follow("doomed", Position.earliest());
     events.expect("opened 2", "2=c", "caught up");

@@ -231,6 +231,13 @@ public final class BenchCommand implements Callable<Integer> {
     if (addresses == null) {
       throw new BadInputException("missing option --nodes N or --servers HOST:PORT");
     }
+    ClientCredentials credentials = credentialOptions.readCredentials();
+    BadInputException.checkInput(
+        () ->
+            credentials
+                .configureBuilder(TandemClient.builder())
+                .servers(addresses)
+                .validateSettings());
     checkUsage(!usesTls, "--tls needs --nodes; with --servers, give --tls-ca");
     checkUsage(
         serverCpus == null && faultSeed == null && retentionBytes == 0 && !keepsFiles,
@@ -250,13 +257,7 @@ public final class BenchCommand implements Callable<Integer> {
         runId != null ? runId : "bench-" + HexFormat.of().toHexDigits(new Random().nextInt());
     checkUsage(
         id.matches("[\\w.-]{1,100}"), "--run-id must be 1 to 100 letters, digits, '_', '.' or '-'");
-    ClientCredentials credentials = credentialOptions.readCredentials();
-    BadInputException.checkInput(
-        () ->
-            credentials
-                .configureBuilder(TandemClient.builder())
-                .servers(addresses)
-                .validateSettings());
+
     TandemDriver.Endpoints endpoints =
         new TandemDriver.Endpoints(List.of(addresses.split(",", -1)), credentials, false);
     return prepareBenchmark(workload).runOnServers(endpoints, shard, id + "/");

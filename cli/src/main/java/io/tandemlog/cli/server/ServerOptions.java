@@ -89,7 +89,7 @@ final class ServerOptions {
   @Option(
       names = "--loops",
       paramLabel = "N",
-      description = "Event loops. Default: one for every two processors, at most 8.")
+      description = "Event loops. Default: three for every four processors, at most 8.")
   int loopCount = ServerSettings.getDefaultLoopCount();
 
   @Option(

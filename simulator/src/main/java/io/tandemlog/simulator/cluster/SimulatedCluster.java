@@ -78,7 +78,7 @@ public final class SimulatedCluster {
     NodeSettings nodeSettings =
         settings.createNodeSettings(index, getAddress(index), joinAddresses);
     nodes.add(
-        new SimulatedNode(scheduler, network.addHost("node" + index), settings, nodeSettings));
+        new SimulatedNode(scheduler, network.addHost("host" + index), settings, nodeSettings));
     return nodes.getLast();
   }
 
@@ -200,6 +200,6 @@ public final class SimulatedCluster {
   }
 
   private static String getAddress(int nodeIndex) {
-    return "node" + nodeIndex + ":" + SimulatedNode.PORT;
+    return "host" + nodeIndex + ":" + SimulatedNode.PORT;
   }
 }
