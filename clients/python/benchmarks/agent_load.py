@@ -141,6 +141,7 @@ async def run_benchmark(cluster: LocalCluster, options: argparse.Namespace) -> b
         await load.wait_drained()
         seconds, cpu_seconds = time.monotonic() - start_time, time.process_time() - start_cpu_time
         await faults
+        print("reading every record again", file=sys.stderr)
         await load.check_records()
         checker = load.checker
         report = {
@@ -173,6 +174,8 @@ def main() -> int:
     options = parser.parse_args()
     if not (0 < options.agents <= options.streams and options.rate > 0 and options.duration > 0):
         parser.error("expected 0 < --agents <= --streams, and a positive --rate and --duration")
+    # The nodes are detached, so only an exception that leaves the block below stops them.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     cluster_options = ["--cpus", options.server_cpus] if options.server_cpus else []
     with (
         tempfile.TemporaryDirectory(prefix="tandem-python-") as directory,

@@ -53,7 +53,7 @@ class FaultyCoordinator:
             self._run_later(commit.answer_offset, offset)
 
 
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", range(16))
 async def test_commits_at_most_once_and_in_submission_order(cluster, client, seed):
     coordinator = FaultyCoordinator(seed)
     cluster.on_commit = coordinator.on_commit
