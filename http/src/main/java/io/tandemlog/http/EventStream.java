@@ -20,7 +20,7 @@ final class EventStream extends FollowEvents {
 
   private EventStream(Exchange exchange) {
     super(exchange);
-    output = new BatchedOutput(exchange.channel, DefaultHttpContent::new);
+    output = new BatchedOutput(exchange, DefaultHttpContent::new);
   }
 
   static void start(Exchange exchange) {

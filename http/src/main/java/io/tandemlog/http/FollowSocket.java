@@ -48,7 +48,7 @@ final class FollowSocket extends FollowEvents {
     channel = exchange.channel;
     client = exchange.getClient();
     quota = exchange.services.follows();
-    output = new BatchedOutput(channel, events -> new TextWebSocketFrame(events.writeByte(']')));
+    output = new BatchedOutput(exchange, events -> new TextWebSocketFrame(events.writeByte(']')));
   }
 
   static void start(Exchange exchange) {

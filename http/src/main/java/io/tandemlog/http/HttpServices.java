@@ -13,6 +13,7 @@ record HttpServices(
     Quota connections,
     Quota clients,
     Quota requestBytes,
+    Quota largeRecordBytes,
     Quota follows) {
   static HttpServices create(Server server, HttpSettings settings) {
     return new HttpServices(
@@ -22,10 +23,11 @@ record HttpServices(
         new Quota("connections", settings.getMaxConnectionCount()),
         new Quota("clients", settings.maxClientCount()),
         new Quota("request_bytes", settings.getRequestBudgetBytes()),
+        new Quota("large_record_bytes", settings.getLargeRecordBudgetBytes()),
         new Quota("follows", settings.getMaxFollowCount()));
   }
 
   List<Quota> listQuotas() {
-    return List.of(connections, clients, requestBytes, follows);
+    return List.of(connections, clients, requestBytes, largeRecordBytes, follows);
   }
 }

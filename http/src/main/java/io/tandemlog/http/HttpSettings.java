@@ -43,6 +43,10 @@ public record HttpSettings(
     return memoryBytes / 8;
   }
 
+  long getLargeRecordBudgetBytes() {
+    return memoryBytes / 4;
+  }
+
   long getMaxConnectionCount() {
     return Math.clamp(memoryBytes / (256 << 10), 256, 10_000);
   }

@@ -26,7 +26,7 @@ final class StreamEndpoints {
 
   static void readStreams(Exchange exchange) {
     Parameters parameters = exchange.getParameters().checkNames("streams", "from", "limit");
-    BatchedOutput output = new BatchedOutput(exchange.channel, DefaultHttpContent::new);
+    BatchedOutput output = new BatchedOutput(exchange, DefaultHttpContent::new);
     // The response starts with the first record, so that an early error gets its own status.
     Supplier<ByteBuf> bufferSource =
         () -> {
