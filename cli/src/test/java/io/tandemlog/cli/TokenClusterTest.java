@@ -218,10 +218,17 @@ class TokenClusterTest {
     try (TandemClient client = createBuilder(token).connect();
         RawConnection second = connectRaw(Hello.ofClient(0, token, new byte[16]))) {
       assertThat(second.takeConnectionError().message()).contains("limit of 1 connections");
+      try (RecordIterator first = follow(client, "m/1")) {
+        assertThat(first.next().getText()).isEqualTo("x");
+        assertFails(follow(client, "m/1")::next, ErrorCode.LIMIT_EXCEEDED);
+      }
+      client.stat("m/1").join();
       assertThat(follow(client, "m/1").next().getText()).isEqualTo("x");
-      assertFails(follow(client, "m/1")::next, ErrorCode.LIMIT_EXCEEDED);
     }
-    runCommand(token, "stat m/1").assertExitCode(0);
+    // Connecting waits until the node has released the first connection, and so its follow.
+    try (TandemClient client = createBuilder(token).connect()) {
+      assertThat(follow(client, "m/1").next().getText()).isEqualTo("x");
+    }
   }
 
   @Test

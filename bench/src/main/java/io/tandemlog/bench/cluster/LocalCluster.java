@@ -30,8 +30,9 @@ public final class LocalCluster implements AutoCloseable {
   private final Path directory;
   private final int basePort;
   private final List<NodeProcess> nodes;
-  private final List<String> tlsArguments;
+
   private final Thread shutdownHook = new Thread(this::killQuietly, "local-cluster-shutdown");
+  private volatile List<String> tlsArguments = List.of();
   private volatile boolean isClosed;
 
   /** Creates the directory and chooses the ports. {@link #start} starts the nodes. */
@@ -43,7 +44,7 @@ public final class LocalCluster implements AutoCloseable {
         IntStream.range(0, options.nodeCount)
             .mapToObj(index -> new NodeProcess(directory.resolve("node-" + index)))
             .toList();
-    tlsArguments = options.usesTls ? issueCertificate() : List.of();
+
     if (options.isKilledOnExit) {
       Runtime.getRuntime().addShutdownHook(shutdownHook);
     }
@@ -56,6 +57,7 @@ public final class LocalCluster implements AutoCloseable {
   public synchronized void start() throws IOException, InterruptedException {
     try (FileChannel lockFile = FileChannel.open(directory.resolve("start.lock"), CREATE, WRITE);
         var _ = lockFile.lock()) {
+      tlsArguments = options.usesTls ? issueCertificate() : List.of();
       boolean isNew = isNewCluster();
       List<Integer> stoppedIndexes =
           IntStream.range(0, nodes.size()).filter(index -> !isRunning(index)).boxed().toList();

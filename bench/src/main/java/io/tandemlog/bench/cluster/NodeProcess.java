@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,11 @@ final class NodeProcess {
             .redirectErrorStream(true);
     // By default glibc keeps up to eight arenas per CPU of the machine in each process.
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
+    // These configure clients here, and a node would take them for its own settings.
+    builder
+        .environment()
+        .keySet()
+        .removeAll(Set.of("TANDEM_TLS_CA", "TANDEM_SECRET_FILE", "TANDEM_TOKEN"));
     Process process = builder.start();
     child = process;
     Files.writeString(getPidFile(), process.pid() + "\n");

@@ -73,7 +73,7 @@ public final class TokenCommand {
     @Option(
         names = "--max-follows",
         paramLabel = "N",
-        description = "Limit the follows of each connection. Default: 1000000.")
+        description = "Limit the token's follows on each node. Default: 1000000.")
     private @Nullable Integer maxFollowCount;
 
     @Mixin private final ClientOptions clientOptions = new ClientOptions();

@@ -27,6 +27,7 @@ final class TokenCommands implements CommandHandler {
   private static final Pattern NAME_PATTERN = Pattern.compile("[\\w.@/-]{1,64}");
   private static final Pattern HASH_PATTERN = Pattern.compile("[0-9a-f]{64}");
   private static final int MAX_GRANT_COUNT = 64;
+  private static final int MAX_FOLLOW_COUNT = 1_000_000_000;
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -89,7 +90,7 @@ final class TokenCommands implements CommandHandler {
       throw CommandException.ofInvalid(
           "\"grants\" has %d elements, expected 1 to %d".formatted(grants.size(), MAX_GRANT_COUNT));
     }
-    int maxFollowCount = Limits.MAX_FOLLOWS_PER_CONNECTION;
+
     try {
       return new TokenRecord(
           name,
@@ -98,7 +99,7 @@ final class TokenCommands implements CommandHandler {
           false,
           grants.stream().map(Grant::parse).toList(),
           arguments.getInt("max_connections", 0, 1, Integer.MAX_VALUE),
-          arguments.getInt("max_follows", maxFollowCount, 1, maxFollowCount));
+          arguments.getInt("max_follows", Limits.MAX_FOLLOWS_PER_CONNECTION, 1, MAX_FOLLOW_COUNT));
     } catch (IllegalArgumentException e) {
       throw CommandException.ofInvalid(String.valueOf(e.getMessage()));
     }

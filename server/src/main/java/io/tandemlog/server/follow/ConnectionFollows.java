@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.FrameType;
+import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.Names;
 import io.tandemlog.protocol.StartKind;
@@ -59,6 +60,7 @@ public final class ConnectionFollows {
       throw new MalformedFrameException("follow_id " + followId + " is in use");
     }
     ErrorDetail error = checkOpen(name, startKind, startValue, cursorName);
+    error = error == null ? access.acquireFollow() : error;
     if (error != null) {
       sendEnded(followId, error);
       return;
@@ -95,12 +97,14 @@ public final class ConnectionFollows {
     if (follow != null) {
       follows.remove(follow);
       release(follow);
+      access.releaseFollows(1);
     }
     sendEvent(FrameType.FOLLOW_CLOSED, followId);
   }
 
   public void closeAll() {
     follows.forEach(this::release);
+    access.releaseFollows(follows.size());
     follows.clear();
   }
 
@@ -183,8 +187,8 @@ public final class ConnectionFollows {
 
   private @Nullable ErrorDetail checkOpen(
       StreamName name, int startKind, long startValue, byte[] cursorName) {
-    int limit = access.getMaxFollowCount();
-    if (follows.size() >= limit) {
+    if (follows.size() >= Limits.MAX_FOLLOWS_PER_CONNECTION) {
+      int limit = Limits.MAX_FOLLOWS_PER_CONNECTION;
       return ErrorDetail.ofLimit("the connection's follow count", follows.size() + 1L, limit);
     }
     if (startKind > StartKind.CURSOR || startValue < 0) {

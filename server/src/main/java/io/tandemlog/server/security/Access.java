@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
-import io.tandemlog.protocol.Limits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -35,6 +34,7 @@ public final class Access {
   private final byte[][][] prefixes = new byte[Right.values().length][][];
 
   private final AtomicInteger connectionCount = new AtomicInteger();
+  private final AtomicInteger followCount = new AtomicInteger();
   private volatile boolean isRevoked;
 
   private Access(boolean isNode) {
@@ -105,8 +105,20 @@ public final class Access {
             .toList();
   }
 
-  public int getMaxFollowCount() {
-    return token == null ? Limits.MAX_FOLLOWS_PER_CONNECTION : token.maxFollowCount();
+  /** Counts a follow until {@link #releaseFollows}, or returns the error for the limit. */
+  public @Nullable ErrorDetail acquireFollow() {
+    if (token == null || followCount.incrementAndGet() <= token.maxFollowCount()) {
+      return null;
+    }
+    releaseFollows(1);
+    int limit = token.maxFollowCount();
+    return ErrorDetail.ofLimit("the token's follow count on this node", limit + 1L, limit);
+  }
+
+  public void releaseFollows(int count) {
+    if (token != null) {
+      followCount.addAndGet(-count);
+    }
   }
 
   /** Counts a connection until {@link #releaseConnection}, or returns the error for the limit. */

@@ -2,7 +2,7 @@ package io.tandemlog.server.security;
 
 import java.util.Locale;
 
-/** What a token may do. No right implies another. */
+/** What a token may do. No right implies another, except that ADMIN implies MONITOR. */
 public enum Right {
   /** Append records. */
   APPEND(true),

@@ -13,7 +13,7 @@ import java.util.List;
  * @param version the metadata version that last changed it
  * @param hash the result of {@link Tokens#hashToken}
  * @param maxConnectionCount the limit on its connections to one node, or 0 for the node's own
- * @param maxFollowCount the limit on the follows of one connection
+ * @param maxFollowCount the limit on its follows on one node
  */
 public record TokenRecord(
     String name,

@@ -11,6 +11,8 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -28,6 +30,7 @@ import org.slf4j.LoggerFactory;
 public final class TlsContexts {
   private static final Logger LOGGER = LoggerFactory.getLogger(TlsContexts.class);
   private static final String PROTOCOL = "TLSv1.3";
+  private static final Duration EXPIRY_WARNING_PERIOD = Duration.ofDays(14);
 
   private final TlsFiles files;
   private volatile Contexts contexts;
@@ -35,7 +38,10 @@ public final class TlsContexts {
   private String lastWarning = "";
 
   private record Contexts(
-      SslContext dialing, @Nullable SslContext accepting, @Nullable SslContext https) {}
+      SslContext dialing,
+      @Nullable SslContext accepting,
+      @Nullable SslContext https,
+      Instant expiry) {}
 
   /** Loads and validates {@code files}. */
   public TlsContexts(TlsFiles files) throws IOException {
@@ -58,13 +64,13 @@ public final class TlsContexts {
         loadedTexts = texts;
         LOGGER.info("Reloaded the TLS files");
       }
-      lastWarning = "";
+      Instant expiry = contexts.expiry;
+      warnOnce(
+          Instant.now().plus(EXPIRY_WARNING_PERIOD).isAfter(expiry)
+              ? "The certificate " + files.certificateFile() + " is valid only until " + expiry
+              : "");
     } catch (IOException e) {
-      String warning = NettyConnection.describe(e);
-      if (!warning.equals(lastWarning)) {
-        lastWarning = warning;
-        LOGGER.warn("Keeping the previous TLS files: {}", warning);
-      }
+      warnOnce("Keeping the previous TLS files: " + NettyConnection.describe(e));
     }
   }
 
@@ -76,6 +82,13 @@ public final class TlsContexts {
   /** Returns the context that accepts a node with a certificate, and a client without one. */
   SslContext getAcceptingContext() {
     return requireNonNull(contexts.accepting, "a listener needs a certificate");
+  }
+
+  private void warnOnce(String warning) {
+    if (!warning.isEmpty() && !warning.equals(lastWarning)) {
+      LOGGER.warn("{}", warning);
+    }
+    lastWarning = warning;
   }
 
   private List<String> readTexts() throws IOException {
@@ -96,7 +109,7 @@ public final class TlsContexts {
             .endpointIdentificationAlgorithm("HTTPS");
     Path certificateFile = files.certificateFile();
     if (certificateFile == null) {
-      return new Contexts(dialing.build(), null, null);
+      return new Contexts(dialing.build(), null, null, Instant.MAX);
     }
     X509Certificate[] chain = PemFiles.parseCertificates(certificateFile, texts.get(1));
     PrivateKey key = PemFiles.parseKey(requireNonNull(files.keyFile()), texts.get(2), chain[0]);
@@ -106,7 +119,8 @@ public final class TlsContexts {
     return new Contexts(
         dialing.keyManager(key, chain).build(),
         server.trustManager(trust).clientAuth(ClientAuth.OPTIONAL).build(),
-        https);
+        https,
+        chain[0].getNotAfter().toInstant());
   }
 
   private TrustManagerFactory createTrust(String text) throws IOException {
