@@ -63,13 +63,15 @@ build_project() (
   build_directory=$builds_directory/$(hash_sources "$work_directory")
 
   if [ ! -d "$build_directory" ]; then
-    if ! command -v mvn >/dev/null; then
+    # With bin/ on the PATH, "mvn" would be the wrapper, which builds the project and not the copy.
+    maven=$(type -aP mvn | while read -r file; do [ "$file" -ef "$1/bin/mvn" ] || echo "$file"; done | sed -n 1p) || true
+    if [ -z "$maven" ]; then
       echo "tandem: the project must be built, but Maven (mvn) was not found in PATH." >&2
       exit 1
     fi
     echo "tandem: building" >&2
     cd "$work_directory"
-    if ! MAVEN_OPTS="-XX:TieredStopAtLevel=1 -Djansi.noreset=true ${MAVEN_OPTS:-}" mvn --batch-mode \
+    if ! MAVEN_OPTS="-XX:TieredStopAtLevel=1 -Djansi.noreset=true ${MAVEN_OPTS:-}" "$maven" --batch-mode \
       --quiet -Dstyle.color=never --threads 1C --projects cli,testkit --also-make -Dmaven.test.skip package </dev/null >&2; then
       echo "tandem: the build failed" >&2
       exit 1
