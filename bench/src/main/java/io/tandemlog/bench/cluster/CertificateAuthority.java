@@ -166,7 +166,7 @@ public final class CertificateAuthority {
 
   private static boolean isIpAddress(String host) {
     return NetUtil.isValidIpV4Address(host)
-        || host.matches("[0-9a-fA-F:]+") && NetUtil.isValidIpV6Address(host);
+        || (host.matches("[0-9a-fA-F:]+") && NetUtil.isValidIpV6Address(host));
   }
 
   private void writeFiles(

@@ -7,8 +7,10 @@ import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +33,7 @@ public final class Access {
   private final @Nullable TokenRecord token;
 
   /** By right: ascending, and none starts with another. */
-  private final byte[][][] prefixes = new byte[Right.values().length][][];
+  private final Map<Right, byte[][]> prefixes = new EnumMap<>(Right.class);
 
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final AtomicInteger followCount = new AtomicInteger();
@@ -61,11 +63,11 @@ public final class Access {
 
   /** Returns whether the holder has {@code right}, one that applies to the whole cluster. */
   public boolean permits(Right right) {
-    return prefixes[right.ordinal()].length > 0 || (right == Right.MONITOR && permits(Right.ADMIN));
+    return getPrefixes(right).length > 0 || (right == Right.MONITOR && permits(Right.ADMIN));
   }
 
   public boolean permits(Right right, byte[] name) {
-    byte[][] candidates = prefixes[right.ordinal()];
+    byte[][] candidates = getPrefixes(right);
     // Only the greatest prefix that is at most the name can match, because none contains another.
     int index =
         candidates.length == 1 ? 0 : Arrays.binarySearch(candidates, name, Arrays::compareUnsigned);
@@ -100,7 +102,7 @@ public final class Access {
   public List<byte[]> listReadablePrefixes(byte[] prefix) {
     return permits(Right.READ, prefix)
         ? List.of(prefix)
-        : Arrays.stream(prefixes[Right.READ.ordinal()])
+        : Arrays.stream(getPrefixes(Right.READ))
             .filter(readable -> startsWith(readable, prefix))
             .toList();
   }
@@ -146,6 +148,10 @@ public final class Access {
     isRevoked = true;
   }
 
+  private byte[][] getPrefixes(Right right) {
+    return requireNonNull(prefixes.get(right));
+  }
+
   private String describeMissingRight(Right right) {
     return "token \"" + requireNonNull(token).name() + "\" has no " + right + " right";
   }
@@ -163,7 +169,7 @@ public final class Access {
                   disjoint.add(prefix);
                 }
               });
-      prefixes[right.ordinal()] = disjoint.toArray(byte[][]::new);
+      prefixes.put(right, disjoint.toArray(byte[][]::new));
     }
   }
 

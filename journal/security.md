@@ -1,0 +1,85 @@
+# Credentials and TLS
+
+## The problem
+
+One shared secret, sent in clear text, made its holder an administrator, a reader of every stream and
+a peer. A peer can write any Raft message, so every agent host could rewrite history. The join
+commands were ordinary `ADMIN` commands. The commit path has a budget of 17 us of CPU per exchange, and
+TLS must keep 80% of the plain rate.
+
+The options below were compared by reasoning. Only the chosen ones were built.
+
+## What identifies a node
+
+| Option | Verdict |
+|---|---|
+| The secret, also with TLS | Every administrator's machine could be a peer, and the secret could not change without stopping the cluster. |
+| A certificate and the secret | Tolerates a CA that also signs other things, but has the same rotation problem, and nodes send the secret to addresses that a join request names. |
+| A certificate alone | Chosen. The cost is a rule: the CA signs nothing else. |
+
+Clients and peers share a port, so the client certificate is optional in the handshake, and `HELLO`
+decides. A relayed session needs no check of its own: its packets travel only inside sessions.
+
+A challenge and response would hide the secret without TLS, but the connection could still be read and
+taken over. Instead both ends refuse plaintext outside loopback until told otherwise. The client needs
+its own check (`allowPlaintextCredential`): it sends `HELLO` first, so a server's refusal comes after
+the token has crossed the network.
+
+## Tokens
+
+Signed tokens need no table, but revoking one does. Random tokens with a replicated table of hashes
+need one mechanism, and the cluster's metadata already reaches every node and its disk. The caller
+generates the token and sends the hash. If the server generated it, the client's automatic retry of an
+`ADMIN` request would create a token that nobody has seen.
+
+A revoked token keeps a record. Without it, a delayed repetition of the create request would revive the
+token, and a delta could not express the removal. Old records are pruned, and a node from before the
+pruning gets the whole table. A node adopts a change before its own disk write, so that a stalled disk
+does not delay a revocation.
+
+A commit pays one volatile read per frame, and for a token one binary search over disjoint prefixes per
+name and right, with no allocation. This cost was not measured by itself.
+
+A listing could filter the merged page, but then a token with a narrow prefix would scan the whole
+cluster, and its timing would reveal other streams. It lists each readable prefix in turn instead.
+
+The first follow limit of a token was per connection. That bounded nothing, because a token can open
+thousands of connections, so it is now per node.
+
+## The cost of TLS
+
+Two loops in one process over loopback, BoringSSL, an AMD EPYC with VAES, one batch in flight. Thread
+CPU in ns per 1,000 bytes, as sender / receiver. The machine was busy (load average 29), and there are
+only two runs of 0.8 s, alternated.
+
+| Batch | Run | Plain | TLS |
+|---|---|---|---|
+| 4,000 bytes | 1 | 3,850 / 3,851 | 4,774 / 4,711 |
+| | 2 | 5,782 / 5,771 | 7,149 / 7,224 |
+| 60,000 bytes | 1 | 512 / 503 | 751 / 743 |
+| | 2 | 354 / 345 | 551 / 571 |
+| 8 of 60,000 bytes | 1 | 421 / 335 | 919 / 666 |
+| | 2 | 199 / 176 | 461 / 436 |
+
+For large batches TLS adds 0.2 to 0.5 ns per byte on each side. Nodes send or receive about 19 KB per
+exchange in all, which predicts 4 us or more. Against the 17 us budget that is at the edge of the 80%,
+so only `bench --tls` on a quiet machine can settle it.
+
+A loop writes once per iteration, and Netty's handler merges those writes into 16 KiB records. The
+handler comes from `SslContext.newHandler`, which for BoringSSL decrypts all records of a read into
+one buffer. Kernel TLS would save the copies in and out of BoringSSL; it was not tried.
+
+The TLS handshake has no timeout of its own. The acceptor sees a connection before the handshake, so
+its timeout and its bound on pending connections cover both.
+
+## A test that proved less than it seemed
+
+A node with a foreign certificate was refused with "only a node may run the join commands", not by TLS:
+a dialer withholds a certificate whose issuer the server does not list. The server's verification is
+exercised by a second test, whose foreign CA copies the real CA's name.
+
+## Open
+
+A client id has 64 bits and can be searched for offline. Keying the hash with a cluster secret would
+prevent that, but the client would then learn its id only from `WELCOME`. The gateway does not bound a
+commit's submit time, because a client cannot lower it again after a wrong cluster clock.
