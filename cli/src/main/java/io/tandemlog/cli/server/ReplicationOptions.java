@@ -39,7 +39,8 @@ final class ReplicationOptions {
       names = "--checkpoint-size",
       paramLabel = "SIZE",
       converter = ByteSizes.class,
-      description = "The growth of the log that starts a checkpoint. Default: 1GiB.")
+      description =
+          "The growth of the log that starts a checkpoint. Default: half the memory, 1GiB to 4GiB.")
   @Nullable Long checkpointBytes;
 
   @Option(

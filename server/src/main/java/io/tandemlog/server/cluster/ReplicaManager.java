@@ -30,6 +30,16 @@ final class ReplicaManager {
   /** How long a preferred leader must be alive first, so that a flapping node gets no leaders. */
   private static final long STABLE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /**
+   * Under load a restarted node gets its leaders later, and a few at a time. Until its code is
+   * compiled and its streams are loaded it is slow, and a slow leader delays every client. See
+   * {@code journal/failover.md}.
+   */
+  private static final long BUSY_STABLE_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+  private static final long BUSY_TRANSFER_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
+  private static final long BUSY_RECORDS_PER_TICK = 1000;
+
   private final LoopView view;
   private final int loopCount;
   private final ReplicationHost host;
@@ -38,6 +48,9 @@ final class ReplicaManager {
   private final BiConsumer<Placement, Boolean> moveReporter;
   private final int nodeId;
   private long reconciledVersion;
+  private long publishedCount;
+  private long nextReturnNanos;
+  private boolean isBusy;
   private boolean isStopping;
 
   /** {@code moveReporter} tells the controller whether a group has reached its placement. */
@@ -55,6 +68,7 @@ final class ReplicaManager {
     this.counters = counters;
     this.moveReporter = moveReporter;
     nodeId = view.getLocalNodeId();
+    nextReturnNanos = view.getLoop().getNanos();
   }
 
   void start() {
@@ -132,7 +146,12 @@ final class ReplicaManager {
     view.getLoop().schedule(TICK_NANOS, this::onTick);
     // One transfer per tick, because each stops its partition for a few round trips.
     boolean hasTransferred = isStopping;
-    for (ReplicaStatus status : host.getStatuses()) {
+    List<ReplicaStatus> statuses = host.getStatuses();
+    long previousCount = publishedCount;
+    publishedCount =
+        statuses.stream().mapToLong(status -> dataPlane.getPublishedCount(status.groupId())).sum();
+    isBusy = publishedCount - previousCount >= BUSY_RECORDS_PER_TICK;
+    for (ReplicaStatus status : statuses) {
       if (!status.isActiveLeader()) {
         continue;
       }
@@ -205,9 +224,19 @@ final class ReplicaManager {
     int preferredId = placement.target().getInt(0);
     boolean isReady =
         isWilling(preferredId)
-            && view.canLead(preferredId, STABLE_NANOS)
+            && view.canLead(preferredId, isBusy ? BUSY_STABLE_NANOS : STABLE_NANOS)
             && isCaughtUp(status, preferredId);
-    return isReady ? preferredId : ClusterView.NO_NODE;
+    long nowNanos = view.getLoop().getNanos();
+    if (!isReady || (isBusy && nowNanos - nextReturnNanos < 0)) {
+      return ClusterView.NO_NODE;
+    }
+    // The jitter keeps the transfers of different loops and nodes apart.
+    nextReturnNanos =
+        nowNanos
+            + view.getLoop()
+                .getRandom()
+                .nextLong(BUSY_TRANSFER_INTERVAL_NANOS / 2, 2 * BUSY_TRANSFER_INTERVAL_NANOS);
+    return preferredId;
   }
 
   /** Returns a voter that can take over now. Successors rotate by group, to spread the load. */

@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
  * partitions, where it would trip recovery timers. See {@code journal/overload.md}.
  */
 final class CommitBudget {
-  private static final long TARGET_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
+  private static final long TARGET_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
   /** The lowest latency of the last one or two such periods stands for an unloaded cluster's. */
   private static final long BASE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -36,7 +36,7 @@ final class CommitBudget {
   CommitBudget(long maxBudgetBytes, long nowNanos) {
     this.maxBudgetBytes = maxBudgetBytes;
     minWindowBytes = Math.min(maxBudgetBytes, 16 << 10);
-    budgetBytes = Math.max(minWindowBytes, maxBudgetBytes / 4);
+    budgetBytes = Math.max(minWindowBytes, maxBudgetBytes / 2);
     windowBytes = Math.max(minWindowBytes, budgetBytes / 4);
     sampleStartNanos = nowNanos;
     basePeriodStartNanos = nowNanos;
@@ -84,7 +84,7 @@ final class CommitBudget {
       budgetBytes = Math.max(sustainableBytes, budgetBytes + budgetBytes / 8);
     }
     budgetBytes =
-        Math.clamp(budgetBytes, Math.max(minWindowBytes, maxBudgetBytes / 32), maxBudgetBytes);
+        Math.clamp(budgetBytes, Math.max(minWindowBytes, maxBudgetBytes / 8), maxBudgetBytes);
     windowBytes = Math.max(minWindowBytes, budgetBytes / Math.max(1, activeConnectionCount));
     sampleStartNanos = nowNanos;
     completedBytes = 0;
