@@ -150,7 +150,8 @@ final class Exchange {
   }
 
   /** Passes the result to {@code responder} on this thread, or responds with the client's error. */
-  <T> void respondWhenDone(CompletableFuture<T> future, Consumer<T> responder) {
+  <T extends @Nullable Object> void respondWhenDone(
+      CompletableFuture<T> future, Consumer<T> responder) {
     future.whenCompleteAsync(
         (result, failure) ->
             runStep(
