@@ -82,3 +82,27 @@ and answering at once would report offsets of 0.
 excess over `max_stream_bytes`. The checkpoint stored an earlier trim, and the second walk cut the same
 number of bytes again, from records that the rule should keep. The excess now carries the offset that it was
 measured from (`RetentionPassTest` in `server`).
+
+## Do the tests detect anything?
+
+Each `SafetyRule` was removed in turn. The scenario that is named after the rule's mistake failed for
+`FORGET_ONLY_SETTLED`, `NEVER_LOG_OBSOLETE_ID`, `DUPLICATE_ONLY_AFTER_SETTLE`,
+`EXPECTED_OFFSET_RESERVES_STREAM`, `PUBLISH_WAITS_FOR_LOWER_PROPOSALS` and
+`ACKNOWLEDGE_AFTER_ALL_PUBLISHED`. The power loss scenario **passed** without `SYNC_BEFORE_ACKNOWLEDGE`: a
+0.5 ms sync finished before the acknowledgement reached the client anyway. With syncs of 100 ms it fails. The
+other five rules have no row above, and no held-message or node fault scenario detects their removal; seeds do
+([simulator.md](simulator.md)).
+
+The crash sweep passed at every step (`-Dsweep.stride=1`). That took 144 s on two busy cores, so the default
+run samples the chain's steps. Jazzer ran 160,000 inputs of client frames in 7 minutes without a finding. That
+was after the first fix above, and before the target also required every transaction to finish.
+
+## Open
+
+Found by reading, and not reproduced:
+
+- A leader's queues of fetches and of stream loads are bounded only by the follows that asked. A client that
+  opens and cancels follows faster than the disk answers is not refused.
+- Closing a connection sends one unsubscribe message per stream without waiting for the lane. A million
+  255-byte names come close to the session's hard limit, past which the session is reset.
+- A `submit_micros` in the far future keeps that client's entry in a partition for ever.

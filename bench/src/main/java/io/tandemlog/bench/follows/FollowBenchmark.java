@@ -93,12 +93,7 @@ public final class FollowBenchmark {
             clusterSettings,
             false,
             progress,
-            options ->
-                options
-                    .jvmOptions(JVM_OPTIONS)
-                    .serverArguments(
-                        List.of(
-                            "--checkpoint-interval=" + CHECKPOINT_INTERVAL.toSeconds() + "s")))) {
+            options -> options.jvmOptions(JVM_OPTIONS).serverArguments(SERVER_ARGUMENTS))) {
       cluster.getNodes().start();
       new FollowBenchmark(cluster.getNodes(), output, progress).runScenarios(settings);
     }

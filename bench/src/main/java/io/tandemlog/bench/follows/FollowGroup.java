@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * One follow for each of the first {@code followCount} streams, on as few connections as allowed.
  */
 final class FollowGroup implements FollowHandler, AutoCloseable {
-  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(2);
 
   private final List<TandemClient> clients;
   private final AtomicReferenceArray<@Nullable Follow> follows;

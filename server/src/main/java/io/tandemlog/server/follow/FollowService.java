@@ -57,6 +57,8 @@ public final class FollowService {
     Set<Subscription> subscriptions = subscriptionsByPartition.get(partitionId);
     if (subscriptions != null) {
       context.counters().increment("follow.resubscribed");
+      // Keys that arrive in hash order cluster in a table that has to grow meanwhile.
+      subscribeRequests.ensureCapacity(subscribeRequests.size() + subscriptions.size());
       subscriptions.forEach(this::subscribe);
     }
   }

@@ -27,6 +27,12 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class CommitCrashSweepTest {
   private static final int CHAIN_LENGTH = 4;
+
+  /**
+   * Every step of the chain takes a minute, so by default each set of roles takes a fifth of them.
+   */
+  private static final int CHAIN_STRIDE = Integer.getInteger("sweep.stride", 5);
+
   private static final long SETTLE_NANOS = 120 * MILLISECOND;
   private static final List<String> ROLE_SETS =
       List.of(
@@ -44,7 +50,7 @@ class CommitCrashSweepTest {
   @ParameterizedTest
   @MethodSource("listRoleSets")
   void exchangeSurvivesAKillAtEveryStep(String roles) {
-    sweepSteps(step -> new Run(1, roles).crashAtStep(step, SimulatedNode::kill));
+    sweepSteps(0, 1, step -> new Run(1, roles).crashAtStep(step, SimulatedNode::kill));
   }
 
   /** A kill closes sockets and keeps unsynced writes. A power loss does neither. */
@@ -52,16 +58,18 @@ class CommitCrashSweepTest {
   @MethodSource("listRoleSets")
   void keyedChainSurvivesAKillOrPowerLossAtEveryStep(String roles) {
     sweepSteps(
+        ROLE_SETS.indexOf(roles) % CHAIN_STRIDE,
+        CHAIN_STRIDE,
         step ->
             new Run(CHAIN_LENGTH, roles)
                 .crashAtStep(step, step % 2 == 0 ? SimulatedNode::kill : SimulatedNode::powerOff));
   }
 
-  private static void sweepSteps(IntPredicate run) {
-    int step = 0;
+  private static void sweepSteps(int firstStep, int stride, IntPredicate run) {
+    int step = firstStep;
     try {
       while (run.test(step)) {
-        step++;
+        step += stride;
       }
     } catch (AssertionError | RuntimeException e) {
       throw new AssertionError("crash at step " + step, e);

@@ -76,7 +76,7 @@ public final class GatewayFuzzTarget {
       int frameType = input.readUnsignedByte();
       int length = input.readUnsignedByte();
       switch (frameType) {
-        case WAIT -> scenario.runFor(length * length * 20 * Scheduler.MICROSECOND);
+        case WAIT -> scenario.runFor(20 * Scheduler.MICROSECOND * length * length);
         case RECONNECT -> client.connectTo(node);
         default ->
             client.sendFrame(

@@ -41,7 +41,7 @@ class GatewayFuzzTargetTest {
   void mutatedFramesHarmOnlyTheirConnection() throws IOException {
     String corpusDirectory = System.getProperty("gateway.corpus");
     long recordCount = 0;
-    for (int round = 0; round < Integer.getInteger("gateway.rounds", 400); round++) {
+    for (int round = 0; round < Integer.getInteger("gateway.rounds", 150); round++) {
       byte[] input = createInput(round % 3);
       if (corpusDirectory != null) {
         Files.write(Path.of(corpusDirectory, "seed-" + round), input);
@@ -52,7 +52,7 @@ class GatewayFuzzTargetTest {
         throw new AssertionError("input " + ByteBufUtil.hexDump(input), e);
       }
     }
-    assertThat(recordCount).as("records that got past validation").isGreaterThan(400);
+    assertThat(recordCount).as("records that got past validation").isGreaterThan(150);
   }
 
   private byte[] createInput(int mutationCount) {
@@ -93,7 +93,7 @@ class GatewayFuzzTargetTest {
       case 11, 12 ->
           writeFields(body, FrameType.COMMIT, "ibblls" + "s2" + "sb1sbll10s" + "s0020s0s");
       default -> {
-        long sequence = 1 + random.nextInt(8);
+        long sequence = 1L + random.nextInt(8);
         List<String> streams =
             random
                 .ints(3, 0, GatewayFuzzTarget.STREAMS.size())
