@@ -119,7 +119,11 @@ public final class FaultInjector implements AutoCloseable {
 
   private void endFault(Fault.Action action, int node) throws IOException, InterruptedException {
     switch (action) {
-      case KILL, WIPE, CORRUPT -> nodes.restartNode(node);
+      case KILL, WIPE, CORRUPT -> {
+        // A node never deletes quarantined data, and a long run would fill the disk with it.
+        LocalCluster.deleteRecursively(nodes.getDataDirectory(node).resolve("tandem.quarantined"));
+        nodes.restartNode(node);
+      }
       case PAUSE -> nodes.resumeNode(node);
       case ISOLATE -> cluster.getProxy().setIsolated(node, false);
       case ROLLBACK -> {
