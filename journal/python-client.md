@@ -54,6 +54,7 @@ A library must not change the collector, so the manual recommends the two calls.
 
 One more run hit a 170 s timeout and gave no report. Its cluster held all 494,016 records, and reading
 them ran at 5,500 records a second with the client 15% busy, so the final read probably used up the time.
+A later run, at a load average of 100, was stopped after 190 s in its final read, also without a report.
 Those records are cold and scattered over the log; that rate is not solved here.
 
 Not measured: the highest rate, a quiet machine, TLS under load, and uvloop.
