@@ -38,3 +38,55 @@ control, fairness and resuming after a reconnect exist once. It costs a subscrip
 The leader's subscription is two fields of the stream's own object, so it shares the name and needs no
 second lookup when publishing. By field sizes, with compact object headers and a 12-byte name: 104 bytes
 on the leader, 72 for the gateway's subscription, 64 for the follow with its table slot.
+
+## Measured
+
+`bin/tandem bench follows` ([benchmark.md](../docs/benchmark.md#the-cost-of-follows)), with 3 nodes and the client on
+12 cores that other work kept saturated. Memory does not depend on that; the times do. Names are 14 bytes, so
+the budget is 270 bytes per follow for all nodes together, and 512 for the client. Each cell is one run.
+
+| Bytes per follow | Follows | Server heap | Server direct | Client heap | Server heap after closing |
+|---|---|---|---|---|---|
+| Live | 40,000 | 244 | 1 | 184 | 50 (with the first write after the restart) |
+| Live | 400,000 | 258 | 10 | 187 | 2 |
+| Stalled | 40,000 | 256 | 2 | 186 | 6 |
+| Stalled | 400,000 | 252 | 32 | 187 | 2 |
+| Before the last two changes below: | | | | | |
+| Stalled | 40,000 | 266 | 2 | 184 | 2 |
+| Stalled, `--backlog 10GB` | 40,000 | 266 | 0 | 186 | 1 |
+| Stalled | 400,000 | 269 | -21 | 187 | 0 |
+| Stalled, `--backlog 10GB` | 400,000 | 285 | 52 | 187 | 43 |
+| Cancelled during delivery | 100,000 | | 1 remains | 9 remain | 3 |
+
+The heap is within the budget. Heap and direct memory together exceed it in one row, by 14 bytes. Direct
+memory moves by whole 4 MiB chunks of the buffer pool, in both directions, after the burst of opens; a node held
+8 to 25 MB of it at 400,000 follows. It is not returned when the follows close. The 285 and 43 were not explained
+and the backlog was written only once. The likely cause is the failover described below.
+
+| Change | Before | After |
+|---|---|---|
+| Catch-up reads use heap buffers. Each of 32 reader threads had kept a thread cache and a chunk of the pool. | 34 MB of direct memory per node before any follow, and 75 MB more in all after 40,000 cancellations | 8.6 MB, and 0.1 MB more after 100,000 |
+| The follow table has no key array, and a subscription no request field (32 bytes, from 40) | 257 live and 266 stalled, at 40,000 | 244 and 256 |
+| The queues of stream loads shrink after a burst | Not measured by itself | |
+
+| Seconds, lowest to highest | 40,000 follows | 400,000 follows |
+|---|---|---|
+| Open at the tail, 10 times | 0.14 to 0.20 | 2.0 to 4.4 |
+| Resume on the same node, 5 times | 0.11 to 0.12 | 1.5 to 2.0 |
+| Resume on another node, 5 times | 0.09 to 0.14 | 1.3 to 1.6 |
+| A later run, beside several builds: open; resume | 0.21 to 0.33; 0.11 to 0.24 | 3.1 to 6.6; 2.1 to 4.7 |
+
+**3,000,000 live follows** (`TANDEM_JAVA_OPTS=-Xmx1200m bin/tandem bench follows --follows 3000000 --scenarios live`):
+the nodes restarted in 5.9 s, and each had a resident size of 1.9 GB. Their live heaps were 476, 215 and 16 MB,
+which is 226 bytes per follow. The measurement itself had caused a failover, so that run's 4.3 cores are those
+of resubscribing and not of an idle cluster. With 400,000 follows the three nodes idled at 0.12 cores in all.
+Without a heap limit the resident size says little: it reached 4.8 GB around a live heap of under 90 MB.
+
+### Mistakes in measuring
+
+- **The measurement started elections.** A full collection with a histogram pauses a node past the peer
+  timeout, and the next node was then measured while it took over subscriptions: 355 bytes per follow in
+  one run. The command now raises the timeouts; the table above is from before that.
+- **A full collection leaves dead space**, which the histogram counts as filler arrays. `MarkSweepDeadRatio=0` removes it.
+- **`jcmd` on the calling JVM deadlocks on a pipe**, because the reader is stopped while the histogram is written.
+- **A stream that was just written is in its leader's cache**, which would hide half of the cost. Hence the restart.
