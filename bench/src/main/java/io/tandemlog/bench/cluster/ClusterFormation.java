@@ -70,7 +70,8 @@ final class ClusterFormation {
       } else if (System.nanoTime() - lastLeaderlessNanos > HEALTH_GRACE_PERIOD.toNanos()) {
         return;
       }
-      Thread.sleep(POLL_MILLIS + nodes.size());
+      // Each status request costs a message to every node.
+      Thread.sleep(POLL_MILLIS + 5L * nodes.size());
     }
   }
 
@@ -114,7 +115,7 @@ final class ClusterFormation {
         }
         lastError = error.getMessage();
         checkProgress(goal, lastError);
-        Thread.sleep(POLL_MILLIS);
+        Thread.sleep(POLL_MILLIS + nodes.size());
         response = request.get();
       }
     }

@@ -23,6 +23,9 @@ final class NodeCommand {
   /** Below this, huge pages and the optimizing compiler's code cache cost too much memory. */
   private static final long SMALL_NODE_MEMORY_BYTES = 1 << 30;
 
+  /** Above this, profiling and the optimizing compiler take more CPU time than they save. */
+  private static final int MAX_OPTIMIZED_NODES_PER_CPU = 2;
+
   private NodeCommand() {}
 
   /** Returns the command up to and including the word {@code server}. */
@@ -46,6 +49,13 @@ final class NodeCommand {
               "-XX:-UseTransparentHugePages",
               "-XX:-AlwaysPreTouch",
               "-XX:ReservedCodeCacheSize=64m"));
+    }
+    int availableCpuCount =
+        options.cpus != null
+            ? options.cpus.cpus().size()
+            : Runtime.getRuntime().availableProcessors();
+    if (options.nodeCount > MAX_OPTIMIZED_NODES_PER_CPU * availableCpuCount) {
+      command.add("-XX:TieredStopAtLevel=1");
     }
     command.addAll(options.jvmOptions);
     String userOptions = System.getenv().getOrDefault("TANDEM_JAVA_OPTS", "").strip();

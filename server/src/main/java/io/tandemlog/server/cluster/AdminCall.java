@@ -20,7 +20,10 @@ import org.jspecify.annotations.Nullable;
  * session needs two node ids, so this is how a node talks before it has one.
  */
 final class AdminCall implements ConnectionHandler {
-  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(8);
+  private static final long TIMEOUT_SECONDS = 8;
+
+  /** A registration that times out is repeated, which adds to the load that delayed its answer. */
+  private static final long REGISTER_TIMEOUT_SECONDS = 24;
 
   private final NodeServices services;
   private final String address;
@@ -56,7 +59,13 @@ final class AdminCall implements ConnectionHandler {
       Consumer<ErrorDetail> onError) {
     AdminCall call = new AdminCall(services, address, command, arguments, onResult, onError);
     services.getControlLoop().connect(address, call);
-    services.getControlLoop().schedule(TIMEOUT_NANOS, () -> call.onClosed("no answer in 8 s"));
+    long timeoutSeconds =
+        command.equals(JoinProtocol.REGISTER) ? REGISTER_TIMEOUT_SECONDS : TIMEOUT_SECONDS;
+    services
+        .getControlLoop()
+        .schedule(
+            TimeUnit.SECONDS.toNanos(timeoutSeconds),
+            () -> call.onClosed("no answer in " + timeoutSeconds + " s"));
   }
 
   @Override

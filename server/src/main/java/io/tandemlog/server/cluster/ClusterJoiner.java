@@ -37,6 +37,9 @@ public final class ClusterJoiner implements CommandHandler {
   private static final long MIN_RETRY_MILLIS = 100;
   private static final long MAX_BACKOFF_MILLIS = 2000;
 
+  /** While the root answers, one round in this many also calls another join address. */
+  private static final int OTHER_CALL_PERIOD = 4;
+
   private final NodeServices services;
   private final NodeLoop loop;
   private final Listener listener;
@@ -47,6 +50,7 @@ public final class ClusterJoiner implements CommandHandler {
   private int roundCount;
   private String lastWarning = "";
   private boolean isOtherCallOutstanding;
+  private boolean isRootReachable;
   private boolean isDecided;
 
   /** The address of a member that has answered or invited this node. */
@@ -113,7 +117,12 @@ public final class ClusterJoiner implements CommandHandler {
       return;
     }
     // The other addresses take turns, which finds a cluster whose first address is down.
-    if (!isOtherCallOutstanding && (memberAddress != null || !otherAddresses.isEmpty())) {
+    boolean isOtherCallDue =
+        memberAddress != null
+            ? !memberAddress.equals(nextAddress)
+            : !otherAddresses.isEmpty()
+                && (!isRootReachable || loop.getRandom().nextInt(OTHER_CALL_PERIOD) == 0);
+    if (!isOtherCallOutstanding && isOtherCallDue) {
       String address =
           memberAddress != null
               ? memberAddress
@@ -127,20 +136,27 @@ public final class ClusterJoiner implements CommandHandler {
             memberAddress = null;
           });
     }
+    long startNanos = loop.getNanos();
     findRoot(
-        _ -> scheduleRound(),
+        _ -> {
+          isRootReachable = nextAddress != null;
+          // A slow answer means that the node which all others register at is overloaded.
+          long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(loop.getNanos() - startNanos);
+          scheduleRound(Math.clamp(4 * elapsedMillis, retryMillis, 4 * retryMillis));
+        },
         error -> {
+          isRootReachable = false;
           if (!error.message().equals(lastWarning)) {
             lastWarning = error.message();
             LOGGER.info("Not registered yet: {}", lastWarning);
           }
           retryMillis = Math.min(retryMillis * 5 / 4, MAX_BACKOFF_MILLIS);
-          scheduleRound();
+          scheduleRound(retryMillis);
         });
   }
 
-  private void scheduleRound() {
-    long delayMillis = loop.getRandom().nextLong(retryMillis * 3 / 4, retryMillis + 1);
+  private void scheduleRound(long intervalMillis) {
+    long delayMillis = loop.getRandom().nextLong(intervalMillis * 3 / 4, intervalMillis + 1);
     loop.schedule(TimeUnit.MILLISECONDS.toNanos(delayMillis), this::runRound);
   }
 

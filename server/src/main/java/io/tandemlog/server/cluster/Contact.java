@@ -1,11 +1,7 @@
 package io.tandemlog.server.cluster;
 
-import java.util.concurrent.TimeUnit;
-
 /** What this node knows of whether another node answers probes. */
 final class Contact {
-  /** How long a probe may be unanswered before its node counts as down. */
-  static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(650);
 
   private static final int UNTRIED_ROUND_COUNT = 8;
 

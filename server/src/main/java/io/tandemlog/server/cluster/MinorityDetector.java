@@ -25,7 +25,7 @@ final class MinorityDetector {
   private final ControlContext context;
   private final ProbeService probes;
   private long nextSweepNanos;
-  private long tickCount;
+  private int ticksUntilSample;
 
   MinorityDetector(ControlContext context, ProbeService probes) {
     this.context = context;
@@ -41,12 +41,15 @@ final class MinorityDetector {
   void onTick(ClusterMetadata metadata, int timedOutCount) {
     if (timedOutCount > 0
         && context.getNanos() - nextSweepNanos >= 0
+        // A node in a minority has nothing to find out: probes of nodes that are up cannot help it.
+        && isInMajority(metadata)
         && getUpFraction(metadata) * (1 - (double) timedOutCount / SAMPLE_SIZE)
             < SUSPICIOUS_FRACTION) {
-      nextSweepNanos = context.getNanos() + SWEEP_INTERVAL_NANOS;
+      nextSweepNanos = context.getNanos() + (long) (SWEEP_INTERVAL_NANOS * probes.getSlowdown());
       context.counters().increment("cluster.all_nodes_probed");
       probeSample(Integer.MAX_VALUE);
-    } else if (tickCount++ % TICKS_PER_SAMPLE == 0) {
+    } else if (--ticksUntilSample <= 0) {
+      ticksUntilSample = (int) (TICKS_PER_SAMPLE * probes.getSlowdown());
       probeSample(SAMPLE_SIZE);
     }
   }

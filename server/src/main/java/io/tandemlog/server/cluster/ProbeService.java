@@ -54,6 +54,7 @@ final class ProbeService {
   private final ClusterClock clock;
   private final IntPredicate connectionTest;
   private final DialWindow dialWindow;
+  private final ProbeTimeout timeout = new ProbeTimeout();
   private final Runnable changeListener;
   private final Map<Integer, Contact> contacts = new TreeMap<>();
   private final Map<Integer, Long> ownClaims = new TreeMap<>();
@@ -93,6 +94,11 @@ final class ProbeService {
 
   Collection<Contact> getContacts() {
     return contacts.values();
+  }
+
+  /** Returns the factor, at least 1, by which slow answers have raised the timeout of a probe. */
+  double getSlowdown() {
+    return (double) timeout.getNanos() / ProbeTimeout.MIN_NANOS;
   }
 
   @Nullable Contact getContact(int nodeId) {
@@ -200,7 +206,7 @@ final class ProbeService {
       if (contact.isAwaited && !contact.isDown) {
         if (wasPaused) {
           contact.awaitedSinceNanos = nowNanos;
-        } else if (nowNanos - contact.awaitedSinceNanos > Contact.TIMEOUT_NANOS) {
+        } else if (nowNanos - contact.awaitedSinceNanos > timeout.getNanos()) {
           contact.isDown = true;
           timedOutCount++;
         }
@@ -349,7 +355,9 @@ final class ProbeService {
       contact.isDown = false;
       contact.isResolved = true;
       contact.attemptCount = 0;
-      if (context.getNanos() - echoNanos < Contact.TIMEOUT_NANOS) {
+      long roundTripNanos = context.getNanos() - echoNanos;
+      timeout.recordRoundTrip(roundTripNanos, contacts.size());
+      if (roundTripNanos < ProbeTimeout.MIN_NANOS) {
         clock.recordProbeSample(sourceId, wallMicros);
       }
     }

@@ -25,9 +25,9 @@ final class Roster {
     this.self = self;
   }
 
-  /** Returns the interval between registrations, which keeps them under 333 a second here. */
+  /** Returns the interval between registrations, which keeps them under 125 a second here. */
   long getRetryMillis() {
-    return 100 + 3L * registrations.size();
+    return 100 + 8L * registrations.size();
   }
 
   void addNode(NodeDescription node) {
@@ -41,7 +41,8 @@ final class Roster {
     }
     // A node that restarted at another address must not be counted twice.
     registrations.values().removeIf(other -> other.node().diskId() == node.diskId());
-    long lifetimeNanos = TimeUnit.MILLISECONDS.toNanos(3000 + 3 * getRetryMillis());
+    // The lifetime allows for a registrant that backs off because the answers are slow.
+    long lifetimeNanos = TimeUnit.MILLISECONDS.toNanos(3000 + 12 * (getRetryMillis() - 100));
     registrations.put(node.address(), new Registration(node, loop.getNanos() + lifetimeNanos));
   }
 

@@ -67,10 +67,14 @@ public final class InitialPlacement {
       placements[partitionId] = createPlacement(partitionId, members);
     }
     int controllerSize = getControllerSize(ring.length);
+    // The join addresses are usually the lowest ones, and every starting node calls them. It also
+    // dials the controller's members first, so a large cluster keeps the two roles apart.
+    int controllerRingIndex = ring.length < 4 * controllerSize ? 0 : ring.length / 2;
     placements[partitionCount] =
         createPlacement(
             Targets.CONTROLLER_GROUP,
-            chooseCopyset(ring, 0, controllerSize, new ZoneRule(nodes, controllerSize)));
+            chooseCopyset(
+                ring, controllerRingIndex, controllerSize, new ZoneRule(nodes, controllerSize)));
     return new ClusterMetadata(
         clusterId,
         1,
