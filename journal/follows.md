@@ -47,21 +47,22 @@ the budget is 270 bytes per follow for all nodes together, and 512 for the clien
 
 | Bytes per follow | Follows | Server heap | Server direct | Client heap | Server heap after closing |
 |---|---|---|---|---|---|
-| Live | 40,000 | 244 | 1 | 184 | 50 (with the first write after the restart) |
-| Live | 400,000 | 258 | 10 | 187 | 2 |
-| Stalled | 40,000 | 256 | 2 | 186 | 6 |
-| Stalled | 400,000 | 252 | 32 | 187 | 2 |
-| Before the last two changes below: | | | | | |
+| Live | 40,000 | 251 | 0 | 186 | 3 |
+| Live | 400,000 | 265 | 0 | 185 | 0 |
+| Stalled | 40,000 | 254 | 3 | 186 | 4 |
+| Stalled | 400,000 | 265 | 0 | 184 | 1 |
+| Before the last two changes below, and with the default timeouts: | | | | | |
 | Stalled | 40,000 | 266 | 2 | 184 | 2 |
 | Stalled, `--backlog 10GB` | 40,000 | 266 | 0 | 186 | 1 |
 | Stalled | 400,000 | 269 | -21 | 187 | 0 |
 | Stalled, `--backlog 10GB` | 400,000 | 285 | 52 | 187 | 43 |
 | Cancelled during delivery | 100,000 | | 1 remains | 9 remain | 3 |
 
-The heap is within the budget. Heap and direct memory together exceed it in one row, by 14 bytes. Direct
-memory moves by whole 4 MiB chunks of the buffer pool, in both directions, after the burst of opens; a node held
-8 to 25 MB of it at 400,000 follows. It is not returned when the follows close. The 285 and 43 were not explained
-and the backlog was written only once. The likely cause is the failover described below.
+The first four rows are within the budget, with 5 bytes to spare at 400,000. Hash tables grow by doubling, so
+other counts may be a little higher. Direct memory moves by whole 4 MiB chunks of the buffer pool, in both
+directions, after a burst of opens or closes: earlier runs had up to 73 bytes per follow at 400,000, which stayed
+after the close. At 40,000 follows the backlog changes nothing. The 285 and 43 at 400,000 are not explained, and the
+backlog was written only once. The likely cause is the failover described below.
 
 | Change | Before | After |
 |---|---|---|
@@ -77,16 +78,17 @@ and the backlog was written only once. The likely cause is the failover describe
 | A later run, beside several builds: open; resume | 0.21 to 0.33; 0.11 to 0.24 | 3.1 to 6.6; 2.1 to 4.7 |
 
 **3,000,000 live follows** (`TANDEM_JAVA_OPTS=-Xmx1200m bin/tandem bench follows --follows 3000000 --scenarios live`):
-the nodes restarted in 5.9 s, and each had a resident size of 1.9 GB. Their live heaps were 476, 215 and 16 MB,
-which is 226 bytes per follow. The measurement itself had caused a failover, so that run's 4.3 cores are those
-of resubscribing and not of an idle cluster. With 400,000 follows the three nodes idled at 0.12 cores in all.
-Without a heap limit the resident size says little: it reached 4.8 GB around a live heap of under 90 MB.
+the nodes restarted in 4.1 s (5.9 s in an earlier run), idled at 0.11 cores in all, and each had a resident size
+of 1.86 to 1.88 GB. Their live heaps were 405, 139 and 272 MB, which suggests that two of the three connections shared a
+gateway. That is 262 bytes of heap and 7 of direct memory per follow. The history was two records per stream, and
+the restart time does not include reopening the follows. Without a heap limit the resident size says little: it
+was 2.5 to 4.8 GB at 400,000 follows, around a live heap of under 90 MB.
 
 ### Mistakes in measuring
 
 - **The measurement started elections.** A full collection with a histogram pauses a node past the peer
   timeout, and the next node was then measured while it took over subscriptions: 355 bytes per follow in
-  one run. The command now raises the timeouts; the table above is from before that.
+  one run, and 4.3 "idle" cores in another. The command now raises the timeouts.
 - **A full collection leaves dead space**, which the histogram counts as filler arrays. `MarkSweepDeadRatio=0` removes it.
 - **`jcmd` on the calling JVM deadlocks on a pipe**, because the reader is stopped while the histogram is written.
 - **A stream that was just written is in its leader's cache**, which would hide half of the cost. Hence the restart.
