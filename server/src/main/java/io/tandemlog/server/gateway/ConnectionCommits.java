@@ -155,7 +155,10 @@ final class ConnectionCommits {
       }
       requestResend(oldest, "commit.resend_after_timeout");
     }
-    if (nowNanos - nextFinishNanos >= 0) {
+    // An active client's next PREPARE carries the same promise, unless its watermark is held back.
+    if (unforwardedFinish != null
+        && nowNanos - nextFinishNanos >= 0
+        && (unforwardedFinish.exceptions().length > 0 || !isActive(nowNanos))) {
       forwardFinish();
     }
     long windowBytes = budget.getWindowBytes();
