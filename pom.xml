@@ -232,6 +232,13 @@
   </build>
 
   <profiles>
+    <!-- The Kafka driver and the roofline, which are not part of the product. See bin/compare. -->
+    <profile>
+      <id>comparison</id>
+      <modules>
+        <module>comparison</module>
+      </modules>
+    </profile>
     <!-- Error Prone on all code and NullAway on main code. bin/test activates it. -->
     <profile>
       <id>lint</id>

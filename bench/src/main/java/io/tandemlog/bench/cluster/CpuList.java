@@ -35,7 +35,7 @@ public record CpuList(List<Integer> cpus) {
   }
 
   /** Returns a node's contiguous share. With more nodes than CPUs, several nodes share one CPU. */
-  CpuList getShare(int nodeIndex, int nodeCount) {
+  public CpuList getShare(int nodeIndex, int nodeCount) {
     int start = nodeIndex * cpus.size() / nodeCount;
     int end = (nodeIndex + 1) * cpus.size() / nodeCount;
     return new CpuList(cpus.subList(start, Math.max(end, start + 1)));

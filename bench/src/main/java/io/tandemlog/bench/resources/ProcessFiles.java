@@ -34,7 +34,7 @@ public final class ProcessFiles {
   }
 
   /** Returns the bytes sent to block devices, or 0 if the kernel does not account for them. */
-  static long readDiskBytes(long pid) {
+  public static long readDiskBytes(long pid) {
     try {
       return Long.parseLong(readField(pid, "io", "write_bytes"));
     } catch (IOException e) {
