@@ -187,6 +187,7 @@ class CommitPipeline:
 
     def _on_aborted(self, commit: PendingCommit, error: TandemError) -> None:
         if not error.is_retryable:
+            error.is_outcome_known = error.code != ErrorCode.HISTORY_CHANGED
             self._finish_with_answer(commit, error)
             return
         chain = commit.chain

@@ -103,7 +103,9 @@ class FollowTable:
                 del self._subscriptions_by_id[follow_id]
                 self._free_ids.append(follow_id)
         elif frame_type == wire.FOLLOW_OPENED:
-            self._on_opened(subscription, reader.read_varint())
+            offset = reader.read_varint()
+            subscription.history_id = reader.data[reader.index : reader.index + 1]
+            self._on_opened(subscription, offset)
         elif frame_type == wire.FOLLOW_CAUGHT_UP:
             subscription.on_caught_up()
             subscription.consumer.mark_ready(subscription)

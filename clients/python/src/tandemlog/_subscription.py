@@ -34,6 +34,7 @@ class Subscription:
         "end_offset",
         "error",
         "follow_id",
+        "history_id",
         "is_closed",
         "is_in_ready_queue",
         "is_rewound",
@@ -54,6 +55,8 @@ class Subscription:
         # No credit is granted for this offset or a later one.
         self.end_offset = end_offset
         self.follow_id = NO_ID
+        # Repeated in a reopening, so that the gateway can report a recovery with data loss.
+        self.history_id = b""
         # The consumer's next record, and the gateway's.
         self.next_offset = self.receive_offset = UNRESOLVED_OFFSET
         # Each record, with the length of its frame's body.
@@ -87,6 +90,7 @@ class Subscription:
             + encode_varints(flags, start.kind, start.value)
             + encode_string(start.cursor_name)
             + encode_varints(self.record_credit, self.byte_credit)
+            + self.history_id
         )
 
     def needs_credit(self, byte_window: int) -> bool:

@@ -33,6 +33,7 @@ class ErrorCode(IntEnum):
     EXPIRED = 18
     TIMEOUT = 19
     CLIENT_CLOSED = 20
+    HISTORY_CHANGED = 21
 
     @classmethod
     def _missing_(cls, value: object) -> ErrorCode:

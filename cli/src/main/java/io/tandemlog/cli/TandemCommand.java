@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tandemlog.cli.admin.ClusterCommand;
 import io.tandemlog.cli.admin.NodeCommand;
+import io.tandemlog.cli.admin.PartitionCommand;
 import io.tandemlog.cli.admin.RetentionCommand;
 import io.tandemlog.cli.admin.StatusCommand;
 import io.tandemlog.cli.admin.TlsCommand;
@@ -75,6 +76,7 @@ public final class TandemCommand {
           StatusCommand.class,
           ClusterCommand.class,
           NodeCommand.class,
+          PartitionCommand.class,
           TokenCommand.class,
           TlsCommand.class,
 

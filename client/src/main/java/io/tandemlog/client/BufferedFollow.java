@@ -61,6 +61,10 @@ abstract class BufferedFollow implements Follow {
   private int byteCredit;
   private int takenSinceCheck;
   private int checksWithoutProgress;
+
+  /** Repeated in a reopening, so that the gateway can report a recovery with data loss. */
+  private byte historyId;
+
   private boolean wasSlowAtLastCheck;
   private boolean isStarted;
   private boolean isClosed;
@@ -227,6 +231,9 @@ abstract class BufferedFollow implements Follow {
     Wire.writeString(output, start.cursorName);
     Wire.writeVarint(output, recordCredit);
     Wire.writeVarint(output, byteCredit);
+    if (historyId != 0) {
+      output.writeByte(historyId);
+    }
     Wire.endFrame(output, startIndex);
   }
 
@@ -244,7 +251,8 @@ abstract class BufferedFollow implements Follow {
     }
   }
 
-  final synchronized void onOpened(long offset) {
+  final synchronized void onOpened(long offset, byte newHistoryId) {
+    historyId = newHistoryId;
     if (nextOffset < 0) {
       nextOffset = offset;
       notifyConsumer();

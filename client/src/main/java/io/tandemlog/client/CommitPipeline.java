@@ -205,7 +205,10 @@ final class CommitPipeline {
   }
 
   private void onAborted(SenderChain chain, PendingCommit commit, ErrorDetail error) {
-    if (!error.code().isRetryable()) {
+    if (error.code() == ErrorCode.HISTORY_CHANGED) {
+      finishWithAnswer(commit, TandemException.ofUnknownOutcome(error.code(), error.message()));
+      return;
+    } else if (!error.code().isRetryable()) {
       finishWithAnswer(commit, TandemException.ofFailure(error));
       return;
     }

@@ -106,7 +106,7 @@ final class FollowTable {
         watch(follow);
       }
       case FrameType.FOLLOW_OPENED -> {
-        follow.onOpened(Wire.readVarint(body));
+        follow.onOpened(Wire.readVarint(body), body.isReadable() ? body.readByte() : 0);
         context.statistics.increment(Counter.FOLLOW_OPENS);
       }
       case FrameType.FOLLOW_CAUGHT_UP -> follow.onCaughtUp();

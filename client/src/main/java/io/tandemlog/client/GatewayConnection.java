@@ -333,7 +333,13 @@ final class GatewayConnection {
     }
 
     private void onWelcome(Welcome welcome) {
-      if (clusterId != 0 && welcome.clusterId() != clusterId) {
+      if (welcome.version() != Hello.VERSION) {
+        onConnectionError(
+            ErrorDetail.of(
+                ErrorCode.UNSUPPORTED_VERSION,
+                "it chose protocol version " + welcome.version() + ", expected " + Hello.VERSION));
+        return;
+      } else if (clusterId != 0 && welcome.clusterId() != clusterId) {
         fail(
             welcome.clusterId() == 0 ? ErrorCode.UNAVAILABLE : ErrorCode.WRONG_CLUSTER,
             "its cluster id is %x, expected %x".formatted(welcome.clusterId(), clusterId));

@@ -29,6 +29,8 @@ public enum ErrorCode {
   /** The caller's deadline passed. */
   TIMEOUT(19, true),
   CLIENT_CLOSED(20, false),
+  /** A partition was recovered with data loss, so its records may differ from those seen before. */
+  HISTORY_CHANGED(21, false),
   /** A code that this version does not know. */
   UNKNOWN(0, false);
 

@@ -271,6 +271,25 @@ public final class Raft {
         : leadership.membership.transferLeadership(memberId);
   }
 
+  /**
+   * Makes this member the only voter, from {@code term} on. This gives up the entries that were
+   * committed without it, so the caller must ensure that a majority of the voters never returns.
+   * Returns false if storage is full.
+   */
+  public boolean restartAsOnlyVoter(long term) {
+    if (term <= getTerm()) {
+      throw new IllegalArgumentException("term is " + term + ", expected above " + getTerm());
+    }
+    acceptTerm(term);
+    long index = state.log.getLastIndex() + 1;
+    Configuration configuration = Configuration.ofVoters(state.id);
+    if (!environment.storeInternalEntry(index, term, configuration)) {
+      return false;
+    }
+    state.log.putEntry(index, term, configuration);
+    return true;
+  }
+
   private Leadership getLeadership() {
     if (leadership == null) {
       throw new IllegalStateException("member " + state.id + " does not lead term " + getTerm());

@@ -1,5 +1,6 @@
 package io.tandemlog.bench.resources;
 
+import java.io.IOException;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -23,20 +24,33 @@ public final class ServerFinder implements Supplier<List<ServerProcess>> {
             .filter(socket -> socket.isListening() && ports.contains(socket.localPort()))
             .toList();
     serversByInode.keySet().retainAll(listeners.stream().map(TcpSocket::inode).toList());
-    return listeners.stream()
-        .flatMap(
-            socket ->
-                serversByInode.computeIfAbsent(socket.inode(), _ -> findOwner(socket)).stream())
-        .distinct()
-        .toList();
+    if (!listeners.stream().allMatch(socket -> serversByInode.containsKey(socket.inode()))) {
+      findOwners(listeners);
+    }
+    return serversByInode.values().stream().flatMap(List::stream).distinct().toList();
   }
 
-  private static List<ServerProcess> findOwner(TcpSocket listener) {
-    return ProcessHandle.allProcesses()
-        .filter(process -> process.info().command().orElse("").endsWith("/java"))
-        .filter(process -> ProcessFiles.ownsSocket(process.pid(), listener.inode()))
-        .limit(1)
-        .map(process -> new ServerProcess(process.pid(), listener.localPort(), null))
-        .toList();
+  /** Reads each process's descriptors once, because 200 nodes have 40,000 sockets. */
+  private void findOwners(List<TcpSocket> listeners) {
+    listeners.forEach(socket -> serversByInode.put(socket.inode(), List.of()));
+    for (ProcessHandle process : ProcessHandle.allProcesses().toList()) {
+      Set<Long> inodes = readSocketInodes(process);
+      for (TcpSocket socket : listeners) {
+        if (inodes.contains(socket.inode())) {
+          serversByInode.put(
+              socket.inode(), List.of(new ServerProcess(process.pid(), socket.localPort(), null)));
+        }
+      }
+    }
+  }
+
+  private static Set<Long> readSocketInodes(ProcessHandle process) {
+    try {
+      return process.info().command().orElse("").endsWith("/java")
+          ? ProcessFiles.readDescriptors(process.pid()).socketInodes()
+          : Set.of();
+    } catch (IOException e) {
+      return Set.of(); // The process has ended.
+    }
   }
 }

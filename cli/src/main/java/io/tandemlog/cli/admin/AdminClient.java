@@ -10,6 +10,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Sends administrative commands, also to a node that belongs to no cluster yet. */
 final class AdminClient implements AutoCloseable {
+  static final long POLL_MILLIS = 250;
+
   private final TandemClient client;
 
   AdminClient(ClientOptions options) {
@@ -38,6 +40,16 @@ final class AdminClient implements AutoCloseable {
       }
     }
     return JsonMapper.shared().readTree(response.join());
+  }
+
+  /** Repeats an idempotent command until its result has {@code done}, and returns that result. */
+  JsonNode pollUntilDone(String command, ObjectNode arguments) throws InterruptedException {
+    JsonNode result = execute(command, arguments);
+    while (!result.path("done").asBoolean(false)) {
+      Thread.sleep(POLL_MILLIS);
+      result = execute(command, arguments);
+    }
+    return result;
   }
 
   @Override

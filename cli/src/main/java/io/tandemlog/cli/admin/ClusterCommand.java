@@ -20,11 +20,12 @@ import tools.jackson.databind.node.ObjectNode;
 /** The {@code cluster} commands. */
 @Command(
     name = "cluster",
-    description = "Initialize a cluster, or start and stop one on this machine.",
+    description = "Initialize or upgrade a cluster, or start and stop one on this machine.",
     subcommands = {
       ClusterCommand.InitCommand.class,
       ClusterStartCommand.class,
-      ClusterCommand.StopCommand.class
+      ClusterCommand.StopCommand.class,
+      UpgradeCommand.class
     })
 public final class ClusterCommand {
   private ClusterCommand() {}

@@ -22,7 +22,6 @@ import tools.jackson.databind.node.ObjectNode;
       NodeCommand.SafeToStopCommand.class
     })
 public final class NodeCommand {
-  private static final long POLL_MILLIS = 250;
 
   private NodeCommand() {}
 
@@ -66,7 +65,7 @@ public final class NodeCommand {
           }
           // The address of a removed node no longer identifies it.
           arguments.set("node", progress.path("node"));
-          Thread.sleep(POLL_MILLIS);
+          Thread.sleep(AdminClient.POLL_MILLIS);
         }
       }
     }

@@ -172,7 +172,8 @@ final class ClusterStatus {
     return null;
   }
 
-  private Map<Integer, ReplicaReport> getReplicas(int groupId) {
+  /** Returns the reports of the group's replicas, by ascending node id. */
+  Map<Integer, ReplicaReport> getReplicas(int groupId) {
     return replicasByGroup.getOrDefault(groupId, Map.of());
   }
 

@@ -116,7 +116,15 @@ public final class ControlPlane {
     collector = new StatusCollector(context, metadata, probes, this::collectReport);
     TokenCommands tokens =
         new TokenCommands(context, services.authenticator(), metadata, controller, collector);
-    commands = new MemberCommands(tokens, nodeId, services.self(), metadata, controller, collector);
+    commands =
+        new MemberCommands(
+            tokens,
+            new GroupRecovery(context, routes, replicas, controller),
+            nodeId,
+            services.self(),
+            metadata,
+            controller,
+            collector);
   }
 
   /**
@@ -209,6 +217,11 @@ public final class ControlPlane {
   }
 
   private void onMetadataChanged(ClusterMetadata current) {
+    if (current.formatLevel() > settings.maxFormatLevel()) {
+      throw new IllegalStateException(
+          "the cluster has format level %d, but this build supports at most %d; run a newer build"
+              .formatted(current.formatLevel(), settings.maxFormatLevel()));
+    }
     if (current.isRetired(context.nodeId())) {
       if (current.findNodeAt(services.self().address()) != null) {
         throw new CorruptionException(
@@ -350,6 +363,7 @@ public final class ControlPlane {
         !isDiskWorking
             ? NodeReport.DISK_STALLED
             : storage.getLog().isNearlyFull() ? "nearly_full" : "ok";
+    boolean wasServing = isServing;
     replicas.collectReport(
         loops ->
             consumer.accept(
@@ -359,7 +373,9 @@ public final class ControlPlane {
                     routes.countUnrouted(),
                     disk,
                     storage.getDiskUsage(),
-                    loops)));
+                    loops,
+                    settings.maxFormatLevel(),
+                    wasServing)));
   }
 
   private final class SessionEvents implements Messenger.Listener, LinkListener {

@@ -6,16 +6,29 @@ import java.time.Duration;
  * The settings of the control plane.
  *
  * @param peerTimeout how long a replica peer may fail to echo heartbeats before it is not alive
+ * @param maxFormatLevel the highest supported format level; only tests of upgrades change it
  * @param diskTimeout how long a sync may be outstanding before this node is not alive
  * @param rebuildDelay how long a node may be down before its replicas are rebuilt elsewhere
  */
-public record ControlSettings(Duration peerTimeout, Duration diskTimeout, Duration rebuildDelay) {
+public record ControlSettings(
+    Duration peerTimeout, Duration diskTimeout, Duration rebuildDelay, int maxFormatLevel) {
+  /** The highest format level that this build reads and writes. */
+  public static final int BUILD_FORMAT_LEVEL = 1;
+
+  public ControlSettings(Duration peerTimeout, Duration diskTimeout, Duration rebuildDelay) {
+    this(peerTimeout, diskTimeout, rebuildDelay, BUILD_FORMAT_LEVEL);
+  }
+
   public static ControlSettings createDefault() {
     return new ControlSettings(
         Duration.ofMillis(850), Duration.ofSeconds(2), Duration.ofMinutes(10));
   }
 
   public ControlSettings withRebuildDelay(Duration newRebuildDelay) {
-    return new ControlSettings(peerTimeout, diskTimeout, newRebuildDelay);
+    return new ControlSettings(peerTimeout, diskTimeout, newRebuildDelay, maxFormatLevel);
+  }
+
+  public ControlSettings withMaxFormatLevel(int newLevel) {
+    return new ControlSettings(peerTimeout, diskTimeout, rebuildDelay, newLevel);
   }
 }

@@ -5,6 +5,7 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.controller.ClusterMetadata;
 import io.tandemlog.server.controller.Controller;
 import io.tandemlog.server.controller.NodeDescription;
+import io.tandemlog.server.controller.NodeIds;
 import io.tandemlog.server.controller.NodeRecord;
 import io.tandemlog.server.controller.NodeState;
 import io.tandemlog.server.controller.Placement;
@@ -66,6 +67,11 @@ final class ControllerService implements Controller.Environment {
                 Wire.readVarintAsInt(body), Wire.readVarint(body), NodeState.read(body)));
     registerRequest(MessageTypes.MOVE_PROGRESS, this::onMoveProgress);
     registerRequest(
+        MessageTypes.DECLARE_LOST, (leader, _, body) -> leader.declareLost(NodeIds.read(body)));
+    registerRequest(
+        MessageTypes.RAISE_FORMAT_LEVEL,
+        (leader, _, body) -> leader.raiseFormatLevel(body.readInt(), body.readInt()));
+    registerRequest(
         MessageTypes.CHANGE_TOKEN, (leader, _, body) -> leader.changeToken(TokenRecord.read(body)));
     metadata.addListener(this::trackJoiningNodes);
     context.runPeriodically(INVITE_INTERVAL_NANOS, this::inviteOneAddress);
@@ -83,6 +89,15 @@ final class ControllerService implements Controller.Environment {
           Wire.writeVarint(body, node.version());
           state.write(body);
         });
+  }
+
+  void requestDeclareLost(List<Integer> nodeIds) {
+    sendRequest(MessageTypes.DECLARE_LOST, body -> NodeIds.write(body, nodeIds));
+  }
+
+  void requestFormatLevel(int formatLevel, int nextNodeId) {
+    sendRequest(
+        MessageTypes.RAISE_FORMAT_LEVEL, body -> body.writeInt(formatLevel).writeInt(nextNodeId));
   }
 
   void requestTokenChange(TokenRecord change) {
@@ -115,7 +130,7 @@ final class ControllerService implements Controller.Environment {
 
   @Override
   public ClusterMetadata getKnownMetadata() {
-    return metadata.getMetadata();
+    return metadata.getLatestMetadata();
   }
 
   @Override

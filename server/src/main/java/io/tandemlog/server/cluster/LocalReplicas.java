@@ -7,6 +7,7 @@ import io.tandemlog.server.core.NodeLoop;
 import io.tandemlog.server.core.Targets;
 import io.tandemlog.server.replication.ReplicationListener;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -99,6 +100,13 @@ final class LocalReplicas {
     visitManager(
         Targets.getLoopIndex(groupId, managers.length),
         (manager, _) -> manager.advanceMove(groupId, placementVersion),
+        () -> {});
+  }
+
+  void restartGroup(int groupId, List<Integer> lostIds, int minEpoch) {
+    visitManager(
+        Targets.getLoopIndex(groupId, managers.length),
+        (manager, _) -> manager.restartGroup(groupId, lostIds, minEpoch),
         () -> {});
   }
 

@@ -18,7 +18,9 @@ final class LoopView implements ClusterView {
   private final IntConsumer misrouteHandler;
   private final List<Listener> listeners = new ArrayList<>();
   private final int[] leaders;
+  private final int[] historyEpochs;
   private final BitSet alivePeers = new BitSet();
+  private final BitSet retiredIds = new BitSet();
   private final BitSet nearlyFullPeers = new BitSet();
   private final BitSet misrouteSenders = new BitSet();
   private final Int2LongOpenHashMap leadableSinceNanos = new Int2LongOpenHashMap();
@@ -34,7 +36,9 @@ final class LoopView implements ClusterView {
     this.metadata = metadata;
     this.misrouteHandler = misrouteHandler;
     leaders = new int[metadata.placements().size()];
+    historyEpochs = new int[leaders.length];
     alivePeers.set(localNodeId);
+    setMetadata(metadata);
   }
 
   @Override
@@ -60,6 +64,16 @@ final class LoopView implements ClusterView {
   @Override
   public int getLeader(int partitionId) {
     return leaders[ClusterMetadata.getGroupIndex(partitionId, getPartitionCount())];
+  }
+
+  @Override
+  public int getHistoryEpoch(int partitionId) {
+    return historyEpochs[ClusterMetadata.getGroupIndex(partitionId, getPartitionCount())];
+  }
+
+  @Override
+  public boolean isRetired(int nodeId) {
+    return retiredIds.get(nodeId);
   }
 
   @Override
@@ -117,14 +131,20 @@ final class LoopView implements ClusterView {
 
   void setMetadata(ClusterMetadata newMetadata) {
     metadata = newMetadata;
+    for (int nodeId = 1; nodeId < metadata.nextNodeId(); nodeId++) {
+      retiredIds.set(nodeId, metadata.isRetired(nodeId));
+    }
   }
 
-  /** Applies pairs of group index and leader. Each pair with a leader is a route reset. */
+  /**
+   * Applies triples of group index, leader and epoch. Each triple with a leader is a route reset.
+   */
   void setRoutes(int[] routes) {
-    for (int i = 0; i < routes.length; i += 2) {
+    for (int i = 0; i < routes.length; i += 3) {
       leaders[routes[i]] = routes[i + 1];
+      historyEpochs[routes[i]] = routes[i + 2];
     }
-    for (int i = 0; i < routes.length; i += 2) {
+    for (int i = 0; i < routes.length; i += 3) {
       if (routes[i + 1] != NO_NODE && routes[i] < getPartitionCount()) {
         int partitionId = routes[i];
         notifyListeners(listener -> listener.onRouteReset(partitionId));

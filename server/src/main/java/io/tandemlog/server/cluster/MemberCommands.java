@@ -12,10 +12,12 @@ import io.tandemlog.server.core.ClusterView;
 import io.tandemlog.server.core.SafetyRule;
 import io.tandemlog.server.core.Targets;
 import java.util.List;
+import java.util.function.Function;
 
 /** The administrative commands of a node that belongs to a cluster. */
 final class MemberCommands implements CommandHandler {
   private final TokenCommands tokens;
+  private final GroupRecovery recovery;
   private final int localNodeId;
   private final NodeDescription self;
   private final MetadataService metadata;
@@ -24,12 +26,14 @@ final class MemberCommands implements CommandHandler {
 
   MemberCommands(
       TokenCommands tokens,
+      GroupRecovery recovery,
       int localNodeId,
       NodeDescription self,
       MetadataService metadata,
       ControllerService controller,
       StatusCollector collector) {
     this.tokens = tokens;
+    this.recovery = recovery;
     this.localNodeId = localNodeId;
     this.self = self;
     this.metadata = metadata;
@@ -65,6 +69,16 @@ final class MemberCommands implements CommandHandler {
       case TokenCommands.CREATE, TokenCommands.REVOKE, TokenCommands.LIST ->
           tokens.executeCommand(command, arguments, reply);
       case "remove" -> changeState(resolveNode(arguments), NodeState.REMOVING, reply);
+      case "recover" -> {
+        List<Integer> lostIds =
+            arguments.get("lost") == null
+                ? List.of()
+                : arguments.getStrings("lost").stream().map(this::resolveNode).toList();
+        boolean acceptsDataLoss = arguments.getBoolean("accept_data_loss");
+        replyFromStatus(
+            reply, status -> recovery.advanceRecovery(status, lostIds, acceptsDataLoss));
+      }
+      case "upgrade" -> replyFromStatus(reply, this::raiseFormatLevel);
       case "safe-to-stop" -> {
         int nodeId = resolveNode(arguments);
         collector.collectStatus(
@@ -83,7 +97,8 @@ final class MemberCommands implements CommandHandler {
           throw CommandException.ofInvalid(
               "unknown command \""
                   + command
-                  + "\"; expected init, status, drain, remove, safe-to-stop, retention or token.*");
+                  + "\"; expected init, status, drain, remove, safe-to-stop, recover, upgrade,"
+                  + " retention or token.*");
     }
   }
 
@@ -108,8 +123,11 @@ final class MemberCommands implements CommandHandler {
 
   /** Returns the id that the argument {@code node}, an id or an advertised address, names. */
   private int resolveNode(JsonObject arguments) {
+    return resolveNode(String.valueOf(arguments.get("node")));
+  }
+
+  private int resolveNode(String name) {
     ClusterMetadata current = metadata.getMetadata();
-    String name = String.valueOf(arguments.get("node"));
     NodeRecord node = current.findNodeAt(name);
     int nodeId = node != null ? node.id() : name.matches("[0-9]{1,9}") ? Integer.parseInt(name) : 0;
     if (nodeId == 0 || nodeId >= current.nextNodeId()) {
@@ -129,11 +147,38 @@ final class MemberCommands implements CommandHandler {
       checkCapacity(current, nodeId, state);
       controller.requestNodeState(requireNonNull(current.getNode(nodeId)), state);
     }
+    replyFromStatus(reply, status -> describeProgress(status, nodeId, state));
+  }
+
+  private void replyFromStatus(AdminService.Reply reply, Function<ClusterStatus, JsonObject> step) {
     collector.collectStatus(
         false,
         status ->
-            CommandException.runStep(
-                reply, () -> reply.succeed(describeProgress(status, nodeId, state).toString())));
+            CommandException.runStep(reply, () -> reply.succeed(step.apply(status).toString())));
+  }
+
+  /** Requests the highest level that every member supports. The caller repeats it until done. */
+  private JsonObject raiseFormatLevel(ClusterStatus status) {
+    ClusterMetadata current = status.getMetadata();
+    int commonLevel = Integer.MAX_VALUE;
+    for (int nodeId : current.nodes().keySet()) {
+      NodeReport report = status.getReport(nodeId);
+      if (report != null) {
+        commonLevel = Math.min(commonLevel, report.maxFormatLevel());
+      } else if (!current.isRetired(nodeId)) {
+        throw CommandException.ofInvalid(
+            "node "
+                + nodeId
+                + " does not answer, so its format level is unknown; start or remove it");
+      }
+    }
+    boolean isDone = commonLevel <= current.formatLevel();
+    if (!isDone && status.getLeader(Targets.CONTROLLER_GROUP) == ClusterView.NO_NODE) {
+      throw CommandException.ofUnavailable("the controller has no leader");
+    } else if (!isDone) {
+      controller.requestFormatLevel(commonLevel, current.nextNodeId());
+    }
+    return new JsonObject().put("format_level", current.formatLevel()).put("done", isDone);
   }
 
   private static void checkCapacity(ClusterMetadata current, int nodeId, NodeState state) {

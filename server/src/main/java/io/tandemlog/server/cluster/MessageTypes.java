@@ -8,12 +8,15 @@ final class MessageTypes {
   static final int METADATA_DELTA = 35;
   static final int STATUS_REQUEST = 36;
   static final int STATUS_REPORT = 37;
+  static final int RESTART_GROUP = 38;
 
   // Requests to the controller's leader.
   static final int ADD_NODE = 40;
   static final int CONFIRM_NODE = 41;
   static final int SET_NODE_STATE = 42;
   static final int MOVE_PROGRESS = 43;
+  static final int DECLARE_LOST = 45;
+  static final int RAISE_FORMAT_LEVEL = 46;
   static final int CHANGE_TOKEN = 47;
 
   /** The controller's answer to {@link #MOVE_PROGRESS}. It goes to the group's loop. */

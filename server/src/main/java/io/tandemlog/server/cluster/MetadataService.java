@@ -50,6 +50,11 @@ final class MetadataService {
     return published;
   }
 
+  /** Returns the newest committed metadata, which may not be durable here yet. */
+  ClusterMetadata getLatestMetadata() {
+    return latest;
+  }
+
   long getLatestVersion() {
     return latest.version();
   }

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 /**
  * One node's answer to a status request.
  *
+ * @param isServing whether the node had opened its replicas before it listed them
  * @param unroutedCount the groups for which the node knows no leader
  * @param disk {@code ok}, {@code nearly_full} or {@code stalled}
  */
@@ -20,7 +21,9 @@ record NodeReport(
     int unroutedCount,
     String disk,
     DiskUsage usage,
-    LoopPart loops) {
+    LoopPart loops,
+    int maxFormatLevel,
+    boolean isServing) {
 
   static final String DISK_STALLED = "stalled";
 
@@ -50,7 +53,9 @@ record NodeReport(
         Wire.readVarintAsInt(input),
         Wire.readString(input),
         new DiskUsage(input.readLong(), input.readLong(), input.readLong(), input.readLong()),
-        loops);
+        loops,
+        Wire.readVarintAsInt(input),
+        input.readBoolean());
   }
 
   void write(ByteBuf output, boolean includesCounters) {
@@ -69,5 +74,7 @@ record NodeReport(
     Wire.writeString(output, disk);
     output.writeLong(usage.usedBytes()).writeLong(usage.freeBytes());
     output.writeLong(usage.writtenBytes()).writeLong(usage.syncCount());
+    Wire.writeVarint(output, maxFormatLevel);
+    output.writeBoolean(isServing);
   }
 }

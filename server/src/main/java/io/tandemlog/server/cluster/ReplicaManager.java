@@ -7,6 +7,7 @@ import io.tandemlog.server.controller.NodeState;
 import io.tandemlog.server.controller.Placement;
 import io.tandemlog.server.core.ClusterView;
 import io.tandemlog.server.core.Counters;
+import io.tandemlog.server.core.HistoryEpochs;
 import io.tandemlog.server.core.NodeLoop;
 import io.tandemlog.server.core.Targets;
 import io.tandemlog.server.data.DataPlane;
@@ -19,12 +20,15 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Makes one loop's replicas match the placement: it creates and removes replicas, and for the
  * groups led here it changes members and hands leadership over. Runs on that loop.
  */
 final class ReplicaManager {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaManager.class);
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   /** How long a preferred leader must be alive first, so that a flapping node gets no leaders. */
@@ -114,6 +118,33 @@ final class ReplicaManager {
     }
   }
 
+  /**
+   * Restarts the group from this replica, in a history epoch of at least {@code minEpoch}, if its
+   * voters have no majority without {@code lostIds}. So a repeated request has no effect.
+   */
+  void restartGroup(int groupId, List<Integer> lostIds, int minEpoch) {
+    ReplicaStatus status = host.getStatus(groupId);
+    // Only the controller can retire the lost nodes, so it alone restarts before that.
+    boolean areLostNodesExcluded =
+        groupId == Targets.CONTROLLER_GROUP || lostIds.stream().allMatch(view::isRetired);
+    if (status == null
+        || status.lastIndex() == 0
+        || !areLostNodesExcluded
+        || status.configuration().hasQuorum(id -> !lostIds.contains(id))) {
+      return;
+    }
+    int epoch = Math.max(minEpoch, HistoryEpochs.getEpoch(status.term()) + 1);
+    if (host.restartAsOnlyVoter(groupId, HistoryEpochs.getFirstTerm(epoch))
+        == ChangeResult.STARTED) {
+      counters.increment("cluster.group_restarted");
+      LOGGER.warn(
+          "Group {} restarts from entry {} of this replica, without nodes {}. Any later entry is lost",
+          groupId,
+          status.lastIndex(),
+          lostIds);
+    }
+  }
+
   /** Starts to hand over every leadership, and returns whether any can still be handed over. */
   boolean handOverLeaderships() {
     isStopping = true;
@@ -135,7 +166,8 @@ final class ReplicaManager {
           ReplicaReport.fromStatus(
               status,
               isPartition ? dataPlane.getInDoubtCount(status.groupId()) : 0,
-              isPartition ? dataPlane.getPublishedCount(status.groupId()) : 0));
+              isPartition ? dataPlane.getPublishedCount(status.groupId()) : 0,
+              isPartition ? dataPlane.getClockMicros(status.groupId()) : 0));
     }
     Map<String, Long> counts = new TreeMap<>();
     counters.addTo(counts);
@@ -183,7 +215,7 @@ final class ReplicaManager {
       }
     }
     for (int memberId : target) {
-      if (!configuration.isMember(memberId)) {
+      if (!configuration.isMember(memberId) && !view.isRetired(memberId)) {
         return host.addLearner(groupId, memberId);
       }
     }

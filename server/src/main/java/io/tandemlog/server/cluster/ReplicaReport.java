@@ -3,12 +3,14 @@ package io.tandemlog.server.cluster;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.raft.Configuration;
+import io.tandemlog.raft.EntryId;
 import io.tandemlog.server.controller.NodeIds;
 import io.tandemlog.server.replication.ReplicaStatus;
 
 /**
  * One replica's part of a status report.
  *
+ * @param clockMicros a partition's clock at the replica's last applied entry
  * @param lag on a leader, how many committed entries its slowest member lacks
  * @param isCaughtUp on a leader, also that every member is caught up and no change is uncommitted
  */
@@ -20,10 +22,12 @@ record ReplicaReport(
     Configuration configuration,
     long lag,
     int inDoubtCount,
-    long publishedCount) {
+    long publishedCount,
+    EntryId lastEntry,
+    long clockMicros) {
 
-  static ReplicaReport fromStatus(ReplicaStatus status, int inDoubtCount, long publishedCount) {
-
+  static ReplicaReport fromStatus(
+      ReplicaStatus status, int inDoubtCount, long publishedCount, long clockMicros) {
     boolean isCaughtUp =
         status.isActiveLeader() ? status.isConfigurationCommitted() : status.isCaughtUp();
     for (ReplicaStatus.Follower follower : status.followers()) {
@@ -38,7 +42,9 @@ record ReplicaReport(
         status.configuration(),
         status.computeLag(),
         inDoubtCount,
-        publishedCount);
+        publishedCount,
+        new EntryId(status.lastTerm(), status.lastIndex()),
+        clockMicros);
   }
 
   static ReplicaReport read(ByteBuf input) {
@@ -50,6 +56,8 @@ record ReplicaReport(
         new Configuration(NodeIds.read(input), NodeIds.read(input)),
         Wire.readVarint(input),
         Wire.readVarintAsInt(input),
+        Wire.readVarint(input),
+        new EntryId(Wire.readVarint(input), Wire.readVarint(input)),
         Wire.readVarint(input));
   }
 
@@ -62,5 +70,8 @@ record ReplicaReport(
     Wire.writeVarint(output, lag);
     Wire.writeVarint(output, inDoubtCount);
     Wire.writeVarint(output, publishedCount);
+    Wire.writeVarint(output, lastEntry.term());
+    Wire.writeVarint(output, lastEntry.index());
+    Wire.writeVarint(output, clockMicros);
   }
 }

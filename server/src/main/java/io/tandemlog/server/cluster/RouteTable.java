@@ -3,6 +3,7 @@ package io.tandemlog.server.cluster;
 import static io.tandemlog.server.core.ClusterView.NO_NODE;
 
 import io.tandemlog.server.controller.ClusterMetadata;
+import io.tandemlog.server.core.HistoryEpochs;
 import io.tandemlog.server.core.Targets;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -22,7 +23,10 @@ final class RouteTable {
   private final int[] leaders;
   private final Consumer<int[]> publisher;
 
-  /** {@code publisher} receives each batch of changes, as pairs of group index and leader. */
+  /**
+   * {@code publisher} receives each batch of changes, as triples of group index, leader and history
+   * epoch.
+   */
   RouteTable(int partitionCount, Consumer<int[]> publisher) {
     this.partitionCount = partitionCount;
     this.publisher = publisher;
@@ -32,6 +36,11 @@ final class RouteTable {
 
   int getLeader(int groupId) {
     return leaders[ClusterMetadata.getGroupIndex(groupId, partitionCount)];
+  }
+
+  /** Returns the highest term in which this node has known a leader of the group. */
+  long getTerm(int groupId) {
+    return terms[ClusterMetadata.getGroupIndex(groupId, partitionCount)];
   }
 
   int countUnrouted() {
@@ -69,5 +78,6 @@ final class RouteTable {
     leaders[index] = leaderId;
     changes.add(index);
     changes.add(leaderId);
+    changes.add(HistoryEpochs.getEpoch(terms[index]));
   }
 }

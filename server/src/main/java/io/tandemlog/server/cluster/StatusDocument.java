@@ -57,6 +57,7 @@ final class StatusDocument {
         .put("healthy", problems.isEmpty())
         .put("problems", problems)
         .put("metadata_version", metadata.version())
+        .put("format_level", metadata.formatLevel())
         .put(
             "controller",
             new JsonObject()

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * any older version without keeping a history. The delta from version 0 is the whole metadata.
  *
  * @param replicationFactor the requested replicas per partition; a smaller cluster has fewer
+ * @param formatLevel the newest formats that nodes may write; a node that lacks them must not run
  * @param nextNodeId above every id that was ever assigned
  * @param placements each partition's at its index, and the controller's last
  */
@@ -34,11 +35,15 @@ public record ClusterMetadata(
     int nextNodeId,
     SortedMap<Integer, NodeRecord> nodes,
     List<Placement> placements,
-    TokenTable tokens) {
+    TokenTable tokens,
+    int formatLevel) {
+
+  /** The format level of a new cluster. */
+  public static final int FIRST_FORMAT_LEVEL = 1;
 
   /** The state before version 1, to which a whole copy is applied as a delta. */
   public static final ClusterMetadata EMPTY =
-      new ClusterMetadata(0, 0, 0, 1, Collections.emptySortedMap(), List.of(), TokenTable.EMPTY);
+      new ClusterMetadata(0, 0, 0, 1, Collections.emptySortedMap(), List.of(), TokenTable.EMPTY, 0);
 
   private static final int FORMAT_VERSION = 2;
 
@@ -109,6 +114,7 @@ public record ClusterMetadata(
     Wire.writeVarint(output, changedPlacements.size());
     changedPlacements.forEach(placement -> placement.write(output));
     tokens.writeDelta(output, baseVersion);
+    Wire.writeVarint(output, formatLevel);
     return ByteBufUtil.getBytes(output);
   }
 
@@ -160,7 +166,8 @@ public record ClusterMetadata(
         newNextNodeId,
         newNodes,
         newPlacements,
-        tokens.applyDelta(input));
+        tokens.applyDelta(input),
+        input.isReadable() ? Wire.readVarintAsInt(input) : FIRST_FORMAT_LEVEL);
   }
 
   /** Decodes the result of {@code encodeDelta(0)}. */

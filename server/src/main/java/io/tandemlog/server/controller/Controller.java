@@ -5,8 +5,10 @@ import io.netty.buffer.Unpooled;
 import io.tandemlog.server.replication.Replica;
 import io.tandemlog.server.replication.StateMachine;
 import io.tandemlog.server.security.TokenRecord;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -25,6 +27,7 @@ public final class Controller implements StateMachine {
   private final Map<String, Consumer<MetadataEditor>> pendingEdits = new LinkedHashMap<>();
   private ClusterMetadata metadata;
   private boolean isLeader;
+  private boolean isLogUnchecked;
   private boolean isProposalOutstanding;
   private long plannedVersion;
   private BitSet plannedHealth = new BitSet();
@@ -83,6 +86,24 @@ public final class Controller implements StateMachine {
     addEdit("token " + change.hash(), editor -> editor.changeToken(change));
   }
 
+  /** Retires nodes whose data is gone for good. */
+  public void declareLost(List<Integer> nodeIds) {
+    addEdit(
+        "lost " + nodeIds,
+        editor -> nodeIds.forEach(id -> editor.setNodeState(id, NodeState.REPLACED)));
+  }
+
+  /** Raises the level, unless a node has joined since the requester checked the members. */
+  public void raiseFormatLevel(int formatLevel, int nextNodeId) {
+    addEdit(
+        "format",
+        editor -> {
+          if (editor.getResult().nextNodeId() == nextNodeId) {
+            editor.raiseFormatLevel(formatLevel);
+          }
+        });
+  }
+
   public void finishMove(int groupId, long placementVersion) {
     addEdit("finish " + groupId, editor -> editor.finishMove(groupId, placementVersion));
   }
@@ -97,6 +118,10 @@ public final class Controller implements StateMachine {
       propose(environment.getKnownMetadata());
       return;
     }
+    if (isLogUnchecked && proposeLostChanges()) {
+      return;
+    }
+    isLogUnchecked = false;
     BitSet health = sampleHealth();
     if (pendingEdits.isEmpty()
         && plannedVersion == metadata.version()
@@ -132,6 +157,7 @@ public final class Controller implements StateMachine {
   @Override
   public void onLeaderStart() {
     isLeader = true;
+    isLogUnchecked = true;
     isProposalOutstanding = false;
   }
 
@@ -162,8 +188,28 @@ public final class Controller implements StateMachine {
     }
   }
 
+  /**
+   * A controller that restarted without a majority can lack committed versions that nodes have
+   * stored. It then logs this node's whole copy, as a new version. Returns whether that is needed.
+   */
+  private boolean proposeLostChanges() {
+    ClusterMetadata known = environment.getKnownMetadata();
+    if (known.version() < metadata.version()
+        || Arrays.equals(known.encodeDelta(0), metadata.encodeDelta(0))) {
+      return false;
+    }
+    MetadataEditor editor = new MetadataEditor(known);
+    editor.markChanged();
+    proposeDelta(editor.getResult(), 0);
+    return true;
+  }
+
   private void propose(ClusterMetadata next) {
-    ByteBuf delta = Unpooled.wrappedBuffer(next.encodeDelta(metadata.version()));
+    proposeDelta(next, metadata.version());
+  }
+
+  private void proposeDelta(ClusterMetadata next, long baseVersion) {
+    ByteBuf delta = Unpooled.wrappedBuffer(next.encodeDelta(baseVersion));
     isProposalOutstanding = replica.propose(delta, Unpooled.EMPTY_BUFFER);
   }
 

@@ -82,7 +82,8 @@ public final class InitialPlacement {
         ring.length + 1,
         nodes,
         List.of(placements),
-        TokenTable.EMPTY);
+        TokenTable.EMPTY,
+        ClusterMetadata.FIRST_FORMAT_LEVEL);
   }
 
   /** Orders the nodes so that each zone's members are evenly spaced. */

@@ -16,6 +16,7 @@ final class MetadataEditor {
   private final List<Placement> placements;
   private TokenTable tokens;
   private int nextNodeId;
+  private int formatLevel;
   private boolean isChanged;
 
   MetadataEditor(ClusterMetadata base) {
@@ -25,6 +26,7 @@ final class MetadataEditor {
     placements = new ArrayList<>(base.placements());
     nextNodeId = base.nextNodeId();
     tokens = base.tokens();
+    formatLevel = base.formatLevel();
   }
 
   /** Returns the edited metadata, which is valid until the next edit, or the unchanged base. */
@@ -37,7 +39,8 @@ final class MetadataEditor {
             nextNodeId,
             nodes,
             placements,
-            tokens)
+            tokens,
+            formatLevel)
         : base;
   }
 
@@ -67,6 +70,16 @@ final class MetadataEditor {
     if (node != null && node.state() != NodeState.REPLACED) {
       putNode(nodeId, state, node.description());
     }
+  }
+
+  void raiseFormatLevel(int newLevel) {
+    isChanged |= newLevel > formatLevel;
+    formatLevel = Math.max(formatLevel, newLevel);
+  }
+
+  /** Makes the result a new version, even if it has no edit. */
+  void markChanged() {
+    isChanged = true;
   }
 
   void changeToken(TokenRecord change) {

@@ -19,6 +19,19 @@ public interface ClusterView {
   /** Returns the node that leads the partition, or {@link #NO_NODE} if none is known to be up. */
   int getLeader(int partitionId);
 
+  /**
+   * Returns the {@link HistoryEpochs epoch} of the partition's last known leader. A change comes
+   * with {@link Listener#onRouteReset}.
+   */
+  default int getHistoryEpoch(int partitionId) {
+    return 0;
+  }
+
+  /** Returns whether the node was removed, replaced or declared lost. */
+  default boolean isRetired(int nodeId) {
+    return false;
+  }
+
   /** Returns false while this node is cut off from most of the cluster, or is stopping. */
   boolean isAcceptingWrites();
 

@@ -90,6 +90,12 @@ public final class DataPlane {
     return state == null ? 0 : state.getPublishedCount();
   }
 
+  /** Returns a partition's clock at the last entry that its replica here has applied. */
+  public long getClockMicros(int partitionId) {
+    PartitionState state = findState(partitionId);
+    return state == null ? 0 : state.getClock();
+  }
+
   /** Returns a hash of a partition's replicated state, equal on replicas at one applied index. */
   public long computeStateHash(int partitionId) {
     PartitionState state = findState(partitionId);

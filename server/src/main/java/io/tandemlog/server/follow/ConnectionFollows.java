@@ -14,6 +14,7 @@ import io.tandemlog.protocol.StartKind;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.core.DataMessages;
+import io.tandemlog.server.core.HistoryEpochs;
 import io.tandemlog.server.relay.ClientOutput;
 import io.tandemlog.server.relay.UpstreamRequest;
 import io.tandemlog.server.security.Access;
@@ -56,6 +57,7 @@ public final class ConnectionFollows {
     long startValue = Wire.readVarint(body);
     byte[] cursorName = Wire.readBytes(body);
     follow.addCredit(Wire.readVarint(body), Wire.readVarint(body));
+    follow.historyId = body.isReadable() ? body.readByte() : 0;
     if (follows.contains(follow)) {
       throw new MalformedFrameException("follow_id " + followId + " is in use");
     }
@@ -153,10 +155,18 @@ public final class ConnectionFollows {
       return;
     }
     if (follow.getPhase() == Follow.Phase.OPENING) {
+      byte historyId =
+          HistoryEpochs.getHistoryId(
+              service.context.cluster().getHistoryEpoch(subscription.partitionId));
+      if (follow.historyId != 0 && follow.historyId != historyId) {
+        endWithHistoryChange(follow, subscription);
+        return;
+      }
       follow.setPhase(Follow.Phase.IDLE);
       ByteBuf frame = output.beginFrame(FrameType.FOLLOW_OPENED);
       Wire.writeVarint(frame, follow.id);
       Wire.writeVarint(frame, follow.nextOffset);
+      frame.writeByte(historyId);
       output.endFrame();
     }
     if (subscription.isDeleted) {
@@ -174,6 +184,16 @@ public final class ConnectionFollows {
   void end(Follow follow, ErrorDetail error) {
     release(follow);
     sendEnded(follow.id, error);
+  }
+
+  void endWithHistoryChange(Follow follow, Subscription subscription) {
+    service.context.counters().increment("follow.history_changed");
+    String message =
+        "partition %d was recovered with data loss, so stream \"%s\" may now have other records at offsets that this follow has delivered"
+            .formatted(subscription.partitionId, subscription);
+    end(
+        follow,
+        new ErrorDetail(ErrorCode.HISTORY_CHANGED, message, subscription.toString(), "", 0));
   }
 
   void submitRequest(Follow follow, UpstreamRequest request) {

@@ -26,6 +26,10 @@ final class Follow extends FollowId {
   int recordCredit;
   int byteCredit;
   boolean hasCaughtUp;
+
+  /** The history that the client has seen, as in FOLLOW_OPENED, or 0 for none. */
+  byte historyId;
+
   private byte phase;
 
   private static final Phase[] PHASES = Phase.values();

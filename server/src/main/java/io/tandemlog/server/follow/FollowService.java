@@ -16,9 +16,11 @@ import io.tandemlog.server.relay.UpstreamRequests;
 import io.tandemlog.server.security.Access;
 import io.tandemlog.server.stream.StreamName;
 import it.unimi.dsi.fastutil.Hash;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,9 @@ public final class FollowService {
   private final Object2ObjectOpenHashMap<Subscription, UpstreamRequest> subscribeRequests =
       new Object2ObjectOpenHashMap<>();
 
+  /** The epoch of the open follows, for each partition that has been recovered. */
+  private final Int2IntOpenHashMap historyEpochs = new Int2IntOpenHashMap();
+
   public FollowService(LoopContext context, UpstreamRequests upstream) {
     this.context = context;
     this.upstream = upstream;
@@ -54,6 +59,12 @@ public final class FollowService {
 
   /** Subscribes again to all streams of a partition whose leader may have forgotten them. */
   public void onRouteReset(int partitionId) {
+    int epoch = context.cluster().getHistoryEpoch(partitionId);
+    if (epoch > 0
+        && historyEpochs.put(partitionId, epoch) != epoch
+        && subscriptionsByPartition.containsKey(partitionId)) {
+      List.copyOf(subscriptionsByPartition.get(partitionId)).forEach(Subscription::discardHistory);
+    }
     Set<Subscription> subscriptions = subscriptionsByPartition.get(partitionId);
     if (subscriptions != null) {
       context.counters().increment("follow.resubscribed");

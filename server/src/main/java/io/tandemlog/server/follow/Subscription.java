@@ -52,6 +52,20 @@ final class Subscription extends StreamName {
     }
   }
 
+  /** Forgets the stream's state, and ends the follows that have opened. */
+  void discardHistory() {
+    tailOffset = UNKNOWN_TAIL;
+    isDeleted = false;
+    Follow follow = firstFollow;
+    while (follow != null) {
+      Follow next = follow.next;
+      if (follow.getPhase() != Follow.Phase.OPENING) {
+        follow.owner.endWithHistoryChange(follow, this);
+      }
+      follow = next;
+    }
+  }
+
   void advanceFollows() {
     Follow follow = firstFollow;
     while (follow != null) {

@@ -138,6 +138,7 @@ final class GroupMember implements RaftEnvironment {
         replica.isActiveLeader(),
         state.raftLog.getConfiguration(),
         raft.isConfigurationCommitted(),
+        state.raftLog.getLastEntry().term(),
         state.raftLog.getLastIndex(),
         raft.getCommitIndex(),
         state.appliedIndex,

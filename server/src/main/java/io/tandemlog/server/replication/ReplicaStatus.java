@@ -21,6 +21,7 @@ public record ReplicaStatus(
     boolean isActiveLeader,
     Configuration configuration,
     boolean isConfigurationCommitted,
+    long lastTerm,
     long lastIndex,
     long commitIndex,
     long appliedIndex,

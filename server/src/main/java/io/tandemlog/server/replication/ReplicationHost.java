@@ -113,6 +113,12 @@ public final class ReplicationHost {
     return requestChange(groupId, raft -> raft.transferLeadership(nodeId));
   }
 
+  /** Restarts the group from this replica alone, in {@code term}, which must be a new term. */
+  public ChangeResult restartAsOnlyVoter(int groupId, long term) {
+    return requestChange(
+        groupId, raft -> raft.restartAsOnlyVoter(term) ? ChangeResult.STARTED : ChangeResult.BUSY);
+  }
+
   public boolean hasReplica(int groupId) {
     return findMember(groupId) != null || pendingGroupIds.contains(groupId);
   }
@@ -182,6 +188,10 @@ public final class ReplicationHost {
   }
 
   private void onRaftMessage(int sourceNodeId, int groupId, ByteBuf body) {
+    if (host.cluster.isRetired(sourceNodeId)) {
+      // Nodes that were declared lost could otherwise elect a leader of the old history.
+      return;
+    }
     RaftMessage message = RaftCodec.readMessage(body);
     if (findMember(groupId) != null) {
       groupsById.get(groupId).onMessage(sourceNodeId, message, body);
@@ -191,7 +201,7 @@ public final class ReplicationHost {
   }
 
   private void onSnapshotChunk(int sourceNodeId, int groupId, ByteBuf body) {
-    if (findMember(groupId) != null) {
+    if (findMember(groupId) != null && !host.cluster.isRetired(sourceNodeId)) {
       groupsById.get(groupId).onSnapshotChunk(sourceNodeId, SnapshotChunk.read(body));
     }
   }

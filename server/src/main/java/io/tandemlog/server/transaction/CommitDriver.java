@@ -20,6 +20,7 @@ import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,12 @@ public final class CommitDriver {
   private static final ErrorDetail RECOVERY_ABORT =
       ErrorDetail.of(ErrorCode.ABORTED, "the transaction was aborted during recovery");
 
+  /** How long a client has to restore a lost PREPARE, by sending its transaction again. */
+  private static final long RESEND_GRACE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final LoopContext context;
+  private final Replica replica;
+  private final long startNanos;
   private final TransactionTable transactions;
   private final EntryWriter entries;
   private final CommitMessages messages;
@@ -47,6 +53,8 @@ public final class CommitDriver {
       EntryWriter entries,
       LeaderSettings settings) {
     this.context = context;
+    this.replica = replica;
+    startNanos = context.loop().getNanos();
     this.transactions = state.getTransactions();
     this.entries = entries;
     messages = new CommitMessages(context, state.getPartitionId());
@@ -160,6 +168,8 @@ public final class CommitDriver {
       if (transactions.find(id) != null || transactions.isObsolete(id, submitMicros)) {
         context.counters().increment("commit.settle_repeated");
         messages.sendSettled(peer, id);
+      } else {
+        settleIfLost(id, peer);
       }
       return;
     }
@@ -300,7 +310,37 @@ public final class CommitDriver {
       }
     } else if (attempt.remoteRefusal != null) {
       // That peer will never publish; see isOtherTransaction. The result waits for the log.
-      logSettle(attempt, transaction, attempt.collectOffsets(transaction));
+      logSettle(
+          attempt,
+          transaction,
+          involvesRecoveredPartition(attempt) ? new long[0] : attempt.collectOffsets(transaction));
+    }
+  }
+
+  private boolean involvesRecoveredPartition(Attempt attempt) {
+    return isRecovered(replica.getGroupId())
+        || Arrays.stream(attempt.peers).anyMatch(this::isRecovered);
+  }
+
+  private boolean isRecovered(int partitionId) {
+    return context.cluster().getHistoryEpoch(partitionId) > 0;
+  }
+
+  /**
+   * Releases a participant whose coordinator's PREPARE was lost in a recovery. A deposed leader
+   * also lacks PREPAREs, so leadership is confirmed first.
+   */
+  private void settleIfLost(TransactionId id, int peer) {
+    if (isRecovered(replica.getGroupId())
+        && context.loop().getNanos() - startNanos > RESEND_GRACE_NANOS) {
+      replica.confirmLeadership(
+          () -> {
+            Attempt attempt = attempts.get(id);
+            if (transactions.find(id) == null && (attempt == null || !attempt.isAdmitted)) {
+              context.counters().increment("commit.coordinator_lost");
+              messages.sendSettled(peer, id);
+            }
+          });
     }
   }
 

@@ -2,6 +2,7 @@ package io.tandemlog.server.transaction;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.CommitStatus;
+import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.core.ClusterView;
@@ -18,6 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends a leader's messages of the commit protocol. The bodies are in {@link DataMessages}. */
 final class CommitMessages {
+  private static final ErrorDetail PARTLY_LOST =
+      ErrorDetail.of(
+          ErrorCode.HISTORY_CHANGED,
+          "the transaction committed, but one of its partitions was recovered with data loss, so some of its records may be missing");
+
   private final Messenger messenger;
   private final ClusterView cluster;
   private final int partitionId;
@@ -72,7 +78,12 @@ final class CommitMessages {
     }
   }
 
+  /** A coordinator has no {@code offsets} if a recovery with data loss has made them unknown. */
   void sendOffsets(Attempt attempt, int status, long timestamp, long[] offsets) {
+    if (offsets.length == 0) {
+      sendAborted(attempt, PARTLY_LOST);
+      return;
+    }
     ByteBuf output = beginResult(attempt, status);
     if (output != null) {
       Wire.writeVarints(output.writeLong(timestamp), offsets);

@@ -112,6 +112,13 @@ class SocketSessionTest {
   }
 
   @Test
+  void newerClientIsAcceptedIfItsVersionRangeOverlaps() throws Exception {
+    Hello hello = new Hello(1, 9, 0xFF, Hello.ROLE_CLIENT, 0, SECRET, IDENTITY);
+
+    assertThat(readFrame(sendHello(hello)).readByte()).isEqualTo((byte) FrameType.WELCOME);
+  }
+
+  @Test
   void badHandshakesGetAnErrorThatNamesTheCause() throws Exception {
     assertRefused(
         sendHello(Hello.ofClient(0, "wrong", IDENTITY)), ErrorCode.UNAUTHENTICATED, "credential");

@@ -26,7 +26,7 @@ public final class SimulatedNode {
   private final SimulatedHost host;
   private final SimulatedDisk disk;
   private final ClusterSettings clusterSettings;
-  private final NodeSettings nodeSettings;
+  private NodeSettings nodeSettings;
   private final Map<String, Long> earlierCounts = new TreeMap<>();
   private @Nullable SimulatedProcess process;
   private @Nullable Node node;
@@ -209,5 +209,20 @@ public final class SimulatedNode {
     }
     scheduler.schedule(scheduler.drawDelay(100 * Scheduler.MILLISECOND), this::start);
     return true;
+  }
+
+  /** Makes the next start run as a build that supports format levels up to {@code level}. */
+  public void setMaxFormatLevel(int level) {
+    NodeSettings old = nodeSettings;
+    nodeSettings =
+        new NodeSettings(
+            old.advertisedAddress(),
+            old.joinAddresses(),
+            old.zone(),
+            old.authenticator(),
+            old.sessions(),
+            old.data(),
+            old.replication(),
+            old.control().withMaxFormatLevel(level));
   }
 }

@@ -1,0 +1,100 @@
+package io.tandemlog.cli.admin;
+
+import io.tandemlog.cli.io.ClientOptions;
+import io.tandemlog.cli.io.Console;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The {@code partition} commands. */
+@Command(
+    name = "partition",
+    description = "Recover partitions that have lost a majority of their replicas for good.",
+    subcommands = PartitionCommand.RecoverCommand.class)
+public final class PartitionCommand {
+  private PartitionCommand() {}
+
+  @Command(
+      name = "recover",
+      description = {
+        "Restart every partition, and the controller, that has no majority without the lost nodes, from its best surviving replica.",
+        "Without --accept-data-loss, only report what may be lost."
+      })
+  static final class RecoverCommand implements Callable<Integer> {
+    private final Console console;
+
+    @Option(
+        names = "--lost",
+        paramLabel = "NODE",
+        split = ",",
+        description =
+            "The ids or addresses of the nodes whose data is gone. Replaced nodes always count.")
+    private List<String> lostNodes = List.of();
+
+    @Option(
+        names = "--accept-data-loss",
+        description = "Do it. The lost nodes can never return with their data.")
+    private boolean acceptsDataLoss;
+
+    @Option(names = "--json", description = "Print the report as one JSON object.")
+    private boolean isJson;
+
+    @Mixin private final ClientOptions clientOptions = new ClientOptions();
+
+    RecoverCommand(Console console) {
+      this.console = console;
+    }
+
+    @Override
+    public Integer call() throws InterruptedException {
+      ObjectNode arguments = AdminClient.createArguments();
+      lostNodes.forEach(arguments.putArray("lost")::add);
+      try (AdminClient admin = new AdminClient(clientOptions)) {
+        JsonNode plan = admin.execute("recover", arguments);
+        console.printResult(isJson ? plan.toString() : formatPlan(plan));
+        if (!acceptsDataLoss) {
+          console.printNotice("nothing was changed; --accept-data-loss carries this out");
+          return ExitCode.OK;
+        }
+        // The address of a lost node soon identifies its replacement instead.
+        ArrayNode lostIds = arguments.put("accept_data_loss", true).putArray("lost");
+        plan.path("lost_nodes").forEach(nodeId -> lostIds.add(nodeId.toString()));
+        JsonNode result = admin.pollUntilDone("recover", arguments);
+        console.printNotice("every group with a surviving replica has a leader");
+        return result.path("unrecoverable_partitions").isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
+      }
+    }
+
+    private static String formatPlan(JsonNode plan) {
+      List<String> lines = new ArrayList<>();
+      for (JsonNode group : plan.path("groups")) {
+        int survivorId = group.path("survivor").asInt(0);
+        lines.add(
+            group.has("controller")
+                ? "The controller restarts from node " + survivorId + "."
+                : "Partition %d restarts from node %d: commits after %s may be lost, and %d transactions are in doubt."
+                    .formatted(
+                        group.path("partition").asInt(0),
+                        survivorId,
+                        Instant.EPOCH.plus(
+                            group.path("applied_timestamp").asLong(0), ChronoUnit.MICROS),
+                        group.path("in_doubt").asInt(0)));
+      }
+      plan.path("unrecoverable_partitions")
+          .forEach(
+              id ->
+                  lines.add(
+                      "Partition " + id + " has no surviving replica, and stays unavailable."));
+      return lines.isEmpty() ? "Every group has a majority." : String.join("\n", lines);
+    }
+  }
+}

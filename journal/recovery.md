@@ -1,0 +1,56 @@
+# Recovering a group that has lost its majority
+
+## Restarting Raft
+
+The best survivor, by last term and index, appends a configuration with itself as the only voter. The usual
+moves then add replicas. Three things make that safe against the rest of the cluster:
+
+| Step | Without it |
+|---|---|
+| The lost nodes are retired first, and Raft ignores retired nodes. | Two of them that return are a majority of the old configuration, elect a leader, and overwrite the survivor. |
+| The term jumps to the next multiple of 2^32. | The survivor may not know the last leader's term. Gateways would ignore its claim as stale. |
+| The survivor checks for itself that its voters have no majority. | A delayed request would shrink a group that has been rebuilt since. |
+
+The controller must go first, because only it can retire nodes. Its survivor can be behind the metadata that
+other nodes have stored, and its last entry can even be an uncommitted delta with the same version number. So
+a new controller leader compares its state with its node's copy, and logs that copy whole if it is ahead or
+differs. In normal operation the two are equal.
+
+The operator names the lost nodes. Taking every silent node as lost was rejected: a node that is only
+restarting would be retired together with its data.
+
+## Telling follows
+
+| Option | Verdict |
+|---|---|
+| Never reuse an offset: leave a gap in every stream | Not built. It would also protect offsets that applications store, but the index and P4 assume contiguous offsets. |
+| A resumed follow sends its last record's timestamp | Not built. Exact, but a disk read per follow after every reconnect. |
+| An epoch in the metadata | Not built. Metadata and routes arrive separately, so a gateway could serve the new history under the old epoch. |
+| The upper half of the term is the epoch | Chosen. It arrives with the route, and needs no new state. |
+
+A client gets the epoch as one byte, which was the padding left in a gateway's 48-byte follow. The check is
+coarse: a follow ends even if its own stream lost nothing. A new follow from a stored offset is not checked.
+
+## Transactions
+
+The recovered partition R has lost a suffix of its log, and Q is intact.
+
+| State | Result |
+|---|---|
+| Q is undecided, R lacks the PREPARE | R logs a fence, and the transaction aborts. Nothing new was needed. |
+| R is undecided, Q has not settled | Q repeats its vote. Nothing new was needed. |
+| R is undecided, Q has settled and forgotten | It aborts at R. Q may also have aborted and forgotten, so committing could show a record that its client has since retried. |
+| Q coordinates and has published, R lacks the PREPARE | Q got a no vote after its commit, and would have **acknowledged with offset 0** for the missing record. It now settles without offsets, which is reported as `HISTORY_CHANGED`. |
+| Q participates and has published, R coordinates and lacks the PREPARE | A client that resends restores the missing half. Otherwise Q waited for ever, so after 10 s R confirms its leadership and releases Q. |
+
+The last rule first failed in 5 of 12 seeds: it skipped ids with an attempt in memory, and Q's own repeated vote
+creates one.
+
+Not done: a partition with no survivor cannot be restarted empty, and the seeded fault runs never lose a
+majority, so recovery is covered only by `RecoveryTest`, without further faults during it.
+
+## Format levels
+
+The level is one number in the metadata. `cluster upgrade` asks every member for its maximum, and the
+controller drops the request if a node has joined since. No format depends on the level yet, so the test gives
+simulated nodes a higher maximum.

@@ -1,0 +1,179 @@
+package io.tandemlog.server.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tandemlog.server.controller.ClusterMetadata;
+import io.tandemlog.server.controller.NodeIds;
+import io.tandemlog.server.controller.NodeRecord;
+import io.tandemlog.server.controller.Placement;
+import io.tandemlog.server.core.ClusterView;
+import io.tandemlog.server.core.HistoryEpochs;
+import io.tandemlog.server.core.Targets;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@code recover} command, which restarts the groups that have lost a majority for good.
+ *
+ * <p>It has no state. Each call takes the next step that a status round calls for, and the caller
+ * repeats it: restart the controller, retire the lost nodes, and then restart the partitions. See
+ * {@code journal/recovery.md}.
+ */
+final class GroupRecovery {
+  private final ControlContext context;
+  private final RouteTable routes;
+  private final ControllerService controller;
+
+  /** A group without a majority, and the replica with its most recent log. */
+  private record LostGroup(int groupId, int survivorId, ReplicaReport survivor) {}
+
+  GroupRecovery(
+      ControlContext context,
+      RouteTable routes,
+      LocalReplicas replicas,
+      ControllerService controller) {
+    this.context = context;
+    this.routes = routes;
+    this.controller = controller;
+    context
+        .messenger()
+        .register(
+            MessageTypes.RESTART_GROUP,
+            (_, _, body) ->
+                replicas.restartGroup(body.readInt(), NodeIds.read(body), body.readInt()));
+  }
+
+  /** Returns what remains to do, and takes the next step if {@code acceptsDataLoss}. */
+  JsonObject advanceRecovery(
+      ClusterStatus status, List<Integer> namedIds, boolean acceptsDataLoss) {
+    ClusterMetadata metadata = status.getMetadata();
+    for (int nodeId : namedIds) {
+      if (status.getReport(nodeId) != null && !metadata.isRetired(nodeId)) {
+        throw CommandException.ofInvalid("node " + nodeId + " answers, so it is not lost");
+      }
+    }
+    if (!status.isMetadataCurrent()) {
+      throw CommandException.ofUnavailable("this node is fetching newer metadata");
+    }
+    IntPredicate isLost = nodeId -> namedIds.contains(nodeId) || metadata.isRetired(nodeId);
+    List<LostGroup> lostGroups = new ArrayList<>();
+    List<Integer> unrecoverableIds = new ArrayList<>();
+    boolean isEveryGroupLed = true;
+    for (Placement placement : metadata.placements()) {
+      int groupId = placement.groupId();
+      boolean hasLeader = status.getLeader(groupId) != ClusterView.NO_NODE;
+      LostGroup best = findBestReplica(status, groupId, isLost);
+      if (best != null && best.survivor().configuration().hasQuorum(isLost.negate())) {
+        if (!hasLeader) {
+          checkNodesAnswer(status, placement.streamHosts(), isLost);
+          isEveryGroupLed = false;
+        }
+        continue;
+      }
+      // Any node may hold the newest metadata, and any host the most recent log.
+      boolean isController = groupId == Targets.CONTROLLER_GROUP;
+      checkNodesAnswer(
+          status, isController ? streamStartedNodes(metadata) : placement.streamHosts(), isLost);
+      if (best != null) {
+        lostGroups.add(best);
+      } else if (isController) {
+        throw CommandException.ofInvalid("no replica of the controller survives");
+      } else {
+        unrecoverableIds.add(groupId);
+      }
+    }
+    boolean areNodesRetired = namedIds.stream().allMatch(metadata::isRetired);
+    if (acceptsDataLoss) {
+      takeNextStep(status, namedIds, lostGroups, isLost);
+    }
+    return new JsonObject()
+        .put("done", areNodesRetired && lostGroups.isEmpty() && isEveryGroupLed)
+        .put("lost_nodes", namedIds)
+        .put("groups", lostGroups.stream().map(GroupRecovery::describeGroup).toList())
+        .put("unrecoverable_partitions", unrecoverableIds);
+  }
+
+  private void takeNextStep(
+      ClusterStatus status,
+      List<Integer> namedIds,
+      List<LostGroup> lostGroups,
+      IntPredicate isLost) {
+    ClusterMetadata metadata = status.getMetadata();
+    if (!lostGroups.isEmpty() && lostGroups.getLast().groupId() == Targets.CONTROLLER_GROUP) {
+      LostGroup group = lostGroups.getLast();
+      // The new controller continues from its own node's copy, so that must be the newest.
+      if (requireNonNull(status.getReport(group.survivorId())).metadataVersion()
+          == metadata.version()) {
+        requestRestart(group, isLost);
+      }
+    } else if (!namedIds.stream().allMatch(metadata::isRetired)) {
+      controller.requestDeclareLost(namedIds);
+    } else {
+      lostGroups.forEach(group -> requestRestart(group, isLost));
+    }
+  }
+
+  private void requestRestart(LostGroup group, IntPredicate isLost) {
+    List<Integer> lostVoterIds =
+        group.survivor().configuration().voters().stream().filter(isLost::test).toList();
+    int minEpoch = HistoryEpochs.getEpoch(routes.getTerm(group.groupId())) + 1;
+    context.sendMessage(
+        group.survivorId(),
+        MessageTypes.RESTART_GROUP,
+        body -> {
+          NodeIds.write(body.writeInt(group.groupId()), lostVoterIds);
+          body.writeInt(minEpoch);
+        });
+  }
+
+  /** Compares logs as an election does, so the result has all that any survivor has committed. */
+  private static @Nullable LostGroup findBestReplica(
+      ClusterStatus status, int groupId, IntPredicate isLost) {
+    return status.getReplicas(groupId).entrySet().stream()
+        .filter(entry -> !isLost.test(entry.getKey()) && entry.getValue().lastEntry().index() > 0)
+        .map(entry -> new LostGroup(groupId, entry.getKey(), entry.getValue()))
+        .max(
+            Comparator.comparing((LostGroup group) -> group.survivor().lastEntry())
+                .thenComparingInt(LostGroup::survivorId))
+        .orElse(null);
+  }
+
+  private static IntStream streamStartedNodes(ClusterMetadata metadata) {
+    return metadata.nodes().values().stream()
+        .filter(node -> node.state().isExpectedUp())
+        .mapToInt(NodeRecord::id);
+  }
+
+  /** A node that is still opening its replicas answers with a report that lacks them. */
+  private static void checkNodesAnswer(
+      ClusterStatus status, IntStream nodeIds, IntPredicate isLost) {
+    List<Integer> silentIds =
+        nodeIds
+            .filter(isLost.negate())
+            .filter(
+                id -> {
+                  NodeReport report = status.getReport(id);
+                  return report == null || !report.isServing();
+                })
+            .boxed()
+            .toList();
+    if (!silentIds.isEmpty()) {
+      throw CommandException.ofInvalid(
+          "nodes " + silentIds + " are down or starting; start them, or name them as lost");
+    }
+  }
+
+  private static JsonObject describeGroup(LostGroup group) {
+    JsonObject description = new JsonObject().put("survivor", group.survivorId());
+    return group.groupId() == Targets.CONTROLLER_GROUP
+        ? description.put("controller", true)
+        : description
+            .put("partition", group.groupId())
+            .put("applied_timestamp", group.survivor().clockMicros())
+            .put("in_doubt", group.survivor().inDoubtCount());
+  }
+}
