@@ -3,6 +3,7 @@
 import random
 from collections.abc import Iterable
 
+_ASSIGNS_GATEWAY = 1
 _MAX_LEARNED_ADDRESSES = 1024
 
 
@@ -32,6 +33,14 @@ class GatewayAddresses:
 
     def get_candidates(self) -> list[str]:
         return list(self.known - self.failed)
+
+    def choose_first_gateway(self, features: int, addresses: list[str]) -> str | None:
+        """Returns the address to which a new client moves, or None if it stays."""
+        if self._is_pinned:
+            return None
+        if features & _ASSIGNS_GATEWAY and addresses and addresses[0] not in self.failed:
+            return addresses[0]
+        return self.choose_address() if len(self.known) > len(self.seeds) else None
 
     def choose_address(self) -> str:
         """Returns a random address among those that have not failed since all of them had."""

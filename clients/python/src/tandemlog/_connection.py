@@ -215,7 +215,7 @@ class GatewayConnection:
             raise MalformedFrameError(f"frame type {frame_type} violates the handshake")
 
     def _on_welcome(self, attempt: _Attempt, reader: Reader) -> None:
-        _version, _features = reader.read_varint(), reader.read_varint()
+        _version, features = reader.read_varint(), reader.read_varint()
         cluster_id, _node_id = reader.read_int64(), reader.read_varint()
         cluster_micros, commit_window_bytes = reader.read_int64(), reader.read_varint()
         addresses = reader.read_strings()
@@ -231,9 +231,9 @@ class GatewayConnection:
         self._cluster_id = cluster_id
         self._addresses.learn_addresses(addresses)
         # Clients that were all given the same address would otherwise share one gateway.
-        if is_first_welcome and len(self._addresses.known) > len(self._addresses.seeds):
-            chosen_address = self._addresses.choose_address()
-            if chosen_address != attempt.address:
+        if is_first_welcome:
+            chosen_address = self._addresses.choose_first_gateway(features, addresses)
+            if chosen_address and chosen_address != attempt.address:
                 self._detach_attempt()
                 self._connect(chosen_address)
                 return

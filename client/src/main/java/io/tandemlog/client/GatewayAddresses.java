@@ -1,5 +1,6 @@
 package io.tandemlog.client;
 
+import io.tandemlog.protocol.Welcome;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses the next node to connect to. Runs on the loop. */
 final class GatewayAddresses {
@@ -40,6 +42,17 @@ final class GatewayAddresses {
     return candidates.get(random.nextInt(candidates.size()));
   }
 
+  /** Returns the address to which a new client moves, or null if it stays. */
+  @Nullable String chooseFirstGateway(Welcome welcome, RandomGenerator random) {
+    if ((welcome.features() & Welcome.ASSIGNS_GATEWAY) != 0
+        && !isPinned
+        && !welcome.addresses().isEmpty()
+        && !failed.contains(welcome.addresses().get(0))) {
+      return welcome.addresses().get(0);
+    }
+    return hasMoreThanSeeds() ? choose(random) : null;
+  }
+
   void markFailed(String address) {
     failed.add(address);
   }
@@ -58,7 +71,7 @@ final class GatewayAddresses {
   }
 
   /** Returns whether the cluster has more nodes than the application named. */
-  boolean hasMoreThanSeeds() {
+  private boolean hasMoreThanSeeds() {
     return getCandidates().size() > seeds.size();
   }
 

@@ -349,9 +349,9 @@ final class GatewayConnection {
       clusterId = welcome.clusterId();
       addresses.learn(welcome.addresses());
       // Clients that were all given the same address would otherwise share one gateway.
-      if (isFirstWelcome && addresses.hasMoreThanSeeds()) {
-        String chosenAddress = addresses.choose(loop.getRandom());
-        if (!chosenAddress.equals(address)) {
+      if (isFirstWelcome) {
+        String chosenAddress = addresses.chooseFirstGateway(welcome, loop.getRandom());
+        if (chosenAddress != null && !chosenAddress.equals(address)) {
           detach(() -> connect(chosenAddress));
           return;
         }

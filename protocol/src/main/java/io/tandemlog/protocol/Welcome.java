@@ -19,6 +19,9 @@ public record Welcome(
     int commitWindowBytes,
     List<String> addresses) {
 
+  /** The feature bit which says that a new client should move to the first address. */
+  public static final long ASSIGNS_GATEWAY = 1;
+
   /** Reads the body of a WELCOME frame. */
   public static Welcome read(ByteBuf body) {
     return new Welcome(

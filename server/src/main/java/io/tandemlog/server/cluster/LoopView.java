@@ -26,6 +26,7 @@ final class LoopView implements ClusterView {
   private final Int2LongOpenHashMap leadableSinceNanos = new Int2LongOpenHashMap();
   private ClusterMetadata metadata;
   private List<String> gatewayAddresses = List.of();
+  private int assignmentCount;
   private long clockOffsetMicros;
   private boolean isAcceptingWrites;
 
@@ -85,6 +86,13 @@ final class LoopView implements ClusterView {
   public List<String> getGatewayAddresses() {
     List<String> addresses = new ArrayList<>(gatewayAddresses);
     Collections.shuffle(addresses, loop.getRandom());
+    return addresses;
+  }
+
+  @Override
+  public List<String> assignGateway() {
+    List<String> addresses = new ArrayList<>(gatewayAddresses);
+    Collections.rotate(addresses, assignmentCount++ + loop.getIndex());
     return addresses;
   }
 

@@ -38,6 +38,11 @@ public interface ClusterView {
   /** Returns advertised addresses of live nodes for clients: at most 32, in random order. */
   List<String> getGatewayAddresses();
 
+  /** Returns the same addresses, with the next one in turn first. */
+  default List<String> assignGateway() {
+    return getGatewayAddresses();
+  }
+
   /**
    * Returns whether heartbeats from the node, a replica peer, are recent and show a working disk.
    * For this node it returns whether its own disk works.

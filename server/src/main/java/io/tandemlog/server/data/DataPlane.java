@@ -2,6 +2,7 @@ package io.tandemlog.server.data;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tandemlog.protocol.Hello;
 import io.tandemlog.protocol.Names;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.server.cleaner.Cleaner;
@@ -59,8 +60,8 @@ public final class DataPlane {
   }
 
   /** Takes over a client's connection after its HELLO was validated, and sends WELCOME. */
-  public void acceptClient(Connection connection, byte[] identity, Access access) {
-    gateway.acceptClient(connection, identity, access);
+  public void acceptClient(Connection connection, Hello hello, Access access) {
+    gateway.acceptClient(connection, hello, access);
   }
 
   /** Passes the gateway's figures to {@code consumer}, in this or a later iteration. */

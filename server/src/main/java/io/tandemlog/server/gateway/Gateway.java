@@ -1,5 +1,7 @@
 package io.tandemlog.server.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ClientIds;
 import io.tandemlog.protocol.ErrorCode;
@@ -92,9 +94,9 @@ public final class Gateway {
     dismissClients("the node has joined its cluster");
   }
 
-  public void acceptClient(Connection connection, byte[] identity, Access access) {
+  public void acceptClient(Connection connection, Hello hello, Access access) {
     ClientConnection client =
-        new ClientConnection(this, connection, ClientIds.deriveClientId(identity), access);
+        new ClientConnection(this, connection, ClientIds.deriveClientId(hello.identity()), access);
     ClientConnection replaced = clients.get(client.clientId);
     if (replaced != null) {
       replaced.closeWithError(
@@ -104,14 +106,16 @@ public final class Gateway {
     connection.setHandler(client);
     connection.setMaxFrameBytes(Limits.MAX_FRAME_BYTES);
     ClusterView cluster = services == null ? null : services.context().cluster();
+    // A client that knows the cluster id has been assigned before, and must not take a turn.
+    boolean assignsGateway = cluster != null && hello.clusterId() == 0;
     new Welcome(
             Hello.VERSION,
-            0,
+            assignsGateway ? Welcome.ASSIGNS_GATEWAY : 0,
             cluster == null ? 0 : cluster.getClusterId(),
             cluster == null ? 0 : cluster.getLocalNodeId(),
             getClusterMicros(),
             Math.toIntExact(budget.getWindowBytes()),
-            getGatewayAddresses())
+            assignsGateway ? requireNonNull(cluster).assignGateway() : getGatewayAddresses())
         .writeFrame(client.output.getBuffer());
     scheduleTick();
   }

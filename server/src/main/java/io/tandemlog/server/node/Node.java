@@ -94,8 +94,8 @@ public final class Node {
             counters,
             settings.sessions(),
             authenticator,
-            (loopIndex, connection, identity, access) ->
-                dataPlanes.get(loopIndex).acceptClient(connection, identity, access));
+            (loopIndex, connection, hello, access) ->
+                dataPlanes.get(loopIndex).acceptClient(connection, hello, access));
   }
 
   /**

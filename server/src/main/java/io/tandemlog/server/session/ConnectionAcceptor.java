@@ -63,7 +63,7 @@ public final class ConnectionAcceptor {
 
   /** Takes over a client's connection, on the loop that owns it. */
   public interface ClientHandler {
-    void acceptClient(int loopIndex, Connection connection, byte[] identity, Access access);
+    void acceptClient(int loopIndex, Connection connection, Hello hello, Access access);
   }
 
   /** One loop's share of the connection limit. */
@@ -145,7 +145,7 @@ public final class ConnectionAcceptor {
                 "this node belongs to cluster %016x, not to %016x",
                 layer.identity.clusterId(), hello.clusterId()));
       } else if (hello.role() == Hello.ROLE_CLIENT) {
-        admitClient(hello.identity(), access);
+        admitClient(hello, access);
       } else if (hello.role() == Hello.ROLE_PEER) {
         admitPeer(layer, PeerHandshake.readFrom(hello));
       } else {
@@ -177,7 +177,8 @@ public final class ConnectionAcceptor {
           && (hello.clusterId() != 0 || hello.role() == Hello.ROLE_PEER);
     }
 
-    private void admitClient(byte[] identity, Access access) {
+    private void admitClient(Hello hello, Access access) {
+      byte[] identity = hello.identity();
       if (identity.length != ClientIds.IDENTITY_BYTES) {
         throw new MalformedFrameException(
             "client identity has "
@@ -205,7 +206,7 @@ public final class ConnectionAcceptor {
                 access.releaseConnection();
               });
       client.setMaxFrameBytes(Limits.MAX_FRAME_BYTES);
-      clientHandler.acceptClient(loop.getIndex(), client, identity, access);
+      clientHandler.acceptClient(loop.getIndex(), client, hello, access);
     }
 
     private void admitPeer(@Nullable SessionLayer layer, PeerHandshake handshake) {

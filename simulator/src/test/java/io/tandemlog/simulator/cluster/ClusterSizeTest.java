@@ -79,4 +79,23 @@ class ClusterSizeTest {
                 .extracting(StreamRecord::getText)
                 .containsExactlyInAnyOrderElementsOf(texts));
   }
+
+  @Test
+  void clientsThatStartTogetherSpreadEvenly() {
+    for (int seed = 1; seed <= 10; seed++) {
+      ControlFixture fixture = startCluster(seed, 3, 3);
+      fixture.runFor(SECOND);
+      List<TandemClient> clients =
+          IntStream.range(0, 96).mapToObj(_ -> fixture.cluster.addClient().client()).toList();
+      clients.forEach(client -> fixture.cluster.waitFor(client.whenConnected()));
+
+      Map<String, Long> counts =
+          clients.stream()
+              .collect(
+                  Collectors.groupingBy(
+                      client -> requireNonNull(client.getGatewayAddress()), Collectors.counting()));
+      // Each of the 6 loops deals its clients out to within two thirds of a client.
+      assertThat(counts.values()).hasSize(3).allMatch(count -> Math.abs(count - 32) <= 4);
+    }
+  }
 }
