@@ -36,17 +36,23 @@ public record Workload(
       boolean hasKeys,
       double duplicateShare) {}
 
-  /** A log-normal record length in bytes; {@code sigma} 0 is fixed. */
-  public record Size(double median, double sigma, int max) {
+  /**
+   * A log-normal record length in bytes; {@code sigma} 0 is fixed. A share of the records, {@code
+   * maxShare}, has the length {@code max} instead.
+   */
+  public record Size(double median, double sigma, int max, double maxShare) {
     /** Returns a length, raised to the minimum that holds a record id. */
     public int sampleLength(RandomGenerator random) {
+      if (maxShare > 0 && random.nextDouble() < maxShare) {
+        return Math.max(Payloads.MIN_LENGTH, max);
+      }
       double length = sigma == 0 ? median : median * Math.exp(sigma * random.nextGaussian());
       return Math.max(Payloads.MIN_LENGTH, (int) Math.min(Math.round(length), max));
     }
 
     /** Returns an upper bound of the mean length. */
     public double estimateMean() {
-      return Math.min(median * Math.exp(sigma * sigma / 2), max);
+      return Math.min(median * Math.exp(sigma * sigma / 2), max) + maxShare * max;
     }
   }
 

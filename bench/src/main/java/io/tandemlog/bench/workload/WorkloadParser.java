@@ -146,20 +146,22 @@ public final class WorkloadParser {
 
   private static Size parseSize(JsonFields root, String name, int defaultLength) {
     if (!root.has(name)) {
-      return new Size(defaultLength, 0, defaultLength);
+      return new Size(defaultLength, 0, defaultLength, 0);
     }
     int limit = Limits.MAX_RECORD_DATA_BYTES;
-    JsonFields fields = root.getObject(name, "distribution", "value", "median", "sigma", "max");
+    JsonFields fields =
+        root.getObject(name, "distribution", "value", "median", "sigma", "max", "max_share");
     if (fields.getChoice("distribution", "fixed", "lognormal").equals("fixed")) {
-      fields.rejectFields("fixed", "median", "sigma", "max");
+      fields.rejectFields("fixed", "median", "sigma", "max", "max_share");
       int length = fields.getInt("value", 0, limit);
-      return new Size(length, 0, length);
+      return new Size(length, 0, length, 0);
     }
     fields.rejectFields("lognormal", "value");
     return new Size(
         fields.getNumber("median", 1, limit),
         fields.getNumber("sigma", 0, 10),
-        fields.getInt("max", 1, limit, limit));
+        fields.getInt("max", 1, limit, limit),
+        fields.has("max_share") ? fields.getNumber("max_share", 0, 1) : 0);
   }
 
   private static List<ObserverGroup> parseObservers(JsonFields root) {
