@@ -88,6 +88,11 @@
       </dependency>
       <dependency>
         <groupId>io.tandemlog</groupId>
+        <artifactId>tandem-testkit</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tandemlog</groupId>
         <artifactId>tandem-json</artifactId>
         <version>${project.version}</version>
       </dependency>

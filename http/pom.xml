@@ -36,5 +36,10 @@
       <artifactId>tandem-bench</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.tandemlog</groupId>
+      <artifactId>tandem-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

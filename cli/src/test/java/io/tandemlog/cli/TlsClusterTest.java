@@ -13,9 +13,9 @@ import io.tandemlog.protocol.transport.netty.Addresses;
 import io.tandemlog.protocol.transport.netty.TlsContexts;
 import io.tandemlog.protocol.transport.netty.TlsFiles;
 import io.tandemlog.server.runtime.Server;
+import io.tandemlog.testkit.LoopbackAddresses;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -192,10 +192,7 @@ class TlsClusterTest {
   }
 
   private String startNode(@Nullable TlsFiles files, String... joinAddresses) throws IOException {
-    String address;
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      address = HOST + ":" + socket.getLocalPort();
-    }
+    String address = LoopbackAddresses.findFreeAddress();
     List<String> arguments =
         new ArrayList<>(
             List.of(

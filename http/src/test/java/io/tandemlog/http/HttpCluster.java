@@ -13,11 +13,11 @@ import io.tandemlog.server.runtime.Server;
 import io.tandemlog.server.runtime.ServerSettings;
 import io.tandemlog.server.security.SharedSecret;
 import io.tandemlog.server.security.Tokens;
+import io.tandemlog.testkit.LoopbackAddresses;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -64,7 +64,7 @@ final class HttpCluster implements AutoCloseable {
             ? new CertificateAuthority(directory.resolve("tls"))
                 .issueCertificate(List.of("127.0.0.1"), Duration.ofDays(1))
             : null;
-    List<String> addresses = findFreeAddresses(nodeCount);
+    List<String> addresses = LoopbackAddresses.findFreeAddresses(nodeCount);
     for (String address : addresses) {
       ServerSettings plain =
           ServerSettings.createEmbedded(
@@ -219,17 +219,6 @@ final class HttpCluster implements AutoCloseable {
 
   private JsonNode getStatus() {
     return JSON.readTree(client.admin("status", "{}").join());
-  }
-
-  private static List<String> findFreeAddresses(int count) throws IOException {
-    List<ServerSocket> sockets = new ArrayList<>();
-    while (sockets.size() < count) {
-      sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-    }
-    for (ServerSocket socket : sockets) {
-      socket.close();
-    }
-    return sockets.stream().map(socket -> "127.0.0.1:" + socket.getLocalPort()).toList();
   }
 
   private static SSLContext createTlsContext(Path caFile)

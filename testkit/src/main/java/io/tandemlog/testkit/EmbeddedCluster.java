@@ -5,17 +5,13 @@ import io.tandemlog.client.TandemException;
 import io.tandemlog.server.runtime.Server;
 import io.tandemlog.server.runtime.ServerSettings;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -27,11 +23,6 @@ public final class EmbeddedCluster implements AutoCloseable {
   private static final int PARTITION_COUNT = 6;
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
-
-  /** Below the ephemeral range, so that no outgoing connection takes a killed node's port. */
-  private static final int FIRST_PORT = 18_000;
-
-  private static final int PORT_COUNT = 2000;
 
   private final Path directory;
   private final List<String> addresses;
@@ -54,7 +45,8 @@ public final class EmbeddedCluster implements AutoCloseable {
       throw new IllegalArgumentException(
           "nodeCount is " + nodeCount + ", expected 1 to " + MAX_NODE_COUNT);
     }
-    EmbeddedCluster cluster = new EmbeddedCluster(directory, findFreeAddresses(nodeCount));
+    EmbeddedCluster cluster =
+        new EmbeddedCluster(directory, LoopbackAddresses.findFreeAddresses(nodeCount));
     try {
       for (int index = 0; index < nodeCount; index++) {
         cluster.startNode(index);
@@ -167,23 +159,5 @@ public final class EmbeddedCluster implements AutoCloseable {
     if (failure != null) {
       throw new IllegalStateException("a node in " + directory + " has failed", failure);
     }
-  }
-
-  private static List<String> findFreeAddresses(int count) throws IOException {
-    List<String> addresses = new ArrayList<>();
-    int startIndex = ThreadLocalRandom.current().nextInt(PORT_COUNT);
-    IOException lastError = null;
-    for (int index = 0; index < PORT_COUNT; index++) {
-      int port = FIRST_PORT + (startIndex + index) % PORT_COUNT;
-      try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.ofLiteral("127.0.0.1"))) {
-        addresses.add("127.0.0.1:" + socket.getLocalPort());
-      } catch (IOException e) {
-        lastError = e;
-      }
-      if (addresses.size() == count) {
-        return List.copyOf(addresses);
-      }
-    }
-    throw new IOException("found no " + count + " free ports from " + FIRST_PORT, lastError);
   }
 }

@@ -10,9 +10,8 @@ import io.tandemlog.server.node.Node;
 import io.tandemlog.server.runtime.Server;
 import io.tandemlog.server.runtime.ServerSettings;
 import io.tandemlog.storage.CorruptionException;
+import io.tandemlog.testkit.LoopbackAddresses;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -33,9 +32,7 @@ class ServerTest {
 
   @BeforeEach
   void selectFreePort() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      address = "127.0.0.1:" + socket.getLocalPort();
-    }
+    address = LoopbackAddresses.findFreeAddress();
   }
 
   @Test

@@ -66,15 +66,9 @@ final class LocalReplica implements Replica {
   }
 
   @Override
-  public boolean canPropose() {
-    boolean hasCapacity = hasProposalCapacity();
-    isProposerWaiting |= !hasCapacity;
-    return hasCapacity;
-  }
-
-  @Override
   public boolean propose(ByteBuf operations, ByteBuf payload) {
-    if (!canPropose()) {
+    if (!hasProposalCapacity()) {
+      isProposerWaiting = true;
       return false;
     }
     long index = state.raftLog.getLastIndex() + 1;

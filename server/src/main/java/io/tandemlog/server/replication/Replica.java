@@ -15,9 +15,6 @@ public interface Replica {
 
   long getAppliedIndex();
 
-  /** Returns whether {@link #propose} would accept an entry now, as far as is known. */
-  boolean canPropose();
-
   /**
    * Appends one entry, a copy of the readable bytes of both buffers, and starts to replicate it.
    * Returns false if this is not an active leader, or if the log's buffer or the window of

@@ -89,7 +89,8 @@ public final class ReplicationHost {
 
   /**
    * Discards the replica's damaged state, which its leader then sends again. Returns false, and
-   * does nothing, if there is no replica or the group has no other voter.
+   * does nothing, if there is no replica or the group has no other voter. Tests use it to choose
+   * the moment of a rebuild, which otherwise starts when an entry is found damaged.
    */
   public boolean rebuildReplica(int groupId) {
     return findMember(groupId) != null && groupsById.get(groupId).scheduleRebuild();

@@ -13,8 +13,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,11 +72,14 @@ public final class DataDirectory implements NodeStorage {
     Path realPath = path.toRealPath();
     DirectoryLock lock = DirectoryLock.acquire(realPath);
     try {
-      int version = FormatFile.readVersion(realPath.resolve(CURRENT));
+      int version = readFormatVersion(realPath);
       if (version > FormatFile.VERSION) {
         throw new IOException(
             "data directory %s has format version %d, but this build supports versions up to %d"
                 .formatted(path, version, FormatFile.VERSION));
+      }
+      if (version == 0) {
+        checkNoForeignFiles(realPath.resolve(CURRENT));
       }
       RocksLibrary.load(realPath.resolve("native"));
     } catch (IOException | RuntimeException e) {
@@ -111,7 +116,7 @@ public final class DataDirectory implements NodeStorage {
     checkOpen();
     closeContents();
     try {
-      if (Files.exists(path.resolve(CURRENT))) {
+      if (!FileTrees.isMissing(path.resolve(CURRENT))) {
         FileTrees.deleteTree(path.resolve(QUARANTINED));
         FileTrees.renameDurably(path.resolve(CURRENT), QUARANTINED);
         LOGGER.warn(
@@ -146,6 +151,31 @@ public final class DataDirectory implements NodeStorage {
     }
   }
 
+  private static int readFormatVersion(Path directory) throws IOException {
+    try {
+      return FormatFile.readVersion(directory.resolve(CURRENT));
+    } catch (IOException e) {
+      throw new IOException("cannot read data directory " + directory + ": " + e, e);
+    }
+  }
+
+  /** Without this, an unrelated directory of that name would be quarantined, and later deleted. */
+  private static void checkNoForeignFiles(Path root) throws IOException {
+    if (FileTrees.isMissing(root)) {
+      return;
+    }
+    try (Stream<Path> entries = Files.list(root)) {
+      for (Path entry : entries.toList()) {
+        if (!Set.of(FormatFile.NAME, METADATA, LOG, STORE)
+            .contains(entry.getFileName().toString())) {
+          throw new IOException(
+              "%s is not a node's data: it has no valid format file, and contains %s"
+                  .formatted(root, entry.getFileName()));
+        }
+      }
+    }
+  }
+
   private Contents getContents() {
     Contents current = contents;
     return current != null ? current : openContents();
@@ -159,7 +189,7 @@ public final class DataDirectory implements NodeStorage {
     }
     Path root = path.resolve(CURRENT);
     try {
-      if (Files.notExists(root)) {
+      if (FileTrees.isMissing(root)) {
         createContents();
       }
       // A killed process may have left the rename of the contents unsynced.

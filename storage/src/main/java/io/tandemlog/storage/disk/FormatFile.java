@@ -15,7 +15,7 @@ import java.util.zip.CRC32C;
 final class FormatFile {
   static final int VERSION = 1;
 
-  private static final String NAME = "format";
+  static final String NAME = "format";
   private static final int MAX_BYTES = 4096;
   private static final Pattern VERSION_PATTERN = Pattern.compile("tandem-format (\\d{1,9}) ");
 
@@ -29,7 +29,7 @@ final class FormatFile {
   /** Returns the version, or 0 if the file is missing or damaged. */
   static int readVersion(Path directory) throws IOException {
     Path path = directory.resolve(NAME);
-    if (!Files.isRegularFile(path) || Files.size(path) > MAX_BYTES) {
+    if (FileTrees.isMissing(path) || Files.size(path) > MAX_BYTES) {
       return 0;
     }
     String text = Files.readString(path, StandardCharsets.ISO_8859_1);

@@ -59,7 +59,7 @@ final class RocksStore implements KeyValueStore, AutoCloseable {
   /** Opens the store in the existing directory {@code path}, after {@link RocksLibrary#load}. */
   RocksStore(Path path, long memoryBytes, boolean createsStore) {
     this.path = path;
-    if (!createsStore && !Files.exists(path.resolve("CURRENT"))) {
+    if (!createsStore && Files.notExists(path.resolve("CURRENT"))) {
       throw new CorruptionException("the store in " + path + " is missing");
     }
     LocalDirectory directory = new LocalDirectory(path, false);

@@ -11,8 +11,10 @@ import io.tandemlog.storage.StorageContract;
 import io.tandemlog.storage.StorageSettings;
 import io.tandemlog.storage.TestRecords;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -56,6 +58,16 @@ class DataDirectoryTest extends StorageContract {
   }
 
   @Test
+  void unrelatedDirectoryWithTheSameNameIsRefused(@TempDir Path parent) throws IOException {
+    Path file = Files.createDirectory(parent.resolve("tandem")).resolve("README.md");
+    Files.writeString(file, "text");
+    assertThatThrownBy(() -> DataDirectory.open(parent, SETTINGS, failures::add))
+        .isInstanceOf(IOException.class)
+        .hasMessageContainingAll("is not a node's data", "README.md");
+    assertThat(file).hasContent("text");
+  }
+
+  @Test
   void newerFormatIsRefused() throws IOException {
     storage.close();
     FormatFile.writeVersion(path.resolve("tandem"), FormatFile.VERSION + 1);
@@ -84,6 +96,23 @@ class DataDirectoryTest extends StorageContract {
     storage.quarantine();
     assertThat(TestRecords.recover(storage.getLog(), 0)).isEmpty();
     assertThat(path.resolve("tandem.quarantined")).isNotEmptyDirectory();
+  }
+
+  /** A cycle of links makes every access fail, as a wrong owner does, but for root too. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"", "format", "metadata", "store", "store/CURRENT", "log", "log/manifest"})
+  void inaccessiblePartIsNotCorruption(String part) throws Exception {
+    appendSynced(1000);
+    storage.close();
+    Path partPath = path.resolve("tandem").resolve(part);
+    Path savedPath = Files.move(partPath, path.resolve("saved"));
+    Files.createSymbolicLink(partPath, partPath.getFileName());
+    assertThatThrownBy(() -> restart(0))
+        .isInstanceOfAny(IOException.class, UncheckedIOException.class);
+
+    Files.move(savedPath, partPath, StandardCopyOption.REPLACE_EXISTING);
+    assertThat(restart(0)).hasSize(1);
   }
 
   @Test

@@ -1,0 +1,237 @@
+package io.tandemlog.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tandemlog.cli.server.ParsedSettings;
+import io.tandemlog.client.CommitResult;
+import io.tandemlog.client.Position;
+import io.tandemlog.client.StreamRecord;
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.TandemException;
+import io.tandemlog.client.Transaction;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.StreamState;
+import io.tandemlog.server.runtime.Server;
+import io.tandemlog.testkit.LoopbackAddresses;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Opens the data directories of earlier releases. In each, one set of streams is checkpointed, and
+ * a second set, written before a kill, is only in the log. Never regenerate a released archive.
+ */
+class DataFormatTest {
+  private static final String SECRET = "the-secret-of-this-test";
+  private static final List<String> PREFIXES = List.of("checkpointed/", "logged/");
+  private static final int EXCHANGE_COUNT = 40;
+  private static final int TRIM_OFFSET = 15;
+
+  @TempDir Path directory;
+
+  private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+  private Path fixture;
+  private Path secretFile;
+  private String address;
+
+  @BeforeEach
+  void prepareNode() throws IOException {
+    fixture = Files.createDirectory(directory.resolve("fixture"));
+    secretFile = Files.writeString(directory.resolve("secret"), SECRET);
+    address = LoopbackAddresses.findFreeAddress();
+  }
+
+  @AfterEach
+  void checkNoFailure() {
+    assertThat(failures).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = "data-format-1.zip")
+  void readsTheDataOfAnEarlierRelease(String archiveName) throws IOException {
+    try (FileSystem archive =
+        FileSystems.newFileSystem(Path.of("src/test/resources", archiveName))) {
+      copyTree(archive.getPath("/"), fixture);
+    }
+    checkFixture();
+  }
+
+  /** With the property {@code tandem.fixture.output}, it also saves the data to that archive. */
+  @Test
+  void readsTheDataOfThisBuild() throws IOException {
+    try (Server _ = startServer();
+        TandemClient client = connectClient(SECRET)) {
+      client.admin("init", "{\"partitions\":3,\"replicas\":1}").join();
+      writeStreams(client, PREFIXES.getFirst());
+    }
+    try (Server server = startServer();
+        TandemClient client = connectClient(SECRET)) {
+      writeStreams(client, PREFIXES.getLast());
+      server.kill();
+    }
+    String output = System.getProperty("tandem.fixture.output");
+    if (output != null) {
+      saveFixture(Path.of(output));
+    }
+    checkFixture();
+  }
+
+  private void writeStreams(TandemClient client, String prefix) throws IOException {
+    List<String> origins = new ArrayList<>();
+    for (int index = 0; index < EXCHANGE_COUNT; index++) {
+      CommitResult result = client.commit(createExchange(prefix, index)).join();
+      origins.add(client.getClientId() + " " + result.getSequence() + " " + result.getTimestamp());
+    }
+    client.trim(prefix + "trimmed", TRIM_OFFSET).join();
+    client.delete(prefix + "deleted").join();
+    runCommand("retention set --max-age 36500d --prefix " + prefix);
+    String token =
+        runCommand("token create " + prefix.replace("/", "") + " --allow read:" + prefix).output();
+    Files.createDirectory(fixture.resolve(prefix));
+    Files.write(fixture.resolve(prefix + "origins"), origins);
+    Files.writeString(fixture.resolve(prefix + "token"), token.strip());
+  }
+
+  private void checkFixture() throws IOException {
+    try (Server _ = startServer()) {
+      for (String prefix : PREFIXES) {
+        List<String> origins = Files.readAllLines(fixture.resolve(prefix + "origins"));
+        try (TandemClient client =
+            connectClient(Files.readString(fixture.resolve(prefix + "token")))) {
+          checkStates(client, prefix);
+          checkRecords(client, prefix, origins);
+          assertThatThrownBy(() -> client.stat("other").join())
+              .extracting(error -> TandemException.unwrap(error).getCode())
+              .isEqualTo(ErrorCode.PERMISSION_DENIED);
+        }
+        checkCommits(prefix, origins);
+        assertThat(runCommand("retention list").output()).contains(prefix);
+      }
+    }
+    assertThat(fixture.resolve("data/tandem.quarantined")).doesNotExist();
+  }
+
+  private static void checkStates(TandemClient client, String prefix) {
+    List<String> streams =
+        Stream.of("sender", "receiver", "trimmed", "deleted").map(prefix::concat).toList();
+    assertThat(client.stat(streams).join())
+        .containsExactly(
+            new StreamState(0, EXCHANGE_COUNT, false, Map.of("sent", (long) EXCHANGE_COUNT)),
+            new StreamState(0, EXCHANGE_COUNT, false, Map.of()),
+            new StreamState(TRIM_OFFSET, EXCHANGE_COUNT, false, Map.of()),
+            new StreamState(EXCHANGE_COUNT, EXCHANGE_COUNT, true, Map.of()));
+  }
+
+  private static void checkRecords(TandemClient client, String prefix, List<String> origins) {
+    for (String name : List.of("sender", "receiver", "trimmed")) {
+      int index = name.equals("trimmed") ? TRIM_OFFSET : 0;
+      List<StreamRecord> records =
+          client.readAll(List.of(prefix + name), Position.earliest()).join();
+      assertThat(records).hasSize(EXCHANGE_COUNT - index);
+      for (StreamRecord record : records) {
+        assertThat(record.getOffset()).isEqualTo(index);
+        assertThat(record.getSender()).isEqualTo(prefix + "sender");
+        assertThat(record.getData()).isEqualTo(createData(prefix + name, index));
+        assertThat(record.getHeaders()).isEqualTo(createHeaders(index));
+        assertThat(record.getClientId() + " " + record.getSequence() + " " + record.getTimestamp())
+            .isEqualTo(origins.get(index));
+        index++;
+      }
+    }
+  }
+
+  /** A new client has seen no timestamp, so this machine's clock may be behind the archive's. */
+  private void checkCommits(String prefix, List<String> origins) {
+    for (int index : new int[] {0, EXCHANGE_COUNT - 1}) {
+      try (TandemClient client = connectClient(SECRET)) {
+        CommitResult result = client.commit(createExchange(prefix, index)).join();
+        assertThat(result.isDuplicate()).isTrue();
+        assertThat(result.getOffsets()).containsExactly(index, index, index, index);
+        assertThat(origins.get(index)).endsWith(" " + result.getTimestamp());
+      }
+    }
+    try (TandemClient client = connectClient(SECRET)) {
+      Transaction append = Transaction.builder().append(prefix + "receiver", "new").build();
+      assertThat(client.commit(append).join().getOffsets()).containsExactly(EXCHANGE_COUNT);
+    }
+  }
+
+  private static Transaction createExchange(String prefix, int index) {
+    Transaction.Builder builder = Transaction.builder().idempotencyKey("key-" + index);
+    for (String name : List.of("sender", "receiver", "trimmed", "deleted")) {
+      builder.append(prefix + name, createData(prefix + name, index), createHeaders(index));
+    }
+    return builder.setCursor(prefix + "sender", "sent", index + 1).build();
+  }
+
+  /** The algorithms of {@link Random} and {@link String#hashCode} are fixed by the JDK's API. */
+  private static byte[] createData(String stream, int index) {
+    byte[] data = new byte[index == 20 ? 5000 : 3 * index];
+    new Random(stream.hashCode() * 100L + index).nextBytes(data);
+    return data;
+  }
+
+  private static Map<String, String> createHeaders(int index) {
+    return index % 2 == 0 ? Map.of() : Map.of("trace", "é-" + index);
+  }
+
+  private Server startServer() throws IOException {
+    List<String> arguments =
+        List.of(
+            "--data-dir=" + fixture.resolve("data"),
+            "--listen=" + address,
+            "--secret-file=" + secretFile,
+            "--loops=2",
+            "--memory=128MiB",
+            "--segment-size=1MiB",
+            "--checkpoint-interval=1h",
+            "--stop-timeout=2m",
+            "--key-window=36500d");
+    return Server.start(ParsedSettings.parseArguments(arguments), failures::add);
+  }
+
+  private TandemClient connectClient(String credential) {
+    return TandemClient.builder().servers(address).token(credential).build();
+  }
+
+  private CommandResult runCommand(String command) {
+    List<String> arguments = new ArrayList<>(List.of(command.split(" ", -1)));
+    arguments.addAll(List.of("--servers=" + address, "--secret-file=" + secretFile));
+    return CommandResult.runCommand(arguments.toArray(String[]::new)).assertExitCode(0);
+  }
+
+  private void saveFixture(Path archivePath) throws IOException {
+    try (FileSystem archive = FileSystems.newFileSystem(archivePath, Map.of("create", true))) {
+      copyTree(fixture, archive.getPath("/"));
+    }
+  }
+
+  /** Skips RocksDB's diagnostic logs, which hold the writer's host name and paths. */
+  private static void copyTree(Path source, Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Path copy = target.resolve(source.relativize(path).toString());
+        if (Files.isDirectory(path)) {
+          Files.createDirectories(copy);
+        } else if (!path.getFileName().toString().startsWith("LOG")) {
+          Files.copy(path, copy);
+        }
+      }
+    }
+  }
+}
