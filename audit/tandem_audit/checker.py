@@ -1,0 +1,250 @@
+"""Checks a History against docs/guarantees.md. A rule's name starts with its promise."""
+
+import bisect
+import graphlib
+import itertools
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+
+from .history import COMMITTED, DUPLICATE, FAILED, KEY_MISMATCH, UNKNOWN, History, Submission
+from .log_model import LogModel, Transaction, Violation
+from .wire import RETRYABLE_ERRORS
+
+REFUSAL_DELAY_SECONDS = 2
+"""P8's limit."""
+HEAL_MARGIN_SECONDS = 1
+"""A frame that is sent just before a partition heals may be handled after it."""
+OVERLAP_LIMIT_SECONDS = 3
+"""Dials that cross, and a connection that replaces another, overlap briefly."""
+
+
+def check_history(history: History) -> list[Violation]:
+    model = LogModel(history)
+    violations = [("recorder", failure) for failure in history.failures] + model.violations
+    if not history.final_states or not model.transactions:
+        violations.append(("recorder", "the history has no final state or no committed record"))
+    for check in CHECKS:
+        violations += check(history, model)
+    return violations
+
+
+def check_final_state(history: History, model: LogModel) -> Iterator[Violation]:
+    for state in history.final_states:
+        record_count = len(model.get_log(state.stream).transactions)
+        if record_count != state.next_offset:
+            yield "P1.final_state", f"{record_count} records were observed, but it ends as {state}"
+    for transaction in model.transactions.values():
+        if len(transaction.positions) != len(transaction.submission.streams):
+            yield "P2.partial", f"{transaction}"
+
+
+def check_results(history: History, model: LogModel) -> Iterator[Violation]:
+    written: dict[int, Transaction] = {}
+    by_key: dict[tuple[str, str], Transaction] = {}
+    for each in model.transactions.values():
+        if written.setdefault(id(each.submission), each) is not each:
+            yield "P5.duplicate", f"written under two ids: {each}"
+        key = (each.submission.sender, each.submission.key)
+        if each.submission.key and by_key.setdefault(key, each) is not each:
+            yield "P5.key", f"{by_key[key]} and {each}"
+    for submission in history.submissions:
+        transaction = written.get(id(submission))
+        if submission.status == COMMITTED:
+            if not has_result(transaction, submission):
+                yield "P1.lost", f"{submission} is stored as {transaction}"
+        elif submission.status in (DUPLICATE, KEY_MISMATCH):
+            original = by_key.get((submission.sender, submission.key))
+            is_same = original and original.submission.content_id == submission.content_id
+            is_own_original = transaction is not None and bool(submission.transaction_id)
+            if (
+                is_own_original
+                or not has_result(original, submission)
+                or is_same != (submission.status == DUPLICATE)
+            ):
+                yield "P5.key_result", f"{submission} has the original {original}"
+        elif submission.status == FAILED:
+            if transaction is not None:
+                yield "P2.uncommitted", f"{transaction}"
+            if submission.error not in {*RETRYABLE_ERRORS, "CONDITION_FAILED", "EXPIRED"}:
+                yield "P8.not_retryable", f"{submission}"
+
+
+def has_result(transaction: Transaction | None, submission: Submission) -> bool:
+    result = (submission.timestamp, submission.offsets)
+    return transaction is not None and (transaction.timestamp, transaction.get_offsets()) == result
+
+
+def check_stream_order(history: History, model: LogModel) -> Iterator[Violation]:
+    successors: dict[Transaction, set[Transaction]] = defaultdict(set)
+    for stream, log in model.list_logs():
+        latest_submit_time = -math.inf
+        for transaction in log.transactions:
+            if transaction.acknowledged_time < latest_submit_time:
+                yield "P3.real_time", f"{stream}: a later submission precedes {transaction}"
+            latest_submit_time = max(latest_submit_time, transaction.submission.submit_time)
+        for first, second in itertools.pairwise(log.transactions):
+            if first is second:
+                continue
+            if first.timestamp > second.timestamp:
+                yield "P3.sorted", f"{stream}: {first} precedes {second}"
+            elif first.timestamp == second.timestamp:
+                successors[first].add(second)
+    # The documents do not say how ids compare, so ties only have to admit one total order.
+    try:
+        graphlib.TopologicalSorter(successors).prepare()
+    except graphlib.CycleError as error:
+        yield "P3.sorted", f"streams disagree on the order of {error.args[1]}"
+    for transaction in model.transactions.values():
+        records = [transaction.positions[index] for index in sorted(transaction.positions)]
+        for (stream, offset), following in itertools.pairwise(records):
+            if following[0] == stream and following[1] != offset + 1:
+                yield "P3.sorted", f"records are not adjacent: {transaction}"
+
+
+def check_client_order(history: History, model: LogModel) -> Iterator[Violation]:
+    last_by_sender: dict[tuple[str, str], Transaction] = {}
+    transactions = sorted(model.transactions.values(), key=lambda each: each.submission.submit_time)
+    for transaction in transactions:
+        submission = transaction.submission
+        previous = last_by_sender.get((submission.client, submission.sender))
+        last_by_sender[submission.client, submission.sender] = transaction
+        if previous is not None and previous.get_offsets()[0] > transaction.get_offsets()[0]:
+            yield "P3.sender_order", f"{transaction} precedes {previous}"
+        if transaction.timestamp <= submission.seen_timestamp:
+            yield "P3.causal", f"{transaction}"
+        predecessors = {predecessor for _, _, predecessor in submission.transmissions}
+        if predecessors and not any(
+            each == "" or each in model.transactions for each in predecessors
+        ):
+            yield "P3.chain", f"committed without its predecessor: {transaction}"
+
+
+def check_conditions(history: History, model: LogModel) -> Iterator[Violation]:
+    for transaction in model.transactions.values():
+        submission = transaction.submission
+        offset = transaction.get_offsets()[0]
+        cursors = model.get_log(submission.sender).cursors
+        if submission.expected_offset not in (None, offset):
+            yield "condition.offset", f"{transaction}"
+        if offset < len(cursors) and submission.expected_cursor not in (None, cursors[offset]):
+            yield "condition.cursor", f"the cursor was {cursors[offset]}: {transaction}"
+    for submission in history.submissions:
+        if submission.error == "CONDITION_FAILED":
+            log = model.get_log(submission.sender)
+            ends = log.get_linearizable_ends(submission.submit_time, submission.result_time)
+            is_cursor = submission.expected_cursor is not None
+            values = [log.cursors[end] for end in ends] if is_cursor else list(ends)
+            expected = submission.expected_cursor if is_cursor else submission.expected_offset
+            if submission.actual_value == expected or submission.actual_value not in values:
+                yield "condition.untrue", f"the value was one of {values}: {submission}"
+
+
+def check_stats(history: History, model: LogModel) -> Iterator[Violation]:
+    for stat in history.stats:
+        streams = {state.stream: state.next_offset for state in stat.states}
+        for state in stat.states:
+            log = model.get_log(state.stream)
+            ends = log.get_linearizable_ends(stat.start_time, stat.end_time)
+            description = f"{state} at {stat.start_time}..{stat.end_time}"
+            if state.next_offset not in ends:
+                yield "P2.stale_read", f"{description}, expected {ends}"
+            elif stat.snapshot_timestamp is None:
+                if state.cursor != log.cursors[state.next_offset]:
+                    yield "P2.cursor_read", description
+            elif state.next_offset != bisect.bisect_right(
+                log.transactions, stat.snapshot_timestamp, key=lambda each: each.timestamp
+            ):
+                yield "P2.snapshot", f"{description} in {streams} at {stat.snapshot_timestamp}"
+            if state.first_offset not in get_first_offsets(
+                history, state.stream, stat.start_time, stat.end_time
+            ):
+                yield "P4.trim", description
+
+
+def get_first_offsets(history: History, stream: str, start_time: float, end_time: float) -> range:
+    """Returns the first offsets that a request in that interval may observe."""
+    trims = [trim for trim in history.trims if trim.stream == stream]
+    lowest = max((trim.offset for trim in trims if trim.end_time < start_time), default=0)
+    highest = max((trim.offset for trim in trims if trim.start_time < end_time), default=0)
+    return range(lowest, highest + 1)
+
+
+def check_follows(history: History, model: LogModel) -> Iterator[Violation]:
+    offsets: dict[int, list[int]] = defaultdict(list)
+    for delivery in history.deliveries:
+        offsets[delivery.follow_id].append(delivery.offset)
+    final_offsets = {state.stream: state.next_offset for state in history.final_states}
+    for follow_id, follow in enumerate(history.follows):
+        received = offsets[follow_id]
+        start = follow.start_value if follow.start_offset is None else follow.start_offset
+        for expected, offset in enumerate(received, start):
+            if offset != expected:
+                yield "P4.contiguous", f"offset {offset} instead of {expected}: {follow}"
+                break
+        end = start + len(received)
+        if follow.must_reach_tail and end != final_offsets.get(follow.stream, end):
+            yield "P7.progress", f"stopped at offset {end}: {follow}"
+        if follow.record_limit is not None and len(received) > follow.record_limit:
+            yield "P6.credit", f"{len(received)} records: {follow}"
+        firsts = get_first_offsets(history, follow.stream, follow.open_time, follow.opened_time)
+        if follow.end_error:
+            highest = get_first_offsets(history, follow.stream, 0, math.inf)[-1]
+            if follow.end_error != "OFFSET_TRIMMED" or end >= highest:
+                yield "P4.ended", f"at offset {end}: {follow}"
+        if follow.start_offset is not None:
+            log = model.get_log(follow.stream)
+            ends = log.get_linearizable_ends(follow.open_time, follow.opened_time)
+            count = follow.start_value
+            starts = {
+                "offset": range(max(count, firsts.start), count + 1),
+                "earliest": firsts,
+                "tail": ends,
+                "last": range(
+                    max(firsts.start, ends.start - count), max(firsts.stop, ends.stop - count)
+                ),
+            }[follow.start_kind]
+            if follow.start_offset not in starts:
+                yield "P4.start", f"expected {starts}: {follow}"
+
+
+def check_minorities(history: History, model: LogModel) -> Iterator[Violation]:
+    for fault in history.faults:
+        refusal_time = fault.start_time + REFUSAL_DELAY_SECONDS
+        for submission in history.submissions if fault.minority else []:
+            transmissions = submission.transmissions
+            if not transmissions or any(each[1] not in fault.minority for each in transmissions):
+                continue
+            first_time, last_time = transmissions[0][0], transmissions[-1][0]
+            is_written = submission.transaction_id in model.transactions
+            if len(fault.minority) == 1 and fault.start_time < first_time:
+                is_answered = submission.result_time < fault.end_time
+                if is_answered and submission.status not in (FAILED, UNKNOWN):
+                    yield "P8.minority", f"{fault} acknowledged {submission}"
+            is_late = refusal_time < first_time and last_time < fault.end_time - HEAL_MARGIN_SECONDS
+            if is_late and is_written:
+                yield "P8.refusal", f"{fault} accepted {submission}"
+
+
+def check_connections(history: History, model: LogModel) -> Iterator[Violation]:
+    first_times: dict[tuple[int, int], float] = {}
+    reported = set()
+    for sample in history.connection_samples:
+        for pair in itertools.combinations(sorted(sample.inodes), 2):
+            seconds = sample.time - first_times.setdefault(pair, sample.time)
+            if seconds > OVERLAP_LIMIT_SECONDS and pair not in reported:
+                reported.add(pair)
+                yield "P6.connections", f"two sockets for {seconds:.1f} s: {sample}"
+
+
+CHECKS = (
+    check_final_state,
+    check_results,
+    check_stream_order,
+    check_client_order,
+    check_conditions,
+    check_stats,
+    check_follows,
+    check_minorities,
+    check_connections,
+)

@@ -1,0 +1,26 @@
+"""Counts TCP connections as the kernel reports them."""
+
+import contextlib
+import os
+import socket
+from pathlib import Path
+
+ESTABLISHED = "01"
+
+
+def list_connections(process_id: int) -> list[tuple[str, int]]:
+    """Returns the remote IPv4 address and the inode of each established socket of a process."""
+    connections = []
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError, PermissionError):
+        targets = set()
+        for descriptor in Path(f"/proc/{process_id}/fd").iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                targets.add(os.readlink(descriptor))
+        for table in ("tcp", "tcp6"):
+            for line in Path(f"/proc/{process_id}/net/{table}").read_text().splitlines()[1:]:
+                columns = line.split()
+                if columns[3] == ESTABLISHED and f"socket:[{columns[9]}]" in targets:
+                    host = socket.inet_ntoa(bytes.fromhex(columns[2][-13:-5])[::-1])
+                    connections.append((host, int(columns[9])))
+    # The kernel can list a socket twice if the table changes during the read.
+    return sorted(set(connections))

@@ -1,0 +1,285 @@
+"""The clients of a run."""
+
+import asyncio
+import dataclasses
+import itertools
+import random
+import time
+from asyncio.subprocess import Process
+from collections.abc import Callable, Coroutine
+
+from .client import MAX_CREDIT, Client
+from .command_line import CommitCommand, record_follow_command, start_command
+from .connection import Endpoint, stop_task
+from .history import ConnectionSample, Follow, History, Submission
+from .sockets import list_connections
+from .wire import START_KINDS
+
+PROGRESS_TIMEOUT_SECONDS = 90
+MAX_PENDING_COUNT = 60
+
+
+async def wait_until(description: str, is_done: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + PROGRESS_TIMEOUT_SECONDS
+    while not is_done():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"{description}: not within {PROGRESS_TIMEOUT_SECONDS} s")
+        await asyncio.sleep(0.1)
+
+
+class Workload:
+    def __init__(
+        self, endpoint: Endpoint, history: History, tasks: asyncio.TaskGroup, seed: int, rate: float
+    ) -> None:
+        self._endpoint = endpoint
+        self._history = history
+        self._task_group = tasks
+        self._random = random.Random(seed)
+        self._rate = rate
+        prefix = f"audit/{time.time_ns() // 1000:x}/"
+        self._agents = [f"{prefix}agent-{index}" for index in range(24)]
+        self._counters = [f"{prefix}cursor", f"{prefix}expected-offset"]
+        self._trimmed = f"{prefix}trimmed"
+        self._streams = [*self._agents, *self._counters, self._trimmed]
+        self._content_ids = (f"content-{index}" for index in itertools.count())
+        self._keyed: list[Submission] = []
+        self._clients: dict[Client, asyncio.Task[None]] = {}
+        self._generators: list[asyncio.Task[None]] = []
+        self._readers: list[asyncio.Task[None]] = []
+        self._processes: dict[str, Process] = {}
+        self._stalled_client = self._add_client()
+        self._follower = self._add_client()
+        self._commit_command: CommitCommand | None = None
+
+    def _add_client(self, endpoint: Endpoint | None = None) -> Client:
+        client = Client(endpoint or self._endpoint, self._history)
+        self._clients[client] = self._task_group.create_task(client.run())
+        return client
+
+    def _crash_client(self, client: Client) -> None:
+        self._clients.pop(client).cancel()
+
+    def _start_generator(self, coroutine: Coroutine[None, None, None]) -> None:
+        self._generators.append(self._task_group.create_task(coroutine))
+
+    def _create_submission(self, sender: str) -> Submission:
+        receiver_count = self._random.choice([0, 1, 1, 1, 1, 2, 5])
+        candidates = [*self._agents, self._trimmed]
+        weights = [1 / (rank + 2) for rank in range(len(self._agents))] + [0.2]
+        receivers = self._random.choices(candidates, weights, k=receiver_count)
+        streams = [
+            stream
+            for stream in dict.fromkeys([sender, *receivers])
+            for _ in range(self._random.choice([1, 1, 1, 1, 2]))
+        ]
+        sizes = self._random.choices([0, 40, 2048, 90_000], [5, 70, 25, 0.2], k=len(streams))
+        return Submission("", next(self._content_ids), sender, streams, sizes)
+
+    def _create_keyed_submission(self) -> Submission:
+        """Returns a new key, a repeat of a key, or a repeat with other content."""
+        if not self._keyed or self._random.random() < 0.5:
+            submission = self._create_submission(self._random.choice(self._agents))
+            submission.key = submission.content_id
+            self._keyed.append(submission)
+            return submission
+        original = self._random.choice(self._keyed[-self._random.choice([2, 20, 10**6]) :])
+        content_id = original.content_id if self._random.random() < 0.8 else next(self._content_ids)
+        return Submission(
+            "", content_id, original.sender, original.streams, original.sizes, original.key
+        )
+
+    async def _sleep_for_rate(self, share: float) -> None:
+        await asyncio.sleep(self._random.expovariate(self._rate * share))
+
+    async def start(self) -> None:
+        for stream in self._streams:
+            now = time.monotonic()
+            self._follower.open_follow(Follow(stream, "offset", 0, now, must_reach_tail=True))
+            self._follower.open_follow(Follow(stream, "offset", 0, now, record_limit=3))
+        self._stalled_client.record_credit = MAX_CREDIT
+        self._stalled_client.is_reading = False
+        for stream in self._agents[:4] * 8:
+            self._stalled_client.open_follow(Follow(stream, "offset", 0, time.monotonic()))
+        commit = await start_command(self._endpoint, "commit")
+        follow = await start_command(self._endpoint, "follow", "--json", *self._agents)
+        self._processes = {"tandem commit": commit, "tandem follow": follow}
+        self._commit_command = CommitCommand(commit, self._history)
+        self._readers = [
+            self._task_group.create_task(coroutine)
+            for coroutine in (
+                self._commit_command.record_results(),
+                record_follow_command(follow, self._agents, self._history),
+                self._sample_connections(),
+            )
+        ]
+        self._start_generator(self._run_commit_command(self._commit_command))
+        self._start_generator(self._run_follow_changes())
+        self._start_generator(self._run_trims())
+        for _ in range(2):
+            self._start_generator(self._run_pipelined_sender())
+            self._start_generator(self._run_keyed_sender())
+            self._start_generator(self._run_stats())
+            for stream in self._counters:
+                self._start_generator(self._run_conditional_sender(stream))
+
+    async def _run_pipelined_sender(self) -> None:
+        client = self._add_client()
+        while True:
+            await self._sleep_for_rate(0.2 / 3)
+            sender = self._random.choice(self._agents)
+            for _ in range(self._random.choice([1, 1, 2, 8])):
+                if len(client.pending) < MAX_PENDING_COUNT:
+                    client.submit(self._create_submission(sender))
+            if self._random.random() < 0.01:
+                client.reconnect()
+
+    async def _run_keyed_sender(self) -> None:
+        client = self._add_client()
+        while True:
+            await self._sleep_for_rate(0.1)
+            if len(client.pending) < MAX_PENDING_COUNT:
+                client.submit(self._create_keyed_submission())
+            if self._random.random() < 0.02:
+                self._crash_client(client)
+                unfinished = [commit.submission for commit in client.pending.values()]
+                client = self._add_client()
+                for old in unfinished:
+                    client.submit(
+                        Submission("", old.content_id, old.sender, old.streams, old.sizes, old.key)
+                    )
+
+    async def _run_commit_command(self, command: CommitCommand) -> None:
+        while True:
+            await self._sleep_for_rate(0.25 / 3)
+            sender = self._random.choice(self._agents)
+            for _ in range(self._random.choice([1, 1, 2, 8])):
+                if len(command.pending) < 4 * MAX_PENDING_COUNT:
+                    submission = self._create_submission(sender)
+                    if self._random.random() < 0.2:
+                        submission.key = submission.content_id
+                    command.submit(submission)
+
+    async def _run_conditional_sender(self, stream: str) -> None:
+        client = self._add_client()
+        expected_value = 0
+        while True:
+            await self._sleep_for_rate(0.04)
+            submission = self._create_submission(stream)
+            if stream == self._counters[0]:
+                submission.expected_cursor = expected_value
+            else:
+                submission.expected_offset = expected_value
+            await client.submit(submission).wait()
+            if submission.error == "CONDITION_FAILED":
+                expected_value = submission.actual_value
+            elif submission.offsets:
+                is_cursor = submission.expected_cursor is not None
+                expected_value += 1 if is_cursor else submission.streams.count(stream)
+
+    async def _run_stats(self) -> None:
+        client = self._add_client()
+        while True:
+            await self._sleep_for_rate(0.06)
+            streams = self._random.sample(self._streams, self._random.choice([1, 3, 27]))
+            await client.stat_streams(streams, self._random.random() < 0.6)
+            if self._random.random() < 0.02:
+                client.reconnect()
+
+    async def _run_trims(self) -> None:
+        """Trims only what the permanent follow has received, so every record is observed."""
+        client = self._add_client()
+        state = next(
+            state
+            for state in self._follower.follows.values()
+            if state.follow.stream == self._trimmed and state.follow.must_reach_tail
+        )
+        while True:
+            await asyncio.sleep(2)
+            await client.trim_stream(self._trimmed, state.next_offset or 0)
+
+    async def _run_follow_changes(self) -> None:
+        client = self._add_client()
+        while True:
+            await asyncio.sleep(self._random.expovariate(6))
+            stream = self._random.choice([*self._streams, *[self._trimmed] * 5])
+            start_kind = self._random.choice(START_KINDS)
+            start_value = self._random.randrange(40) if start_kind in ("offset", "last") else 0
+            client.open_follow(
+                Follow(stream, start_kind, start_value, time.monotonic(), record_limit=60)
+            )
+            if len(client.follows) > 30:
+                client.close_follow(next(iter(client.follows)))
+            if self._random.random() < 0.05:
+                self._random.choice([client, self._follower]).reconnect()
+
+    async def probe_node(self, address: str) -> None:
+        """Sends commits to one node, whatever it answers, until cancelled."""
+        client = self._add_client(dataclasses.replace(self._endpoint, addresses=[address]))
+        client.obeys_goaway = False
+        try:
+            while True:
+                if client.is_connected():
+                    client.submit(self._create_submission(self._random.choice(self._agents)))
+                await asyncio.sleep(0.05)
+        finally:
+            self._crash_client(client)
+
+    async def _sample_connections(self) -> None:
+        while True:
+            for owner, process in self._processes.items():
+                inodes = [inode for _, inode in list_connections(process.pid)]
+                sample = ConnectionSample(time.monotonic(), owner, inodes)
+                self._history.connection_samples.append(sample)
+            await asyncio.sleep(0.5)
+
+    async def finish(self) -> None:
+        """Ends the load and reads every stream, while the stalled follows stay stalled."""
+        for generator in self._generators:
+            await stop_task(generator)
+        command = self._commit_command
+        assert command is not None
+        await wait_until(
+            "every commit has a result",
+            lambda: not command.pending and not any(client.pending for client in self._clients),
+        )
+        # The transactions of crashed clients are resolved by the cluster's own timers.
+        await asyncio.sleep(3)
+        reader = self._add_client()
+        async with asyncio.timeout(PROGRESS_TIMEOUT_SECONDS):
+            states = (await reader.stat_streams(self._streams, is_snapshot=False)).states
+        self._history.final_states = states
+        for state in states:
+            if state.first_offset < state.next_offset:
+                follow = Follow(state.stream, "earliest", 0, time.monotonic(), must_reach_tail=True)
+                reader.open_follow(follow)
+        next_offsets = {state.stream: state.next_offset for state in states}
+        remaining = {
+            follow_id: next_offsets[follow.stream]
+            for follow_id, follow in enumerate(self._history.follows)
+            if follow.must_reach_tail and next_offsets[follow.stream] > 0
+        }
+        delivery_count = 0
+
+        def have_follows_reached_tail() -> bool:
+            nonlocal delivery_count
+            for delivery in self._history.deliveries[delivery_count:]:
+                if delivery.offset + 1 == remaining.get(delivery.follow_id):
+                    del remaining[delivery.follow_id]
+            delivery_count = len(self._history.deliveries)
+            return not remaining
+
+        await wait_until("every follow with credit reaches the tail", have_follows_reached_tail)
+        self._stalled_client.is_reading = True
+        for follow_id, stalled in self._stalled_client.follows.items():
+            stalled.follow.must_reach_tail = True
+            if next_offsets[stalled.follow.stream] > 0:
+                remaining[follow_id] = next_offsets[stalled.follow.stream]
+        await wait_until("the stalled client catches up", have_follows_reached_tail)
+
+    async def close(self) -> None:
+        for task in [*self._generators, *self._readers, *self._clients.values()]:
+            task.cancel()
+        for process in self._processes.values():
+            if process.returncode is None:
+                process.kill()
+            await process.wait()

@@ -1,0 +1,177 @@
+"""Plants one fault at a time in a correct history, and expects the rule that it breaks."""
+
+import dataclasses
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from tandem_audit.checker import check_history
+from tandem_audit.history import (
+    COMMITTED,
+    DUPLICATE,
+    FAILED,
+    KEY_MISMATCH,
+    ConnectionSample,
+    Fault,
+    Follow,
+    History,
+    Stat,
+    StreamState,
+    Submission,
+    Trim,
+    create_payload,
+)
+
+EXCHANGE_COUNT = 4
+REPEAT, MISMATCH, REFUSED = 4, 5, 6
+"""Indexes in History.submissions."""
+
+
+def create_history() -> History:
+    """Exchange i goes from a to b at second 10 i, with timestamp 100 + i and offsets i."""
+    history = History()
+    for stream in "aba":
+        history.add_follow(Follow(stream, "offset", 0, 0, 0, 0, must_reach_tail=True))
+    for index in range(EXCHANGE_COUNT):
+        time = 10.0 * index
+        submission = Submission("c", f"content-{index}", "a", ["a", "b"], [5, 50], f"key-{index}")
+        submission.expected_offset = submission.expected_cursor = index
+        submission.transaction_id, submission.submit_time = f"c-{index}", time
+        submission.transmissions = [(time, "node", f"c-{index - 1}" if index else "")]
+        submission.status, submission.result_time = COMMITTED, time + 1
+        submission.timestamp, submission.offsets = 100 + index, [index, index]
+        history.submissions.append(submission)
+        for follow_id in range(3):
+            data = create_payload(submission.content_id, follow_id % 2, [5, 50][follow_id % 2])
+            history.add_delivery(follow_id, time + 2, (index, 100 + index, f"c-{index}", "a"), data)
+    late = dataclasses.replace(history.submissions[1], submit_time=50, result_time=51)
+    history.submissions += [
+        dataclasses.replace(late, transaction_id="d-1", status=DUPLICATE),
+        dataclasses.replace(late, transaction_id="d-2", status=KEY_MISMATCH, content_id="other"),
+        dataclasses.replace(
+            late, transaction_id="d-3", status=FAILED, error="CONDITION_FAILED", actual_value=4
+        ),
+    ]
+    history.stats = [
+        Stat(15, 16, None, [StreamState("a", 0, 2, 2)]),
+        Stat(19, 25, 101, [StreamState("a", 0, 2, 2), StreamState("b", 0, 2, 0)]),
+        Stat(70, 71, None, [StreamState("b", 2, 4, 0)]),
+    ]
+    history.trims = [Trim("b", 2, 60, 61)]
+    history.add_follow(Follow("a", "tail", 0, 15, 16, 2))
+    history.add_follow(Follow("b", "offset", 1, 70, end_error="OFFSET_TRIMMED"))
+    history.final_states = [StreamState("a", 0, 4, 4), StreamState("b", 2, 4, 0)]
+    history.faults = [Fault("minority", 5, 25, ["other node"])]
+    history.connection_samples = [
+        ConnectionSample(time, "pair", inodes)
+        for time, inodes in [(0, [1]), (1, [1, 2]), (2, [1, 2]), (9, [2])]
+    ]
+    return history
+
+
+def set_fields(target: object, **values: object) -> None:
+    for name, value in values.items():
+        assert hasattr(target, name)
+        setattr(target, name, value)
+
+
+def drop_last_record(history: History, streams: str) -> None:
+    history.deliveries = [
+        each
+        for each in history.deliveries
+        if each.offset < 3 or history.follows[each.follow_id].stream not in streams
+    ]
+    for state in history.final_states:
+        state.next_offset -= state.stream in streams
+
+
+def repeat_exchange(history: History, transaction_id: str) -> None:
+    history.deliveries += [
+        dataclasses.replace(each, offset=4, timestamp=200, transaction_id=transaction_id)
+        for each in history.deliveries[3:6]
+    ]
+
+
+def repeat_command_line(history: History) -> None:
+    set_fields(history.submissions[1], transaction_id="", key="")
+    repeat_exchange(history, "e-1")
+
+
+def swap_records(history: History, follow_ids: set[int], timestamp: int | None = None) -> None:
+    for delivery in history.deliveries[6:]:
+        delivery.timestamp = timestamp or delivery.timestamp
+        if delivery.follow_id in follow_ids:
+            delivery.offset = 5 - delivery.offset
+
+
+def read_after_delivery(history: History) -> None:
+    """No client has the acknowledgement, but a follow of the other stream has seen the exchange."""
+    history.submissions[1].result_time = 40
+    history.deliveries[3].time = history.deliveries[5].time = 40
+    history.stats[0].states[0] = StreamState("a", 0, 1, 1)
+
+
+PLANTED_FAULTS: list[tuple[str, Callable[[History], object]]] = [
+    ("P1.lost", lambda history: drop_last_record(history, "ab")),
+    ("P1.lost", lambda history: set_fields(history.submissions[2], offsets=[2, 3])),
+    ("P1.corrupt", lambda history: set_fields(history.deliveries[1], checksum=1)),
+    ("P1.corrupt", lambda history: set_fields(history.deliveries[1], label="Xontent-0#1")),
+    ("P1.divergent", lambda history: set_fields(history.deliveries[2], transaction_id="c-1")),
+    ("P1.final_state", lambda history: set_fields(history.final_states[0], next_offset=3)),
+    ("P2.partial", lambda history: drop_last_record(history, "b")),
+    ("P2.uncommitted", lambda history: set_fields(history.submissions[2], status=FAILED)),
+    ("P2.stale_read", lambda history: set_fields(history.stats[0].states[0], next_offset=1)),
+    ("P2.stale_read", lambda history: set_fields(history.stats[0].states[0], next_offset=3)),
+    ("P2.stale_read", read_after_delivery),
+    ("P2.cursor_read", lambda history: set_fields(history.stats[0].states[0], cursor=1)),
+    ("P2.snapshot", lambda history: set_fields(history.stats[1].states[1], next_offset=3)),
+    ("P3.timestamp", lambda history: set_fields(history.deliveries[1], timestamp=99)),
+    ("P3.sorted", lambda history: swap_records(history, {1})),
+    ("P3.sorted", lambda history: swap_records(history, {1}, timestamp=150)),
+    ("P3.real_time", lambda history: swap_records(history, {0, 1, 2}, timestamp=150)),
+    ("P3.sender_order", lambda history: swap_records(history, {0, 1, 2}, timestamp=150)),
+    ("P3.causal", lambda history: set_fields(history.submissions[1], seen_timestamp=101)),
+    ("P3.chain", lambda history: set_fields(history.submissions[1], transmissions=[(9, "", "x")])),
+    ("P4.contiguous", lambda history: history.deliveries.pop(5)),
+    ("P4.contiguous", lambda history: history.deliveries.insert(5, history.deliveries[5])),
+    ("P4.start", lambda history: set_fields(history.follows[3], start_offset=1)),
+    ("P4.start", lambda history: set_fields(history.follows[4], start_offset=2, end_error="")),
+    ("P4.start", lambda history: set_fields(history.follows[4], start_offset=1, end_error="")),
+    ("P4.ended", lambda history: set_fields(history.follows[4], start_value=2)),
+    ("P4.trim", lambda history: set_fields(history.stats[2].states[0], first_offset=0)),
+    ("P5.duplicate", lambda history: repeat_exchange(history, "c-1")),
+    ("P5.duplicate", repeat_command_line),
+    ("P5.key", lambda history: repeat_exchange(history, "d-1")),
+    ("P5.key_result", lambda history: set_fields(history.submissions[REPEAT], timestamp=7)),
+    ("P5.key_result", lambda history: set_fields(history.submissions[REPEAT], key="unused")),
+    ("P5.key_result", lambda history: set_fields(history.submissions[MISMATCH], status=DUPLICATE)),
+    ("P6.credit", lambda history: set_fields(history.follows[0], record_limit=3)),
+    ("P6.connections", lambda history: history.connection_samples[3].inodes.append(1)),
+    ("P7.progress", lambda history: history.deliveries.pop()),
+    ("P8.minority", lambda history: set_fields(history.faults[0], minority=["node"])),
+    ("P8.refusal", lambda history: set_fields(history.faults[0], minority=["node", "other"])),
+    ("P8.not_retryable", lambda history: set_fields(history.submissions[REFUSED], error="UNKNOWN")),
+    ("condition.offset", lambda history: set_fields(history.submissions[2], expected_offset=1)),
+    ("condition.cursor", lambda history: set_fields(history.submissions[2], expected_cursor=1)),
+    ("condition.untrue", lambda history: set_fields(history.submissions[REFUSED], actual_value=3)),
+    ("recorder", lambda history: history.failures.append("a node exited")),
+    ("recorder", lambda history: history.final_states.clear()),
+]
+
+
+def test_accepts_correct_history() -> None:
+    assert check_history(create_history()) == []
+
+
+@pytest.mark.parametrize(("rule", "plant_fault"), PLANTED_FAULTS)
+def test_detects_planted_fault(rule: str, plant_fault: Callable[[History], object]) -> None:
+    history = create_history()
+    plant_fault(history)
+    assert rule in {violated_rule for violated_rule, _ in check_history(history)}
+
+
+def test_reads_written_history(tmp_path: Path) -> None:
+    create_history().write(tmp_path / "history.json")
+    history = History.read(tmp_path / "history.json")
+    assert history.deliveries == create_history().deliveries
+    assert check_history(history) == []
