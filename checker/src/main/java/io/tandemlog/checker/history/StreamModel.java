@@ -106,16 +106,21 @@ final class StreamModel {
    * that must see the commits which satisfy {@code isVisible}.
    */
   Set<Long> getCursorValues(String cursorName, Predicate<Commit> isVisible, long endTime) {
-    Set<Long> values = new TreeSet<>(List.of(0L));
+    List<Commit> candidates = new ArrayList<>();
+    boolean isInitialValuePossible = true;
     for (Commit commit : commits) {
-      Long value = findNewValue(commit.content, cursorName);
-      if (value != null && commit.getFirstSubmitTime() < endTime) {
+      if (findNewValue(commit.content, cursorName) != null
+          && commit.getFirstSubmitTime() < endTime) {
         if (isVisible.test(commit)) {
-          values.clear();
+          // A commit without records has no known id, so its order at an equal timestamp is open.
+          candidates.removeIf(commit::isAfter);
+          isInitialValuePossible = false;
         }
-        values.add(value);
+        candidates.add(commit);
       }
     }
+    Set<Long> values = new TreeSet<>(isInitialValuePossible ? List.of(0L) : List.of());
+    candidates.forEach(commit -> values.add(findNewValue(commit.content, cursorName)));
     values.addAll(getUndeterminedValues(cursorName));
     return values;
   }

@@ -100,6 +100,10 @@ public final class SimulatedNode {
     disk.getStorage().failNextSync();
   }
 
+  public boolean isSyncFailureExpected() {
+    return isSyncFailureExpected;
+  }
+
   /** Declares that the disk was damaged. Otherwise a node that discards its data fails the run. */
   public void allowQuarantine() {
     isQuarantineAllowed = true;

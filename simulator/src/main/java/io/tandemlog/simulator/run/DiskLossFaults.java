@@ -77,7 +77,8 @@ final class DiskLossFaults {
   }
 
   void corrupt(SimulatedNode node) {
-    if (!node.isServing()) {
+    // A pending sync failure would be thrown here, and not in the node.
+    if (!node.isServing() || node.isSyncFailureExpected()) {
       return;
     }
     hasLatentDamage = true;

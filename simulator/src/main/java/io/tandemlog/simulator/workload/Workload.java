@@ -27,6 +27,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -56,6 +57,7 @@ public final class Workload {
   private final RecordingClient auditor;
 
   private int remainingDeleteCount;
+  private int waitingProbeCount;
   private boolean isStopped;
 
   public Workload(SimulatedCluster cluster, WorkloadSettings settings) {
@@ -136,7 +138,7 @@ public final class Workload {
             .formatted(calls.size(), client.getProcess().getHost(), calls.iterator().next());
       }
     }
-    return null;
+    return waitingProbeCount == 0 ? null : "buffer space for " + waitingProbeCount + " probes";
   }
 
   /** Has every client commit once more. Only a definite answer about the content may stop it. */
@@ -306,7 +308,17 @@ public final class Workload {
         toTransaction(content),
         LONG_TIMEOUT,
         outcome -> {
-          if (isRetryable(outcome)) {
+          if (outcome instanceof Outcome.Refused refusal
+              && refusal.description().contains("submission buffer is full")) {
+            // Transactions that timed out keep their buffer space until their retries finish.
+            waitingProbeCount++;
+            scheduler.schedule(
+                100 * MILLISECOND,
+                () -> {
+                  waitingProbeCount--;
+                  issueProbe(client, content);
+                });
+          } else if (isRetryable(outcome)) {
             scheduler.schedule(
                 0,
                 () -> {
@@ -327,10 +339,20 @@ public final class Workload {
     Content original = keyedContents.get(keyedContents.size() - 1 - age);
     boolean isKeyWindowShort = cluster.getSettings().data().keyWindow().compareTo(LONG_TIMEOUT) < 0;
     if (isKeyWindowShort || random.nextInt(5) == 0) {
-      commitNew(client, generator.createContent(original.sender(), original.key()));
+      Content content = generator.createContent(original.sender(), original.key());
+      // Only records carry a content's id, so the cluster rightly takes this for a duplicate.
+      if (keyedContents.stream().noneMatch(other -> hasSameKeyAndBody(other, content))) {
+        commitNew(client, content);
+      }
     } else {
       commit(client, original, toTransaction(original));
     }
+  }
+
+  private static boolean hasSameKeyAndBody(Content first, Content second) {
+    return Objects.equals(first.key(), second.key())
+        && first.appends().equals(second.appends())
+        && first.cursors().equals(second.cursors());
   }
 
   private Transaction toTransaction(Content content) {
