@@ -106,4 +106,14 @@ public final class Wire {
     output.setInt(startIndex, length);
     return length;
   }
+
+  /** Makes room for a large payload. The default growth would take 8 MiB for just over 4 MiB. */
+  public static ByteBuf reserveBytes(ByteBuf output, int payloadBytes) {
+    int spareBytes = 1024;
+    return payloadBytes >= 256 << 10
+            && !output.isWritable(payloadBytes + spareBytes)
+            && payloadBytes >= output.writerIndex()
+        ? output.capacity(output.writerIndex() + payloadBytes + spareBytes)
+        : output;
+  }
 }

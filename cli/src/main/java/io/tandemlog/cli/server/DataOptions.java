@@ -38,6 +38,13 @@ final class DataOptions {
   @Nullable Long admissionBytes;
 
   @Option(
+      names = "--client-buffers",
+      paramLabel = "SIZE",
+      converter = ByteSizes.class,
+      description = "The budget for each kind of buffer that clients make the node hold.")
+  @Nullable Long clientBufferBytes;
+
+  @Option(
       names = "--cached-streams",
       paramLabel = "N",
       description = "How many inactive streams stay in memory.")
@@ -97,6 +104,12 @@ final class DataOptions {
         requireNonNullElse(keyWindow, defaults.keyWindow()),
         Ranges.selectLong(
             "--admission-limit", admissionBytes, defaults.admissionBytes(), 64 << 10, heapBytes),
+        Ranges.selectLong(
+            "--client-buffers",
+            clientBufferBytes,
+            defaults.clientBufferBytes(),
+            1 << 20,
+            heapBytes),
         Ranges.selectInt("--cached-streams", cachedStreamCount, defaults.cachedStreamCount(), 1),
         Ranges.selectInt("--recent-records", recentRecordCount, defaults.recentRecordCount(), 1),
         defaults.maintenanceInterval());

@@ -70,6 +70,11 @@ final class InProcessConnection implements Connection {
   }
 
   @Override
+  public long getUnsentBytes() {
+    return outputBytes.get();
+  }
+
+  @Override
   public void setMaxFrameBytes(int maxFrameBytes) {
     requireNonNull(splitter).setMaxFrameBytes(maxFrameBytes);
   }

@@ -10,6 +10,11 @@ public interface Connection {
   /** Returns false while unsent output exceeds its limit. {@code onWritable} follows. */
   boolean isWritable();
 
+  /** Returns about how many written bytes this process still holds. */
+  default long getUnsentBytes() {
+    return 0;
+  }
+
   /** Suggests the limit on unsent output. A low limit lets the writer reorder what it holds. */
   default void setMaxOutputBytes(int maxOutputBytes) {}
 

@@ -12,6 +12,9 @@ public interface ConnectionHandler {
    */
   void onFrame(int frameType, ByteBuf body);
 
+  /** Reports that a read ended inside a frame of {@code length} bytes, held in {@code received}. */
+  default void onPartialFrame(int length, ByteBuf received) {}
+
   /**
    * Reports an invalid length field, or that {@link #onFrame} threw {@code MalformedFrameException}
    * or read past the body. The handler may write a last frame; the connection then closes.

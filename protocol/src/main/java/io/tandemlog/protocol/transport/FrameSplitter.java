@@ -101,9 +101,14 @@ public final class FrameSplitter {
       input.setIndex(frameEnd, inputEnd);
       return;
     }
+    if (partialFrame == null && lengthField > HANDSHAKE_FRAME_BYTES) {
+      // The handler may stop reading here, so the first piece of a large frame gets no spare room.
+      partialFrame = allocator.buffer(input.readableBytes());
+    }
     ByteBuf frame = Reassembly.append(allocator, partialFrame, input, lengthField);
     if (frame.readableBytes() < lengthField) {
       partialFrame = frame;
+      handler.onPartialFrame(lengthField, frame);
       return;
     }
     partialFrame = null;

@@ -1,6 +1,7 @@
 package io.tandemlog.server.cleaner;
 
 import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.core.DataMessages;
 import io.tandemlog.server.core.LoopContext;
@@ -51,7 +52,7 @@ public final class RecordRepair {
             name.writeName(output);
             Wire.writeVarint(output, offset);
             Wire.writeVarint(output, 1);
-            Wire.writeVarint(output, 1);
+            Wire.writeVarint(output, 2 * Limits.MAX_RECORD_DATA_BYTES);
           }
 
           @Override

@@ -54,7 +54,8 @@ public final class DataMessages {
 
   /**
    * {@code name offset max_records max_bytes}; the result is {@code first_offset next_offset
-   * is_deleted:u8}, then {@code timestamp:i64 stored_record:bytes} for each record.
+   * is_deleted:u8}, then {@code timestamp:i64 stored_record:bytes} for each record. The record that
+   * would exceed {@code max_bytes} ends the result after its length.
    */
   public static final int FETCH = 83;
 

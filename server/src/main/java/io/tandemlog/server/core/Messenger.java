@@ -34,6 +34,15 @@ public interface Messenger {
    */
   boolean isCongested(int nodeId, Lane lane);
 
+  /**
+   * Returns the largest payload that may be sent on the delivery or the bulk lane. It is unlimited
+   * while this loop's undelivered bytes on those lanes, to all nodes including this one, are below
+   * {@code budgetBytes}. Above that, only a lane that holds little has room.
+   */
+  default int getRoomBytes(int nodeId, Lane lane, long budgetBytes) {
+    return Integer.MAX_VALUE;
+  }
+
   void register(int messageType, Handler handler);
 
   void addListener(Listener listener);

@@ -34,7 +34,12 @@ public final class DataPlane {
   public DataPlane(NodeLoop loop, int loopCount, AdminService admin, DataSettings settings) {
     this.loopCount = loopCount;
     this.settings = settings;
-    gateway = new Gateway(loop, admin, settings.admissionBytes() / loopCount);
+    gateway =
+        new Gateway(
+            loop,
+            admin,
+            settings.admissionBytes() / loopCount,
+            settings.clientBufferBytes() / loopCount);
   }
 
   /**

@@ -8,6 +8,7 @@ import java.time.Duration;
  * @param retryWindow how long a transaction id can be sent again
  * @param keyWindow how long an idempotency key is remembered
  * @param admissionBytes the budget for transactions that the node's gateway has in flight
+ * @param clientBufferBytes the budget for each kind of buffer that clients make the node hold
  * @param cachedStreamCount how many streams without follows or changes stay in memory
  * @param recentRecordCount how many index entries stay in memory before a checkpoint is requested
  * @param maintenanceInterval how often retention and the cleaner check for work
@@ -16,6 +17,7 @@ public record DataSettings(
     Duration retryWindow,
     Duration keyWindow,
     long admissionBytes,
+    long clientBufferBytes,
     int cachedStreamCount,
     int recentRecordCount,
     Duration maintenanceInterval) {
@@ -26,6 +28,7 @@ public record DataSettings(
         Duration.ofHours(1),
         Duration.ofHours(24),
         Math.min(heapBytes / 16, 32 << 20),
+        heapBytes / 8,
         (int) Math.min(heapBytes / 1024, 4_000_000),
         (int) Math.min(heapBytes / 256, 8_000_000),
         Duration.ofSeconds(2));

@@ -69,8 +69,9 @@ final class PartitionHost
             TimeUnit.MICROSECONDS.convert(settings.keyWindow()),
             (int) Math.min(256 << 10, settings.admissionBytes() / 16),
             settings.admissionBytes(),
+            settings.clientBufferBytes() / loopCount,
             settings.maintenanceInterval().toNanos());
-    fetches = new FetchServer(context, this::onDamagedRecord);
+    fetches = new FetchServer(context, leaderSettings.deliveryBudgetBytes(), this::onDamagedRecord);
   }
 
   void start() {

@@ -6,6 +6,7 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.core.ClusterView;
 import io.tandemlog.server.core.DataMessages;
 import io.tandemlog.server.core.LoopContext;
+import io.tandemlog.server.relay.OutputBudget;
 import io.tandemlog.server.relay.UpstreamRequest;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayDeque;
@@ -17,16 +18,21 @@ import org.jspecify.annotations.Nullable;
  * and so do the follows of a connection, under a budget of outstanding bytes for each and for all.
  */
 final class CatchUpScheduler {
-  private static final int LOOP_BUDGET_BYTES = 8 << 20;
+  private static final int MAX_LOOP_BUDGET_BYTES = 8 << 20;
   private static final int CONNECTION_BUDGET_BYTES = 2 << 20;
   private static final int MAX_FETCH_BYTES = 512 << 10;
   private static final int MAX_FETCH_RECORDS = 4096;
-  private static final int ESTIMATED_RECORD_BYTES = 4096;
+  private static final int MIN_FETCH_BYTES = 4096;
 
   /** After this long a fetch stops counting, so that one silent partition delays no other. */
   private static final long BUDGET_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final LoopContext context;
+  private final long loopBudgetBytes;
+
+  /** The queues that wait for the output budget, oldest first. They count as active. */
+  private final ArrayDeque<Queue> blockedQueues = new ArrayDeque<>();
+
   private final ArrayDeque<Queue> activeQueues = new ArrayDeque<>();
   private final ObjectLinkedOpenHashSet<Fetch> countedFetches = new ObjectLinkedOpenHashSet<>();
   private int outstandingBytes;
@@ -38,6 +44,10 @@ final class CatchUpScheduler {
     private final ConnectionFollows owner;
     private ArrayDeque<Follow> follows = new ArrayDeque<>(0);
     private int endedCount;
+
+    /** Decides how many fetches fit the budget, and so the disk's queue depth. */
+    private int estimatedRecordBytes = MIN_FETCH_BYTES;
+
     private int outstandingBytes;
     private boolean isActive;
 
@@ -58,7 +68,10 @@ final class CatchUpScheduler {
     }
   }
 
-  CatchUpScheduler(LoopContext context) {
+  CatchUpScheduler(LoopContext context, OutputBudget outputBudget) {
+    // With at most half, a queue blocks only while the output budget is being polled.
+    loopBudgetBytes = Math.min(MAX_LOOP_BUDGET_BYTES, outputBudget.getBudgetBytes() / 2);
+    outputBudget.setPollListener(this::retryBlockedQueues);
     this.context = context;
   }
 
@@ -95,13 +108,28 @@ final class CatchUpScheduler {
     }
   }
 
+  private void retryBlockedQueues() {
+    while (!blockedQueues.isEmpty()) {
+      activeQueues.addFirst(blockedQueues.removeLast());
+    }
+    startFetches();
+  }
+
   private void startFetches() {
     isStartScheduled = false;
-    while (outstandingBytes < LOOP_BUDGET_BYTES && !activeQueues.isEmpty()) {
+    while (outstandingBytes < loopBudgetBytes && !activeQueues.isEmpty()) {
       Queue queue = activeQueues.remove();
       queue.isActive = queue.canFetch();
-      if (queue.isActive) {
-        startFetch(queue, queue.takeFollow());
+      if (!queue.isActive) {
+        continue;
+      }
+      int roomBytes = queue.owner.output.getBudgetRoomBytes(outstandingBytes);
+      if (roomBytes < Math.max(MIN_FETCH_BYTES, queue.follows.element().getLargeRecordBytes())) {
+        // The connection's next follow may have smaller records.
+        queue.follows.add(queue.follows.remove());
+        blockedQueues.add(queue);
+      } else {
+        startFetch(queue, queue.takeFollow(), roomBytes);
         activeQueues.add(queue);
       }
     }
@@ -111,7 +139,7 @@ final class CatchUpScheduler {
     }
   }
 
-  private void startFetch(Queue queue, Follow follow) {
+  private void startFetch(Queue queue, Follow follow, int roomBytes) {
     Subscription subscription = follow.subscription;
     if (subscription == null) {
       queue.endedCount--;
@@ -123,7 +151,7 @@ final class CatchUpScheduler {
       follow.owner.advance(follow);
     } else if (follow.hasCredit()
         && context.cluster().getLeader(subscription.partitionId) != ClusterView.NO_NODE) {
-      Fetch fetch = new Fetch(follow, subscription);
+      Fetch fetch = new Fetch(follow, subscription, roomBytes);
       follow.setPhase(Follow.Phase.FETCHING);
       countedFetches.add(fetch);
       outstandingBytes += fetch.maxBytes;
@@ -160,18 +188,22 @@ final class CatchUpScheduler {
     final int maxBytes;
     final long startNanos = context.loop().getNanos();
 
-    Fetch(Follow follow, Subscription subscription) {
+    Fetch(Follow follow, Subscription subscription, int roomBytes) {
       super(subscription.partitionId, DataMessages.FETCH);
       this.follow = follow;
       this.subscription = subscription;
       offset = follow.nextOffset;
       maxRecords = Math.min(follow.recordCredit, MAX_FETCH_RECORDS);
-      // The margin covers the records that a busy stream gains while the request travels.
-      long backlog = 2 * Math.min(subscription.tailOffset - offset, maxRecords);
+      // The margin covers larger records, and those that a busy stream gains meanwhile.
+      long recordCount = 2 * Math.min(subscription.tailOffset - offset, maxRecords);
+      long estimatedBytes = recordCount * follow.owner.catchUpQueue.estimatedRecordBytes;
       long limit =
           follow.isHeadersOnly ? MAX_FETCH_BYTES : Math.min(follow.byteCredit, MAX_FETCH_BYTES);
       maxBytes =
-          (int) Math.max(ESTIMATED_RECORD_BYTES, Math.min(limit, backlog * ESTIMATED_RECORD_BYTES));
+          Math.clamp(
+              Math.min(limit, estimatedBytes),
+              Math.max(MIN_FETCH_BYTES, follow.getLargeRecordBytes()),
+              roomBytes);
     }
 
     @Override
@@ -191,18 +223,35 @@ final class CatchUpScheduler {
       long firstOffset = Wire.readVarint(result);
       long nextOffset = Wire.readVarint(result);
       boolean isDeleted = result.readBoolean();
-      for (long recordOffset = offset; result.isReadable(); recordOffset++) {
-        long timestamp = result.readLong();
-        int length = Wire.readLength(result);
-        owner.offerRecord(follow, recordOffset, timestamp, result, length);
-        result.skipBytes(length);
-      }
+      offerRecords(result);
       if (!isDeleted && follow.nextOffset < firstOffset) {
         owner.end(
             follow, ErrorDetail.ofTrimmed(subscription.toString(), follow.nextOffset, firstOffset));
       }
       subscription.updateTail(nextOffset, isDeleted);
       owner.advance(follow);
+    }
+
+    /** The last record is only a timestamp and a length, if it exceeded {@code maxBytes}. */
+    private void offerRecords(ByteBuf result) {
+      int recordCount = 0;
+      long totalBytes = 0;
+      int length = 0;
+      for (; result.isReadable(); recordCount++) {
+        long timestamp = result.readLong();
+        length = Wire.readVarintAsInt(result);
+        totalBytes += length;
+        if (result.isReadable()) {
+          follow.owner.offerRecord(follow, offset + recordCount, timestamp, result, length);
+          result.skipBytes(length);
+        }
+      }
+      follow.setLargeRecordBytes(length > MIN_FETCH_BYTES ? length : 0);
+      if (recordCount > 0) {
+        Queue queue = follow.owner.catchUpQueue;
+        long meanBytes = Math.min(totalBytes / recordCount, MAX_FETCH_BYTES);
+        queue.estimatedRecordBytes = (int) ((3L * queue.estimatedRecordBytes + meanBytes) / 4);
+      }
     }
   }
 }

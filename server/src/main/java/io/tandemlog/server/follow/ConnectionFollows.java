@@ -31,7 +31,7 @@ public final class ConnectionFollows {
   private static final int RESUMED_FLAG = 2;
 
   private final FollowService service;
-  private final ClientOutput output;
+  final ClientOutput output;
   private final Access access;
   private final ObjectOpenHashSet<Follow> follows = new ObjectOpenHashSet<>(2);
 
@@ -133,7 +133,10 @@ public final class ConnectionFollows {
     int index = source.readerIndex();
     int sentLength =
         length - (follow.isHeadersOnly ? StoredRecord.getDataLength(source, index) : 0);
-    ByteBuf frame = output.beginFrame(FrameType.RECORD);
+    if (sentLength > output.getBudgetRoomBytes(0)) {
+      return;
+    }
+    ByteBuf frame = Wire.reserveBytes(output.beginFrame(FrameType.RECORD), sentLength);
     Wire.writeVarint(frame, follow.id);
     Wire.writeVarint(frame, offset);
     frame.writeLong(timestamp);

@@ -16,6 +16,7 @@ final class Follow extends FollowId {
   }
 
   static final long UNRESOLVED = -1;
+  private static final int LARGE_RECORD_UNIT_BYTES = 32 << 10;
 
   final ConnectionFollows owner;
   final boolean isHeadersOnly;
@@ -32,6 +33,9 @@ final class Follow extends FollowId {
 
   private byte phase;
 
+  /** The size of a record that a fetch must have room for, in unsigned units of 32 KiB. */
+  private byte largeRecordUnits;
+
   private static final Phase[] PHASES = Phase.values();
 
   Follow(ConnectionFollows owner, int id, boolean isHeadersOnly) {
@@ -47,6 +51,14 @@ final class Follow extends FollowId {
   @SuppressWarnings("EnumOrdinal") // A reference would make the object 8 bytes larger.
   void setPhase(Phase newPhase) {
     phase = (byte) newPhase.ordinal();
+  }
+
+  int getLargeRecordBytes() {
+    return Byte.toUnsignedInt(largeRecordUnits) * LARGE_RECORD_UNIT_BYTES;
+  }
+
+  void setLargeRecordBytes(int bytes) {
+    largeRecordUnits = (byte) Math.ceilDiv(bytes, LARGE_RECORD_UNIT_BYTES);
   }
 
   boolean hasCredit() {

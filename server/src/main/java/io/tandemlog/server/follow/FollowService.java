@@ -11,6 +11,7 @@ import io.tandemlog.server.core.LoopContext;
 import io.tandemlog.server.core.Messenger;
 import io.tandemlog.server.core.Targets;
 import io.tandemlog.server.relay.ClientOutput;
+import io.tandemlog.server.relay.OutputBudget;
 import io.tandemlog.server.relay.UpstreamRequest;
 import io.tandemlog.server.relay.UpstreamRequests;
 import io.tandemlog.server.security.Access;
@@ -42,10 +43,10 @@ public final class FollowService {
   /** The epoch of the open follows, for each partition that has been recovered. */
   private final Int2IntOpenHashMap historyEpochs = new Int2IntOpenHashMap();
 
-  public FollowService(LoopContext context, UpstreamRequests upstream) {
+  public FollowService(LoopContext context, UpstreamRequests upstream, OutputBudget outputBudget) {
     this.context = context;
     this.upstream = upstream;
-    catchUp = new CatchUpScheduler(context);
+    catchUp = new CatchUpScheduler(context, outputBudget);
     Messenger messenger = context.messenger();
     messenger.register(DataMessages.LIVE_RECORD, (source, _, body) -> onLiveRecord(source, body));
     messenger.register(DataMessages.TAIL, (source, _, body) -> onTail(source, body));

@@ -29,6 +29,7 @@ final class ClientConnection implements ConnectionHandler {
   private final Access access;
   private final Connection connection;
   private final ConnectionRequests requests;
+  private final InputBudget.Account input;
 
   // Both are null if the node belonged to no cluster when the client connected.
   final @Nullable ConnectionCommits commits;
@@ -45,8 +46,15 @@ final class ClientConnection implements ConnectionHandler {
     this.connection = connection;
     this.clientId = clientId;
     GatewayServices services = gateway.services;
-    output = new ClientOutput(gateway.loop, connection, gateway.coalescer);
-    requests = new ConnectionRequests(gateway.loop, output, gateway.admin, services, access);
+    output =
+        new ClientOutput(
+            gateway.loop,
+            connection,
+            gateway.coalescer,
+            gateway.outputBudget,
+            () -> evict("output_stalled"));
+    input = gateway.inputBudget.createAccount(this);
+    requests = new ConnectionRequests(gateway, output, access);
     commits =
         services == null
             ? null
@@ -62,9 +70,12 @@ final class ClientConnection implements ConnectionHandler {
   @Override
   public void onFrame(int frameType, ByteBuf body) {
     lastHeardNanos = gateway.loop.getNanos();
+    input.releaseFrame();
     usesStreams |= frameType == FrameType.FOLLOW_OPEN || frameType == FrameType.STAT;
     if (access.isRevoked()) {
       closeWithError(Access.REVOKED);
+    } else if (output.isHardLimitExceeded()) {
+      evict("output_limit");
     } else if (frameType == FrameType.PING) {
       output.beginFrame(FrameType.PONG).writeLong(gateway.getClusterMicros());
       output.endFrame();
@@ -83,6 +94,11 @@ final class ClientConnection implements ConnectionHandler {
         default -> throw new MalformedFrameException("unknown frame type " + frameType);
       }
     }
+  }
+
+  @Override
+  public void onPartialFrame(int length, ByteBuf received) {
+    input.recordPartialFrame(length, received);
   }
 
   @Override
@@ -128,6 +144,18 @@ final class ClientConnection implements ConnectionHandler {
     output.endFrame();
   }
 
+  /** Closes the connection to free its buffers. The client loses nothing, because it resumes. */
+  void evict(String cause) {
+    if (gateway.services != null) {
+      gateway.services.context().counters().increment("connection.evicted." + cause);
+    }
+    // Appending to a large batch would copy it.
+    output.flush();
+    closeWithError(
+        ErrorDetail.of(
+            ErrorCode.OVERLOADED, "the node is short of memory for client buffers: " + cause));
+  }
+
   void closeWithError(ErrorDetail error) {
     error.write(output.beginFrame(FrameType.CONNECTION_ERROR));
     output.endFrame();
@@ -152,6 +180,8 @@ final class ClientConnection implements ConnectionHandler {
     }
     isClosed = true;
     gateway.remove(this);
+    output.close();
+    input.releaseFrame();
     requests.close();
     if (commits != null && follows != null) {
       commits.close();

@@ -1,6 +1,7 @@
 package io.tandemlog.server.gateway;
 
 import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.relay.UpstreamRequest;
@@ -10,12 +11,16 @@ import java.util.function.Consumer;
 
 /** A client's request while the gateway works on it. It is answered once. */
 final class ClientRequest {
+  static final ErrorDetail MEMORY_EXHAUSTED =
+      ErrorDetail.of(ErrorCode.OVERLOADED, "the node is short of memory for client requests");
+
   final long id;
   private final ConnectionRequests owner;
   private final ObjectLinkedOpenHashSet<UpstreamRequest> outstanding =
       new ObjectLinkedOpenHashSet<>(2);
   private long progressNanos;
   private int weight;
+  private long chargedBytes;
   private boolean isDone;
 
   ClientRequest(ConnectionRequests owner, long id, long nowNanos) {
@@ -67,6 +72,17 @@ final class ClientRequest {
 
   void setWeight(int weight) {
     this.weight = weight;
+    chargeBytes((long) weight * RequestBudget.STREAM_BYTES);
+  }
+
+  /** Counts memory that the request holds until it ends. */
+  void chargeBytes(long bytes) {
+    chargedBytes += bytes;
+    owner.budget.addBytes(bytes);
+  }
+
+  boolean isHardLimitExceeded() {
+    return owner.budget.isHardLimitExceeded(chargedBytes);
   }
 
   void succeed(Consumer<ByteBuf> resultWriter) {
@@ -93,6 +109,7 @@ final class ClientRequest {
     isDone = true;
     outstanding.forEach(request -> owner.getServices().upstream().cancel(request));
     owner.remove(this);
+    chargeBytes(-chargedBytes);
     return true;
   }
 }

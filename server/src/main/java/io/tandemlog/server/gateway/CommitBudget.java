@@ -47,13 +47,14 @@ final class CommitBudget {
   }
 
   /** Returns whether a connection with {@code connectionBytes} in flight may add a transaction. */
-  boolean admits(long connectionBytes) {
+  boolean admits(long connectionBytes, int transactionBytes) {
     // A client learns of a smaller window late, so only the fixed limits refuse.
     return inFlightBytes < maxBudgetBytes
         || (inFlightBytes < 4 * maxBudgetBytes && connectionBytes < windowBytes)
         // Even the largest transactions of other connections do not shut out a light one.
         || (inFlightBytes < 4 * maxBudgetBytes + Limits.MAX_FRAME_BYTES
-            && connectionBytes < minWindowBytes);
+            && connectionBytes < minWindowBytes
+            && transactionBytes <= Math.max(minWindowBytes, maxBudgetBytes / 8));
   }
 
   long getInFlightBytes() {

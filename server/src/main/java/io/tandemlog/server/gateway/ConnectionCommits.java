@@ -89,7 +89,8 @@ final class ConnectionCommits {
       TransactionId id = new TransactionId(clientId, sequence);
       CommitFrame frame = new CommitFrame(id, body, context.cluster().getPartitionCount(), access);
       int[] partitions = frame.listPartitions();
-      InvalidRequestException.throwIfPresent(findRefusal(partitions, frame.hasRecords()));
+      InvalidRequestException.throwIfPresent(
+          findRefusal(partitions, frame.hasRecords(), chargedBytes));
       inFlight.put(sequence, new InFlight(sequence, chargedBytes, partitions, nowNanos));
       charge(chargedBytes);
       highestSequence = Math.max(highestSequence, sequence);
@@ -175,7 +176,8 @@ final class ConnectionCommits {
     forwardFinish();
   }
 
-  private @Nullable ErrorDetail findRefusal(int[] partitions, boolean hasRecords) {
+  private @Nullable ErrorDetail findRefusal(
+      int[] partitions, boolean hasRecords, int chargedBytes) {
     ClusterView cluster = context.cluster();
     if (!cluster.isAcceptingWrites()) {
       String message =
@@ -192,7 +194,7 @@ final class ConnectionCommits {
         return diskError;
       }
     }
-    if (!budget.admits(inFlightBytes)) {
+    if (!budget.admits(inFlightBytes, chargedBytes)) {
       String message = "node " + cluster.getLocalNodeId() + " has too many transactions in flight";
       return new ErrorDetail(ErrorCode.OVERLOADED, message, "", "", -1);
     }

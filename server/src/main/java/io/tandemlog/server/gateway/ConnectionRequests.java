@@ -4,6 +4,7 @@ import static io.tandemlog.server.gateway.InvalidRequestException.readStreamName
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.FrameType;
@@ -32,6 +33,10 @@ final class ConnectionRequests {
 
   private static final int MAX_STREAMS_IN_REQUESTS = 4 * Limits.MAX_STAT_STREAMS;
 
+  /** A request or a response of this size is never refused for lack of memory. */
+  private static final int SMALL_FRAME_BYTES = 1024;
+
+  final RequestBudget budget;
   private final NodeLoop loop;
   private final ClientOutput output;
   private final AdminService admin;
@@ -40,28 +45,27 @@ final class ConnectionRequests {
   private final ObjectLinkedOpenHashSet<ClientRequest> requests = new ObjectLinkedOpenHashSet<>(2);
   private int streamCount;
 
-  /** {@code services} is null on a node that belongs to no cluster, which serves only ADMIN. */
-  ConnectionRequests(
-      NodeLoop loop,
-      ClientOutput output,
-      AdminService admin,
-      @Nullable GatewayServices services,
-      Access access) {
+  /** A gateway without services belongs to no cluster, and serves only ADMIN. */
+  ConnectionRequests(Gateway gateway, ClientOutput output, Access access) {
+    budget = gateway.requestBudget;
     this.access = access;
-    this.loop = loop;
+    loop = gateway.loop;
     this.output = output;
-    this.admin = admin;
-    this.services = services;
+    admin = gateway.admin;
+    services = gateway.services;
   }
 
   void onRequest(int frameType, ByteBuf body) {
     ClientRequest request = new ClientRequest(this, Wire.readVarint(body), loop.getNanos());
     requests.add(request);
+    request.chargeBytes(RequestBudget.REQUEST_BYTES);
     try {
       if (requests.size() > Limits.MAX_REQUESTS_PER_CONNECTION
           || streamCount > MAX_STREAMS_IN_REQUESTS) {
         String message = "the connection has too many unanswered requests";
         request.fail(ErrorDetail.of(ErrorCode.OVERLOADED, message));
+      } else if (budget.isExhausted() && !isLightRequest(frameType, body)) {
+        request.fail(ClientRequest.MEMORY_EXHAUSTED);
       } else if (frameType == FrameType.ADMIN) {
         executeAdmin(request, Wire.readString(body), Wire.readString(body));
       } else {
@@ -101,10 +105,21 @@ final class ConnectionRequests {
   }
 
   void sendResponse(long requestId, boolean isError, Consumer<ByteBuf> writer) {
+    ByteBuf body = Unpooled.buffer();
+    writer.accept(body.writeBoolean(isError));
+    if (body.readableBytes() > Math.max(SMALL_FRAME_BYTES, output.getBudgetRoomBytes(0))) {
+      ClientRequest.MEMORY_EXHAUSTED.write(body.clear().writeBoolean(true));
+    }
     ByteBuf frame = output.beginFrame(FrameType.RESPONSE);
     Wire.writeVarint(frame, requestId);
-    writer.accept(frame.writeBoolean(isError));
+    Wire.reserveBytes(frame, body.readableBytes()).writeBytes(body);
     output.endFrame();
+  }
+
+  private boolean isLightRequest(int frameType, ByteBuf body) {
+    return requests.size() == 1
+        && frameType != FrameType.LIST_STREAMS
+        && body.readableBytes() <= SMALL_FRAME_BYTES;
   }
 
   private GatewayServices requireServices() throws InvalidRequestException {

@@ -19,6 +19,7 @@ import io.tandemlog.server.core.NodeLoop;
 import io.tandemlog.server.follow.ConnectionFollows;
 import io.tandemlog.server.follow.FollowScan;
 import io.tandemlog.server.follow.FollowService;
+import io.tandemlog.server.relay.OutputBudget;
 import io.tandemlog.server.relay.UpstreamRequests;
 import io.tandemlog.server.security.Access;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -48,13 +49,19 @@ public final class Gateway {
   final NodeLoop loop;
   final AdminService admin;
   final CommitBudget budget;
+  final OutputBudget outputBudget;
+  final InputBudget inputBudget;
+  final RequestBudget requestBudget;
   final Coalescer coalescer;
   @Nullable GatewayServices services;
   private final Long2ObjectLinkedOpenHashMap<ClientConnection> clients =
       new Long2ObjectLinkedOpenHashMap<>();
   private boolean isTickScheduled;
 
-  public Gateway(NodeLoop loop, AdminService admin, long budgetBytes) {
+  public Gateway(NodeLoop loop, AdminService admin, long budgetBytes, long bufferBytes) {
+    outputBudget = new OutputBudget(loop, bufferBytes);
+    inputBudget = new InputBudget(loop, bufferBytes);
+    requestBudget = new RequestBudget(bufferBytes);
     this.loop = loop;
     this.admin = admin;
     coalescer = new Coalescer(loop, CLIENT_PACKETS_PER_SECOND, MAX_CLIENT_HOLD);
@@ -63,7 +70,7 @@ public final class Gateway {
 
   /** Starts to serve data. Clients that connected earlier are asked to connect again. */
   public void start(LoopContext context, UpstreamRequests upstream) {
-    FollowService follows = new FollowService(context, upstream);
+    FollowService follows = new FollowService(context, upstream, outputBudget);
     services =
         new GatewayServices(
             context,
@@ -176,6 +183,7 @@ public final class Gateway {
                 .filter(client -> client.commits != null && client.commits.isActive(nowNanos))
                 .count());
     current.forEach(client -> client.onTick(nowNanos));
+    inputBudget.evictStalledConnections();
     if (services != null && !services.context().cluster().isAcceptingWrites()) {
       current.stream()
           .filter(client -> client.shouldMove(nowNanos))

@@ -90,11 +90,15 @@ final class StatRequest {
   }
 
   private void collectState(int index, ByteBuf state, Runnable next) {
+    request.chargeBytes(
+        state.readableBytes() - (encodedStates[index] == null ? 0 : encodedStates[index].length));
     encodedStates[index] = ByteBufUtil.getBytes(state);
     resultBytes += encodedStates[index].length;
     if (resultBytes > MAX_RESULT_BYTES) {
       request.fail(
           ErrorDetail.ofLimit("the size of the streams' cursors", resultBytes, MAX_RESULT_BYTES));
+    } else if (request.isHardLimitExceeded()) {
+      request.fail(ClientRequest.MEMORY_EXHAUSTED);
     } else if (--remainingCount == 0) {
       next.run();
     }

@@ -24,6 +24,9 @@ import java.util.Map;
 /**
  * Serves one loop's catch-up reads. Published records never change, so any replica may answer.
  *
+ * <p>A result holds at most the requested bytes of records. It ends with the timestamp and length
+ * of the record that did not fit, so that the gateway can budget for it.
+ *
  * <p>Recent records are copied from the log's memory at once. Older ones are read by a bounded
  * number of jobs, in order of arrival; each gateway bounds the requests that it has outstanding.
  */
@@ -33,9 +36,14 @@ public final class FetchServer {
   private static final int MAX_JOB_BYTES = 256 << 10;
 
   private final LoopContext context;
+  private final long budgetBytes;
   private final DamageListener damageListener;
   private final ArrayDeque<Fetch> diskFetches = new ArrayDeque<>();
   private int jobCount;
+
+  /** The most that the results of the running jobs can hold. */
+  private long jobBytes;
+
   private boolean isStartScheduled;
 
   /** Learns of records that this node's log has damaged or lost. */
@@ -48,13 +56,19 @@ public final class FetchServer {
     final StreamName name;
     final long offset;
     final int maxRecords;
-    final int maxBytes;
+    int maxBytes;
+
+    /** Whether {@code maxBytes} is below the request, for lack of memory. */
+    boolean isReduced;
+
     StreamState state = new StreamState(0, 0, false, Map.of());
     IndexChunk recent = new IndexChunk(0, 0);
 
     // A worker fills these.
     ByteBuf records = Unpooled.EMPTY_BUFFER;
     long nextOffset;
+    int recordBytes;
+    boolean isFull;
     boolean isDamaged;
 
     Fetch(Responder responder, ByteBuf request) {
@@ -77,7 +91,8 @@ public final class FetchServer {
     }
   }
 
-  public FetchServer(LoopContext context, DamageListener damageListener) {
+  public FetchServer(LoopContext context, long budgetBytes, DamageListener damageListener) {
+    this.budgetBytes = budgetBytes;
     this.context = context;
     this.damageListener = damageListener;
   }
@@ -101,6 +116,13 @@ public final class FetchServer {
     } else if (fetch.offset >= stream.getNextOffset()) {
       fetch.responder.sendError(ErrorCode.UNAVAILABLE, "this replica has not applied that offset");
     } else if (!fetch.responder.refuseIfCongested(Lane.BULK)) {
+      int roomBytes = getRoomBytes(fetch, Lane.BULK);
+      if (roomBytes == 0) {
+        refuseForMemory(fetch);
+        return;
+      }
+      fetch.isReduced = roomBytes < fetch.maxBytes;
+      fetch.maxBytes = Math.min(fetch.maxBytes, roomBytes);
       fetch.recent = partition.findRecent(stream, fetch.offset, fetch.getEndOffset());
       if (fetch.recent.getFirstOffset() > fetch.offset || !sendCached(fetch)) {
         diskFetches.add(fetch);
@@ -109,26 +131,47 @@ public final class FetchServer {
     }
   }
 
+  private int getRoomBytes(Fetch fetch, Lane lane) {
+    return context.messenger().getRoomBytes(fetch.responder.nodeId(), lane, budgetBytes);
+  }
+
+  private void refuseForMemory(Fetch fetch) {
+    context.counters().increment("follow.fetch_over_budget");
+    fetch.responder.sendError(
+        ErrorCode.OVERLOADED, "too many records are on their way to gateways");
+  }
+
+  /** Returns whether it has answered. */
   private boolean sendCached(Fetch fetch) {
     IndexChunk chunk = fetch.recent;
     long endOffset = fetch.offset;
-    for (long bytes = 0; endOffset < chunk.getEndOffset() && bytes < fetch.maxBytes; endOffset++) {
-      bytes += chunk.getLength(endOffset);
+    int bytes = 0;
+    while (endOffset < chunk.getEndOffset()
+        && bytes + chunk.getLength(endOffset) <= fetch.maxBytes) {
+      bytes += chunk.getLength(endOffset++);
+    }
+    if (bytes == 0 && fetch.isReduced) {
+      refuseForMemory(fetch);
+      return true;
     }
     // An answer that reaches the tail stays in order with the live records that come after it.
     // On the slower lane they would overtake it, and a follow of a busy stream would never go live.
     Messenger messenger = context.messenger();
     boolean joinsLiveRecords =
         endOffset == fetch.state.nextOffset()
-            && !messenger.isCongested(fetch.responder.nodeId(), Lane.DELIVERY);
+            && !messenger.isCongested(fetch.responder.nodeId(), Lane.DELIVERY)
+            && bytes <= getRoomBytes(fetch, Lane.DELIVERY);
     ByteBuf output = fetch.responder.beginResult(joinsLiveRecords ? Lane.DELIVERY : Lane.BULK);
-    fetch.writeHeader(output);
+    fetch.writeHeader(Wire.reserveBytes(output, bytes));
     for (long offset = fetch.offset; offset < endOffset; offset++) {
       writeRecordHeader(output, chunk, offset);
       if (!context.log().readCached(chunk.getPosition(offset), chunk.getLength(offset), output)) {
         messenger.cancel();
         return false;
       }
+    }
+    if (endOffset < chunk.getEndOffset()) {
+      writeRecordHeader(output, chunk, endOffset);
     }
     messenger.end();
     return true;
@@ -147,12 +190,13 @@ public final class FetchServer {
 
   private void startJobs() {
     isStartScheduled = false;
-    while (jobCount < MAX_JOB_COUNT && !diskFetches.isEmpty()) {
+    while (jobCount < MAX_JOB_COUNT && jobBytes < budgetBytes && !diskFetches.isEmpty()) {
       List<Fetch> batch = new ArrayList<>();
       for (int bytes = 0;
           bytes < MAX_JOB_BYTES && batch.size() < MAX_FETCHES_PER_JOB && !diskFetches.isEmpty(); ) {
         batch.add(diskFetches.remove());
         bytes += batch.getLast().maxBytes;
+        jobBytes += batch.getLast().maxBytes;
       }
       jobCount++;
       context.loop().runBlocking(NodeLoop.WorkClass.READ, () -> readAll(batch), this::finishJob);
@@ -185,17 +229,23 @@ public final class FetchServer {
       if (offset >= chunk.getEndOffset()) {
         return true;
       }
-      if (offset < chunk.getFirstOffset() || records.readableBytes() >= fetch.maxBytes) {
+      if (offset < chunk.getFirstOffset() || fetch.isFull) {
         return false;
       }
       int startIndex = records.writerIndex();
       int length = chunk.getLength(offset);
       writeRecordHeader(records, chunk, offset);
+      fetch.isFull = fetch.recordBytes + length > fetch.maxBytes;
+      if (fetch.isFull) {
+        return false;
+      }
+      Wire.reserveBytes(records, length);
       if (!StoredRecord.read(context.log(), chunk.getPosition(offset), length, records)) {
         fetch.isDamaged = true;
         records.writerIndex(startIndex);
         return false;
       }
+      fetch.recordBytes += length;
     }
     return false;
   }
@@ -203,16 +253,20 @@ public final class FetchServer {
   private void finishJob(List<Fetch> batch) {
     jobCount--;
     for (Fetch fetch : batch) {
+      jobBytes -= fetch.maxBytes;
       context.counters().increment("follow.fetch_from_disk");
       if (fetch.isDamaged) {
         damageListener.onDamagedRecord(fetch.responder.partitionId(), fetch.name, fetch.nextOffset);
       }
-      if (fetch.records.isReadable()) {
+      if (fetch.recordBytes > getRoomBytes(fetch, Lane.BULK)
+          || (fetch.isReduced && fetch.recordBytes == 0)) {
+        refuseForMemory(fetch);
+      } else if (fetch.records.isReadable()) {
         fetch.responder.sendLargeResult(
             Lane.BULK,
             output -> {
               fetch.writeHeader(output);
-              output.writeBytes(fetch.records);
+              Wire.reserveBytes(output, fetch.records.readableBytes()).writeBytes(fetch.records);
             });
       } else {
         fetch.responder.sendError(ErrorCode.UNAVAILABLE, "the record is being moved or repaired");

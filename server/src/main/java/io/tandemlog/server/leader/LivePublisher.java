@@ -26,13 +26,15 @@ final class LivePublisher {
   private final LoopContext context;
   private final Messenger messenger;
   private final int partitionId;
+  private final long budgetBytes;
   private final StreamCache streams;
   private final Int2IntOpenHashMap streamCountByNode = new Int2IntOpenHashMap();
   private final Int2ObjectOpenHashMap<ObjectLinkedOpenHashSet<Stream>> staleStreamsByNode =
       new Int2ObjectOpenHashMap<>();
   private boolean isClosed;
 
-  LivePublisher(LoopContext context, PartitionState state) {
+  LivePublisher(LoopContext context, PartitionState state, long budgetBytes) {
+    this.budgetBytes = budgetBytes;
     this.context = context;
     this.messenger = context.messenger();
     this.partitionId = state.getPartitionId();
@@ -67,9 +69,16 @@ final class LivePublisher {
       if (deferIfCongested(stream, nodeId)) {
         continue;
       }
+      // A gateway cannot refuse a push, so it fetches a record that is large for the budget.
+      if (length
+          > Math.min(budgetBytes / 8, messenger.getRoomBytes(nodeId, Lane.DELIVERY, budgetBytes))) {
+        context.counters().increment("follow.live_record_over_budget");
+        sendTail(stream, nodeId);
+        continue;
+      }
       ByteBuf output =
           begin(nodeId, stream.getSubscriberLoopMask(i), DataMessages.LIVE_RECORD, stream);
-      Wire.writeVarint(output, offset);
+      Wire.writeVarint(Wire.reserveBytes(output, length), offset);
       if (context.log().readCached(position, length, output.writeLong(timestamp))) {
         messenger.end();
       } else {

@@ -38,7 +38,7 @@ public final class PartitionLeader implements PartitionObserver {
     this.state = state;
     entries = new EntryWriter(context, replica, settings.targetEntryBytes());
     commits = new CommitDriver(context, replica, state, entries, settings);
-    publisher = new LivePublisher(context, state);
+    publisher = new LivePublisher(context, state, settings.deliveryBudgetBytes());
     barriers = new StreamBarriers(state, context.counters());
     requests = new StreamRequests(context, replica, state, entries, barriers);
     retention = new RetentionEnforcer(context, state, entries, settings.maintenanceIntervalNanos());

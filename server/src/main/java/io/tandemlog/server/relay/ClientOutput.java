@@ -7,6 +7,7 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.EventLoop;
 import io.tandemlog.server.core.Coalescer;
+import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the frames for one client, and writes them at most once per loop iteration. */
@@ -24,17 +25,40 @@ public final class ClientOutput {
   private final Connection connection;
   private final Runnable flushTask = this::flush;
   private final Coalescer coalescer;
+  private final OutputBudget budget;
+  private final Runnable evictionHandler;
+  private final ArrayDeque<UnsentBuffer> unsentBuffers = new ArrayDeque<>(1);
+  final TransferProgress progress = new TransferProgress();
   private final Runnable endHoldTask = this::endHold;
   private Runnable roomListener = () -> {};
   private @Nullable ByteBuf buffer;
   private int frameStartIndex;
   private int sizeHint;
+  private long writtenBytes;
+
+  /** The capacity of {@code buffer} and of the unsent buffers, as charged to the budget. */
+  private long heldBytes;
+
+  private int chargedBufferBytes;
+  private boolean isInputPaused;
+  private boolean isClosed;
   private long unwritableBytes;
   private boolean isReadingSuspended;
   private boolean isHeld;
   private boolean isFlushDeferred;
 
-  public ClientOutput(EventLoop loop, Connection connection, Coalescer coalescer) {
+  /** A buffer stays allocated in whole until the byte before {@code endPosition} is sent. */
+  private record UnsentBuffer(long endPosition, int capacity) {}
+
+  /** {@code evictionHandler} closes the connection, and must call {@link #close}. */
+  public ClientOutput(
+      EventLoop loop,
+      Connection connection,
+      Coalescer coalescer,
+      OutputBudget budget,
+      Runnable evictionHandler) {
+    this.budget = budget;
+    this.evictionHandler = evictionHandler;
     this.coalescer = coalescer;
     this.loop = loop;
     this.connection = connection;
@@ -50,6 +74,24 @@ public final class ClientOutput {
     return (buffer == null || buffer.readableBytes() < MAX_BATCH_BYTES) && connection.isWritable();
   }
 
+  /** Returns the largest payload that the loop's budget admits, beside {@code reservedBytes}. */
+  public int getBudgetRoomBytes(long reservedBytes) {
+    return budget.getRoomBytes(this, reservedBytes);
+  }
+
+  /** Returns whether the connection must close instead of causing more output. */
+  public boolean isHardLimitExceeded() {
+    return budget.isHardLimitExceededBy(this);
+  }
+
+  /** Stops or resumes reading for a reason other than unsent output. */
+  public void setInputPaused(boolean isPaused) {
+    if (isInputPaused != isPaused) {
+      isInputPaused = isPaused;
+      updateReading();
+    }
+  }
+
   public ByteBuf beginFrame(int frameType) {
     ByteBuf output = getBuffer();
     frameStartIndex = Wire.beginFrame(output, frameType);
@@ -58,13 +100,15 @@ public final class ClientOutput {
 
   /** Completes the frame, and returns the length of its body. */
   public int endFrame() {
-    return Wire.endFrame(requireNonNull(buffer), frameStartIndex) - 1;
+    ByteBuf output = requireNonNull(buffer);
+    chargeBuffer(output);
+    return Wire.endFrame(output, frameStartIndex) - 1;
   }
 
   /** Returns the buffer to append whole frames to. */
   public ByteBuf getBuffer() {
     if (buffer == null) {
-      buffer = loop.getAllocator().buffer(Math.max(sizeHint, 256));
+      buffer = loop.getAllocator().buffer(budget.isUnderPressure() ? 256 : Math.max(sizeHint, 256));
       isHeld = isHeld || coalescer.tryHold(endHoldTask);
     }
     if (!isHeld || buffer.readableBytes() >= MAX_HELD_BYTES) {
@@ -77,7 +121,7 @@ public final class ClientOutput {
     unwritableBytes = 0;
     if (isReadingSuspended) {
       isReadingSuspended = false;
-      connection.setReading(true);
+      updateReading();
     }
     roomListener.run();
   }
@@ -98,13 +142,61 @@ public final class ClientOutput {
     }
     if (unwritableBytes > MAX_UNWRITABLE_BYTES && !isReadingSuspended) {
       isReadingSuspended = true;
-      connection.setReading(false);
+      updateReading();
     }
+    chargeBuffer(output);
+    chargedBufferBytes = 0;
+    releaseSentBuffers();
+    writtenBytes += size;
+    unsentBuffers.add(new UnsentBuffer(writtenBytes, output.capacity()));
     coalescer.recordWrite();
     connection.write(output);
     if (size >= MAX_BATCH_BYTES) {
       loop.execute(roomListener);
     }
+  }
+
+  /** Returns the connection's share of the budget. Nothing is charged afterwards. */
+  public void close() {
+    addHeldBytes(-heldBytes);
+    isClosed = true;
+  }
+
+  long getHeldBytes() {
+    return heldBytes;
+  }
+
+  void evictConnection() {
+    evictionHandler.run();
+  }
+
+  void releaseSentBuffers() {
+    // The transport's count may include overhead, which can only delay a release.
+    long sentPosition = writtenBytes - connection.getUnsentBytes();
+    while (!unsentBuffers.isEmpty() && unsentBuffers.element().endPosition <= sentPosition) {
+      addHeldBytes(-unsentBuffers.remove().capacity);
+    }
+    if (unsentBuffers.isEmpty()) {
+      progress.restartTimeout(writtenBytes, loop.getNanos());
+    } else {
+      progress.recordPosition(sentPosition, loop.getNanos());
+    }
+  }
+
+  private void chargeBuffer(ByteBuf output) {
+    addHeldBytes(output.capacity() - chargedBufferBytes);
+    chargedBufferBytes = output.capacity();
+  }
+
+  private void addHeldBytes(long changeBytes) {
+    if (changeBytes != 0 && !isClosed) {
+      heldBytes += changeBytes;
+      budget.recordChange(this, changeBytes);
+    }
+  }
+
+  private void updateReading() {
+    connection.setReading(!isReadingSuspended && !isInputPaused);
   }
 
   private void endHold() {

@@ -32,6 +32,9 @@ public record ServerSettings(
 
   private static final int MAX_DEFAULT_LOOP_COUNT = 8;
 
+  /** Each loop may exceed its buffer budgets by one frame or record of the largest size. */
+  private static final long MIN_HEAP_BYTES_PER_LOOP = 96 << 20;
+
   public ServerSettings {
     if (loopCount < 1 || loopCount > NodeLoop.MAX_LOOP_COUNT) {
       throw new IllegalArgumentException(
@@ -58,7 +61,11 @@ public record ServerSettings(
    * Leaves a quarter of the processors to the log writer, the workers and the garbage collector.
    */
   public static int getDefaultLoopCount() {
+    Runtime runtime = Runtime.getRuntime();
     return Math.clamp(
-        Runtime.getRuntime().availableProcessors() * 3L / 4, 1, MAX_DEFAULT_LOOP_COUNT);
+        Math.min(
+            runtime.availableProcessors() * 3L / 4, runtime.maxMemory() / MIN_HEAP_BYTES_PER_LOOP),
+        1,
+        MAX_DEFAULT_LOOP_COUNT);
   }
 }

@@ -28,6 +28,11 @@ public final class ConnectionAcceptor {
   /** A client on a busy machine may take longer to send HELLO than a peer waits for an answer. */
   private static final int FIRST_FRAME_TIMEOUT_FACTOR = 5;
 
+  /** One loop's limit on partly received HELLO frames. Those of a normal size are never refused. */
+  private static final int MAX_PARTIAL_HELLO_BYTES = 1 << 20;
+
+  private static final int NORMAL_HELLO_BYTES = 512;
+
   private final List<? extends NodeLoop> loops;
   private final List<Counters> counters;
   private final SessionSettings settings;
@@ -69,6 +74,7 @@ public final class ConnectionAcceptor {
   /** One loop's share of the connection limit. */
   private static final class ConnectionCount {
     int clientCount;
+    int partialHelloBytes;
 
     /** The connections that have not sent HELLO, oldest first. */
     final Set<FirstFrameHandler> pendingHandlers = new LinkedHashSet<>();
@@ -79,6 +85,7 @@ public final class ConnectionAcceptor {
     private final ConnectionCount count;
     private final int maxCountPerLoop = Math.ceilDiv(settings.maxConnectionCount(), loops.size());
     private @Nullable Connection connection;
+    private int partialHelloBytes;
 
     FirstFrameHandler(NodeLoop loop) {
       this.loop = loop;
@@ -154,6 +161,14 @@ public final class ConnectionAcceptor {
     }
 
     @Override
+    public void onPartialFrame(int length, ByteBuf received) {
+      setPartialHelloBytes(received.capacity());
+      if (length > NORMAL_HELLO_BYTES && count.partialHelloBytes > MAX_PARTIAL_HELLO_BYTES) {
+        refuse(ErrorCode.OVERLOADED, "too many connections have sent only a part of HELLO");
+      }
+    }
+
+    @Override
     public void onMalformedFrame(String description) {
       refuse(ErrorCode.MALFORMED_FRAME, description);
     }
@@ -169,7 +184,13 @@ public final class ConnectionAcceptor {
     @Override
     public void onClosed(String reason) {
       count.pendingHandlers.remove(this);
+      setPartialHelloBytes(0);
       connection = null;
+    }
+
+    private void setPartialHelloBytes(int bytes) {
+      count.partialHelloBytes += bytes - partialHelloBytes;
+      partialHelloBytes = bytes;
     }
 
     private static boolean isForeignCluster(Hello hello, long clusterId) {
@@ -242,6 +263,7 @@ public final class ConnectionAcceptor {
       Connection taken = requireNonNull(connection);
       connection = null;
       count.pendingHandlers.remove(this);
+      setPartialHelloBytes(0);
       return taken;
     }
   }

@@ -13,6 +13,11 @@ import org.jspecify.annotations.Nullable;
 final class LoopMessenger implements Messenger {
   private static final int MESSAGE_TYPE_COUNT = 256;
 
+  /**
+   * What a lane may hold while the loop's budget is exhausted, so that small records still flow.
+   */
+  private static final int LIGHT_LANE_BYTES = 64 << 10;
+
   private final SessionShard shard;
   private final Int2ObjectOpenHashMap<@Nullable Outbox[]> outboxesByNode =
       new Int2ObjectOpenHashMap<>();
@@ -24,6 +29,9 @@ final class LoopMessenger implements Messenger {
   private final int softLimitBytes;
   private @Nullable Batch startedBatch;
   private int startedIndex;
+
+  /** The sum over this loop's outboxes. */
+  private final UndeliveredBytes undelivered = new UndeliveredBytes();
 
   LoopMessenger(SessionShard shard) {
     this.shard = shard;
@@ -71,6 +79,10 @@ final class LoopMessenger implements Messenger {
     if (batch.outbox.nodeId != localNodeId) {
       batch.outbox.unsentBytes += messageBytes;
     }
+    if (batch.outbox.carriesRecords()) {
+      batch.outbox.undelivered.add(messageBytes);
+      undelivered.add(messageBytes);
+    }
   }
 
   @Override
@@ -83,6 +95,14 @@ final class LoopMessenger implements Messenger {
     Outbox outbox = getOutbox(nodeId, lane);
     outbox.isAwaitingDrain |= outbox.unsentBytes > softLimitBytes;
     return outbox.isAwaitingDrain;
+  }
+
+  @Override
+  public int getRoomBytes(int nodeId, Lane lane, long budgetBytes) {
+    if (undelivered.getBytes() < budgetBytes) {
+      return Integer.MAX_VALUE;
+    }
+    return getOutbox(nodeId, lane).undelivered.getBytes() < LIGHT_LANE_BYTES ? LIGHT_LANE_BYTES : 0;
   }
 
   @Override
@@ -137,6 +157,14 @@ final class LoopMessenger implements Messenger {
     }
   }
 
+  /** Takes bytes of one of this loop's outboxes off the budget. May be called on any loop. */
+  void recordDelivered(Outbox outbox, int bytes) {
+    if (outbox.carriesRecords()) {
+      outbox.undelivered.subtract(bytes);
+      undelivered.subtract(bytes);
+    }
+  }
+
   void forgetNode(int nodeId) {
     outboxesByNode.remove(nodeId);
   }
@@ -186,15 +214,25 @@ final class LoopMessenger implements Messenger {
   }
 
   private void deliverLocally(Batch batch) {
+    Outbox outbox = batch.outbox;
+    int batchBytes = batch.messages.readableBytes();
     @Nullable InboundMessages[] byLoop =
         InboundMessages.splitByLoop(batch.messages, shard.loopCount);
     for (int loopIndex = 0; loopIndex < byLoop.length; loopIndex++) {
       InboundMessages share = byLoop[loopIndex];
       if (share != null) {
         LoopMessenger receiver = shard.layer.getShard(loopIndex).messenger;
-        shard.mailboxes.post(loopIndex, () -> receiver.dispatch(localNodeId, share));
+        // Each receiver keeps the whole buffer alive.
+        recordDelivered(outbox, -batchBytes);
+        shard.mailboxes.post(
+            loopIndex,
+            () -> {
+              recordDelivered(outbox, batchBytes);
+              receiver.dispatch(localNodeId, share);
+            });
       }
     }
+    recordDelivered(outbox, batchBytes);
     batch.messages.release();
   }
 

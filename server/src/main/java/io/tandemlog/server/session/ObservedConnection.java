@@ -35,6 +35,11 @@ final class ObservedConnection implements Connection, ConnectionHandler {
   }
 
   @Override
+  public long getUnsentBytes() {
+    return connection.getUnsentBytes();
+  }
+
+  @Override
   public void setMaxFrameBytes(int maxFrameBytes) {
     connection.setMaxFrameBytes(maxFrameBytes);
   }
@@ -67,6 +72,11 @@ final class ObservedConnection implements Connection, ConnectionHandler {
   @Override
   public void onFrame(int frameType, ByteBuf body) {
     requireNonNull(handler).onFrame(frameType, body);
+  }
+
+  @Override
+  public void onPartialFrame(int length, ByteBuf received) {
+    requireNonNull(handler).onPartialFrame(length, received);
   }
 
   @Override

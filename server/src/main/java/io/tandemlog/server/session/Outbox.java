@@ -13,6 +13,9 @@ final class Outbox {
   final int nodeId;
   final Lane lane;
 
+  /** Counts only if {@link #carriesRecords}. Unlike {@code unsentBytes}, it does not lag. */
+  final UndeliveredBytes undelivered = new UndeliveredBytes();
+
   /** The batch that this iteration appends to. */
   @Nullable Batch openBatch;
 
@@ -37,6 +40,10 @@ final class Outbox {
   /** Returns whether a message is likely to fit {@code batch}: growing it would copy it. */
   boolean hasRoom(Batch batch) {
     return batch.messages.isWritable(largeMessageBytes);
+  }
+
+  boolean carriesRecords() {
+    return lane == Lane.DELIVERY || lane == Lane.BULK;
   }
 
   int estimateBatchBytes() {

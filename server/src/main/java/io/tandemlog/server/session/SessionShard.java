@@ -99,11 +99,12 @@ final class SessionShard {
    * each may wake that loop. What is withheld stays below the level that ends congestion.
    */
   void reportDequeued(Outbox outbox, int bytes) {
+    LoopMessenger sender = layer.getShard(outbox.loopIndex).messenger;
+    sender.recordDelivered(outbox, bytes);
     outbox.unreportedBytes += bytes;
     if (outbox.unreportedBytes > layer.settings.softLimitBytes() / 4) {
       long reportedBytes = outbox.unreportedBytes;
       outbox.unreportedBytes = 0;
-      LoopMessenger sender = layer.getShard(outbox.loopIndex).messenger;
       mailboxes.post(outbox.loopIndex, () -> sender.releaseUnsent(outbox, reportedBytes));
     }
   }

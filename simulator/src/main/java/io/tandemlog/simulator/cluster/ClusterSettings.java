@@ -139,6 +139,7 @@ public record ClusterSettings(
         isRetryWindowShort ? Duration.ofSeconds(random.nextInt(2, 6)) : defaults.retryWindow(),
         isRetryWindowShort && random.nextBoolean() ? Duration.ofSeconds(6) : defaults.keyWindow(),
         random.nextInt(4) == 0 ? 32 << 10 << random.nextInt(4) : defaults.admissionBytes(),
+        isRetryWindowShort ? 16 << 10 : defaults.clientBufferBytes(),
         random.nextBoolean() ? random.nextInt(1, 8) : defaults.cachedStreamCount(),
         random.nextBoolean() ? 8 << random.nextInt(5) : defaults.recentRecordCount(),
         random.nextInt(4) == 0 ? defaults.maintenanceInterval() : Duration.ofMillis(200));

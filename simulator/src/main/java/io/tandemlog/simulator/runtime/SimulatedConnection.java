@@ -89,6 +89,11 @@ final class SimulatedConnection implements Connection {
   }
 
   @Override
+  public long getUnsentBytes() {
+    return unsentBytes;
+  }
+
+  @Override
   public void setMaxFrameBytes(int maxFrameBytes) {
     splitter.setMaxFrameBytes(maxFrameBytes);
   }
@@ -318,6 +323,11 @@ final class SimulatedConnection implements Connection {
       if (!isClosed && !isMoving) {
         requireNonNull(handler).onFrame(frameType, body);
       }
+    }
+
+    @Override
+    public void onPartialFrame(int length, ByteBuf received) {
+      requireNonNull(handler).onPartialFrame(length, received);
     }
 
     @Override

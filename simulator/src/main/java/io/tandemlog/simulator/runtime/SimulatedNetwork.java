@@ -76,6 +76,14 @@ public final class SimulatedNetwork {
     extraDelayNanos.set(host.index, delayNanos);
   }
 
+  /** Returns the output that a real process on {@code host} would still hold in its buffers. */
+  public long getUnsentBytes(SimulatedHost host) {
+    return openConnections.stream()
+        .filter(connection -> connection.getHost() == host)
+        .mapToLong(SimulatedConnection::getUnsentBytes)
+        .sum();
+  }
+
   /** Resets the connections between two hosts, and loses their data in flight. */
   public void resetConnections(SimulatedHost first, SimulatedHost second) {
     for (SimulatedConnection connection : List.copyOf(openConnections)) {

@@ -14,6 +14,12 @@ public final class TrackingAllocator extends AbstractByteBufAllocator {
 
   private final Map<String, Integer> liveCountsBySite = new TreeMap<>();
   private int liveBufferCount;
+  private long liveBytes;
+
+  /** Returns the total capacity of the live buffers. */
+  public long getLiveBytes() {
+    return liveBytes;
+  }
 
   public int getLiveBufferCount() {
     return liveBufferCount;
@@ -59,10 +65,18 @@ public final class TrackingAllocator extends AbstractByteBufAllocator {
     TrackedBuffer(int initialCapacity, int maxCapacity) {
       super(TrackingAllocator.this, initialCapacity, maxCapacity);
       addLiveCount(1);
+      liveBytes += initialCapacity;
+    }
+
+    @Override
+    public ByteBuf capacity(int newCapacity) {
+      liveBytes += newCapacity - capacity();
+      return super.capacity(newCapacity);
     }
 
     @Override
     protected void deallocate() {
+      liveBytes -= capacity();
       super.deallocate();
       addLiveCount(-1);
     }

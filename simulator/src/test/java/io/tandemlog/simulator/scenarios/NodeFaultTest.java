@@ -46,6 +46,7 @@ class NodeFaultTest {
             RETRY_WINDOW,
             data.keyWindow(),
             data.admissionBytes(),
+            data.clientBufferBytes(),
             data.cachedStreamCount(),
             data.recentRecordCount(),
             data.maintenanceInterval()));

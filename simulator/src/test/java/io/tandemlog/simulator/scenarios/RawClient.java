@@ -113,8 +113,17 @@ final class RawClient {
     int startIndex = Wire.beginFrame(output, frameType);
     bodyWriter.accept(output);
     Wire.endFrame(output, startIndex);
+    sendBytes(output);
+  }
+
+  void sendBytes(ByteBuf bytes) {
     Connection current = connection;
-    process.getLoop(0).execute(() -> current.write(output));
+    process.getLoop(0).execute(() -> current.write(bytes));
+  }
+
+  void stopReading() {
+    Connection current = connection;
+    process.getLoop(0).execute(() -> current.setReading(false));
   }
 
   /** Returns the result of a commit that was sent, and sends it again while the outcome is open. */

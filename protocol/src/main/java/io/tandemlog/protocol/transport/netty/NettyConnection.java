@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
@@ -94,6 +95,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     boolean isWritable = !isClosed && channel.isWritable();
     isAwaitingWritable |= !isWritable;
     return isWritable;
+  }
+
+  @Override
+  public long getUnsentBytes() {
+    ChannelOutboundBuffer output = channel.unsafe().outboundBuffer();
+    return output == null ? 0 : output.totalPendingWriteBytes();
   }
 
   @Override
