@@ -23,6 +23,13 @@ public final class EntryApplier {
   private final List<Stream> resolved = new ArrayList<>();
   private final Set<StreamName> loadingNames = new HashSet<>();
 
+  /**
+   * The entries that apply before anything is evicted, because their streams were loaded for them.
+   */
+  private int preloadedEntryCount;
+
+  private int evictionSteps;
+
   public EntryApplier(PartitionState state, Runnable resumeApply) {
     this.state = state;
     this.resumeApply = resumeApply;
@@ -42,6 +49,10 @@ public final class EntryApplier {
     warmer.warm(entry, state);
     resolveStreams(entry);
     if (!loadingNames.isEmpty()) {
+      // A stream that is evicted before its entry applies would cost a disk read for each entry.
+      if (preloadedEntryCount == 0) {
+        preloadedEntryCount = 1 + upcomingEntries.size();
+      }
       while (!upcomingEntries.isEmpty()) {
         resolveStreams(Entry.decode(upcomingEntries.remove()));
       }
@@ -49,7 +60,12 @@ public final class EntryApplier {
       return false;
     }
     state.apply(entry, resolved.iterator(), payloadPosition);
-    state.streams.evictExcess(2 * resolved.size());
+    evictionSteps += 2 * resolved.size();
+    preloadedEntryCount = Math.max(0, preloadedEntryCount - 1);
+    if (preloadedEntryCount == 0) {
+      state.streams.evictExcess(evictionSteps);
+      evictionSteps = 0;
+    }
     resolved.clear();
     return true;
   }
