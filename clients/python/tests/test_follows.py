@@ -98,6 +98,7 @@ async def test_a_stalled_only_consumer_receives_at_most_the_budget(cluster, crea
     for stream in streams:
         cluster.append_records(stream, 100, 1000)
     await client.follow_many(streams).wait_opened()
+    await wait_until(lambda: cluster.sent_record_count > 0)
     await asyncio.sleep(0.1)
     assert 0 < cluster.sent_record_count <= 100
 

@@ -1,5 +1,7 @@
 package io.tandemlog.cli.admin;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.tandemlog.bench.cluster.LocalCluster;
 import io.tandemlog.cli.io.BadInputException;
 import io.tandemlog.cli.io.ClientOptions;
@@ -77,6 +79,14 @@ public final class ClusterCommand {
                   result.path("partitions"),
                   result.path("replicas"));
       console.printResult(isJson ? result.toString() : TerminalText.escape(summary));
+      int actualCount = result.path("replicas").asInt(0);
+      if (result.path("created").asBoolean(false)
+          && actualCount < requireNonNullElse(replicaCount, 3)) {
+        console.printNotice(
+            "warning: too few nodes have joined, so the replica count is "
+                + actualCount
+                + " until more do; losing a disk can lose acknowledged records");
+      }
       return ExitCode.OK;
     }
 

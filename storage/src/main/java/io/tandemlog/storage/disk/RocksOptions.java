@@ -14,6 +14,11 @@ final class RocksOptions implements AutoCloseable {
   private static final int WRITE_BUFFER_COUNT = 3;
   private static final int BLOOM_BITS_PER_KEY = 14;
 
+  /**
+   * RocksDB raises its default over time, and an older release reports a newer one as corruption.
+   */
+  private static final int TABLE_FORMAT_VERSION = 7;
+
   /** Large filter partitions are faster to find, but cost more to load when the cache misses. */
   private static final long LARGE_PARTITION_MEMORY_BYTES = 256 << 20;
 
@@ -27,6 +32,7 @@ final class RocksOptions implements AutoCloseable {
     // Filters and indexes live in the cache in partitions, so the budget bounds them too.
     BlockBasedTableConfig table =
         new BlockBasedTableConfig()
+            .setFormatVersion(TABLE_FORMAT_VERSION)
             .setBlockCache(cache)
             .setBlockSize(8 << 10)
             .setMetadataBlockSize(memoryBytes < LARGE_PARTITION_MEMORY_BYTES ? 4 << 10 : 32 << 10)

@@ -1,0 +1,32 @@
+package io.tandemlog.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tandemlog.server.runtime.Server;
+import io.tandemlog.server.runtime.ServerSettings;
+import io.tandemlog.testkit.LoopbackAddresses;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ClusterInitTest {
+  @ParameterizedTest
+  @CsvSource({"--partitions=2, true", "--replicas=1, false"})
+  void warnsIfThereAreFewerNodesThanReplicas(
+      String option, boolean isWarningExpected, @TempDir Path directory) throws IOException {
+    List<Throwable> failures = new CopyOnWriteArrayList<>();
+    String address = LoopbackAddresses.findFreeAddress();
+    try (Server _ =
+        Server.start(ServerSettings.createEmbedded(directory, address, List.of()), failures::add)) {
+      CommandResult result =
+          CommandResult.runCommand("cluster", "init", option, "--servers", address)
+              .assertExitCode(0);
+      assertThat(result.error().contains("the replica count is 1")).isEqualTo(isWarningExpected);
+    }
+    assertThat(failures).isEmpty();
+  }
+}

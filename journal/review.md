@@ -1,0 +1,63 @@
+# Review
+
+## Problem
+
+The simulator replaces Netty, RocksDB and real files, so it cannot find a wrong assumption about them. It also
+never makes an operator's mistakes. This review read the code for both, followed one exchange from the
+gateway's `COMMIT` frame to the leader's live record, and ran the README's commands from a clean clone.
+It did not read the Raft core, the sessions, the controller or the clients.
+
+## Faults found and fixed
+
+A node answers corruption by moving its data aside and rejoining empty. That is right for a damaged disk, so
+the useful question was: what else can look like corruption?
+
+| Finding | Effect | Fix | Test |
+|---|---|---|---|
+| `Files.exists` and `Files.isRegularFile` return false after any error, not only for a missing file | After a change of owner or mode, the node took its intact data for corrupt and quarantined it. The same mistake on every node would have emptied a cluster. | Only `NoSuchFileException` means missing. Other errors stop the start. | `DataDirectoryTest.inaccessiblePartIsNotCorruption`; 4 of its 7 cases failed before |
+| Any directory named `tandem` inside `data-dir` counted as the node's data | `--data-dir /opt` would have renamed the installation to `tandem.quarantined`, and the next quarantine deleted it | Without a valid format file, a directory with unknown entries is refused | `DataDirectoryTest.unrelatedDirectoryWithTheSameNameIsRefused` |
+| RocksDB's table format was its default, which rises between releases. An older RocksDB reports a newer table as corruption. | Going back after an upgrade of the library would have quarantined each node in turn | The table format is pinned at 7 | None is possible with one version of the library |
+| `cluster init` with fewer nodes than replicas succeeded without comment | A cluster with one copy of each record | A warning. Refusing was rejected: one node is a normal way to start, and replicas are added as nodes join. | `ClusterInitTest` |
+| Three test classes took an ephemeral port, closed it, and listened on it later | Any outgoing connection could take the port in between | `LoopbackAddresses`, below the ephemeral range, replaces these and a fourth copy | |
+| A Python test expected a delivery within 100 ms | A failure on a slow machine | It waits for the delivery | |
+| No test opened data from an earlier build | A format could change unnoticed | `data-format-1.zip`: four streams that are checkpointed and four that are only in the log, with headers, keys, cursors, trims, deletes, retention rules and tokens | `DataFormatTest` |
+
+## Assumptions that hold
+
+Checked against the JDK's Javadoc, `fsync(2)` and Netty's source.
+
+| Assumption | Where |
+|---|---|
+| A new or renamed file needs a sync of its directory | A segment is synced, then its directory, and only then does the manifest list it. A start syncs what a killed process may have left unsynced. |
+| `fdatasync` also flushes the metadata that is needed to read the data back | So it suffices for segments from `fallocate` |
+| A failed fsync must not be retried | The log's threads stop, and the closing mark is not written |
+| Reads and writes can be partial | Both loop. An unaligned remainder of a direct write is an exception, which stops the node. |
+| Direct I/O is aligned to the file system's block size | Buffers come from `mmap`, and a block size that does not divide 4,096 selects buffered I/O |
+| An interrupt closes a `FileChannel` | Workers are never interrupted, and the writer has its own descriptors |
+| Closing any descriptor drops a POSIX lock | `DirectoryLock` never opens the file twice |
+| `ManualIoEventLoop.run(0)` blocks without a limit, and a negative wait does not block | `NettyEventLoop.computeWaitNanos` never returns 0 for a due timer |
+| Netty logs a handler's exception and continues | `NettyConnection` catches it and stops the loop |
+
+## Design
+
+The packages of `server` have no cycle, which `ArchitectureTest` enforces, and no file is much longer than 400
+lines. A search for repeated blocks found no repeated logic in the product, only constructors, option
+declarations and delegating methods. `Replica.canPropose` and `LocalCluster.stopNode` had no caller and are gone.
+
+## Not fixed
+
+- **A second quarantine deletes the first.** With one replica, the first may be the only copy of its records.
+  Keeping every copy could fill the disk that the rebuild needs.
+- **A restart after a failed fsync can read unwritten pages from the page cache** ([storage.md](../docs/storage.md)).
+  The log avoids that through direct I/O; the store does not.
+- **RocksDB promises no downgrade**, whatever the table format. An upgrade of the library needs a test that
+  the previous release opens the new release's store.
+- **Two errors are recognized by their text**, because neither API has a code: `EINVAL` for direct I/O, and a
+  missing file in RocksDB. The launcher fixes the locale; an embedding program may not. Neither mistake loses data.
+- **`ReplicationHost.rebuildReplica` is called only by tests**, which need it to start a rebuild at a chosen moment.
+- **`snapshot` depends on `leader`** for one callback type, `FetchServer.DamageListener`.
+- **`CommitDriver` has two jobs**, the protocol's normal steps and the answers for finished ids. They share the
+  table of attempts, so a split would add calls in both directions.
+- **`bin/test` does not build the `comparison` module**, which needs Kafka's jars.
+- **A free port is not reserved.** Two tests that choose the same one of 2,000 ports at the same moment collide.
+- The open items of [known-failures.md](known-failures.md).
