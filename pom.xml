@@ -247,6 +247,9 @@
     <!-- Error Prone on all code and NullAway on main code. bin/test activates it. -->
     <profile>
       <id>lint</id>
+      <modules>
+        <module>comparison</module>
+      </modules>
       <build>
         <plugins>
           <plugin>

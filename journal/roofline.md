@@ -1,0 +1,30 @@
+# The roofline
+
+The product's CPU time and rate need a reference: what the same bytes cost with no protocol.
+
+## The skeleton
+
+Three processes are each gateway, leader and follower. An exchange is two frames, of 108 and 2,092 bytes.
+Each goes from a client to a gateway, to a random leader, to both followers, and from the leader through a
+random gateway to a client. Every replica copies it into one log per process, which a thread writes with
+direct I/O and `fdatasync` at most every 4 ms. A process has 4 threads and 16 client connections;
+a thread reads and flushes its connections every 2 ms.
+
+It leaves out checksums, indexes, observers, skew, hand-offs between threads, votes and decisions. Delivery
+does not wait for the sync, so it reports no latency. A full log buffer blocks the threads, and each
+follower returns 8 bytes per frame, which bounds the data in flight. It polls with `java.nio` sockets and
+copies each frame once per hop, so it is a practical reference and not a proven minimum.
+
+## Results
+
+**One run each**, with default settings, on 32 idle AMD EPYC cores, with `--server-cpus 0-11 --client-cpus 12-31`.
+
+| Command | Measured | Exchanges/s | Server µs per exchange | Disk MB/s |
+|---|---|---|---|---|
+| `bin/compare disk` (4 MiB writes) | 30 s | 558,000 at 6,600 bytes each | | 3,684 (windows: 3,603 to 3,773) |
+| `bin/compare roofline` | 10 s | 464,063 (windows: 430,547 and 497,273) | 13.6 | 3,062 |
+| `bin/compare roofline --rate 100000` | 5 s | 99,991 | 12.2 | 661 |
+
+Earlier probes on a machine of this kind gave 0.8 to 1.4 GB/s. Here each process overwrites 4 GiB, which the
+host of a virtual disk may cache. Before taking this as the limit for a log that keeps growing, repeat it
+with a `--file-mib` above what a run writes, on the same machine as the result that it is compared with.
