@@ -50,7 +50,50 @@ One count went the wrong way and is not explained: declined simultaneous dials r
 
 The 200 real processes still did not form a cluster in that setting (lowest priority, 12 CPUs shared with other
 work, so under 6% of a core each, half of it for the JIT compiler). Admission no longer stopped: 190 nodes had
-their id after 140 s, when the run was ended. The first join node was still too starved to answer a client. A
-run on idle CPUs is outstanding. The next things to try: keep the controller off the join nodes, which now serve
-registrations and everyone's first dial, and raise the 8 s timeout of a registration, whose expiry wastes the
-answer.
+their id after 140 s, when the run was ended. The first join node was still too starved to answer a client.
+
+## Backing off from overload
+
+Reading the code showed two loads that did not fall when the nodes were slow:
+
+- Waiting nodes made two connections per round, 333 a second at the root alone. The root now sets a pace of 125
+  a second, a slow answer stretches it up to fourfold, and the second call is made in one round of four. Entries
+  in the roster last longer, because they could expire before `init` had seen them all.
+- A forming node always had under 85% of the nodes up, so any one timeout made it probe all others, once a
+  second. A node in a minority now skips that, and slow answers raise the probe timeout and the intervals. The
+  price: an overloaded cluster of over 50 nodes notices a cut later.
+
+Also, the controller starts away from the join nodes, a registration may take 24 s, and local nodes that share
+a CPU with two or more others run without the optimizing compiler.
+
+200 processes on 16 shared CPUs then formed in 61 s and in 53 s, using 4 to 4.5 CPU seconds each. The changes
+were made together, and the failed runs had fewer CPUs and a lower priority, so their separate gains are unknown.
+
+In the first run `tandem bench` produced no load for 100 s. It read every process's descriptors once per
+node. With one pass, the second run committed 290 exchanges/s for 20 s with no violation, one session per
+pair, and a p99 delivery of 301 ms on saturated CPUs.
+
+## Cost by cluster size
+
+Medians per node, about 10 s after formation. Real nodes had `-XX:MaxRAM=200m`, one event loop and only the C1
+compiler. The machine's load average was 70 to 190, which inflates CPU time.
+
+| Nodes | 3 | 48 | 200 | 1,000 |
+|---|---|---|---|---|
+| Idle CPU, % of a core (real) | 2.2 | 2.9 | 3.5 and 4.7 | not run |
+| Resident MB, of which private (real) | 107, 71 | 108, 71 | 110, 74 | not run |
+| Sockets, with two listeners (real) | 4 | 49 | 201 | not run |
+| Frames sent per second (simulated) | 26 | 128 | 136 | 137 |
+
+Three such nodes peaked at 190 MB after 16 s at up to 3,000 exchanges/s with 20,000 follows. A longer load was
+not measured. The 262 MiB of an earlier 48-node run came from giving each node a share of 2 GB.
+
+`ClusterSizeTest` with `-Dsize.nodeCount=1000` passed 4,000 exchanges through a kill of the controller's
+leader, in about 10 minutes and 9 GB. It checks content and order, not the whole history as the seeded runs do.
+
+## A gap that stays
+
+An emptied node with no `--join` address, which its old cluster has not reached yet, has exactly the state
+and inputs of a new single node, so no rule can refuse `init` for one and accept it for the other. It takes an
+operator's `init`, and the result has another cluster id, which the old cluster's nodes and connected clients
+refuse.

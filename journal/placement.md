@@ -54,3 +54,34 @@ the controller before each step, which costs about 200 ms per step and nothing o
 Requests to the controller are repeated until the metadata shows their effect, which was wrongly taken to be
 harmless. In simulator seed 167 a repeated `drain` arrived after its cancellation and drained the node again.
 A request now names the version of the record that it changes.
+
+## Changes under load
+
+`bin/test-operations` ran at 3,000 exchanges/s on 12 CPUs that builds and other clusters also used, at load
+averages of 35 to 75. Delivery took seconds in some runs before any change began, so these runs show
+correctness and say little about latency.
+
+| Scenario | Violations, failed transactions | Worst delivery | Note |
+|---|---|---|---|
+| 3 to 12 nodes and back, three kills | 0, 0 | 13.6 s | 24 s to grow, 16 s to shrink |
+| Rolling restart, CPUs saturated | 0, 0 | 66 s | The load ended before the third restart |
+| Rolling restart | 0, 0 | 1.3 s | p99 of the restarts' seconds: 175, 295 and 477 ms |
+| One of three zones killed | 0, 0 | 6.3 s | |
+
+The goals of 100 ms at p99 while growing, and of 250 ms at worst in a rolling restart, were not met here.
+
+After a kill, two simulated survivors lead 24 partitions each. Real ones on the loaded machine led 29 and 19,
+probably because the second follower waits only 20 ms for the first.
+
+## Clients over gateways
+
+A random choice gave 48 clients on 3 nodes 20, 14 and 21 connections.
+
+| Option | Verdict |
+|---|---|
+| Advertise the least loaded gateway | Not built. Clients that start together all see the same stale counts. |
+| An overloaded gateway sends clients away | Not built. It is the only option that gives new or restarted nodes clients, but a move delays every follow. |
+| Each loop assigns new clients to the gateways in turn | Chosen. No messages, and each loop is even to within one client. |
+
+It helps while each loop sees more clients than there are gateways. For 48 clients on 48 nodes it is little
+better than a random choice.

@@ -98,4 +98,16 @@ class ClusterSizeTest {
       assertThat(counts.values()).hasSize(3).allMatch(count -> Math.abs(count - 32) <= 4);
     }
   }
+
+  @Test
+  void survivorsShareTheLeadershipsOfAKilledNode() {
+    ControlFixture fixture = startCluster(1, 3, 48);
+    fixture.cluster.waitUntil(
+        "even leaders", () -> fixture.getNodeFields("leader_count").equals(List.of(16, 16, 16)));
+
+    fixture.cluster.getNode(0).kill();
+    fixture.runFor(SECOND);
+
+    assertThat(fixture.getNodeFields("leader_count")).containsExactly(0, 24, 24);
+  }
 }
