@@ -16,6 +16,7 @@ from .checker import check_history
 from .cluster import Cluster
 from .command_line import run_command
 from .connection import Endpoint
+from .contract import ContractCheck
 from .faults import FAULTS, FaultInjector
 from .history import History
 from .workload import PROGRESS_TIMEOUT_SECONDS, Workload
@@ -76,6 +77,7 @@ async def record_own_cluster(
             await workload.finish()
             async with asyncio.timeout(PROGRESS_TIMEOUT_SECONDS):
                 history.failures += await check_access(endpoint, revoked_token)
+                history.failures += await ContractCheck(endpoint).run()
         finally:
             await workload.close()
             watcher.cancel()

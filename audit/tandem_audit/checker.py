@@ -229,7 +229,17 @@ def check_minorities(history: History, model: LogModel) -> Iterator[Violation]:
 def check_connections(history: History, model: LogModel) -> Iterator[Violation]:
     first_times: dict[tuple[int, int], float] = {}
     reported = set()
+    overlap_times: dict[str, float] = {}
     for sample in history.connection_samples:
+        # The controller calls a member that is down over a connection of its own.
+        is_in_fault = any(each.start_time < sample.time < each.end_time for each in history.faults)
+        if len(sample.inodes) < 2 or is_in_fault:
+            overlap_times.pop(sample.owner, None)
+        elif (
+            sample.time - overlap_times.setdefault(sample.owner, sample.time)
+            > OVERLAP_LIMIT_SECONDS
+        ):
+            yield "P6.connections", f"several sockets without a fault: {sample}"
         for pair in itertools.combinations(sorted(sample.inodes), 2):
             seconds = sample.time - first_times.setdefault(pair, sample.time)
             if seconds > OVERLAP_LIMIT_SECONDS and pair not in reported:

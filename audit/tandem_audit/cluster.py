@@ -124,7 +124,8 @@ class Cluster:
         command = [*node.enter_namespace, LAUNCHER, "server", *SERVER_OPTIONS.split()]
         command += [f"--{name}={value}" for name, value in options.items()]
         java_options = f"-Xms512m -Xmx512m -Djava.io.tmpdir={self._directory}"
-        environment = {"TANDEM_JAVA_OPTS": java_options, **os.environ}
+        java_options += " " + os.environ.get("TANDEM_JAVA_OPTS", "")
+        environment = {**os.environ, "TANDEM_JAVA_OPTS": java_options}
         with (node.directory / "server.log").open("ab") as log:
             node.process = subprocess.Popen(command, stdout=log, stderr=log, env=environment)
 

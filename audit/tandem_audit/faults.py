@@ -78,6 +78,12 @@ class FaultInjector:
         await asyncio.sleep(self._random.uniform(1, 4))
         node.send_signal(SIGCONT)
 
+    async def pause_node_long(self, node: Node) -> None:
+        """Lasts beyond the handshake and silence timeouts, so that the peers redial."""
+        node.send_signal(SIGSTOP)
+        await asyncio.sleep(12)
+        node.send_signal(SIGCONT)
+
     async def pause_and_kill(self, node: Node) -> None:
         await asyncio.gather(self.pause_node(node), self.kill_node(self._get_others(node)[0]))
 
@@ -163,6 +169,7 @@ FAULTS: dict[str, Callable[[FaultInjector, Node], Awaitable[None]]] = {
     "kill-all": FaultInjector.kill_all_nodes,
     "restart": FaultInjector.restart_node,
     "pause": FaultInjector.pause_node,
+    "long-pause": FaultInjector.pause_node_long,
     "pause-and-kill": FaultInjector.pause_and_kill,
     "partition": FaultInjector.partition_minority,
     "block-outgoing": FaultInjector.block_outgoing,

@@ -30,6 +30,7 @@ class FrameType(enum.IntEnum):
     FOLLOW_ENDED = 39
     STAT = 48
     TRIM = 50
+    DELETE = 51
     ADMIN = 53
     RESPONSE = 54
 

@@ -111,6 +111,12 @@ def read_after_delivery(history: History) -> None:
     history.stats[0].states[0] = StreamState("a", 0, 1, 1)
 
 
+def open_short_connections(history: History) -> None:
+    history.connection_samples += [
+        ConnectionSample(time, "pair", [2, time]) for time in range(30, 36)
+    ]
+
+
 PLANTED_FAULTS: list[tuple[str, Callable[[History], object]]] = [
     ("P1.lost", lambda history: drop_last_record(history, "ab")),
     ("P1.lost", lambda history: set_fields(history.submissions[2], offsets=[2, 3])),
@@ -147,6 +153,7 @@ PLANTED_FAULTS: list[tuple[str, Callable[[History], object]]] = [
     ("P5.key_result", lambda history: set_fields(history.submissions[MISMATCH], status=DUPLICATE)),
     ("P6.credit", lambda history: set_fields(history.follows[0], record_limit=3)),
     ("P6.connections", lambda history: history.connection_samples[3].inodes.append(1)),
+    ("P6.connections", open_short_connections),
     ("P7.progress", lambda history: history.deliveries.pop()),
     ("P8.minority", lambda history: set_fields(history.faults[0], minority=["node"])),
     ("P8.refusal", lambda history: set_fields(history.faults[0], minority=["node", "other"])),
