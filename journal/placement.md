@@ -63,12 +63,15 @@ correctness and say little about latency.
 
 | Scenario | Violations, failed transactions | Worst delivery | Note |
 |---|---|---|---|
-| 3 to 12 nodes and back, three kills | 0, 0 | 13.6 s | 24 s to grow, 16 s to shrink |
+| 3 to 12 nodes and back | 0, 0 | 11.9 s | 18 s to grow, 11 s to shrink; 4 leaders on each of the 12 |
+| The same with three kills | 0, 0 | 13.6 s | 24 s to grow, 16 s to shrink |
 | Rolling restart, CPUs saturated | 0, 0 | 66 s | The load ended before the third restart |
 | Rolling restart | 0, 0 | 1.3 s | p99 of the restarts' seconds: 175, 295 and 477 ms |
-| One of three zones killed | 0, 0 | 6.3 s | |
+| One of three zones killed | 0, 0 | 6.3 s and 5.8 s | Two runs |
 
 The goals of 100 ms at p99 while growing, and of 250 ms at worst in a rolling restart, were not met here.
+In both growth runs the backlog built up while nine cold JVMs received replicas and leaders. Whether that is only
+the shortage of CPU is not known.
 
 After a kill, two simulated survivors lead 24 partitions each. Real ones on the loaded machine led 29 and 19,
 probably because the second follower waits only 20 ms for the first.
