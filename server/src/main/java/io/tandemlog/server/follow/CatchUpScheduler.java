@@ -1,4 +1,7 @@
 package io.tandemlog.server.follow;
+import java.util.List;
+import java.util.ArrayList;
+import java.util.Comparator;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorDetail;
@@ -23,6 +26,7 @@ final class CatchUpScheduler {
   private static final int MAX_FETCH_BYTES = 512 << 10;
   private static final int MAX_FETCH_RECORDS = 4096;
   private static final int MIN_FETCH_BYTES = 4096;
+private static final int MARGIN_RECORDS = 8;
 
   /** After this long a fetch stops counting, so that one silent partition delays no other. */
   private static final long BUDGET_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -30,7 +34,7 @@ final class CatchUpScheduler {
   private final LoopContext context;
   private final long loopBudgetBytes;
 
-  /** The queues that wait for the output budget, oldest first. They count as active. */
+  /** The queues that wait for the output budget. They count as active. */
   private final ArrayDeque<Queue> blockedQueues = new ArrayDeque<>();
 
   private final ArrayDeque<Queue> activeQueues = new ArrayDeque<>();
@@ -38,6 +42,7 @@ final class CatchUpScheduler {
   private int outstandingBytes;
   private boolean isStartScheduled;
   private boolean isTimerSet;
+private boolean areReadersFirst;
 
   /** One connection's follows that wait for a turn. */
   static final class Queue {
@@ -108,12 +113,19 @@ final class CatchUpScheduler {
     }
   }
 
-  private void retryBlockedQueues() {
-    while (!blockedQueues.isEmpty()) {
-      activeQueues.addFirst(blockedQueues.removeLast());
-    }
-    startFetches();
-  }
+  /**
+ * Each stalled client keeps its memory until the stall timeout. So that a reader does not wait
+ * behind all of them for every record, it goes first in every second admission.
+ */
+private void retryBlockedQueues() {
+List<Queue> queues = new ArrayList<>(blockedQueues);
+blockedQueues.clear();
+queues.sort(Comparator.comparing(queue -> queue.owner.output.isKnownToRead() != areReadersFirst));
+queues.reversed().forEach(activeQueues::addFirst);
+startFetches();
+if (!queues.isEmpty() && !queues.getFirst().equals(blockedQueues.peek())) { areReadersFirst = !areReadersFirst; }
+
+}
 
   private void startFetches() {
     isStartScheduled = false;
@@ -195,7 +207,8 @@ final class CatchUpScheduler {
       offset = follow.nextOffset;
       maxRecords = Math.min(follow.recordCredit, MAX_FETCH_RECORDS);
       // The margin covers larger records, and those that a busy stream gains meanwhile.
-      long recordCount = 2 * Math.min(subscription.tailOffset - offset, maxRecords);
+      long backlog = Math.min(subscription.tailOffset - offset, maxRecords);
+long recordCount = backlog + Math.min(backlog, MARGIN_RECORDS + backlog / 4);
       long estimatedBytes = recordCount * follow.owner.catchUpQueue.estimatedRecordBytes;
       long limit =
           follow.isHeadersOnly ? MAX_FETCH_BYTES : Math.min(follow.byteCredit, MAX_FETCH_BYTES);
@@ -246,7 +259,7 @@ final class CatchUpScheduler {
           result.skipBytes(length);
         }
       }
-      follow.setLargeRecordBytes(length > MIN_FETCH_BYTES ? length : 0);
+      follow.setLargeRecordBytes(length);
       if (recordCount > 0) {
         Queue queue = follow.owner.catchUpQueue;
         long meanBytes = Math.min(totalBytes / recordCount, MAX_FETCH_BYTES);

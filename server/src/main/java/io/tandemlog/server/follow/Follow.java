@@ -1,5 +1,6 @@
 package io.tandemlog.server.follow;
 
+import io.tandemlog.protocol.Limits;
 import org.jspecify.annotations.Nullable;
 
 /** One follow: a position and its credit, never a buffer. Its fields are sized to fit 48 bytes. */
@@ -16,7 +17,9 @@ final class Follow extends FollowId {
   }
 
   static final long UNRESOLVED = -1;
-  private static final int LARGE_RECORD_UNIT_BYTES = 32 << 10;
+  private static final int PHASE_BITS = 3;
+private static final int PHASE_MASK = (1 << PHASE_BITS) - 1;
+private static final int MAX_STORED_RECORD_BYTES = Limits.MAX_RECORD_DATA_BYTES + 2 * Limits.MAX_RECORD_HEADER_BYTES;
 
   final ConnectionFollows owner;
   final boolean isHeadersOnly;
@@ -31,10 +34,8 @@ final class Follow extends FollowId {
   /** The history that the client has seen, as in FOLLOW_OPENED, or 0 for none. */
   byte historyId;
 
-  private byte phase;
-
-  /** The size of a record that a fetch must have room for, in unsigned units of 32 KiB. */
-  private byte largeRecordUnits;
+  /** The phase in the low bits, and above them the binary logarithm of the large record's size. */
+private byte packedState;
 
   private static final Phase[] PHASES = Phase.values();
 
@@ -45,20 +46,21 @@ final class Follow extends FollowId {
   }
 
   Phase getPhase() {
-    return PHASES[phase];
+    return PHASES[packedState & PHASE_MASK];
   }
 
   @SuppressWarnings("EnumOrdinal") // A reference would make the object 8 bytes larger.
   void setPhase(Phase newPhase) {
-    phase = (byte) newPhase.ordinal();
+    packedState = (byte) ((packedState & ~PHASE_MASK) | newPhase.ordinal());
   }
 
-  int getLargeRecordBytes() {
-    return Byte.toUnsignedInt(largeRecordUnits) * LARGE_RECORD_UNIT_BYTES;
+  /** Returns the size of a record that a fetch must have room for, rounded up. */
+int getLargeRecordBytes() { return Math.min(1 << (Byte.toUnsignedInt(packedState) >> PHASE_BITS), MAX_STORED_RECORD_BYTES);
   }
 
   void setLargeRecordBytes(int bytes) {
-    largeRecordUnits = (byte) Math.ceilDiv(bytes, LARGE_RECORD_UNIT_BYTES);
+    int exponent = Integer.SIZE - Integer.numberOfLeadingZeros(bytes);
+packedState = (byte) ((exponent << PHASE_BITS) | (packedState & PHASE_MASK));
   }
 
   boolean hasCredit() {

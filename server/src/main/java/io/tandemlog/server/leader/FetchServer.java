@@ -1,4 +1,5 @@
 package io.tandemlog.server.leader;
+import java.util.concurrent.TimeUnit;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -31,12 +32,21 @@ import java.util.Map;
  * number of jobs, in order of arrival; each gateway bounds the requests that it has outstanding.
  */
 public final class FetchServer {
-  private static final int MAX_JOB_COUNT = 8;
-  private static final int MAX_FETCHES_PER_JOB = 16;
+  private static final int MAX_JOB_COUNT = 32;
+  
+/** A job's reads are serial, so it takes no further fetch once it has this many records. */
+private static final int TARGET_JOB_RECORDS = 16;
+
   private static final int MAX_JOB_BYTES = 256 << 10;
+
+/** The estimated heap memory of a fetch that waits for a job. */
+private static final int QUEUED_FETCH_BYTES = 512;
+
+private static final long MAX_JOB_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final LoopContext context;
   private final long budgetBytes;
+private final ReplayThrottle throttle;
   private final DamageListener damageListener;
   private final ArrayDeque<Fetch> diskFetches = new ArrayDeque<>();
   private int jobCount;
@@ -92,7 +102,7 @@ public final class FetchServer {
   }
 
   public FetchServer(LoopContext context, long budgetBytes, DamageListener damageListener) {
-    this.budgetBytes = budgetBytes;
+    this.budgetBytes = budgetBytes; throttle = new ReplayThrottle(context);
     this.context = context;
     this.damageListener = damageListener;
   }
@@ -117,7 +127,7 @@ public final class FetchServer {
       fetch.responder.sendError(ErrorCode.UNAVAILABLE, "this replica has not applied that offset");
     } else if (!fetch.responder.refuseIfCongested(Lane.BULK)) {
       int roomBytes = getRoomBytes(fetch, Lane.BULK);
-      if (roomBytes == 0) {
+      if (roomBytes == 0 || diskFetches.size() > budgetBytes / QUEUED_FETCH_BYTES) {
         refuseForMemory(fetch);
         return;
       }
@@ -190,16 +200,21 @@ public final class FetchServer {
 
   private void startJobs() {
     isStartScheduled = false;
-    while (jobCount < MAX_JOB_COUNT && jobBytes < budgetBytes && !diskFetches.isEmpty()) {
+    int maxJobCount = throttle.shouldYield() ? 1 : MAX_JOB_COUNT;
+long startNanos = context.loop().getNanos();
+while (jobCount < maxJobCount && jobBytes < budgetBytes && !diskFetches.isEmpty()) {
       List<Fetch> batch = new ArrayList<>();
-      for (int bytes = 0;
-          bytes < MAX_JOB_BYTES && batch.size() < MAX_FETCHES_PER_JOB && !diskFetches.isEmpty(); ) {
-        batch.add(diskFetches.remove());
-        bytes += batch.getLast().maxBytes;
-        jobBytes += batch.getLast().maxBytes;
-      }
+      long recordCount = 0;
+int bytes = 0;
+while (bytes < MAX_JOB_BYTES && recordCount < TARGET_JOB_RECORDS && !diskFetches.isEmpty()) {
+Fetch fetch = diskFetches.remove();
+batch.add(fetch);
+recordCount += fetch.getEndOffset() - fetch.offset;
+bytes += fetch.maxBytes;
+}
+jobBytes += bytes;
       jobCount++;
-      context.loop().runBlocking(NodeLoop.WorkClass.READ, () -> readAll(batch), this::finishJob);
+      context.loop().runBlocking(NodeLoop.WorkClass.READ, () -> readAll(batch), done -> finishJob(done, startNanos));
     }
   }
 
@@ -250,8 +265,7 @@ public final class FetchServer {
     return false;
   }
 
-  private void finishJob(List<Fetch> batch) {
-    jobCount--;
+  private void finishJob(List<Fetch> batch, long startNanos) {
     for (Fetch fetch : batch) {
       jobBytes -= fetch.maxBytes;
       context.counters().increment("follow.fetch_from_disk");
@@ -271,8 +285,13 @@ public final class FetchServer {
       } else {
         fetch.responder.sendError(ErrorCode.UNAVAILABLE, "the record is being moved or repaired");
       }
-      fetch.records.release();
-    }
-    scheduleJobs();
-  }
+      fetch.records.release(); }
+if (throttle.shouldYield()) {
+context.counters().increment("follow.fetch_throttled");
+long jobNanos = context.loop().getNanos() - startNanos;
+context.loop().schedule(Math.min(jobNanos, MAX_JOB_PAUSE_NANOS), this::releaseJob);
+} else { releaseJob(); }
+}
+
+private void releaseJob() { jobCount--; scheduleJobs(); }
 }

@@ -21,7 +21,10 @@ public final class ClientOutput {
   /** A batch of this size gains little from waiting for more. */
   private static final int MAX_HELD_BYTES = 48 << 10;
 
-  private final EventLoop loop;
+  /** About the most that the kernels of both sides accept for a client that never reads. */
+private static final int KERNEL_BUFFER_BYTES = 1 << 20;
+
+private final EventLoop loop;
   private final Connection connection;
   private final Runnable flushTask = this::flush;
   private final Coalescer coalescer;
@@ -40,7 +43,8 @@ public final class ClientOutput {
   private long heldBytes;
 
   private int chargedBufferBytes;
-  private boolean isInputPaused;
+  private boolean isKnownToRead;
+private boolean isInputPaused;
   private boolean isClosed;
   private long unwritableBytes;
   private boolean isReadingSuspended;
@@ -84,7 +88,10 @@ public final class ClientOutput {
     return budget.isHardLimitExceededBy(this);
   }
 
-  /** Stops or resumes reading for a reason other than unsent output. */
+  /** Returns whether the client has taken more output than a stalled one would. */
+public boolean isKnownToRead() { return isKnownToRead; }
+
+/** Stops or resumes reading for a reason other than unsent output. */
   public void setInputPaused(boolean isPaused) {
     if (isInputPaused != isPaused) {
       isInputPaused = isPaused;
@@ -174,7 +181,9 @@ public final class ClientOutput {
     // The transport's count may include overhead, which can only delay a release.
     long sentPosition = writtenBytes - connection.getUnsentBytes();
     while (!unsentBuffers.isEmpty() && unsentBuffers.element().endPosition <= sentPosition) {
-      addHeldBytes(-unsentBuffers.remove().capacity);
+      UnsentBuffer sent = unsentBuffers.remove();
+isKnownToRead = sent.endPosition >= KERNEL_BUFFER_BYTES;
+addHeldBytes(-sent.capacity);
     }
     if (unsentBuffers.isEmpty()) {
       progress.restartTimeout(writtenBytes, loop.getNanos());

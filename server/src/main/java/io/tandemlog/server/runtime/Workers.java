@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 /** A node's thread pools for blocking work. Threads start on demand and end when idle. */
 final class Workers {
   private static final long IDLE_SECONDS = 30;
-  private static final int MAINTENANCE_NICENESS = 8;
+  private static final int BACKGROUND_NICENESS = 8;
 
   private final Map<WorkClass, ThreadPoolExecutor> pools = new EnumMap<>(WorkClass.class);
   private final Consumer<Throwable> failureHandler;
@@ -76,13 +76,13 @@ final class Workers {
 
   private static ThreadFactory createThreadFactory(String name, WorkClass workClass) {
     ThreadFactory factory = new DefaultThreadFactory(name, true);
-    // A checkpoint keeps a core busy for seconds, and must not take it from a loop.
-    return workClass != WorkClass.MAINTENANCE
+    // A checkpoint or a replay keeps a core busy for seconds, and must not take it from a loop.
+    return workClass == WorkClass.LOOKUP
         ? factory
         : task ->
             factory.newThread(
                 () -> {
-                  ThreadNiceness.raise(MAINTENANCE_NICENESS);
+                  ThreadNiceness.raise(BACKGROUND_NICENESS);
                   task.run();
                 });
   }

@@ -1,4 +1,7 @@
 package io.tandemlog.simulator.scenarios;
+import io.tandemlog.protocol.transport.EventLoop;
+import io.tandemlog.protocol.transport.Connection;
+import io.tandemlog.protocol.transport.ConnectionHandler;
 
 import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
@@ -23,7 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Many clients make a node hold buffers. Each test would need over 32 MiB without the budgets. */
+/** Many clients make a node hold buffers. No node may exceed five times the budget. */
 class ClientBufferTest {
   private static final int CLIENT_COUNT = 100;
   private static final int LARGE_RECORD_BYTES = 600_000;
@@ -60,7 +63,31 @@ class ClientBufferTest {
   }
 
   @Test
-  void smallRecordsFlowWhileStalledFollowersHoldTheBudget() {
+void knownReaderDoesNotWaitBehindEveryStalledFollower() {
+String stream = scenario.findStream(gateway, "large");
+IntStream.range(0, 4).forEach(_ -> appendLargeRecord(stream));
+List<Long> firstOffsets = followOffsets(stream);
+cluster.waitUntil("the first pass", () -> firstOffsets.size() == 4);
+followWithoutReading(stream);
+
+List<Long> secondOffsets = followOffsets(stream);
+scenario.runFor(8 * SECOND);
+
+assertThat(secondOffsets).hasSize(4);
+assertThat(scenario.getCount("connection.evicted.output_stalled")).isLessThan(CLIENT_COUNT);
+}
+
+@Test
+void incompleteHellosAreBounded() {
+EventLoop loop = scenario.network.addHost("hellos").startProcess(1).getLoop(0);
+for (int i = 0; i < 600; i++) { loop.execute(() -> loop.connect(gateway.getAddress(), new IncompleteHello())); }
+scenario.runFor(SECOND);
+
+assertThat(scenario.getCount("connection.refused")).isPositive();
+assertThat(scenario.connectClient(gateway).getGatewayAddress()).isEqualTo(gateway.getAddress());
+}
+
+@Test void smallRecordsFlowWhileStalledFollowersHoldTheBudget() {
     String stream = scenario.findStream(gateway, "large");
     List<Long> offsets = followOffsets("small");
     followWithoutReading(stream);
@@ -168,4 +195,16 @@ class ClientBufferTest {
     }
     scenario.runFor(Scenario.STEP_NANOS);
   }
+
+private static final class IncompleteHello implements ConnectionHandler {
+@Override public void onOpen(Connection connection) { connection.write(Unpooled.buffer().writeInt(60_000).writeZero(59_999)); }
+
+@Override public void onFrame(int frameType, ByteBuf body) {}
+
+@Override public void onMalformedFrame(String description) {}
+
+@Override public void onWritable() {}
+
+@Override public void onClosed(String reason) {}
+}
 }

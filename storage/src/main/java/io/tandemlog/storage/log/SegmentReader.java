@@ -1,4 +1,5 @@
 package io.tandemlog.storage.log;
+import java.util.concurrent.atomic.AtomicInteger;
 
 import io.tandemlog.storage.file.BlockDirectory;
 import io.tandemlog.storage.file.BlockFile;
@@ -10,8 +11,11 @@ import java.util.function.Consumer;
 
 /** Reads ranges of the log from its files, through a bounded cache of descriptors. Thread-safe. */
 final class SegmentReader implements AutoCloseable {
-  private static final int MAX_IDLE_FILES = 64;
-  private static final int MAX_IDLE_BUFFERS = 16;
+  private static final int MAX_OPEN_FILES = 128;
+  
+/** At least the number of reading threads, or a read would map and fault in a new buffer. */
+private static final int MAX_IDLE_BUFFERS = 256;
+
   private static final int BLOCKS_PER_READ = 64;
 
   private final BlockDirectory directory;
@@ -21,12 +25,22 @@ final class SegmentReader implements AutoCloseable {
   private final ArrayBlockingQueue<ByteBuffer> idleBuffers =
       new ArrayBlockingQueue<>(MAX_IDLE_BUFFERS);
 
-  /** Files that no thread is using, least recently used first. A reader takes its file out. */
-  private final LinkedHashMap<Long, BlockFile> idleFiles = new LinkedHashMap<>();
+  /** Least recently used first. Threads share a file, because reads are positional. */
+private final LinkedHashMap<Long, SharedFile> openFiles = new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
 
   private boolean isClosed;
 
-  SegmentReader(BlockDirectory directory, SegmentFiles files, FrameFormat format) {
+  /** The cache holds one reference, and each running read another. */
+private static final class SharedFile {
+final BlockFile file;
+final AtomicInteger referenceCount = new AtomicInteger(1);
+
+SharedFile(BlockFile file) { this.file = file; }
+
+void releaseReference() { if (referenceCount.decrementAndGet() == 0) { file.close(); } }
+}
+
+SegmentReader(BlockDirectory directory, SegmentFiles files, FrameFormat format) {
     this.directory = directory;
     this.files = files;
     this.format = format;
@@ -60,14 +74,8 @@ final class SegmentReader implements AutoCloseable {
       long segment = (position + index) / segmentBytes;
       long offset = (position + index) % segmentBytes;
       int bytes = (int) Math.min(buffer.limit() - index, segmentBytes - offset);
-      BlockFile file = takeFile(segment);
-      try {
-        file.read(offset, buffer.slice(index, bytes));
-      } catch (RuntimeException e) {
-        file.close();
-        throw e;
-      }
-      returnFile(segment, file);
+      SharedFile shared = acquireFile(segment);
+try { shared.file.read(offset, buffer.slice(index, bytes)); } catch (RuntimeException e) { discardFile(segment, shared); throw e; } finally { shared.releaseReference(); }
       index += bytes;
     }
   }
@@ -91,10 +99,10 @@ final class SegmentReader implements AutoCloseable {
 
   /** Closes the files of released segments, whose space a descriptor would keep allocated. */
   synchronized void closeReleasedFiles() {
-    for (var iterator = idleFiles.entrySet().iterator(); iterator.hasNext(); ) {
-      Map.Entry<Long, BlockFile> entry = iterator.next();
+    for (var iterator = openFiles.entrySet().iterator(); iterator.hasNext(); ) {
+      Map.Entry<Long, SharedFile> entry = iterator.next();
       if (!isCacheable(entry.getKey())) {
-        entry.getValue().close();
+        entry.getValue().releaseReference();
         iterator.remove();
       }
     }
@@ -106,21 +114,26 @@ final class SegmentReader implements AutoCloseable {
     closeReleasedFiles();
   }
 
-  private BlockFile takeFile(long segment) {
-    BlockFile file;
-    synchronized (this) {
-      file = idleFiles.remove(segment);
-    }
-    return file != null ? file : files.openSegment(segment);
-  }
+  private SharedFile acquireFile(long segment) {
+synchronized (this) {
+SharedFile cached = openFiles.get(segment);
+if (cached != null) { cached.referenceCount.incrementAndGet(); return cached; }
+}
+SharedFile opened = new SharedFile(files.openSegment(segment));
+cacheFile(segment, opened);
+return opened;
+}
 
-  private synchronized void returnFile(long segment, BlockFile file) {
-    if (!isCacheable(segment) || idleFiles.putIfAbsent(segment, file) != null) {
-      file.close();
-    } else if (idleFiles.size() > MAX_IDLE_FILES) {
-      idleFiles.pollFirstEntry().getValue().close();
-    }
-  }
+  private synchronized void cacheFile(long segment, SharedFile opened) {
+if (isCacheable(segment) && openFiles.putIfAbsent(segment, opened) == null) {
+opened.referenceCount.incrementAndGet();
+if (openFiles.size() > MAX_OPEN_FILES) { openFiles.pollFirstEntry().getValue().releaseReference(); }
+}}
+
+/** A failed read may have closed the channel, so the next one opens the file again. */
+private synchronized void discardFile(long segment, SharedFile failed) {
+if (openFiles.remove(segment, failed)) { failed.releaseReference(); }
+}
 
   private boolean isCacheable(long segment) {
     return !isClosed && segment >= files.getManifest().getStartSegment();

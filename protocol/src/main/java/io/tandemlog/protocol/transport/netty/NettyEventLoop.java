@@ -79,7 +79,10 @@ public class NettyEventLoop implements EventLoop, AutoCloseable {
     thread.start();
   }
 
-  public final boolean inEventLoop() {
+  /** Returns the share of about the last 80 ms that the loop spent working. */
+public final double getUtilization() { return pacer.getUtilization(); }
+
+public final boolean inEventLoop() {
     return ioLoop.inEventLoop();
   }
 

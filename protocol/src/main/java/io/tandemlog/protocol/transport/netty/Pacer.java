@@ -28,7 +28,9 @@ final class Pacer {
     this.nextIterationNanos = nowNanos;
   }
 
-  /** Records an iteration, and returns how long to pause before the next one. */
+  double getUtilization() { return utilization; }
+
+/** Records an iteration, and returns how long to pause before the next one. */
   long computePauseNanos(long startNanos, long endNanos) {
     sampleWorkNanos += endNanos - startNanos;
     long sampleNanos = endNanos - sampleStartNanos;
