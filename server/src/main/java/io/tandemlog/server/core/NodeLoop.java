@@ -15,8 +15,10 @@ public interface NodeLoop extends EventLoop {
   /** Returns this machine's wall clock, which may be wrong and may jump. */
   long getWallMicros();
 
-/** Returns the recent share of time that the loop spent working, from 0 to 1. */
-default double getUtilization() { return 0; }
+  /** Returns the recent share of time that the loop spent working, from 0 to 1. */
+  default double getUtilization() {
+    return 0;
+  }
 
   /**
    * Runs {@code work} on a worker thread, then {@code completion} on this loop. Jobs may finish in

@@ -1,7 +1,4 @@
 package io.tandemlog.server.follow;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Comparator;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorDetail;
@@ -13,6 +10,9 @@ import io.tandemlog.server.relay.OutputBudget;
 import io.tandemlog.server.relay.UpstreamRequest;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +26,7 @@ final class CatchUpScheduler {
   private static final int MAX_FETCH_BYTES = 512 << 10;
   private static final int MAX_FETCH_RECORDS = 4096;
   private static final int MIN_FETCH_BYTES = 4096;
-private static final int MARGIN_RECORDS = 8;
+  private static final int MARGIN_RECORDS = 8;
 
   /** After this long a fetch stops counting, so that one silent partition delays no other. */
   private static final long BUDGET_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -42,7 +42,7 @@ private static final int MARGIN_RECORDS = 8;
   private int outstandingBytes;
   private boolean isStartScheduled;
   private boolean isTimerSet;
-private boolean areReadersFirst;
+  private boolean areReadersFirst;
 
   /** One connection's follows that wait for a turn. */
   static final class Queue {
@@ -114,18 +114,20 @@ private boolean areReadersFirst;
   }
 
   /**
- * Each stalled client keeps its memory until the stall timeout. So that a reader does not wait
- * behind all of them for every record, it goes first in every second admission.
- */
-private void retryBlockedQueues() {
-List<Queue> queues = new ArrayList<>(blockedQueues);
-blockedQueues.clear();
-queues.sort(Comparator.comparing(queue -> queue.owner.output.isKnownToRead() != areReadersFirst));
-queues.reversed().forEach(activeQueues::addFirst);
-startFetches();
-if (!queues.isEmpty() && !queues.getFirst().equals(blockedQueues.peek())) { areReadersFirst = !areReadersFirst; }
-
-}
+   * Each stalled client keeps its memory until the stall timeout. So that a reader does not wait
+   * behind all of them for every record, it goes first in every second admission.
+   */
+  private void retryBlockedQueues() {
+    List<Queue> queues = new ArrayList<>(blockedQueues);
+    blockedQueues.clear();
+    queues.sort(
+        Comparator.comparing(queue -> queue.owner.output.isKnownToRead() != areReadersFirst));
+    queues.reversed().forEach(activeQueues::addFirst);
+    startFetches();
+    if (!queues.isEmpty() && !queues.getFirst().equals(blockedQueues.peek())) {
+      areReadersFirst = !areReadersFirst;
+    }
+  }
 
   private void startFetches() {
     isStartScheduled = false;
@@ -208,7 +210,7 @@ if (!queues.isEmpty() && !queues.getFirst().equals(blockedQueues.peek())) { areR
       maxRecords = Math.min(follow.recordCredit, MAX_FETCH_RECORDS);
       // The margin covers larger records, and those that a busy stream gains meanwhile.
       long backlog = Math.min(subscription.tailOffset - offset, maxRecords);
-long recordCount = backlog + Math.min(backlog, MARGIN_RECORDS + backlog / 4);
+      long recordCount = backlog + Math.min(backlog, MARGIN_RECORDS + backlog / 4);
       long estimatedBytes = recordCount * follow.owner.catchUpQueue.estimatedRecordBytes;
       long limit =
           follow.isHeadersOnly ? MAX_FETCH_BYTES : Math.min(follow.byteCredit, MAX_FETCH_BYTES);

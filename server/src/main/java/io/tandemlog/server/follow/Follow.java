@@ -18,8 +18,9 @@ final class Follow extends FollowId {
 
   static final long UNRESOLVED = -1;
   private static final int PHASE_BITS = 3;
-private static final int PHASE_MASK = (1 << PHASE_BITS) - 1;
-private static final int MAX_STORED_RECORD_BYTES = Limits.MAX_RECORD_DATA_BYTES + 2 * Limits.MAX_RECORD_HEADER_BYTES;
+  private static final int PHASE_MASK = (1 << PHASE_BITS) - 1;
+  private static final int MAX_STORED_RECORD_BYTES =
+      Limits.MAX_RECORD_DATA_BYTES + 2 * Limits.MAX_RECORD_HEADER_BYTES;
 
   final ConnectionFollows owner;
   final boolean isHeadersOnly;
@@ -35,7 +36,7 @@ private static final int MAX_STORED_RECORD_BYTES = Limits.MAX_RECORD_DATA_BYTES 
   byte historyId;
 
   /** The phase in the low bits, and above them the binary logarithm of the large record's size. */
-private byte packedState;
+  private byte packedState;
 
   private static final Phase[] PHASES = Phase.values();
 
@@ -55,12 +56,13 @@ private byte packedState;
   }
 
   /** Returns the size of a record that a fetch must have room for, rounded up. */
-int getLargeRecordBytes() { return Math.min(1 << (Byte.toUnsignedInt(packedState) >> PHASE_BITS), MAX_STORED_RECORD_BYTES);
+  int getLargeRecordBytes() {
+    return Math.min(1 << (Byte.toUnsignedInt(packedState) >> PHASE_BITS), MAX_STORED_RECORD_BYTES);
   }
 
   void setLargeRecordBytes(int bytes) {
     int exponent = Integer.SIZE - Integer.numberOfLeadingZeros(bytes);
-packedState = (byte) ((exponent << PHASE_BITS) | (packedState & PHASE_MASK));
+    packedState = (byte) ((exponent << PHASE_BITS) | (packedState & PHASE_MASK));
   }
 
   boolean hasCredit() {

@@ -1,5 +1,4 @@
 package io.tandemlog.server.leader;
-import java.util.concurrent.TimeUnit;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -21,6 +20,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Serves one loop's catch-up reads. Published records never change, so any replica may answer.
@@ -33,20 +33,20 @@ import java.util.Map;
  */
 public final class FetchServer {
   private static final int MAX_JOB_COUNT = 32;
-  
-/** A job's reads are serial, so it takes no further fetch once it has this many records. */
-private static final int TARGET_JOB_RECORDS = 16;
+
+  /** A job's reads are serial, so it takes no further fetch once it has this many records. */
+  private static final int TARGET_JOB_RECORDS = 16;
 
   private static final int MAX_JOB_BYTES = 256 << 10;
 
-/** The estimated heap memory of a fetch that waits for a job. */
-private static final int QUEUED_FETCH_BYTES = 512;
+  /** The estimated heap memory of a fetch that waits for a job. */
+  private static final int QUEUED_FETCH_BYTES = 512;
 
-private static final long MAX_JOB_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long MAX_JOB_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final LoopContext context;
   private final long budgetBytes;
-private final ReplayThrottle throttle;
+  private final ReplayThrottle throttle;
   private final DamageListener damageListener;
   private final ArrayDeque<Fetch> diskFetches = new ArrayDeque<>();
   private int jobCount;
@@ -102,7 +102,8 @@ private final ReplayThrottle throttle;
   }
 
   public FetchServer(LoopContext context, long budgetBytes, DamageListener damageListener) {
-    this.budgetBytes = budgetBytes; throttle = new ReplayThrottle(context);
+    this.budgetBytes = budgetBytes;
+    throttle = new ReplayThrottle(context);
     this.context = context;
     this.damageListener = damageListener;
   }
@@ -201,20 +202,23 @@ private final ReplayThrottle throttle;
   private void startJobs() {
     isStartScheduled = false;
     int maxJobCount = throttle.shouldYield() ? 1 : MAX_JOB_COUNT;
-long startNanos = context.loop().getNanos();
-while (jobCount < maxJobCount && jobBytes < budgetBytes && !diskFetches.isEmpty()) {
+    long startNanos = context.loop().getNanos();
+    while (jobCount < maxJobCount && jobBytes < budgetBytes && !diskFetches.isEmpty()) {
       List<Fetch> batch = new ArrayList<>();
       long recordCount = 0;
-int bytes = 0;
-while (bytes < MAX_JOB_BYTES && recordCount < TARGET_JOB_RECORDS && !diskFetches.isEmpty()) {
-Fetch fetch = diskFetches.remove();
-batch.add(fetch);
-recordCount += fetch.getEndOffset() - fetch.offset;
-bytes += fetch.maxBytes;
-}
-jobBytes += bytes;
+      int bytes = 0;
+      while (bytes < MAX_JOB_BYTES && recordCount < TARGET_JOB_RECORDS && !diskFetches.isEmpty()) {
+        Fetch fetch = diskFetches.remove();
+        batch.add(fetch);
+        recordCount += fetch.getEndOffset() - fetch.offset;
+        bytes += fetch.maxBytes;
+      }
+      jobBytes += bytes;
       jobCount++;
-      context.loop().runBlocking(NodeLoop.WorkClass.READ, () -> readAll(batch), done -> finishJob(done, startNanos));
+      context
+          .loop()
+          .runBlocking(
+              NodeLoop.WorkClass.READ, () -> readAll(batch), done -> finishJob(done, startNanos));
     }
   }
 
@@ -285,13 +289,19 @@ jobBytes += bytes;
       } else {
         fetch.responder.sendError(ErrorCode.UNAVAILABLE, "the record is being moved or repaired");
       }
-      fetch.records.release(); }
-if (throttle.shouldYield()) {
-context.counters().increment("follow.fetch_throttled");
-long jobNanos = context.loop().getNanos() - startNanos;
-context.loop().schedule(Math.min(jobNanos, MAX_JOB_PAUSE_NANOS), this::releaseJob);
-} else { releaseJob(); }
-}
+      fetch.records.release();
+    }
+    if (throttle.shouldYield()) {
+      context.counters().increment("follow.fetch_throttled");
+      long jobNanos = context.loop().getNanos() - startNanos;
+      context.loop().schedule(Math.min(jobNanos, MAX_JOB_PAUSE_NANOS), this::releaseJob);
+    } else {
+      releaseJob();
+    }
+  }
 
-private void releaseJob() { jobCount--; scheduleJobs(); }
+  private void releaseJob() {
+    jobCount--;
+    scheduleJobs();
+  }
 }

@@ -22,9 +22,9 @@ public final class ClientOutput {
   private static final int MAX_HELD_BYTES = 48 << 10;
 
   /** About the most that the kernels of both sides accept for a client that never reads. */
-private static final int KERNEL_BUFFER_BYTES = 1 << 20;
+  private static final int KERNEL_BUFFER_BYTES = 1 << 20;
 
-private final EventLoop loop;
+  private final EventLoop loop;
   private final Connection connection;
   private final Runnable flushTask = this::flush;
   private final Coalescer coalescer;
@@ -44,7 +44,7 @@ private final EventLoop loop;
 
   private int chargedBufferBytes;
   private boolean isKnownToRead;
-private boolean isInputPaused;
+  private boolean isInputPaused;
   private boolean isClosed;
   private long unwritableBytes;
   private boolean isReadingSuspended;
@@ -89,9 +89,11 @@ private boolean isInputPaused;
   }
 
   /** Returns whether the client has taken more output than a stalled one would. */
-public boolean isKnownToRead() { return isKnownToRead; }
+  public boolean isKnownToRead() {
+    return isKnownToRead;
+  }
 
-/** Stops or resumes reading for a reason other than unsent output. */
+  /** Stops or resumes reading for a reason other than unsent output. */
   public void setInputPaused(boolean isPaused) {
     if (isInputPaused != isPaused) {
       isInputPaused = isPaused;
@@ -182,8 +184,8 @@ public boolean isKnownToRead() { return isKnownToRead; }
     long sentPosition = writtenBytes - connection.getUnsentBytes();
     while (!unsentBuffers.isEmpty() && unsentBuffers.element().endPosition <= sentPosition) {
       UnsentBuffer sent = unsentBuffers.remove();
-isKnownToRead = sent.endPosition >= KERNEL_BUFFER_BYTES;
-addHeldBytes(-sent.capacity);
+      isKnownToRead = sent.endPosition >= KERNEL_BUFFER_BYTES;
+      addHeldBytes(-sent.capacity);
     }
     if (unsentBuffers.isEmpty()) {
       progress.restartTimeout(writtenBytes, loop.getNanos());

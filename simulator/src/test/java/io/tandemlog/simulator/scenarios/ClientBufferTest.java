@@ -1,7 +1,4 @@
 package io.tandemlog.simulator.scenarios;
-import io.tandemlog.protocol.transport.EventLoop;
-import io.tandemlog.protocol.transport.Connection;
-import io.tandemlog.protocol.transport.ConnectionHandler;
 
 import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
@@ -14,6 +11,9 @@ import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.protocol.transport.Connection;
+import io.tandemlog.protocol.transport.ConnectionHandler;
+import io.tandemlog.protocol.transport.EventLoop;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import java.util.ArrayList;
@@ -63,31 +63,34 @@ class ClientBufferTest {
   }
 
   @Test
-void knownReaderDoesNotWaitBehindEveryStalledFollower() {
-String stream = scenario.findStream(gateway, "large");
-IntStream.range(0, 4).forEach(_ -> appendLargeRecord(stream));
-List<Long> firstOffsets = followOffsets(stream);
-cluster.waitUntil("the first pass", () -> firstOffsets.size() == 4);
-followWithoutReading(stream);
+  void knownReaderDoesNotWaitBehindEveryStalledFollower() {
+    String stream = scenario.findStream(gateway, "large");
+    IntStream.range(0, 4).forEach(_ -> appendLargeRecord(stream));
+    List<Long> firstOffsets = followOffsets(stream);
+    cluster.waitUntil("the first pass", () -> firstOffsets.size() == 4);
+    followWithoutReading(stream);
 
-List<Long> secondOffsets = followOffsets(stream);
-scenario.runFor(8 * SECOND);
+    List<Long> secondOffsets = followOffsets(stream);
+    scenario.runFor(8 * SECOND);
 
-assertThat(secondOffsets).hasSize(4);
-assertThat(scenario.getCount("connection.evicted.output_stalled")).isLessThan(CLIENT_COUNT);
-}
+    assertThat(secondOffsets).hasSize(4);
+    assertThat(scenario.getCount("connection.evicted.output_stalled")).isLessThan(CLIENT_COUNT);
+  }
 
-@Test
-void incompleteHellosAreBounded() {
-EventLoop loop = scenario.network.addHost("hellos").startProcess(1).getLoop(0);
-for (int i = 0; i < 600; i++) { loop.execute(() -> loop.connect(gateway.getAddress(), new IncompleteHello())); }
-scenario.runFor(SECOND);
+  @Test
+  void incompleteHellosAreBounded() {
+    EventLoop loop = scenario.network.addHost("hellos").startProcess(1).getLoop(0);
+    for (int i = 0; i < 600; i++) {
+      loop.execute(() -> loop.connect(gateway.getAddress(), new IncompleteHello()));
+    }
+    scenario.runFor(SECOND);
 
-assertThat(scenario.getCount("connection.refused")).isPositive();
-assertThat(scenario.connectClient(gateway).getGatewayAddress()).isEqualTo(gateway.getAddress());
-}
+    assertThat(scenario.getCount("connection.refused")).isPositive();
+    assertThat(scenario.connectClient(gateway).getGatewayAddress()).isEqualTo(gateway.getAddress());
+  }
 
-@Test void smallRecordsFlowWhileStalledFollowersHoldTheBudget() {
+  @Test
+  void smallRecordsFlowWhileStalledFollowersHoldTheBudget() {
     String stream = scenario.findStream(gateway, "large");
     List<Long> offsets = followOffsets("small");
     followWithoutReading(stream);
@@ -196,15 +199,22 @@ assertThat(scenario.connectClient(gateway).getGatewayAddress()).isEqualTo(gatewa
     scenario.runFor(Scenario.STEP_NANOS);
   }
 
-private static final class IncompleteHello implements ConnectionHandler {
-@Override public void onOpen(Connection connection) { connection.write(Unpooled.buffer().writeInt(60_000).writeZero(59_999)); }
+  private static final class IncompleteHello implements ConnectionHandler {
+    @Override
+    public void onOpen(Connection connection) {
+      connection.write(Unpooled.buffer().writeInt(60_000).writeZero(59_999));
+    }
 
-@Override public void onFrame(int frameType, ByteBuf body) {}
+    @Override
+    public void onFrame(int frameType, ByteBuf body) {}
 
-@Override public void onMalformedFrame(String description) {}
+    @Override
+    public void onMalformedFrame(String description) {}
 
-@Override public void onWritable() {}
+    @Override
+    public void onWritable() {}
 
-@Override public void onClosed(String reason) {}
-}
+    @Override
+    public void onClosed(String reason) {}
+  }
 }

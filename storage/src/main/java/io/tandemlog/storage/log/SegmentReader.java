@@ -1,5 +1,4 @@
 package io.tandemlog.storage.log;
-import java.util.concurrent.atomic.AtomicInteger;
 
 import io.tandemlog.storage.file.BlockDirectory;
 import io.tandemlog.storage.file.BlockFile;
@@ -7,14 +6,15 @@ import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /** Reads ranges of the log from its files, through a bounded cache of descriptors. Thread-safe. */
 final class SegmentReader implements AutoCloseable {
   private static final int MAX_OPEN_FILES = 128;
-  
-/** At least the number of reading threads, or a read would map and fault in a new buffer. */
-private static final int MAX_IDLE_BUFFERS = 256;
+
+  /** At least the number of reading threads, or a read would map and fault in a new buffer. */
+  private static final int MAX_IDLE_BUFFERS = 256;
 
   private static final int BLOCKS_PER_READ = 64;
 
@@ -26,21 +26,28 @@ private static final int MAX_IDLE_BUFFERS = 256;
       new ArrayBlockingQueue<>(MAX_IDLE_BUFFERS);
 
   /** Least recently used first. Threads share a file, because reads are positional. */
-private final LinkedHashMap<Long, SharedFile> openFiles = new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+  private final LinkedHashMap<Long, SharedFile> openFiles =
+      new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
 
   private boolean isClosed;
 
   /** The cache holds one reference, and each running read another. */
-private static final class SharedFile {
-final BlockFile file;
-final AtomicInteger referenceCount = new AtomicInteger(1);
+  private static final class SharedFile {
+    final BlockFile file;
+    final AtomicInteger referenceCount = new AtomicInteger(1);
 
-SharedFile(BlockFile file) { this.file = file; }
+    SharedFile(BlockFile file) {
+      this.file = file;
+    }
 
-void releaseReference() { if (referenceCount.decrementAndGet() == 0) { file.close(); } }
-}
+    void releaseReference() {
+      if (referenceCount.decrementAndGet() == 0) {
+        file.close();
+      }
+    }
+  }
 
-SegmentReader(BlockDirectory directory, SegmentFiles files, FrameFormat format) {
+  SegmentReader(BlockDirectory directory, SegmentFiles files, FrameFormat format) {
     this.directory = directory;
     this.files = files;
     this.format = format;
@@ -75,7 +82,14 @@ SegmentReader(BlockDirectory directory, SegmentFiles files, FrameFormat format) 
       long offset = (position + index) % segmentBytes;
       int bytes = (int) Math.min(buffer.limit() - index, segmentBytes - offset);
       SharedFile shared = acquireFile(segment);
-try { shared.file.read(offset, buffer.slice(index, bytes)); } catch (RuntimeException e) { discardFile(segment, shared); throw e; } finally { shared.releaseReference(); }
+      try {
+        shared.file.read(offset, buffer.slice(index, bytes));
+      } catch (RuntimeException e) {
+        discardFile(segment, shared);
+        throw e;
+      } finally {
+        shared.releaseReference();
+      }
       index += bytes;
     }
   }
@@ -115,25 +129,33 @@ try { shared.file.read(offset, buffer.slice(index, bytes)); } catch (RuntimeExce
   }
 
   private SharedFile acquireFile(long segment) {
-synchronized (this) {
-SharedFile cached = openFiles.get(segment);
-if (cached != null) { cached.referenceCount.incrementAndGet(); return cached; }
-}
-SharedFile opened = new SharedFile(files.openSegment(segment));
-cacheFile(segment, opened);
-return opened;
-}
+    synchronized (this) {
+      SharedFile cached = openFiles.get(segment);
+      if (cached != null) {
+        cached.referenceCount.incrementAndGet();
+        return cached;
+      }
+    }
+    SharedFile opened = new SharedFile(files.openSegment(segment));
+    cacheFile(segment, opened);
+    return opened;
+  }
 
   private synchronized void cacheFile(long segment, SharedFile opened) {
-if (isCacheable(segment) && openFiles.putIfAbsent(segment, opened) == null) {
-opened.referenceCount.incrementAndGet();
-if (openFiles.size() > MAX_OPEN_FILES) { openFiles.pollFirstEntry().getValue().releaseReference(); }
-}}
+    if (isCacheable(segment) && openFiles.putIfAbsent(segment, opened) == null) {
+      opened.referenceCount.incrementAndGet();
+      if (openFiles.size() > MAX_OPEN_FILES) {
+        openFiles.pollFirstEntry().getValue().releaseReference();
+      }
+    }
+  }
 
-/** A failed read may have closed the channel, so the next one opens the file again. */
-private synchronized void discardFile(long segment, SharedFile failed) {
-if (openFiles.remove(segment, failed)) { failed.releaseReference(); }
-}
+  /** A failed read may have closed the channel, so the next one opens the file again. */
+  private synchronized void discardFile(long segment, SharedFile failed) {
+    if (openFiles.remove(segment, failed)) {
+      failed.releaseReference();
+    }
+  }
 
   private boolean isCacheable(long segment) {
     return !isClosed && segment >= files.getManifest().getStartSegment();

@@ -80,9 +80,11 @@ public class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   /** Returns the share of about the last 80 ms that the loop spent working. */
-public final double getUtilization() { return pacer.getUtilization(); }
+  public final double getUtilization() {
+    return pacer.getUtilization();
+  }
 
-public final boolean inEventLoop() {
+  public final boolean inEventLoop() {
     return ioLoop.inEventLoop();
   }
 

@@ -28,9 +28,11 @@ final class Pacer {
     this.nextIterationNanos = nowNanos;
   }
 
-  double getUtilization() { return utilization; }
+  double getUtilization() {
+    return utilization;
+  }
 
-/** Records an iteration, and returns how long to pause before the next one. */
+  /** Records an iteration, and returns how long to pause before the next one. */
   long computePauseNanos(long startNanos, long endNanos) {
     sampleWorkNanos += endNanos - startNanos;
     long sampleNanos = endNanos - sampleStartNanos;
