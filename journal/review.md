@@ -17,6 +17,7 @@ the useful question was: what else can look like corruption?
 | `Files.exists` and `Files.isRegularFile` return false after any error, not only for a missing file | After a change of owner or mode, the node took its intact data for corrupt and quarantined it. The same mistake on every node would have emptied a cluster. | Only `NoSuchFileException` means missing. Other errors stop the start. | `DataDirectoryTest.inaccessiblePartIsNotCorruption`; 4 of its 7 cases failed before |
 | Any directory named `tandem` inside `data-dir` counted as the node's data | `--data-dir /opt` would have renamed the installation to `tandem.quarantined`, and the next quarantine deleted it | Without a valid format file, a directory with unknown entries is refused | `DataDirectoryTest.unrelatedDirectoryWithTheSameNameIsRefused` |
 | RocksDB's table format was its default, which rises between releases. An older RocksDB reports a newer table as corruption. | Going back after an upgrade of the library would have quarantined each node in turn | The table format is pinned at 7 | None is possible with one version of the library |
+| A test of a failed fsync failed in one run of five. The injected error had hit the thread that allocates segments ahead, and the writer went on. | Until the failed thread had stopped the log, the writer could repeat the allocation, with its fsync, and confirm records | After one failed change to the segment files or the manifest, all later ones fail. The old test now allocates first, so that the error hits the writer. | `LogDriverTest.writerDoesNotRepeatTheFailedSyncOfASegmentsAllocation` |
 | `cluster init` with fewer nodes than replicas succeeded without comment | A cluster with one copy of each record | A warning. Refusing was rejected: one node is a normal way to start, and replicas are added as nodes join. | `ClusterInitTest` |
 | Three test classes took an ephemeral port, closed it, and listened on it later | Any outgoing connection could take the port in between | `LoopbackAddresses`, below the ephemeral range, replaces these and a fourth copy | |
 | A Python test expected a delivery within 100 ms | A failure on a slow machine | It waits for the delivery | |
@@ -30,7 +31,7 @@ Checked against the JDK's Javadoc, `fsync(2)` and Netty's source.
 |---|---|
 | A new or renamed file needs a sync of its directory | A segment is synced, then its directory, and only then does the manifest list it. A start syncs what a killed process may have left unsynced. |
 | `fdatasync` also flushes the metadata that is needed to read the data back | So it suffices for segments from `fallocate` |
-| A failed fsync must not be retried | The log's threads stop, and the closing mark is not written |
+| A failed fsync must not be retried | The log's threads stop, and the closing mark is not written. Reading missed the race above, which a test then found. |
 | Reads and writes can be partial | Both loop. An unaligned remainder of a direct write is an exception, which stops the node. |
 | Direct I/O is aligned to the file system's block size | Buffers come from `mmap`, and a block size that does not divide 4,096 selects buffered I/O |
 | An interrupt closes a `FileChannel` | Workers are never interrupted, and the writer has its own descriptors |

@@ -5,6 +5,8 @@ import io.tandemlog.storage.StorageSettings;
 import io.tandemlog.storage.file.BlockDirectory;
 import io.tandemlog.storage.file.BlockFile;
 import io.tandemlog.storage.file.RedundantFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.HexFormat;
 import java.util.NavigableMap;
@@ -31,6 +33,7 @@ final class SegmentFiles {
   private volatile long unallocatedBytes;
   private volatile long foreignReserveBytes;
   private volatile boolean isClosed;
+  private @Nullable UncheckedIOException changeFailure;
 
   SegmentFiles(BlockDirectory directory, StorageSettings settings) {
     this.directory = directory;
@@ -129,8 +132,12 @@ final class SegmentFiles {
     if (manifest.getAllocatedEnd() >= position) {
       return;
     }
-    checkOpen();
-    String name = getFileName(manifest.endSegment());
+    runChange(() -> createSegmentFile(getFileName(manifest.endSegment())));
+    updateManifest(Manifest::withNextSegment);
+    sampleFreeSpace();
+  }
+
+  private void createSegmentFile(String name) {
     String pooledName = pool.poll();
     if (pooledName != null) {
       directory.renameFile(pooledName, name);
@@ -140,8 +147,23 @@ final class SegmentFiles {
       }
     }
     directory.sync();
-    updateManifest(Manifest::withNextSegment);
-    sampleFreeSpace();
+  }
+
+  /**
+   * Runs {@code change} unless an earlier one has failed. Several threads make changes, and one
+   * that repeated another's failed fsync could see it succeed without the data.
+   */
+  private void runChange(Runnable change) {
+    checkOpen();
+    if (changeFailure != null) {
+      throw new UncheckedIOException(changeFailure.getMessage(), new IOException(changeFailure));
+    }
+    try {
+      change.run();
+    } catch (UncheckedIOException e) {
+      changeFailure = e;
+      throw e;
+    }
   }
 
   private long getAvailableBytes() {
@@ -155,9 +177,8 @@ final class SegmentFiles {
   }
 
   private void updateManifest(UnaryOperator<Manifest> change) {
-    checkOpen();
     Manifest changed = change.apply(manifest);
-    manifestFile.writeValue(changed.encode());
+    runChange(() -> manifestFile.writeValue(changed.encode()));
     manifest = changed;
   }
 

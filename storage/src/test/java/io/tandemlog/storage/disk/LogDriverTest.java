@@ -1,6 +1,7 @@
 package io.tandemlog.storage.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -106,10 +107,28 @@ class LogDriverTest {
     MemoryDirectory directory = new MemoryDirectory();
     try (LogDriver driver = startLog(directory)) {
       SharedLog log = driver.getLog();
+      // Otherwise the sync that fails could be the maintenance thread's, of a spare segment.
+      driver.getLog().prepareSegment();
       directory.failNextSync();
       long position = log.append(Unpooled.EMPTY_BUFFER);
       log.requestSync();
       assertThat(failure.join()).isInstanceOf(UncheckedIOException.class);
+      assertThat(log.getSyncedPosition()).isEqualTo(position);
+    }
+  }
+
+  @Test
+  void writerDoesNotRepeatTheFailedSyncOfASegmentsAllocation() {
+    MemoryDirectory directory = new MemoryDirectory();
+    SegmentedLog.create(directory, SETTINGS, 1);
+    try (SegmentedLog log =
+        new SegmentedLog(
+            directory, SETTINGS, directory.allocateBuffer(SETTINGS.ringBytes()), () -> {})) {
+      log.recover(0, (_, _) -> {});
+      directory.failNextSync();
+      assertThatThrownBy(log::prepareSegment).hasMessageContaining("injected");
+      long position = log.append(Unpooled.EMPTY_BUFFER);
+      assertThatThrownBy(log::writeBatch).hasMessageContaining("injected");
       assertThat(log.getSyncedPosition()).isEqualTo(position);
     }
   }
