@@ -59,6 +59,5 @@ declarations and delegating methods. `Replica.canPropose` and `LocalCluster.stop
 - **`snapshot` depends on `leader`** for one callback type, `FetchServer.DamageListener`.
 - **`CommitDriver` has two jobs**, the protocol's normal steps and the answers for finished ids. They share the
   table of attempts, so a split would add calls in both directions.
-- **`bin/test` does not build the `comparison` module**, which needs Kafka's jars.
 - **A free port is not reserved.** Two tests that choose the same one of 2,000 ports at the same moment collide.
 - The open items of [known-failures.md](known-failures.md).

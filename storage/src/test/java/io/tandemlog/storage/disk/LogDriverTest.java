@@ -88,7 +88,7 @@ class LogDriverTest {
     try (LogDriver driver = startLog(new LocalDirectory(path, true))) {
       SharedLog log = driver.getLog();
       TestRecords appended = new TestRecords();
-      for (int count = 0; count < 200; count++) {
+      for (int count = 0; count < 400; count++) {
         appended.append(log, 40_000);
         awaitSync(log);
       }
@@ -97,7 +97,8 @@ class LogDriverTest {
           .forEach(
               (position, payload) ->
                   assertThat(TestRecords.readRecord(log, position, 40_000)).isEqualTo(payload));
-      assertThat(countOpenFiles()).isBetween(1L, 70L);
+      // The log has over 240 segments, and the reader keeps 128 of them open.
+      assertThat(countOpenFiles()).isBetween(1L, 134L);
     }
     assertThat(countOpenFiles()).isZero();
   }
