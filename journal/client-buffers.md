@@ -40,7 +40,12 @@ One node with `-XX:MaxRAM=200m`, on a loaded machine, one run each. Six records 
 | 14 | The node stops | In 3.6 s | 12 ms |
 | 200, with a single queue | Not run | None in 25 s | 124 ms, beside the simulator |
 
-Twelve concurrent commits of 16 MB then took 0.7 s. `ClientBufferTest` counts live buffer bytes in the simulator.
+Twelve concurrent commits of 16 MB then took 0.7 s. The node also survived 9,000 further connections at once: a third
+stalled on the large records, a third sent the start of a 16 MiB frame, and a third most of a 60 KB frame. It closed
+5,990 connections. Its resident size was then 301 MB: the budgets keep it within its heap and direct memory limits,
+but those, the log buffer and the JVM add up to more than 200 MB.
+
+`ClientBufferTest` counts live buffer bytes in the simulator.
 
 ## Wrong guesses
 

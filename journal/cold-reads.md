@@ -39,6 +39,16 @@ on 32 processors, so the runs alternated, and CPU per record is the steadier fig
 A probe that committed and followed one small record every 5 ms had a p50 of 2.4 to 3.8 ms before and 3.0 to 5.5 ms
 after, and a p99 of 18 to 42 ms before and 12 to 22 ms after. It logs too little to start change 3.
 
+Change 3 by itself, alternately, beside a client that offered the same node 80,000 two-stream commits per second:
+
+| Version | Replay, records/s | Probe p50, ms | Probe p99, ms |
+|---|---|---|---|
+| Without | 87,800; 85,900 | 7.1; 7.5 | 18.8; 21.2 |
+| With | 6,900; 13,700 | 5.2; 4.0 | 13.5; 12.8 |
+
+So a replay on a busy node pays heavily for the commits' latency. At 20,000 offered commits per second the
+replay ran at 96,000 to 121,000 records/s in both versions. The three-node run that showed the 87 ms has not been repeated.
+
 ## Not built
 
 - Most of the remaining CPU is the kernel's, for one blocking read per record. Batched submission, by `io_uring`
