@@ -4,6 +4,7 @@ import argparse
 import asyncio
 import collections
 import dataclasses
+import logging
 import os
 import shutil
 import sys
@@ -111,6 +112,8 @@ def main() -> int:
         os.execvp(command[0], command + sys.argv[1:])
     directory = Path(tempfile.mkdtemp(prefix="tandem-audit-"))
     print(f"seed {arguments.seed}, files in {directory}")
+    # asyncio warns of writes to a socket whose node was killed.
+    logging.getLogger("asyncio").setLevel(logging.ERROR)
     history = History()
     try:
         if arguments.servers:

@@ -59,6 +59,7 @@ class Client(Connection):
         self.pending: dict[int, PendingCommit] = {}
         self.follows: dict[int, OpenFollow] = {}
         self.record_credit = RECORD_CREDIT
+        self.obeys_commit_window = True
         self._history = history
         self._sequence = 0
         self._submit_micros = 0
@@ -89,7 +90,7 @@ class Client(Connection):
             last_sequences[commit.submission.sender] = sequence
             if commit.charged_bytes or commit.resend_time > now:
                 continue
-            if charged_bytes >= self.commit_window_bytes:
+            if self.obeys_commit_window and charged_bytes >= self.commit_window_bytes:
                 return
             if commit.submit_micros == 0:
                 self._submit_micros = max(self._submit_micros, self.get_cluster_micros())

@@ -16,9 +16,10 @@ from .sockets import list_connections
 from .workload import PROGRESS_TIMEOUT_SECONDS
 
 PORT = 12000
-# Small limits make checkpoints, segment reuse and cache misses happen within a short run.
+# Small limits make checkpoints, segment reuse, cache misses and overload happen in a short run.
 SERVER_OPTIONS = (
-    "--loops=2 --checkpoint-interval=3s --cached-streams=8 --segment-size=4MiB --http-listen=off"
+    "--loops=2 --http-listen=off --checkpoint-interval=3s --cached-streams=8 --segment-size=4MiB "
+    "--admission-limit=1MiB"
 )
 
 

@@ -117,6 +117,9 @@ class FaultInjector:
         other = self._get_others(node)[0]
         await self._block_links([(node, other), (other, node)], [])
 
+    async def overload_gateway(self, _: Node) -> None:
+        await self._workload.overload_gateway()
+
     async def wipe_disk(self, node: Node) -> None:
         await node.stop(SIGKILL)
         await asyncio.to_thread(shutil.rmtree, node.data_directory)
@@ -175,6 +178,7 @@ FAULTS: dict[str, Callable[[FaultInjector, Node], Awaitable[None]]] = {
     "block-outgoing": FaultInjector.block_outgoing,
     "block-incoming": FaultInjector.block_incoming,
     "block-link": FaultInjector.block_one_link,
+    "overload": FaultInjector.overload_gateway,
     "wipe": FaultInjector.wipe_disk,
     "rollback": FaultInjector.roll_back_disk,
     "damage": FaultInjector.damage_records,

@@ -50,6 +50,9 @@ class Submission:
     error: str = ""
     actual_value: int = 0
 
+    def create_retry(self) -> "Submission":
+        return Submission("", self.content_id, self.sender, self.streams, self.sizes, self.key)
+
 
 @dataclass
 class Delivery:

@@ -64,9 +64,8 @@ class Workload:
 
     def _create_submission(self, sender: str) -> Submission:
         receiver_count = self._random.choice([0, 1, 1, 1, 1, 2, 5])
-        candidates = [*self._agents, self._trimmed]
-        weights = [1 / (rank + 2) for rank in range(len(self._agents))] + [0.2]
-        receivers = self._random.choices(candidates, weights, k=receiver_count)
+        weights = [1 / (rank + 2) for rank in range(len(self._agents))] + [0.1, 0.1, 0.2]
+        receivers = self._random.choices(self._streams, weights, k=receiver_count)
         streams = [
             stream
             for stream in dict.fromkeys([sender, *receivers])
@@ -82,11 +81,11 @@ class Workload:
             submission.key = submission.content_id
             self._keyed.append(submission)
             return submission
-        original = self._random.choice(self._keyed[-self._random.choice([2, 20, 10**6]) :])
-        content_id = original.content_id if self._random.random() < 0.8 else next(self._content_ids)
-        return Submission(
-            "", content_id, original.sender, original.streams, original.sizes, original.key
-        )
+        candidates = self._keyed[-self._random.choice([2, 20, len(self._keyed)]) :]
+        retry = self._random.choice(candidates).create_retry()
+        if self._random.random() < 0.2:
+            retry.content_id = next(self._content_ids)
+        return retry
 
     async def _sleep_for_rate(self, share: float) -> None:
         await asyncio.sleep(self._random.expovariate(self._rate * share))
@@ -144,9 +143,7 @@ class Workload:
                 unfinished = [commit.submission for commit in client.pending.values()]
                 client = self._add_client()
                 for old in unfinished:
-                    client.submit(
-                        Submission("", old.content_id, old.sender, old.streams, old.sizes, old.key)
-                    )
+                    client.submit(old.create_retry())
 
     async def _run_commit_command(self, command: CommitCommand) -> None:
         while True:
@@ -169,7 +166,14 @@ class Workload:
                 submission.expected_cursor = expected_value
             else:
                 submission.expected_offset = expected_value
-            await client.submit(submission).wait()
+            finished = client.submit(submission)
+            if self._random.random() < 0.3:
+                # An append without a condition races with the condition.
+                sender = self._random.choice(self._agents)
+                client.submit(
+                    Submission("", next(self._content_ids), sender, [sender, stream], [0, 0])
+                )
+            await finished.wait()
             if submission.error == "CONDITION_FAILED":
                 expected_value = submission.actual_value
             elif submission.offsets:
@@ -223,6 +227,22 @@ class Workload:
                 await asyncio.sleep(0.05)
         finally:
             self._crash_client(client)
+
+    async def overload_gateway(self) -> None:
+        """Sends a burst far beyond the commit window, and retries it until every key commits."""
+        client = self._add_client()
+        client.obeys_commit_window = False
+        await wait_until("a client connects", client.is_connected)
+        submissions = [self._create_submission(sender) for sender in self._agents * 8]
+        for submission in submissions:
+            submission.key, submission.sizes[0] = submission.content_id, 32_768
+        async with asyncio.timeout(PROGRESS_TIMEOUT_SECONDS):
+            while submissions:
+                for finished in [client.submit(submission) for submission in submissions]:
+                    await finished.wait()
+                submissions = [each.create_retry() for each in submissions if each.error]
+                await asyncio.sleep(0.2)
+        self._crash_client(client)
 
     async def _sample_connections(self) -> None:
         while True:
