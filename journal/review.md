@@ -61,3 +61,13 @@ declarations and delegating methods. `Replica.canPropose` and `LocalCluster.stop
   table of attempts, so a split would add calls in both directions.
 - **A free port is not reserved.** Two tests that choose the same one of 2,000 ports at the same moment collide.
 - The open items of [known-failures.md](known-failures.md).
+
+## Time for the tests
+
+From a clean clone, with Maven's dependencies already downloaded. `bin/test` builds one module at a time per 4 cores.
+
+| Command | CPUs | Quieter machine | Next to other load |
+|---|---|---|---|
+| `.ci/run` | 12 | 4 min 29 s | 8 min 23 s |
+| `bin/test` | 2 | 5 min 44 s | 10 min 20 s |
+| `bin/tandem demo`, with its build | 2 | 48 s | 50 s |
