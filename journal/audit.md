@@ -3,3 +3,85 @@
 The simulator and the benchmark check Tandem with Tandem's own client and checkers, so a misreading that
 they share with the server would pass. `audit/` was written from the customer's requirements, the README,
 `docs/` and the error table of `protocol/test-vectors/wire.json`, before its author read any of the code.
+The author is a model, like the authors of the code.
+
+## Design
+
+- **Two kinds of client.** The recorder speaks `docs/protocol.md` itself, and never retries an aborted
+  sequence, so each sequence has one outcome and each record names the transmission's sequence. It also
+  drives `tandem commit` and `tandem follow`, because several promises depend on the shipped client.
+- **Network namespaces, not proxies.** A proxy cannot tell which node dialed it under TLS, and acknowledges
+  bytes that a real cut would not. Each node has a namespace and is routed through the recorder's, where a
+  `blackhole` rule drops one direction of one link. A PID namespace ends all nodes when the recorder ends.
+- **The log is what follows observed.** Two follows must agree on each offset. Permanent follows and a final
+  read cover every stream to its final offset. All times come from one monotonic clock.
+- **Small limits** (3 s checkpoints, 8 cached streams, 4 MiB segments, 1 MiB admission) bring checkpoints,
+  cache misses and overload into three minutes at 250 transactions a second.
+
+The faults: kill of one node and of all, graceful restart, a pause of 1 to 4 s and one of 12 s, a pause with a
+kill of another node, a minority partition, all outgoing or all incoming packets of a node dropped, one link
+cut, overload, a wiped disk, a rolled-back disk, damaged records, and join, drain and remove. Clients also
+crash and reconnect at random. The cluster must be healthy within 90 s after each fault.
+
+## Promises and rules
+
+| Promise | Check |
+|---|---|
+| P1: acknowledged records survive a minority of crashes and lost disks, and a kill of all nodes | `P1.lost`: each acknowledgement's offsets and timestamp are in the log. `P1.divergent`, `P1.final_state`: nothing that was seen changes or disappears. |
+| A damaged record is never served | `P1.corrupt`: each delivery has the stream, sender and checksum that a client sent |
+| P2: all streams or none; no uncommitted data; "failed" means never written | `P2.partial`, `P2.uncommitted` |
+| P2: once anyone has seen a record, a read of any of its streams includes it | `P2.stale_read`, `P2.cursor_read`: acknowledgements, deliveries and earlier reads bound each `STAT` |
+| P2: a read of several streams is one snapshot | `P2.snapshot`: each end is the stream's end at the snapshot's timestamp |
+| P3: one timestamp; streams sorted by (timestamp, id) | `P3.timestamp`, `P3.sorted` |
+| P3: a sender's order, pipelined; an abort aborts its chain | `P3.sender_order`, `P3.chain` |
+| P3: after what the client had seen, and after earlier acknowledgements | `P3.causal`, `P3.real_time` |
+| P4: no gap or duplicate, across reconnects | `P4.contiguous`; `P4.start` for offset, earliest, tail and last |
+| P4: a trimmed offset is an error, never a skip | `P4.start`, `P4.ended`, `P4.trim` |
+| P5: a retry never duplicates; keys hold across client restarts; `KEY_MISMATCH` carries the original | `P5.duplicate`, `P5.key`, `P5.key_result` |
+| P6: one connection per client and per node pair | `P6.connections`, from `/proc` twice a second: no two sockets coexist for 3 s, and without a fault there are never several for 3 s |
+| P6: a follow gets no more than its credit | `P6.credit` |
+| P7: a stalled follow or client holds up no other | `P7.progress`: with 27 follows out of credit and a client that does not read, every commit ends and every other follow reaches the tail. The stalled client then catches up. |
+| P8: a minority never commits, and refuses within 2 s | `P8.minority`, `P8.refusal`: a client ignores `GOAWAY` and sends 20 commits a second to each cut-off node |
+| Refusals under faults and overload are retryable | `P8.not_retryable`; a burst beyond the window is retried until each key commits |
+| Expected offsets and cursors | `condition.offset`, `condition.cursor`; `condition.untrue` for a refusal's actual value |
+| A lost or old disk rejoins as a new member, and an intact one does not | Node ids before and after each fault |
+| No fault stops a node; SIGTERM gives exit code 0; one result per `COMMIT` | The recorder |
+| TLS and tokens | `access.py`, on every node after the faults: no, a wrong and a revoked token, no TLS, a stream out of scope |
+| The README's size limits; a bad request leaves the connection usable; keys survive trim and delete; delete is permanent | `contract.py`, on both sides of each limit |
+
+## Not checked
+
+- **Separate machines.** None were available for this audit. `--servers` was run only against three nodes on
+  loopback, without faults. [separate-machines.md](separate-machines.md) has runs with the product's checker.
+- **Power loss, and so the fsync in P1.** A kill loses no written data.
+- Wrong clocks; hung, failing and full disks; retention; expiry of the key and retry windows.
+- Memory per follow, bounds on queues, and P7 as a latency. The machine was overloaded, and the run is small.
+- The Python client, HTTP, follows that start at a cursor, and the caught-up event.
+
+## Does it detect anything?
+
+`audit/tests` plants 45 faults, one at a time, in a correct history; each rule has at least one. Six
+`SafetyRule`s were also removed from real nodes, for one run of about 10 s of load each
+(`TANDEM_JAVA_OPTS=-Dtandem.unsafe.removedRule=RULE audit/run --rate 200 --duration 1 --faults pause wipe`):
+
+| Removed rule | Result |
+|---|---|
+| `PUBLISH_WAITS_FOR_LOWER_PROPOSALS` | 125 `P3.sorted` |
+| `ACKNOWLEDGE_AFTER_ALL_PUBLISHED` | 1,116 `P1.lost` |
+| `SUCCESSOR_ABOVE_PREDECESSOR` | 136 `P3.sender_order` |
+| `EMPTY_DISK_IS_NEW_MEMBER` | The wiped node kept its id |
+| `EXPECTED_OFFSET_RESERVES_STREAM` | **Missed twice**, first with only conditional writers on the stream, then with random plain appends. With an append sent right after the conditional one: 2 `condition.offset`. |
+| `DECIDE_ADVANCES_CLOCK` | **Missed.** Probably all nodes' sharing one clock hides it. |
+
+## Findings
+
+| Finding | Action |
+|---|---|
+| "One connection per node pair" was not exactly true. A paused node had two sockets from one peer, for 14 samples of a 12 s pause. The first guess, a TLS close that lingers, was wrong: that timeout is 1 ms. The controller invites a member that is down over a connection of its own, one at a time, for up to 8 s. | The documents now say so. The code stays: an emptied node has no id, so it cannot have a session. |
+| The first connection rule passed that case, probably because the other socket, a dial, is replaced every 2 s | Added the rule about several sockets without a fault |
+| `docs/protocol.md` referred to a Java class for the error codes | It names the table in `wire.json` |
+| No document said how transaction ids compare, so P3's order could be checked only as "some total order" | Read from the code and documented; `P3.sorted` is now exact |
+| Netty logs the warning "Last write attempt timed out" when a TLS connection closes with unsent bytes | Not fixed; harmless |
+
+## Runs
+

@@ -1,7 +1,6 @@
 """Checks a History against docs/guarantees.md. A rule's name starts with its promise."""
 
 import bisect
-import graphlib
 import itertools
 import math
 from collections import defaultdict
@@ -76,7 +75,6 @@ def has_result(transaction: Transaction | None, submission: Submission) -> bool:
 
 
 def check_stream_order(history: History, model: LogModel) -> Iterator[Violation]:
-    successors: dict[Transaction, set[Transaction]] = defaultdict(set)
     for stream, log in model.list_logs():
         latest_submit_time = -math.inf
         for transaction in log.transactions:
@@ -84,17 +82,8 @@ def check_stream_order(history: History, model: LogModel) -> Iterator[Violation]
                 yield "P3.real_time", f"{stream}: a later submission precedes {transaction}"
             latest_submit_time = max(latest_submit_time, transaction.submission.submit_time)
         for first, second in itertools.pairwise(log.transactions):
-            if first is second:
-                continue
-            if first.timestamp > second.timestamp:
+            if first.get_order_key() > second.get_order_key():
                 yield "P3.sorted", f"{stream}: {first} precedes {second}"
-            elif first.timestamp == second.timestamp:
-                successors[first].add(second)
-    # The documents do not say how ids compare, so ties only have to admit one total order.
-    try:
-        graphlib.TopologicalSorter(successors).prepare()
-    except graphlib.CycleError as error:
-        yield "P3.sorted", f"streams disagree on the order of {error.args[1]}"
     for transaction in model.transactions.values():
         records = [transaction.positions[index] for index in sorted(transaction.positions)]
         for (stream, offset), following in itertools.pairwise(records):

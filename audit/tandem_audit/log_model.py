@@ -26,6 +26,11 @@ class Transaction:
     visible_time: float = math.inf
     """When any client first knew that it had committed."""
 
+    def get_order_key(self) -> tuple[int, int, int]:
+        client_id, _, sequence = self.transaction_id.partition("-")
+        signed_id = int.from_bytes(int(client_id, 16).to_bytes(8), signed=True)
+        return self.timestamp, signed_id, int(sequence)
+
     def get_offsets(self) -> list[int]:
         return [offset for _, (_, offset) in sorted(self.positions.items())]
 
