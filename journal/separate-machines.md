@@ -169,3 +169,31 @@ was 1.9 s around the kill of a node, 1.6 s around a pause of 3 s, and once 6.9 s
 The median server used 0.9 cores and its machine 2.5, and sent 10,900 data packets and 35 MB a second. The
 busiest sent 114 MB/s, and one machine lost 1.5 cores to steal time. So the median node is far from its limit.
 The slowest node probably sets both the tail and the rate, but no profile was taken.
+
+### Coalescing
+
+Acknowledgement latencies from the progress lines, as the median of each load machine's one-second figures.
+Each row is a newly started cluster, with 10 to 15 s per rate.
+
+| `max-hold-micros`, `packets-per-second` | p50, p99 at 100,000/s | At 150,000/s | Data packets per node |
+|---|---|---|---|
+| 0 | 71, 164 ms | 101, 635 ms, with a growing backlog | 14,700/s |
+| 4000, 3000 (default) | 62, 178 ms | 77, 240 ms | 10,900/s, from the long run |
+| 8000, 1000 | 63, 117 ms | 68, 143 ms | 6,900/s |
+
+The guess in [coalescing.md](coalescing.md), that a longer hold must cost latency, is wrong where packets are
+this expensive. The default is unchanged, because the last row is one run, ended before its final check, and
+was not tried on one machine. The first two packet counts were not taken at the same point of a run.
+
+### Fewer machines
+
+Three clusters at the same time, with default settings and 10 s per rate. All passed the whole check. Each
+cell is the rate and the worse delivery p99 of two windows. None was saturated, except perhaps 12 nodes.
+
+| Nodes | 1,000/s per node | 3,000/s per node | 6,000/s per node |
+|---|---|---|---|
+| 6 | 6,000/s, 61 ms | 18,000/s, 66 ms | 36,000/s, 95 ms |
+| 12 | 12,000/s, 51 ms | 36,000/s, 67 ms | 71,000/s, 586 ms |
+| 24 | 24,000/s, 68 ms | 72,000/s, 78 ms | 143,000/s, 219 ms |
+
+So 96 cores carry nearly 150,000/s with the same p99 as 192. Kafka was not run on these machines.
