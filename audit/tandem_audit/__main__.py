@@ -82,6 +82,7 @@ async def record_own_cluster(
         finally:
             await workload.close()
             watcher.cancel()
+    await cluster.kill_nodes()
 
 
 def report_history(history: History) -> bool:
@@ -126,7 +127,7 @@ def main() -> int:
     history.write(directory / "history.json")
     has_passed = report_history(history)
     if has_passed and not arguments.keep_files:
-        shutil.rmtree(directory, ignore_errors=True)
+        shutil.rmtree(directory)
     return 0 if has_passed else 1
 
 

@@ -7,6 +7,7 @@ import subprocess
 import time
 from dataclasses import dataclass
 from pathlib import Path
+from signal import SIGKILL
 from typing import Any
 
 from .command_line import LAUNCHER, run_command
@@ -129,6 +130,9 @@ class Cluster:
         environment = {**os.environ, "TANDEM_JAVA_OPTS": java_options}
         with (node.directory / "server.log").open("ab") as log:
             node.process = subprocess.Popen(command, stdout=log, stderr=log, env=environment)
+
+    async def kill_nodes(self) -> None:
+        await asyncio.gather(*(node.stop(SIGKILL) for node in self.members))
 
     def set_members(self, members: list[Node]) -> None:
         self.members = members
