@@ -35,3 +35,20 @@ node pair. The second read covered only part of the records. `peak` wrote 7,110 
   run. Commits resumed within 10 s, and then ran at up to 99,000/s to clear the backlog.
 
 The next candidate, 7c065f3, has that test fixed, but fails the lint on an unused field. It was not timed.
+
+## The baseline: c004e38
+
+It is tagged `baseline`: the first commit on which `bin/test` and the demo were seen to pass from a clean clone (on 2
+cores, in 10 min 20 s and 50 s). It already has the work in `speed.md`, so the gain of that work shows against 5535279
+and not against the tag. The commands are those above.
+
+| Run | Committed/s | Delivery p50, p99, max (ms) | Exchanges per CPU-s |
+|---|---|---|---|
+| `peak` 1 | 50,053 | 15.9, 33.5, 162 | 10,407 |
+| `peak` 2 | 50,062 | 14.9, 27.9, 82 | 11,436 |
+| `peak` 3 | 50,008 | 18.2, **127**, 285 | 9,592 |
+| `kill-one`, on a shared machine | 49,990 | 21.9, 287, 983 | 8,981 |
+| `kill-all`, on a shared machine | 50,032 | 15.8, 7,111, 9,306 | 10,852 |
+
+No run had a violation or an unfinished transaction. In the third, the virtual machine's processors waited 112 s for
+its host, against about 1 s in the other two.

@@ -120,3 +120,11 @@ In 10,000 seeds, a few commits earlier, 77 of the 81 counters named in the sourc
 
 Never reached: `replication.snapshot_abandoned` (it takes 10 s of silence, and faults last at most 8 s),
 `session.hard_limit`, `session.tunnel_gap`, and `session.malformed_frame`, which fails a seed.
+
+## 100,000 seeds
+
+100,080 seeds ran at 40b0736, and 15 failed (`separate-machines.md`). Twelve were defects of the simulator or its checker,
+fixed in 434ce78. That change was reviewed separately: it leaves open only the order of two record-free commits with equal
+timestamps, whose ids a client cannot see, and it still fails a probe that never finds buffer space. Seeds 8942 and 88736 had a
+follower's applied index fall behind without bound; 9c68097 fixes the likely cause, but a seed does not replay across commits.
+Seed 6518, where a late duplicate `drain` undoes a cancel, is open. The range has not been run again.

@@ -75,3 +75,26 @@ So about a tenth of the steady CPU buys the tail.
 Buffer accessors are the largest single item that is not a cache miss: reading one `PREPARE` takes 260 ns in a
 tight loop, because the call sites see several buffer classes. An exchange makes about 470 such calls. Beyond that,
 the leader and the gateway still look up one message at a time, so their misses do not overlap.
+
+## Before and after
+
+`peak` at 90,000/s, run alternately on a machine with nothing else on it. Its host was busy: the processors waited 49 to
+364 s per run.
+
+| Version | Committed/s | Exchanges per CPU-s | p99 of the first three windows (ms) |
+|---|---|---|---|
+| 5535279 | 79,136; 80,731; 83,659 | 11,338; 11,718; 12,495 | over 20,000; over 20,000; 90-1,319 |
+| 9c68097 | 87,810; 82,584; 85,988 | 13,064; 13,771; 13,836 | 92-163; 28-48; 30-334 |
+
+So the gain in CPU is 17%, much less than the single windows above suggested, and neither version held that rate.
+
+## Not explained
+
+**The last three windows of `peak` are worse than the first three**, in nearly every run from 70,000/s up. They start with
+the first checkpoint, which the 30 s timer puts at 25 s, and that alone doubles the p99 of its window at 50,000/s. But in
+several runs the rate then fell to about 80,000/s while the servers' CPU use *fell*, which points at the disk, after 12 to
+25 GB had been written. Against that: three `dd` processes wrote 30 GB of zeros to new space at 1.3 to 1.8 GB/s with no slowdown, and
+the one run that had the disk's statistics sampled held 100,000/s to its end. The next step is to sample them in every run.
+
+**The load generator can stall too.** In three late runs its own lag reached 5 to 8 s from about 22 s on, on an idle machine as
+well, which makes those runs useless. Its heap growing into untouched memory is suspected. Check `generator.lag_ms` first.
