@@ -89,14 +89,14 @@ Every run had 0 violations. All were on one overloaded machine. Seed 3 was a sho
 
 | Seed | Product | Nodes | Faults | Committed | Deliveries |
 |---|---|---|---|---|---|
-| 1 | Before e8d74e9 | 3 | 13 kinds | 15,648 | 270,024 |
-| 2 | e8d74e9 | 3 | 13 kinds | 20,165 | 356,091 |
-| 4 | 5e36c9f | 5 | 14 kinds, with the long pause | 19,823 | 348,152 |
-| 5 | 5e36c9f | 3 | 14 kinds | 22,057 | 390,725 |
-| 6 | 5a21318 | 3 | All 15, with overload | 24,257 | 403,856 |
-| 7 | 5a21318 | 5 | All | 16,115 | 283,113 |
-| 8 | 5a21318 | 3 | All | 26,983 | 448,486 |
-| 9 | 4e8b4bb | 3 | All, and the exact order of ties | 16,746 | 290,602 |
+| 1 | Before 5023c06 | 3 | 13 kinds | 15,648 | 270,024 |
+| 2 | 5023c06 | 3 | 13 kinds | 20,165 | 356,091 |
+| 4 | 505c2c9 | 5 | 14 kinds, with the long pause | 19,823 | 348,152 |
+| 5 | 505c2c9 | 3 | 14 kinds | 22,057 | 390,725 |
+| 6 | e708a86 | 3 | All 15, with overload | 24,257 | 403,856 |
+| 7 | e708a86 | 5 | All | 16,115 | 283,113 |
+| 8 | e708a86 | 3 | All | 26,983 | 448,486 |
+| 9 | da423cf | 3 | All, and the exact order of ties | 16,746 | 290,602 |
 
 In the ten minority faults of seeds 1, 2 and 4, the cut-off side's first refusal came within 0.9 s, and each fault
 had 33 to 148 commits in the interval that `P8.refusal` checks.

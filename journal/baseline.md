@@ -3,7 +3,7 @@
 Later versions are measured against the first commit that passes `bin/test` and the demo, holds
 50,000 exchanges/s of `peak` with p99 delivery at most 50 ms, and survives the kill of one and of all nodes.
 
-## The first candidate: 5535279
+## The first candidate: 61b4b14
 
 It precedes all work on speed, and it **misses two conditions**: the
 p99 in two runs of three, and one test. Measured on an otherwise idle machine with 32 AMD EPYC cores:
@@ -30,16 +30,16 @@ node pair. The second read covered only part of the records. `peak` wrote 7,110 
 - The miss comes from the first scored window, with a p99 of 86 to 94 ms. The other five have 19 to 37 ms.
   That window also takes about 50% more CPU, which suggests compilation; it was not profiled.
 - `bin/test` failed in `JavaClientClusterTest.endsFollowsOnTrimAndDelete`, whose expectation was stale
-  (fixed in 2b094e9). The demo passed, from a fresh clone with Java 17 as the default.
+  (fixed in 15ba29f). The demo passed, from a fresh clone with Java 17 as the default.
 - A stall of 55 s after a kill of all nodes, seen once on a starved machine, did not recur in this one
   run. Commits resumed within 10 s, and then ran at up to 99,000/s to clear the backlog.
 
-The next candidate, 7c065f3, has that test fixed, but fails the lint on an unused field. It was not timed.
+The next candidate, 6d654ad, has that test fixed, but fails the lint on an unused field. It was not timed.
 
-## The baseline: c004e38
+## The baseline: b6671ab
 
 It is tagged `baseline`: the first commit on which `bin/test` and the demo were seen to pass from a clean clone (on 2
-cores, in 10 min 20 s and 50 s). It already has the work in `speed.md`, so the gain of that work shows against 5535279
+cores, in 10 min 20 s and 50 s). It already has the work in `speed.md`, so the gain of that work shows against 61b4b14
 and not against the tag. The commands are those above.
 
 | Run | Committed/s | Delivery p50, p99, max (ms) | Exchanges per CPU-s |

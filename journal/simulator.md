@@ -123,8 +123,8 @@ Never reached: `replication.snapshot_abandoned` (it takes 10 s of silence, and f
 
 ## 100,000 seeds
 
-100,080 seeds ran at 40b0736, and 15 failed (`separate-machines.md`). Twelve were defects of the simulator or its checker,
-fixed in 434ce78. That change was reviewed separately: it leaves open only the order of two record-free commits with equal
+100,080 seeds ran at 4cc4b1b, and 15 failed (`separate-machines.md`). Twelve were defects of the simulator or its checker,
+fixed in 7eb89dd. That change was reviewed separately: it leaves open only the order of two record-free commits with equal
 timestamps, whose ids a client cannot see, and it still fails a probe that never finds buffer space. Seeds 8942 and 88736 had a
-follower's applied index fall behind without bound; 9c68097 fixes the likely cause, but a seed does not replay across commits.
+follower's applied index fall behind without bound; 9402a6a fixes the likely cause, but a seed does not replay across commits.
 Seed 6518, where a late duplicate `drain` undoes a cancel, is open. The range has not been run again.

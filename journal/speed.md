@@ -83,8 +83,8 @@ the leader and the gateway still look up one message at a time, so their misses 
 
 | Version | Committed/s | Exchanges per CPU-s | p99 of the first three windows (ms) |
 |---|---|---|---|
-| 5535279 | 79,136; 80,731; 83,659 | 11,338; 11,718; 12,495 | over 20,000; over 20,000; 90-1,319 |
-| 9c68097 | 87,810; 82,584; 85,988 | 13,064; 13,771; 13,836 | 92-163; 28-48; 30-334 |
+| 61b4b14 | 79,136; 80,731; 83,659 | 11,338; 11,718; 12,495 | over 20,000; over 20,000; 90-1,319 |
+| 9402a6a | 87,810; 82,584; 85,988 | 13,064; 13,771; 13,836 | 92-163; 28-48; 30-334 |
 
 So the gain in CPU is 17%, much less than the single windows above suggested, and neither version held that rate.
 
