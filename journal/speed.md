@@ -96,5 +96,9 @@ several runs the rate then fell to about 80,000/s while the servers' CPU use *fe
 25 GB had been written. Against that: three `dd` processes wrote 30 GB of zeros to new space at 1.3 to 1.8 GB/s with no slowdown, and
 the one run that had the disk's statistics sampled held 100,000/s to its end. The next step is to sample them in every run.
 
-**The load generator can stall too.** In three late runs its own lag reached 5 to 8 s from about 22 s on, on an idle machine as
-well, which makes those runs useless. Its heap growing into untouched memory is suspected. Check `generator.lag_ms` first.
+## The load generator stalled too
+
+In several runs its own lag reached 2 to 8 s, on an idle machine as well. Its collector's log showed why: ZGC let the heap grow to
+7 GB before its third collection, and touching that much new memory stopped the allocating threads. With a young collection every
+second the heap stays at 1 GB, and in the next run the worst lag was 9 ms. The figures above were taken before this change, from runs
+without such a stall, except the first run of 9c68097, whose lag reached 1 s.
