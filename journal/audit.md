@@ -97,6 +97,7 @@ Every run had 0 violations. All were on one overloaded machine. Seed 3 was a sho
 | 7 | e708a86 | 5 | All | 16,115 | 283,113 |
 | 8 | e708a86 | 3 | All | 26,983 | 448,486 |
 | 9 | da423cf | 3 | All, and the exact order of ties | 16,746 | 290,602 |
+| 10 | aceefa1 | 3 | All | 26,170 | 429,936 |
 
 In the ten minority faults of seeds 1, 2 and 4, the cut-off side's first refusal came within 0.9 s, and each fault
 had 33 to 148 commits in the interval that `P8.refusal` checks.

@@ -77,7 +77,7 @@ class Cluster:
         )
         assert holder.stdout is not None
         holder.stdout.readline()
-        subnet, link = f"10.77.{index}", f"node{index}"
+        subnet, link = f"10.201.{index}", f"link{index}"
         run_ip(
             f"link add {link} type veth peer name eth0 netns {holder.pid}\n"
             f"address add {subnet}.1/24 dev {link}\nlink set {link} up"
