@@ -101,6 +101,7 @@ final class BrokerOptions {
             .collect(Collectors.joining(",")));
     settings.put("log.dirs", dataDirectory.toString());
     settings.put("min.insync.replicas", "2");
+    settings.put("log.segment.delete.delay.ms", "0");
     settings.put("message.max.bytes", "33554432");
     settings.put("replica.fetch.max.bytes", "33554432");
     settings.put("socket.send.buffer.bytes", "-1");

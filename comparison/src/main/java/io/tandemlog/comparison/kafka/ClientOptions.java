@@ -33,4 +33,10 @@ final class ClientOptions {
       paramLabel = "KEY=VALUE",
       description = "Overrides a producer setting.")
   Map<String, String> producerOverrides = new HashMap<>();
+
+  @Option(
+      names = "--topic-setting",
+      paramLabel = "KEY=VALUE",
+      description = "Overrides a topic setting.")
+  Map<String, String> topicOverrides = new HashMap<>();
 }

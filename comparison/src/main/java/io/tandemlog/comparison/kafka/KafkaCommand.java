@@ -6,6 +6,7 @@ import io.tandemlog.bench.report.Json;
 import io.tandemlog.bench.report.Metrics;
 import io.tandemlog.bench.report.PartialReport;
 import io.tandemlog.bench.report.Report;
+import io.tandemlog.bench.resources.ServerFinder;
 import io.tandemlog.bench.resources.ServerMonitor;
 import io.tandemlog.bench.resources.ServerProcess;
 import io.tandemlog.bench.run.ShardRun;
@@ -72,7 +73,7 @@ public final class KafkaCommand implements Callable<Integer> {
     }
     PartialReport part;
     try (processes) {
-      ServerMonitor monitor = addresses.isEmpty() ? startBrokers() : null;
+      ServerMonitor monitor = addresses.isEmpty() ? startBrokers() : findLocalBrokers();
       processes.pinLoad();
       part = runLoad(rate == null ? workload : workload.withScoredRate(rate), monitor);
     }
@@ -100,11 +101,34 @@ public final class KafkaCommand implements Callable<Integer> {
     return new ServerMonitor(() -> brokers);
   }
 
+  /** Returns a monitor of the running brokers if all of them are on loopback. */
+  private @Nullable ServerMonitor findLocalBrokers() {
+    String prefix = "127.0.0.1:";
+    if (!addresses.stream().allMatch(address -> address.startsWith(prefix))) {
+      return null;
+    }
+    return new ServerMonitor(
+        new ServerFinder(
+            addresses.stream()
+                .map(address -> Integer.parseInt(address.substring(prefix.length())))
+                .toList()));
+  }
+
   private PartialReport runLoad(Workload workload, @Nullable ServerMonitor monitor)
       throws IOException, InterruptedException, ExecutionException {
     String servers = String.join(",", addresses);
     String topic = "bench-" + UUID.randomUUID();
-    createTopic(servers, topic);
+    try (Admin admin = Admin.create(Map.<String, Object>of("bootstrap.servers", servers))) {
+      createTopic(admin, topic);
+      PartialReport part = runLoadOnTopic(workload, monitor, servers, topic);
+      admin.deleteTopics(List.of(topic)).all().get();
+      return part;
+    }
+  }
+
+  private PartialReport runLoadOnTopic(
+      Workload workload, @Nullable ServerMonitor monitor, String servers, String topic)
+      throws IOException, InterruptedException {
     Metrics metrics = new Metrics(workload);
     // Kafka cannot read one key, so there is no second read.
     LoadSettings settings = new LoadSettings(Shard.SINGLE, "", DRAIN_TIMEOUT, Duration.ZERO, false);
@@ -115,21 +139,22 @@ public final class KafkaCommand implements Callable<Integer> {
     }
   }
 
-  private void createTopic(String servers, String topic)
+  private void createTopic(Admin admin, String topic)
       throws IOException, InterruptedException, ExecutionException {
     long startNanos = System.nanoTime();
-    try (Admin admin = Admin.create(Map.<String, Object>of("bootstrap.servers", servers))) {
-      // Partitions are placed only on the brokers that have registered.
-      while (admin.describeCluster().nodes().get().size() < addresses.size()) {
-        if (System.nanoTime() - startNanos > DRAIN_TIMEOUT.toNanos()) {
-          throw new IOException("not all of the brokers " + servers + " have registered");
-        }
-        Thread.sleep(100);
+    // Partitions are placed only on the brokers that have registered.
+    while (admin.describeCluster().nodes().get().size() < addresses.size()) {
+      if (System.nanoTime() - startNanos > DRAIN_TIMEOUT.toNanos()) {
+        throw new IOException("not all of the brokers " + addresses + " have registered");
       }
-      admin
-          .createTopics(List.of(new NewTopic(topic, clientOptions.partitionCount, REPLICA_COUNT)))
-          .all()
-          .get();
+      Thread.sleep(100);
     }
+    admin
+        .createTopics(
+            List.of(
+                new NewTopic(topic, clientOptions.partitionCount, REPLICA_COUNT)
+                    .configs(clientOptions.topicOverrides)))
+        .all()
+        .get();
   }
 }
