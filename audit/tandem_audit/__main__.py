@@ -3,13 +3,17 @@
 import argparse
 import asyncio
 import collections
+import contextlib
 import dataclasses
 import logging
 import os
 import shutil
+import signal
 import sys
 import tempfile
+import time
 import traceback
+from collections.abc import Awaitable, Callable, Coroutine
 from pathlib import Path
 
 from .access import check_access
@@ -18,8 +22,10 @@ from .cluster import Cluster
 from .command_line import run_command
 from .connection import Endpoint
 from .contract import ContractCheck
+from .external import read_connection_log, read_fault_log
 from .faults import FAULTS, FaultInjector
 from .history import History
+from .membership import MembershipObserver
 from .workload import PROGRESS_TIMEOUT_SECONDS, Workload
 
 # The end of the PID namespace's first process ends every node, however the recorder exits.
@@ -35,58 +41,94 @@ def parse_arguments() -> argparse.Namespace:
     add("--nodes", type=int, default=3, choices=range(3, 10), help="default 3")
     add("--faults", nargs="+", default=list(FAULTS), choices=FAULTS, help="default: all")
     add("--servers", help="HOST:PORT,... of a running cluster; injects no faults")
-    add("--token-file", type=Path, help="with --servers; needs every stream right on audit/")
+    add("--secret-file", type=Path, help="with --servers; the run creates two tokens")
     add("--tls-ca", help="with --servers")
+    add("--fault-log", type=Path, help="the faults that were injected from outside")
+    add("--connection-logs", type=Path, nargs="+", default=[], help="from audit/sample-connections")
     add("--keep-files", action="store_true", help="keeps the history and logs of a passed run")
     add("--check", type=Path, metavar="HISTORY", help="only checks an earlier history.json")
     add("--in-namespace", action="store_true", help=argparse.SUPPRESS)
     return parser.parse_args()
 
 
-async def record_given_servers(arguments: argparse.Namespace, history: History) -> None:
-    token = arguments.token_file.read_text().strip() if arguments.token_file else ""
-    endpoint = Endpoint(arguments.servers.split(","), token, arguments.tls_ca)
+async def create_tokens(administrator: Endpoint) -> tuple[str, str]:
+    """Returns a valid token and a revoked one."""
+    names = [f"audit-{time.time_ns():x}-{kind}" for kind in ("valid", "revoked")]
+    grant = "--allow=append,read,sender,manage:audit/"
+    token, revoked_token = [
+        (await run_command(administrator, "token", "create", name, grant)).strip() for name in names
+    ]
+    await run_command(administrator, "token", "revoke", names[1])
+    return token, revoked_token
+
+
+async def record_workload(
+    arguments: argparse.Namespace,
+    history: History,
+    administrator: Endpoint,
+    watch_cluster: Callable[[], Coroutine[None, None, None]],
+    run_faults: Callable[[Workload], Awaitable[None]],
+) -> None:
+    is_secured = bool(administrator.credential)
+    token, revoked_token = await create_tokens(administrator) if is_secured else ("", "")
+    endpoint = dataclasses.replace(administrator, credential=token)
     async with asyncio.TaskGroup() as tasks:
+        watcher = tasks.create_task(watch_cluster())
         workload = Workload(endpoint, history, tasks, arguments.seed, arguments.rate)
         try:
             await workload.start()
-            await asyncio.sleep(arguments.duration)
+            await run_faults(workload)
             await workload.finish()
+            addresses = await MembershipObserver(administrator, history).wait_until_healthy()
+            endpoint = dataclasses.replace(endpoint, addresses=addresses)
+            async with asyncio.timeout(PROGRESS_TIMEOUT_SECONDS):
+                if is_secured:
+                    history.failures += await check_access(endpoint, revoked_token)
+                history.failures += await ContractCheck(endpoint).run()
         finally:
             await workload.close()
+            watcher.cancel()
+
+
+async def record_given_servers(arguments: argparse.Namespace, history: History) -> None:
+    secret = arguments.secret_file.read_text().strip() if arguments.secret_file else ""
+    administrator = Endpoint(arguments.servers.split(","), secret, arguments.tls_ca)
+
+    async def wait_for_faults(workload: Workload) -> None:
+        workload.probe_nodes(administrator.addresses)
+        terminated = asyncio.Event()
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, terminated.set)
+        print("the load is running", flush=True)
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(terminated.wait(), arguments.duration)
+
+    observer = MembershipObserver(administrator, history)
+    await record_workload(arguments, history, administrator, observer.watch_health, wait_for_faults)
 
 
 async def record_own_cluster(
     arguments: argparse.Namespace, history: History, directory: Path
 ) -> None:
     cluster = Cluster(directory, arguments.nodes, history)
+
+    async def inject_faults(workload: Workload) -> None:
+        injector = FaultInjector(cluster, workload, history, arguments.seed)
+        await injector.run(arguments.duration, arguments.faults)
+
     await cluster.start()
-    grant = "--allow=append,read,sender,manage:audit/"
-    token, revoked_token = [
-        (await run_command(cluster.administrator, "token", "create", name, grant)).strip()
-        for name in ("audit", "revoked")
-    ]
-    await run_command(cluster.administrator, "token", "revoke", "revoked")
-    endpoint = dataclasses.replace(cluster.administrator, credential=token)
-    async with asyncio.TaskGroup() as tasks:
-        watcher = tasks.create_task(cluster.watch_nodes())
-        workload = Workload(endpoint, history, tasks, arguments.seed, arguments.rate)
-        try:
-            await workload.start()
-            injector = FaultInjector(cluster, workload, history, arguments.seed)
-            await injector.run(arguments.duration, arguments.faults)
-            await workload.finish()
-            async with asyncio.timeout(PROGRESS_TIMEOUT_SECONDS):
-                history.failures += await check_access(endpoint, revoked_token)
-                history.failures += await ContractCheck(endpoint).run()
-        finally:
-            await workload.close()
-            watcher.cancel()
+    await record_workload(
+        arguments, history, cluster.administrator, cluster.watch_nodes, inject_faults
+    )
     await cluster.kill_nodes()
 
 
-def report_history(history: History) -> bool:
+def report_history(history: History, arguments: argparse.Namespace) -> bool:
     """Prints the counts and the violations. Returns whether the history passes."""
+    if arguments.fault_log:
+        read_fault_log(arguments.fault_log, history)
+    for path in arguments.connection_logs:
+        read_connection_log(path, history)
+    print(f"faults: {dict(collections.Counter(each.name for each in history.faults))}")
     outcomes = collections.Counter(each.error or each.status for each in history.submissions)
     print(f"transactions: {dict(outcomes.most_common())}")
     print(
@@ -107,7 +149,7 @@ def report_history(history: History) -> bool:
 def main() -> int:
     arguments = parse_arguments()
     if arguments.check:
-        return 0 if report_history(History.read(arguments.check)) else 1
+        return 0 if report_history(History.read(arguments.check), arguments) else 1
     if not arguments.servers and not arguments.in_namespace:
         command = [*UNSHARE.split(), sys.executable, "-um", "tandem_audit", "--in-namespace"]
         os.execvp(command[0], command + sys.argv[1:])
@@ -125,7 +167,7 @@ def main() -> int:
         traceback.print_exc()
         history.failures.append(repr(error))
     history.write(directory / "history.json")
-    has_passed = report_history(history)
+    has_passed = report_history(history, arguments)
     if has_passed and not arguments.keep_files:
         shutil.rmtree(directory)
     return 0 if has_passed else 1

@@ -4,7 +4,7 @@ import bisect
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 from .history import COMMITTED, DUPLICATE, FAILED, KEY_MISMATCH, UNKNOWN, History, Submission
 from .log_model import LogModel, Transaction, Violation
@@ -16,6 +16,10 @@ HEAL_MARGIN_SECONDS = 1
 """A frame that is sent just before a partition heals may be handled after it."""
 OVERLAP_LIMIT_SECONDS = 3
 """Dials that cross, and a connection that replaces another, overlap briefly."""
+FAILOVER_LIMIT_SECONDS = 5
+"""How long a fault of one node or one link may delay a commit: several of the longest timeout."""
+LOST_DISK_FAULTS = ("wipe", "rollback")
+NEW_ID_FAULTS = (*LOST_DISK_FAULTS, "damage", "membership")
 
 
 def check_history(history: History) -> list[Violation]:
@@ -184,11 +188,14 @@ def check_follows(history: History, model: LogModel) -> Iterator[Violation]:
         if follow.start_offset is not None:
             log = model.get_log(follow.stream)
             ends = log.get_linearizable_ends(follow.open_time, follow.opened_time)
+            if follow.has_caught_up and follow.resume_count == 0 and end < ends.start:
+                yield "P4.caught_up", f"at offset {end}, expected {ends.start} or more: {follow}"
             count = follow.start_value
-            starts = {
+            starts: Sequence[int] = {
                 "offset": range(max(count, firsts.start), count + 1),
                 "earliest": firsts,
                 "tail": ends,
+                "cursor": [log.cursors[each] for each in ends],
                 "last": range(
                     max(firsts.start, ends.start - count), max(firsts.stop, ends.stop - count)
                 ),
@@ -200,13 +207,13 @@ def check_follows(history: History, model: LogModel) -> Iterator[Violation]:
 def check_minorities(history: History, model: LogModel) -> Iterator[Violation]:
     for fault in history.faults:
         refusal_time = fault.start_time + REFUSAL_DELAY_SECONDS
-        for submission in history.submissions if fault.minority else []:
+        for submission in history.submissions if fault.name == "minority" else []:
             transmissions = submission.transmissions
-            if not transmissions or any(each[1] not in fault.minority for each in transmissions):
+            if not transmissions or any(each[1] not in fault.addresses for each in transmissions):
                 continue
             first_time, last_time = transmissions[0][0], transmissions[-1][0]
             is_written = submission.transaction_id in model.transactions
-            if len(fault.minority) == 1 and fault.start_time < first_time:
+            if len(fault.addresses) == 1 and fault.start_time < first_time:
                 is_answered = submission.result_time < fault.end_time
                 if is_answered and submission.status not in (FAILED, UNKNOWN):
                     yield "P8.minority", f"{fault} acknowledged {submission}"
@@ -236,6 +243,41 @@ def check_connections(history: History, model: LogModel) -> Iterator[Violation]:
                 yield "P6.connections", f"two sockets for {seconds:.1f} s: {sample}"
 
 
+def check_availability(history: History, model: LogModel) -> Iterator[Violation]:
+    """The Java and Python clients move to a working node by themselves."""
+    submissions = [
+        each for each in history.submissions if each.client in ("command-line", "python")
+    ]
+    for fault in history.faults:
+        if len(fault.addresses) != 1:
+            continue
+        for submission in submissions:
+            end_time = min(submission.result_time, fault.end_time)
+            if end_time - max(submission.submit_time, fault.start_time) > FAILOVER_LIMIT_SECONDS:
+                yield "availability", f"{fault} delayed {submission}"
+                break
+
+
+def check_node_ids(history: History, model: LogModel) -> Iterator[Violation]:
+    """A lost or old disk rejoins as a new member, and an intact disk never does."""
+    for address in dict.fromkeys(sample.address for sample in history.node_id_samples):
+        samples = [each for each in history.node_id_samples if each.address == address]
+        faults = [each for each in history.faults if address in each.addresses]
+        for old, new in itertools.pairwise(samples):
+            if old.node_id != new.node_id and not any(
+                each.name in NEW_ID_FAULTS
+                and each.start_time < new.end_time
+                and old.start_time < each.end_time
+                for each in faults
+            ):
+                yield "identity.changed", f"{old} became {new}"
+        for fault in faults:
+            old_ids = {each.node_id for each in samples if each.end_time < fault.start_time}
+            new_ids = {each.node_id for each in samples if each.start_time > fault.end_time}
+            if fault.name in LOST_DISK_FAULTS and old_ids & new_ids:
+                yield "identity.kept", f"{old_ids & new_ids} after {fault}"
+
+
 CHECKS = (
     check_final_state,
     check_results,
@@ -246,4 +288,6 @@ CHECKS = (
     check_follows,
     check_minorities,
     check_connections,
+    check_availability,
+    check_node_ids,
 )

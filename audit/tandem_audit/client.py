@@ -19,6 +19,7 @@ from .history import (
     Trim,
 )
 from .wire import (
+    CURSOR_NAME,
     START_KINDS,
     Decoder,
     FrameType,
@@ -68,11 +69,9 @@ class Client(Connection):
     def submit(self, submission: Submission) -> asyncio.Event:
         """Returns an event that is set once `submission` has its result."""
         self._sequence += 1
-        submission.client = self.client_id
+        self._history.add_submission(submission, self.client_id)
         submission.transaction_id = f"{self.client_id}-{self._sequence}"
-        submission.submit_time = time.monotonic()
         submission.seen_timestamp = self._seen_timestamp
-        self._history.submissions.append(submission)
         commit = PendingCommit(submission, encode_transaction(submission), asyncio.Event())
         self.pending[self._sequence] = commit
         self._send_commits()
@@ -153,7 +152,8 @@ class Client(Connection):
         credit = self.record_credit
         if follow.record_limit is not None:
             credit = max(0, follow.record_limit - state.record_count)
-        body = encode_var(follow_id) + encode_bytes(follow.stream) + start + encode_bytes("")
+        start += encode_bytes(CURSOR_NAME if start[1] == START_KINDS.index("cursor") else "")
+        body = encode_var(follow_id) + encode_bytes(follow.stream) + start
         self.send(FrameType.FOLLOW_OPEN, body + encode_var(credit, MAX_CREDIT))
 
     def _handle_follow_frame(self, frame_type: int, body: Decoder) -> None:

@@ -8,18 +8,18 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 from signal import SIGKILL
-from typing import Any
 
 from .command_line import LAUNCHER, run_command
-from .connection import Connection, Endpoint, stop_task
+from .connection import Endpoint
 from .history import ConnectionSample, History
+from .membership import MembershipObserver
 from .sockets import list_connections
 from .workload import PROGRESS_TIMEOUT_SECONDS
 
 PORT = 12000
 # Small limits make checkpoints, segment reuse, cache misses and overload happen in a short run.
 SERVER_OPTIONS = (
-    "--loops=2 --http-listen=off --checkpoint-interval=3s --cached-streams=8 --segment-size=4MiB "
+    "--loops=2 --checkpoint-interval=3s --cached-streams=8 --segment-size=4MiB "
     "--admission-limit=1MiB"
 )
 
@@ -148,24 +148,9 @@ class Cluster:
             )
         )
 
-    async def wait_until_healthy(self) -> dict[str, int]:
-        """Returns the node id at each address."""
-        connection = Connection(self.administrator)
-        task = asyncio.create_task(connection.run())
-        status: dict[str, Any] = {}
-        expected_nodes = sorted((node.address, "up") for node in self.members)
-        try:
-            async with asyncio.timeout(PROGRESS_TIMEOUT_SECONDS):
-                while True:
-                    status = await connection.get_status()
-                    nodes = sorted((node["address"], node["state"]) for node in status["nodes"])
-                    if status["healthy"] and nodes == expected_nodes:
-                        return {node["address"]: node["id"] for node in status["nodes"]}
-                    await asyncio.sleep(0.3)
-        except TimeoutError:
-            raise TimeoutError(f"the cluster did not become healthy: {status}") from None
-        finally:
-            await stop_task(task)
+    async def wait_until_healthy(self) -> None:
+        observer = MembershipObserver(self.administrator, self._history)
+        await observer.wait_until_healthy([node.address for node in self.members])
 
     async def watch_nodes(self) -> None:
         """Samples the node pairs' sockets, and raises if a node exits by itself."""

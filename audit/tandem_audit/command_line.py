@@ -3,12 +3,12 @@
 import asyncio
 import json
 import os
-import time
 from asyncio.subprocess import PIPE, Process
 from pathlib import Path
 
 from .connection import Endpoint
-from .history import COMMITTED, DUPLICATE, Follow, History, Submission, create_payload
+from .history import History, Submission
+from .json_formats import encode_transaction, record_delivery, record_result
 
 LAUNCHER = str(Path(__file__).resolve().parents[2] / "bin" / "tandem")
 
@@ -53,43 +53,19 @@ class CommitCommand:
 
     def submit(self, submission: Submission) -> None:
         assert self.process.stdin is not None
-        submission.client = "command-line"
-        submission.submit_time = time.monotonic()
-        self._history.submissions.append(submission)
+        self._history.add_submission(submission, "command-line")
         self._line_count += 1
         self.pending[self._line_count] = submission
-        appends = [
-            {"stream": stream, "data": create_payload(submission.content_id, index, size).decode()}
-            for index, (stream, size) in enumerate(
-                zip(submission.streams, submission.sizes, strict=True)
-            )
-        ]
-        line = {"appends": appends, "idempotency_key": submission.key or None}
-        self.process.stdin.write(json.dumps(line).encode() + b"\n")
+        self.process.stdin.write(encode_transaction(submission) + b"\n")
 
     async def record_results(self) -> None:
         while True:
             result = json.loads(await read_line(self.process))
-            submission = self.pending.pop(result["line"])
-            submission.result_time = time.monotonic()
-            submission.status, submission.error = result["status"], result.get("error", "")
-            if submission.status == COMMITTED:
-                submission.status = DUPLICATE if result["duplicate"] else COMMITTED
-                submission.timestamp = int(result["timestamp"])
-                submission.offsets = result["offsets"]
+            record_result(self.pending.pop(result["line"]), result)
 
 
 async def record_follow_command(process: Process, streams: list[str], history: History) -> None:
-    follow_ids = {
-        stream: history.add_follow(
-            Follow(stream, "offset", 0, time.monotonic(), start_offset=0, must_reach_tail=True)
-        )
-        for stream in streams
-    }
+    follow_ids = history.add_permanent_follows(streams)
     while True:
         record = json.loads(await read_line(process))
-        client_id, _, sequence = record["transaction"].partition("-")
-        transaction_id = f"{client_id:0>16}-{sequence}"
-        fields = (record["offset"], int(record["timestamp"]), transaction_id, record["sender"])
-        data = record.get("data", "").encode()
-        history.add_delivery(follow_ids[record["stream"]], time.monotonic(), fields, data)
+        record_delivery(history, follow_ids[record["stream"]], record)

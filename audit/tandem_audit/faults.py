@@ -16,6 +16,9 @@ from .connection import stop_task
 from .history import Fault, History
 from .workload import Workload
 
+UNSPECIFIC_FAULTS = ("kill-all", "pause-and-kill", "partition", "overload")
+"""Faults that affect more than the chosen node."""
+
 
 class FaultInjector:
     def __init__(self, cluster: Cluster, workload: Workload, history: History, seed: int) -> None:
@@ -27,7 +30,6 @@ class FaultInjector:
     async def run(self, duration_seconds: float, names: list[str]) -> None:
         """Injects each fault once, in random order, and more until the duration has passed."""
         start_time = time.monotonic()
-        node_ids = await self._cluster.wait_until_healthy()
         for round_index in itertools.count():
             for name in self._random.sample(names, len(names)):
                 await asyncio.sleep(self._random.uniform(1, 2))
@@ -38,23 +40,9 @@ class FaultInjector:
                 print(f"{elapsed_seconds:5.0f} s {time.strftime('%T')} {name} {node.host}")
                 fault_time = time.monotonic()
                 await FAULTS[name](self, node)
-                self._history.faults.append(Fault(name, fault_time, time.monotonic(), []))
-                old_ids, node_ids = node_ids, await self._cluster.wait_until_healthy()
-                self._check_node_ids(name, node, old_ids, node_ids)
-
-    def _check_node_ids(
-        self, name: str, node: Node, old_ids: dict[str, int], new_ids: dict[str, int]
-    ) -> None:
-        """A lost or old disk rejoins as a new member, and an intact disk never does."""
-        changed = {
-            address
-            for address in old_ids.keys() & new_ids.keys()
-            if old_ids[address] != new_ids[address]
-        }
-        required = {node.address} if name in ("wipe", "rollback") else set()
-        permitted = {node.address} if name == "damage" else required
-        if not required <= changed <= permitted:
-            self._history.failures.append(f"{name} of {node.address}: ids {old_ids}, {new_ids}")
+                addresses = [] if name in UNSPECIFIC_FAULTS else [node.address]
+                self._history.faults.append(Fault(name, fault_time, time.monotonic(), addresses))
+                await self._cluster.wait_until_healthy()
 
     def _get_others(self, node: Node) -> list[Node]:
         others = [other for other in self._cluster.members if other is not node]

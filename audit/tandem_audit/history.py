@@ -3,6 +3,8 @@
 import dataclasses
 import json
 import math
+import time
+import typing
 import zlib
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -23,7 +25,7 @@ def create_payload(content_id: str, index: int, size: int) -> bytes:
 
 @dataclass
 class Submission:
-    """One sequence of a protocol client, or one input line of `tandem commit`."""
+    """One sequence of a protocol client, or one transaction of a shipped client."""
 
     client: str
     content_id: str
@@ -37,7 +39,7 @@ class Submission:
     expected_cursor: int | None = None
     """Checks the sender's cursor, and sets it one higher."""
     transaction_id: str = ""
-    """Empty for the command line, which chooses ids itself."""
+    """Empty for a shipped client, which chooses ids itself."""
     submit_time: float = 0.0
     seen_timestamp: int = 0
     transmissions: list[tuple[float, str, str]] = field(default_factory=list)
@@ -49,6 +51,13 @@ class Submission:
     """The offset of each record."""
     error: str = ""
     actual_value: int = 0
+
+    def list_records(self) -> list[tuple[str, bytes]]:
+        """Returns the stream and the data of each record."""
+        return [
+            (stream, create_payload(self.content_id, index, size))
+            for index, (stream, size) in enumerate(zip(self.streams, self.sizes, strict=True))
+        ]
 
     def create_retry(self) -> "Submission":
         return Submission("", self.content_id, self.sender, self.streams, self.sizes, self.key)
@@ -83,6 +92,8 @@ class Follow:
     must_reach_tail: bool = False
     end_error: str = ""
     resume_count: int = 0
+    has_caught_up: bool = False
+    """The follow was closed at its caught-up event."""
 
 
 @dataclass
@@ -114,8 +125,18 @@ class Fault:
     name: str
     start_time: float
     end_time: float
-    minority: list[str]
-    """Addresses of the nodes that were cut off from most of the cluster for the whole interval."""
+    addresses: list[str]
+    """The affected nodes. For "minority", they are cut off for the whole interval."""
+
+
+@dataclass
+class NodeIdSample:
+    """A member's id, in a status that was healthy."""
+
+    start_time: float
+    end_time: float
+    address: str
+    node_id: int
 
 
 @dataclass
@@ -136,9 +157,38 @@ class History:
     trims: list[Trim] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     connection_samples: list[ConnectionSample] = field(default_factory=list)
+    node_id_samples: list[NodeIdSample] = field(default_factory=list)
     final_states: list[StreamState] = field(default_factory=list)
     failures: list[str] = field(default_factory=list)
     """Violations that the recorder saw directly, such as a node's exit or a missed deadline."""
+    unix_offset_seconds: float = field(default_factory=lambda: time.time() - time.monotonic())
+
+    def add_submission(self, submission: Submission, client: str) -> None:
+        submission.client, submission.submit_time = client, time.monotonic()
+        self.submissions.append(submission)
+
+    def add_permanent_follows(self, streams: list[str]) -> dict[str, int]:
+        """Returns the follow id of each stream."""
+        return {
+            stream: self.add_follow(
+                Follow(stream, "offset", 0, time.monotonic(), start_offset=0, must_reach_tail=True)
+            )
+            for stream in streams
+        }
+
+    def add_read(
+        self, start_time: float, streams: list[str], last_records: dict[str, tuple[int, int]]
+    ) -> None:
+        """Records a read of untrimmed streams, by the offset and timestamp of their last records.
+
+        A snapshot is unchanged between its newest record's timestamp and its own.
+        """
+        timestamp = max((timestamp for _, timestamp in last_records.values()), default=0)
+        states = [
+            StreamState(stream, 0, last_records.get(stream, (-1, 0))[0] + 1, 0)
+            for stream in streams
+        ]
+        self.stats.append(Stat(start_time, time.monotonic(), timestamp, states))
 
     def add_follow(self, follow: Follow) -> int:
         self.follows.append(follow)
@@ -149,6 +199,9 @@ class History:
     ) -> None:
         """`fields` are the record's offset, timestamp, transaction id and sender."""
         label = data[:64].partition(b"|")[0].decode(errors="replace")
+        offset, timestamp, transaction_id, sender = fields
+        client_id, _, sequence = transaction_id.partition("-")
+        fields = (offset, timestamp, f"{client_id:0>16}-{sequence}", sender)
         self.deliveries.append(Delivery(follow_id, time, *fields, label, zlib.crc32(data)))
 
     def write(self, path: Path) -> None:
@@ -156,13 +209,12 @@ class History:
 
     @staticmethod
     def read(path: Path) -> "History":
-        lists: dict[str, list[Any]] = json.loads(path.read_text())
-        history = History(failures=lists["failures"])
-        for list_field in dataclasses.fields(History):
-            element_type = getattr(list_field.type, "__args__")[0]  # noqa: B009
-            if element_type is not str:
-                elements = [element_type(**values) for values in lists[list_field.name]]
-                setattr(history, list_field.name, elements)
-        for stat, values in zip(history.stats, lists["stats"], strict=True):
+        document: dict[str, Any] = json.loads(path.read_text())
+        history = History(**document)
+        for each in dataclasses.fields(History):
+            for element_type in set(typing.get_args(each.type)) - {str}:
+                elements = [element_type(**values) for values in document[each.name]]
+                setattr(history, each.name, elements)
+        for stat, values in zip(history.stats, document["stats"], strict=True):
             stat.states = [StreamState(**state) for state in values["states"]]
         return history

@@ -3,6 +3,8 @@
 import contextlib
 import os
 import socket
+import sys
+import time
 from pathlib import Path
 
 ESTABLISHED = "01"
@@ -24,3 +26,20 @@ def list_connections(process_id: int) -> list[tuple[str, int]]:
                     connections.append((host, int(columns[9])))
     # The kernel can list a socket twice if the table changes during the read.
     return sorted(set(connections))
+
+
+def print_samples(process_id: int, peer_hosts: list[str]) -> None:
+    peers = {socket.gethostbyname(host): host for host in peer_hosts}
+    # The samples' times must survive a change of this machine's clock.
+    unix_offset_seconds = time.time() - time.monotonic()
+    owner = f"{socket.gethostname()}/{process_id}"
+    while Path(f"/proc/{process_id}/fd/1").exists():
+        connections = list_connections(process_id)
+        for address, host in peers.items():
+            if inodes := [inode for remote, inode in connections if remote == address]:
+                print(f"{time.monotonic() + unix_offset_seconds:.2f} {owner}/{host}", *inodes)
+        time.sleep(0.5)
+
+
+if __name__ == "__main__":
+    print_samples(int(sys.argv[1]), sys.argv[2:])

@@ -59,7 +59,7 @@ ERROR_NAMES = (
     "CLIENT_CLOSED",
 )
 RETRYABLE_ERRORS = frozenset([*ERROR_NAMES[8:14], "TIMEOUT"])
-START_KINDS = ("offset", "earliest", "tail", "last")
+START_KINDS = ("offset", "earliest", "tail", "last", "cursor")
 
 
 @dataclass

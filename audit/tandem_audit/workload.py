@@ -12,6 +12,8 @@ from .client import MAX_CREDIT, Client
 from .command_line import CommitCommand, record_follow_command, start_command
 from .connection import Endpoint, stop_task
 from .history import ConnectionSample, Follow, History, Submission
+from .http_client import HttpClient
+from .python_client import PythonClient
 from .sockets import list_connections
 from .wire import START_KINDS
 
@@ -49,7 +51,9 @@ class Workload:
         self._processes: dict[str, Process] = {}
         self._stalled_client = self._add_client()
         self._follower = self._add_client()
-        self._commit_command: CommitCommand | None = None
+        self._python_client = PythonClient(endpoint, history)
+        self._http_client = HttpClient(endpoint, history)
+        self._pipelining_clients: list[CommitCommand | PythonClient] = [self._python_client]
 
     def _add_client(self, endpoint: Endpoint | None = None) -> Client:
         client = Client(endpoint or self._endpoint, self._history)
@@ -102,16 +106,24 @@ class Workload:
         commit = await start_command(self._endpoint, "commit")
         follow = await start_command(self._endpoint, "follow", "--json", *self._agents)
         self._processes = {"tandem commit": commit, "tandem follow": follow}
-        self._commit_command = CommitCommand(commit, self._history)
+        commit_command = CommitCommand(commit, self._history)
+        self._pipelining_clients.append(commit_command)
         self._readers = [
             self._task_group.create_task(coroutine)
             for coroutine in (
-                self._commit_command.record_results(),
+                commit_command.record_results(),
+                self._python_client.record_follows(self._agents),
+                self._http_client.record_follow(self._agents[0]),
                 record_follow_command(follow, self._agents, self._history),
                 self._sample_connections(),
             )
         ]
-        self._start_generator(self._run_commit_command(self._commit_command))
+        for client in self._pipelining_clients:
+            self._start_generator(self._run_shipped_sender(client))
+        self._start_generator(self._run_http_sender())
+        self._start_generator(self._run_reads(self._python_client))
+        self._start_generator(self._run_reads(self._http_client))
+        self._start_generator(self._run_short_follows())
         self._start_generator(self._run_follow_changes())
         self._start_generator(self._run_trims())
         for _ in range(2):
@@ -145,16 +157,33 @@ class Workload:
                 for old in unfinished:
                     client.submit(old.create_retry())
 
-    async def _run_commit_command(self, command: CommitCommand) -> None:
+    async def _run_shipped_sender(self, client: CommitCommand | PythonClient) -> None:
         while True:
-            await self._sleep_for_rate(0.25 / 3)
+            await self._sleep_for_rate(0.15 / 3)
             sender = self._random.choice(self._agents)
             for _ in range(self._random.choice([1, 1, 2, 8])):
-                if len(command.pending) < 4 * MAX_PENDING_COUNT:
+                if len(client.pending) < 4 * MAX_PENDING_COUNT:
                     submission = self._create_submission(sender)
                     if self._random.random() < 0.2:
                         submission.key = submission.content_id
-                    command.submit(submission)
+                    client.submit(submission)
+
+    async def _run_http_sender(self) -> None:
+        while True:
+            await self._sleep_for_rate(0.04)
+            sender = self._random.choice(self._agents)
+            await self._http_client.commit(self._create_submission(sender))
+
+    async def _run_reads(self, client: HttpClient | PythonClient) -> None:
+        while True:
+            await self._sleep_for_rate(0.02)
+            count = self._random.choice([1, 3, 12])
+            await client.read_last_records(self._random.sample(self._agents, count))
+
+    async def _run_short_follows(self) -> None:
+        while True:
+            await self._sleep_for_rate(0.02)
+            await self._python_client.follow_until_caught_up(self._random.choice(self._agents))
 
     async def _run_conditional_sender(self, stream: str) -> None:
         client = self._add_client()
@@ -207,6 +236,8 @@ class Workload:
             await asyncio.sleep(self._random.expovariate(6))
             stream = self._random.choice([*self._streams, *[self._trimmed] * 5])
             start_kind = self._random.choice(START_KINDS)
+            if start_kind == "cursor":
+                stream = self._counters[0]
             start_value = self._random.randrange(40) if start_kind in ("offset", "last") else 0
             client.open_follow(
                 Follow(stream, start_kind, start_value, time.monotonic(), record_limit=60)
@@ -216,13 +247,18 @@ class Workload:
             if self._random.random() < 0.05:
                 self._random.choice([client, self._follower]).reconnect()
 
+    def probe_nodes(self, addresses: list[str]) -> None:
+        """Probes each node until the load ends, for partitions whose time is not known."""
+        for address in addresses:
+            self._start_generator(self.probe_node(address))
+
     async def probe_node(self, address: str) -> None:
         """Sends commits to one node, whatever it answers, until cancelled."""
         client = self._add_client(dataclasses.replace(self._endpoint, addresses=[address]))
         client.obeys_goaway = False
         try:
             while True:
-                if client.is_connected():
+                if client.is_connected() and len(client.pending) < 4 * MAX_PENDING_COUNT:
                     client.submit(self._create_submission(self._random.choice(self._agents)))
                 await asyncio.sleep(0.05)
         finally:
@@ -256,11 +292,12 @@ class Workload:
         """Ends the load and reads every stream, while the stalled follows stay stalled."""
         for generator in self._generators:
             await stop_task(generator)
-        command = self._commit_command
-        assert command is not None
         await wait_until(
             "every commit has a result",
-            lambda: not command.pending and not any(client.pending for client in self._clients),
+            lambda: (
+                not any(client.pending for client in self._clients)
+                and not any(client.pending for client in self._pipelining_clients)
+            ),
         )
         # The transactions of crashed clients are resolved by the cluster's own timers.
         await asyncio.sleep(3)
@@ -299,6 +336,7 @@ class Workload:
     async def close(self) -> None:
         for task in [*self._generators, *self._readers, *self._clients.values()]:
             task.cancel()
+        await self._python_client.close()
         for process in self._processes.values():
             if process.returncode is None:
                 process.kill()

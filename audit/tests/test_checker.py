@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 from tandem_audit.checker import check_history
+from tandem_audit.external import read_connection_log, read_fault_log
 from tandem_audit.history import (
     COMMITTED,
     DUPLICATE,
@@ -15,6 +16,7 @@ from tandem_audit.history import (
     Fault,
     Follow,
     History,
+    NodeIdSample,
     Stat,
     StreamState,
     Submission,
@@ -22,6 +24,7 @@ from tandem_audit.history import (
     create_payload,
 )
 
+CLIENT_ID = "c" * 16
 EXCHANGE_COUNT = 4
 REPEAT, MISMATCH, REFUSED = 4, 5, 6
 """Indexes in History.submissions."""
@@ -36,14 +39,16 @@ def create_history() -> History:
         time = 10.0 * index
         submission = Submission("c", f"content-{index}", "a", ["a", "b"], [5, 50], f"key-{index}")
         submission.expected_offset = submission.expected_cursor = index
-        submission.transaction_id, submission.submit_time = f"c-{index}", time
-        submission.transmissions = [(time, "node", f"c-{index - 1}" if index else "")]
+        submission.transaction_id, submission.submit_time = f"{CLIENT_ID}-{index}", time
+        submission.transmissions = [(time, "node", f"{CLIENT_ID}-{index - 1}" if index else "")]
         submission.status, submission.result_time = COMMITTED, time + 1
         submission.timestamp, submission.offsets = 100 + index, [index, index]
         history.submissions.append(submission)
         for follow_id in range(3):
             data = create_payload(submission.content_id, follow_id % 2, [5, 50][follow_id % 2])
-            history.add_delivery(follow_id, time + 2, (index, 100 + index, f"c-{index}", "a"), data)
+            history.add_delivery(
+                follow_id, time + 2, (index, 100 + index, f"{CLIENT_ID}-{index}", "a"), data
+            )
     late = dataclasses.replace(history.submissions[1], submit_time=50, result_time=51)
     history.submissions += [
         dataclasses.replace(late, transaction_id="d-1", status=DUPLICATE),
@@ -60,8 +65,13 @@ def create_history() -> History:
     history.trims = [Trim("b", 2, 60, 61)]
     history.add_follow(Follow("a", "tail", 0, 15, 16, 2))
     history.add_follow(Follow("b", "offset", 1, 70, end_error="OFFSET_TRIMMED"))
+    history.add_follow(Follow("a", "cursor", 0, 15, 16, 2, has_caught_up=True))
     history.final_states = [StreamState("a", 0, 4, 4), StreamState("b", 2, 4, 0)]
-    history.faults = [Fault("minority", 5, 25, ["other node"])]
+    history.faults = [Fault("minority", 5, 25, ["other node"]), Fault("wipe", 80, 81, ["node"])]
+    history.node_id_samples = [
+        NodeIdSample(time, time + 1, "node", node_id)
+        for time, node_id in [(0, 1), (70, 1), (90, 2), (95, 2)]
+    ]
     history.connection_samples = [
         ConnectionSample(time, "pair", inodes)
         for time, inodes in [(0, [1]), (1, [1, 2]), (2, [1, 2]), (9, [2])]
@@ -122,7 +132,10 @@ PLANTED_FAULTS: list[tuple[str, Callable[[History], object]]] = [
     ("P1.lost", lambda history: set_fields(history.submissions[2], offsets=[2, 3])),
     ("P1.corrupt", lambda history: set_fields(history.deliveries[1], checksum=1)),
     ("P1.corrupt", lambda history: set_fields(history.deliveries[1], label="Xontent-0#1")),
-    ("P1.divergent", lambda history: set_fields(history.deliveries[2], transaction_id="c-1")),
+    (
+        "P1.divergent",
+        lambda history: set_fields(history.deliveries[2], transaction_id=f"{CLIENT_ID}-1"),
+    ),
     ("P1.final_state", lambda history: set_fields(history.final_states[0], next_offset=3)),
     ("P2.partial", lambda history: drop_last_record(history, "b")),
     ("P2.uncommitted", lambda history: set_fields(history.submissions[2], status=FAILED)),
@@ -143,9 +156,16 @@ PLANTED_FAULTS: list[tuple[str, Callable[[History], object]]] = [
     ("P4.start", lambda history: set_fields(history.follows[3], start_offset=1)),
     ("P4.start", lambda history: set_fields(history.follows[4], start_offset=2, end_error="")),
     ("P4.start", lambda history: set_fields(history.follows[4], start_offset=1, end_error="")),
+    ("P4.start", lambda history: set_fields(history.follows[5], start_offset=3)),
+    (
+        "P4.caught_up",
+        lambda history: set_fields(
+            history.follows[5], start_kind="last", start_value=1, start_offset=1
+        ),
+    ),
     ("P4.ended", lambda history: set_fields(history.follows[4], start_value=2)),
     ("P4.trim", lambda history: set_fields(history.stats[2].states[0], first_offset=0)),
-    ("P5.duplicate", lambda history: repeat_exchange(history, "c-1")),
+    ("P5.duplicate", lambda history: repeat_exchange(history, f"{CLIENT_ID}-1")),
     ("P5.duplicate", repeat_command_line),
     ("P5.key", lambda history: repeat_exchange(history, "d-1")),
     ("P5.key_result", lambda history: set_fields(history.submissions[REPEAT], timestamp=7)),
@@ -155,12 +175,19 @@ PLANTED_FAULTS: list[tuple[str, Callable[[History], object]]] = [
     ("P6.connections", lambda history: history.connection_samples[3].inodes.append(1)),
     ("P6.connections", open_short_connections),
     ("P7.progress", lambda history: history.deliveries.pop()),
-    ("P8.minority", lambda history: set_fields(history.faults[0], minority=["node"])),
-    ("P8.refusal", lambda history: set_fields(history.faults[0], minority=["node", "other"])),
+    ("P8.minority", lambda history: set_fields(history.faults[0], addresses=["node"])),
+    ("P8.refusal", lambda history: set_fields(history.faults[0], addresses=["node", "other"])),
     ("P8.not_retryable", lambda history: set_fields(history.submissions[REFUSED], error="UNKNOWN")),
     ("condition.offset", lambda history: set_fields(history.submissions[2], expected_offset=1)),
     ("condition.cursor", lambda history: set_fields(history.submissions[2], expected_cursor=1)),
     ("condition.untrue", lambda history: set_fields(history.submissions[REFUSED], actual_value=3)),
+    (
+        "availability",
+        lambda history: set_fields(history.submissions[1], client="python", result_time=16),
+    ),
+    ("identity.changed", lambda history: set_fields(history.node_id_samples[1], node_id=3)),
+    ("identity.changed", lambda history: set_fields(history.faults[1], name="power-loss")),
+    ("identity.kept", lambda history: set_fields(history.node_id_samples[2], node_id=1)),
     ("recorder", lambda history: history.failures.append("a node exited")),
     ("recorder", lambda history: history.final_states.clear()),
 ]
@@ -182,3 +209,20 @@ def test_reads_written_history(tmp_path: Path) -> None:
     history = History.read(tmp_path / "history.json")
     assert history.deliveries == create_history().deliveries
     assert check_history(history) == []
+
+
+def test_converts_external_logs_to_the_recorders_clock(tmp_path: Path) -> None:
+    history = History(unix_offset_seconds=1000)
+    (tmp_path / "faults").write_text("1005 start minority a:1 b:1\n1009.5 end minority\n")
+    (tmp_path / "connections").write_text("1002 a/b 7 8\n1003 a/b 7")
+    read_fault_log(tmp_path / "faults", history)
+    read_connection_log(tmp_path / "connections", history)
+    assert history.faults == [Fault("minority", 5, 9.5, ["a:1", "b:1"])]
+    assert history.connection_samples == [ConnectionSample(2, "a/b", [7, 8])]
+
+
+@pytest.mark.parametrize("text", ["1 start wipe a:1\n", "1 end wipe\n", "1 begin wipe\n"])
+def test_rejects_incomplete_fault_log(text: str, tmp_path: Path) -> None:
+    (tmp_path / "faults").write_text(text)
+    with pytest.raises(ValueError, match="wipe"):
+        read_fault_log(tmp_path / "faults", History())

@@ -1,0 +1,116 @@
+"""Records the HTTP API, with the retries that docs/http.md asks of a caller."""
+
+import asyncio
+import contextlib
+import json
+import random
+import ssl
+import time
+import urllib.parse
+from collections.abc import AsyncGenerator
+from typing import Any
+
+from .connection import Endpoint
+from .history import History, Submission
+from .json_formats import encode_transaction, record_delivery, record_result
+
+HTTP_PORT_OFFSET = 1000
+SILENCE_TIMEOUT_SECONDS = 2
+RETRY_DELAY_SECONDS = 0.1
+
+
+class HttpClient:
+    def __init__(self, endpoint: Endpoint, history: History) -> None:
+        self._endpoint = endpoint
+        self._history = history
+        ca_file = endpoint.ca_file
+        self._tls_context = ssl.create_default_context(cafile=ca_file) if ca_file else None
+
+    async def _iterate_lines(
+        self, target: str, body: bytes = b"", extra_header: str = ""
+    ) -> AsyncGenerator[bytes, None]:
+        """Yields a random node's response. Raises OSError or EOFError if it is incomplete."""
+        host, _, port = random.choice(self._endpoint.addresses).rpartition(":")
+        async with asyncio.timeout(SILENCE_TIMEOUT_SECONDS):
+            reader, writer = await asyncio.open_connection(
+                host, int(port) + HTTP_PORT_OFFSET, ssl=self._tls_context
+            )
+        try:
+            head = f"{'POST' if body else 'GET'} {target} HTTP/1.1\r\nHost: {host}\r\n"
+            if self._endpoint.credential:
+                head += f"Authorization: Bearer {self._endpoint.credential}\r\n"
+            writer.write(f"{head}{extra_header}Content-Length: {len(body)}\r\n\r\n".encode() + body)
+            remainder = b""
+            async for chunk in iterate_chunks(reader):
+                *lines, remainder = (remainder + chunk).split(b"\n")
+                for line in lines:
+                    yield line
+            if remainder:
+                yield remainder
+        finally:
+            writer.transport.abort()
+
+    async def _request_objects(self, target: str, body: bytes = b"") -> list[dict[str, Any]]:
+        """Repeats the request until it has a result or an error that is not retryable."""
+        while True:
+            with contextlib.suppress(OSError, EOFError):
+                objects = [json.loads(line) async for line in self._iterate_lines(target, body)]
+                if not any(each.get("retryable") for each in objects):
+                    return objects
+            await asyncio.sleep(RETRY_DELAY_SECONDS)
+
+    async def commit(self, submission: Submission) -> None:
+        submission.key = submission.content_id
+        self._history.add_submission(submission, "http")
+        (result,) = await self._request_objects("/v1/commit", encode_transaction(submission))
+        record_result(submission, result)
+
+    async def read_last_records(self, streams: list[str]) -> None:
+        start_time = time.monotonic()
+        request = json.dumps({"streams": streams, "from": "last:1"}).encode()
+        records = await self._request_objects("/v1/read", request)
+        if any("error" in each for each in records):
+            raise RuntimeError(f"an HTTP read failed: {records[-1]}")
+        last_records = {
+            each["stream"]: (each["offset"], int(each["timestamp"])) for each in records
+        }
+        self._history.add_read(start_time, streams, last_records)
+
+    async def record_follow(self, stream: str) -> None:
+        """Resumes as an EventSource does: from the id of the last complete event."""
+        follow_id = self._history.add_permanent_follows([stream])[stream]
+        target = "/v1/follow?" + urllib.parse.urlencode({"stream": stream, "from": 0})
+        header = ""
+        while True:
+            fields: dict[str, str] = {}
+            with contextlib.suppress(OSError, EOFError):
+                async for line in self._iterate_lines(target, extra_header=header):
+                    if line:
+                        name, _, value = line.decode().partition(":")
+                        fields[name] = value.strip()
+                        continue
+                    if fields.get("event") == "record":
+                        record_delivery(self._history, follow_id, json.loads(fields["data"]))
+                    elif fields.get("event") == "ended":
+                        raise RuntimeError(f"an HTTP follow ended: {fields}")
+                    if "id" in fields:
+                        header = f"Last-Event-ID: {fields['id']}\r\n"
+                    fields = {}
+            self._history.follows[follow_id].resume_count += 1
+            await asyncio.sleep(RETRY_DELAY_SECONDS)
+
+
+async def iterate_chunks(reader: asyncio.StreamReader) -> AsyncGenerator[bytes, None]:
+    """Yields the body of one response."""
+    async with asyncio.timeout(SILENCE_TIMEOUT_SECONDS):
+        head = (await reader.readuntil(b"\r\n\r\n")).decode().lower()
+        _, has_length, rest = head.partition("content-length:")
+        chunk = await reader.readexactly(int(rest.split()[0])) if has_length else b""
+    yield chunk
+    while not has_length:
+        async with asyncio.timeout(SILENCE_TIMEOUT_SECONDS):
+            length = int(await reader.readuntil(b"\r\n"), 16)
+            chunk = (await reader.readexactly(length + 2))[:-2]
+        if length == 0:
+            return
+        yield chunk

@@ -1,0 +1,81 @@
+"""Records the product's Python client. Only this module imports product code."""
+
+import asyncio
+import functools
+import time
+
+import tandemlog
+
+from .connection import Endpoint
+from .history import COMMITTED, DUPLICATE, FAILED, UNKNOWN, Follow, History, Submission
+
+
+class PythonClient:
+    def __init__(self, endpoint: Endpoint, history: History) -> None:
+        self.pending: dict[int, Submission] = {}
+        self._history = history
+        self._client = tandemlog.Client(
+            endpoint.addresses,
+            credential=endpoint.credential,
+            tls=endpoint.ca_file,
+            request_timeout=600,
+        )
+
+    def submit(self, submission: Submission) -> None:
+        self._history.add_submission(submission, "python")
+        transaction = tandemlog.Transaction(idempotency_key=submission.key or None)
+        for stream, data in submission.list_records():
+            transaction.append(stream, data)
+        self.pending[id(submission)] = submission
+        future = self._client.commit(transaction)
+        future.add_done_callback(functools.partial(self._record_result, submission))
+
+    def _record_result(
+        self, submission: Submission, future: asyncio.Future[tandemlog.CommitResult]
+    ) -> None:
+        del self.pending[id(submission)]
+        submission.result_time = time.monotonic()
+        try:
+            result = future.result()
+        except tandemlog.TandemError as error:
+            submission.status = FAILED if error.is_outcome_known else UNKNOWN
+            submission.error = error.code.name
+        else:
+            submission.status = DUPLICATE if result.is_duplicate else COMMITTED
+            submission.timestamp, submission.offsets = result.timestamp, list(result.offsets)
+
+    async def record_follows(self, streams: list[str]) -> None:
+        follow_ids = self._history.add_permanent_follows(streams)
+        with self._client.follow_many(streams, 0) as records:
+            async for record in records:
+                self._record_delivery(follow_ids[record.stream], record)
+
+    def _record_delivery(self, follow_id: int, record: tandemlog.Record) -> None:
+        fields = (record.offset, record.timestamp, str(record.transaction_id), record.sender)
+        self._history.add_delivery(follow_id, time.monotonic(), fields, record.data)
+
+    async def read_last_records(self, streams: list[str]) -> None:
+        start_time = time.monotonic()
+        records = [each async for each in self._client.read(streams, tandemlog.Position.last(1))]
+        last_records = {each.stream: (each.offset, each.timestamp) for each in records}
+        self._history.add_read(start_time, streams, last_records)
+
+    async def follow_until_caught_up(self, stream: str) -> None:
+        follow = Follow(stream, "last", 5, time.monotonic())
+        follow_id = self._history.add_follow(follow)
+        reconnect_count = self._client.statistics.reconnects
+        with self._client.follow(stream, tandemlog.Position.last(follow.start_value)) as records:
+            async for event in records.iterate_events():
+                if isinstance(event, tandemlog.Opened):
+                    follow.start_offset, follow.opened_time = event.offset, time.monotonic()
+                elif isinstance(event, tandemlog.Record):
+                    self._record_delivery(follow_id, event)
+                elif isinstance(event, tandemlog.CaughtUp):
+                    follow.has_caught_up = True
+                    break
+                else:
+                    raise RuntimeError(f"a follow of {stream} received {event}")
+        follow.resume_count = self._client.statistics.reconnects - reconnect_count
+
+    async def close(self) -> None:
+        await self._client.close()
