@@ -45,7 +45,7 @@ public final class Cleaner {
   /** Starts on loop 0. */
   public void start() {
     context.messenger().register(DataMessages.GARBAGE_NOTICE, (_, _, _) -> noteGarbage());
-    if (context.log().getStartPosition() > 0) {
+    if (context.log().getEndPosition() > context.log().getStartPosition()) {
       noteGarbage(); // The process may have stopped between a trim and its cleaning.
     }
     scheduleCheck(0);

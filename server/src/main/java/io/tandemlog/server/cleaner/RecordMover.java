@@ -80,12 +80,10 @@ final class RecordMover {
       }
     }
     moves.clear();
-    ByteBuf scratch = Unpooled.buffer();
+
     context
         .store()
-        .write(
-            batch ->
-                changed.forEach(next -> next.chunk.store(batch, partitionId, next.name, scratch)));
+        .write(batch -> changed.forEach(next -> next.chunk.store(batch, partitionId, next.name)));
     return changed.size();
   }
 

@@ -17,6 +17,7 @@ import io.tandemlog.server.replication.Replica;
 import io.tandemlog.server.replication.StateMachine;
 import io.tandemlog.server.snapshot.PartitionExporter;
 import io.tandemlog.server.snapshot.PartitionImporter;
+import io.tandemlog.server.stream.BlockPool;
 import io.tandemlog.server.stream.StreamName;
 import io.tandemlog.server.transaction.LeaderSettings;
 import io.tandemlog.storage.KeyValueReader;
@@ -55,6 +56,7 @@ final class PartitionHost
   private final int loopCount;
   private final Int2ObjectLinkedOpenHashMap<PartitionMachine> machines =
       new Int2ObjectLinkedOpenHashMap<>();
+  private final BlockPool blocks = new BlockPool();
   private final FetchServer fetches;
   private final RecordRepair repair;
 
@@ -91,9 +93,12 @@ final class PartitionHost
 
   void remove(PartitionMachine machine) {
     machines.remove(machine.state.getPartitionId(), machine);
+    blocks.abandonBlocks();
   }
 
-  /** A partition may use twice its share, since load is uneven and a checkpoint covers them all. */
+  /**
+   * A partition may use twice its share, since load is uneven and they take turns to checkpoint.
+   */
   int getUnstoredEntryLimit() {
     return 2 * getShare(settings.recentRecordCount());
   }
@@ -103,7 +108,7 @@ final class PartitionHost
     StreamCache streams =
         new StreamCache(
             groupId, context.loop(), context.store(), () -> getShare(settings.cachedStreamCount()));
-    PartitionState state = new PartitionState(groupId, streams);
+    PartitionState state = new PartitionState(groupId, streams, blocks);
     StateCodec.restore(state, store);
     return replica -> {
       PartitionMachine machine = new PartitionMachine(this, replica, state);

@@ -6,14 +6,10 @@ import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.server.core.StoreKeys;
 import io.tandemlog.server.replication.StateMachine;
-import io.tandemlog.server.stream.IndexChunk;
 import io.tandemlog.server.stream.PartitionKeys;
 import io.tandemlog.server.stream.RecentIndex;
-import io.tandemlog.server.stream.StreamName;
 import io.tandemlog.storage.KeyValueStore;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 
 /** Moves a partition's changes since its last checkpoint from memory to the store. */
@@ -24,12 +20,10 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
   private final RecentKeys keys;
   private final Runnable onStored;
   private final List<PayloadLocation> payloads = new ArrayList<>();
-  private final List<ChangedStream> changedStreams = new ArrayList<>();
-
-  private record ChangedStream(StreamName name, StreamState state, long lastEntry) {}
+  private final ChangedStreams changes;
 
   /**
-   * Captures the state on the loop, in time proportional to the changed streams.
+   * Captures the state on the loop, in time proportional to the transactions in progress.
    *
    * @param onTrimsStored runs once the checkpoint is written, if it has trims
    */
@@ -47,9 +41,7 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
         payloads.add(new PayloadLocation(transaction.ordinal, transaction.payloadPosition, length));
       }
     }
-    for (Stream stream : state.streams.startCheckpoint()) {
-      changedStreams.add(new ChangedStream(stream, stream.getStoredState(), stream.getLastEntry()));
-    }
+    changes = state.streams.startCheckpoint();
   }
 
   @Override
@@ -57,21 +49,7 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
     int partitionId = state.partitionId;
     batch.put(StoreKeys.getTableStart(partitionId, PartitionKeys.STATE_TABLE), encodedState);
     PayloadLocation.store(batch, partitionId, payloads);
-    // The store inserts ascending keys several times faster than scattered ones.
-    changedStreams.sort(
-        Comparator.comparing(next -> next.name.getBytes(), Arrays::compareUnsigned));
-    ByteBuf scratch = Unpooled.buffer();
-    for (ChangedStream stream : changedStreams) {
-      stream.state.write(scratch.clear());
-      batch.put(
-          PartitionKeys.getStreamKey(partitionId, stream.name), ByteBufUtil.getBytes(scratch));
-    }
-    for (ChangedStream stream : changedStreams) {
-      long nextOffset = stream.state.nextOffset();
-      IndexChunk chunk =
-          index.find(stream.lastEntry, nextOffset, stream.state.firstOffset(), nextOffset);
-      chunk.store(batch, partitionId, stream.name, scratch);
-    }
+    storeStreams(batch, partitionId);
     keys.store(batch, partitionId);
   }
 
@@ -82,5 +60,24 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
     state.streams.finishCheckpoint();
     state.checkpointCount++;
     onStored.run();
+  }
+
+  private void storeStreams(KeyValueStore.Batch batch, int partitionId) {
+    List<Stream> streams = changes.getStreams();
+    RecentIndex.SlotGroups records = index.groupBySlot(streams.size());
+    int[] slots = changes.sortSlots();
+    ByteBuf scratch = Unpooled.buffer();
+    for (int slot : slots) {
+      changes.getState(slot, records.getRecordCount(slot)).write(scratch.clear());
+      batch.put(
+          PartitionKeys.getStreamKey(partitionId, streams.get(slot)),
+          ByteBufUtil.getBytes(scratch));
+    }
+    for (int slot : slots) {
+      StreamState stream = changes.getState(slot, records.getRecordCount(slot));
+      records
+          .getChunk(slot, stream.firstOffset(), stream.nextOffset())
+          .store(batch, partitionId, streams.get(slot));
+    }
   }
 }

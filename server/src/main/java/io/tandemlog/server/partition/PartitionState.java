@@ -12,6 +12,7 @@ import io.tandemlog.server.operation.Prepare;
 import io.tandemlog.server.operation.RetentionRule;
 import io.tandemlog.server.operation.StreamWrite;
 import io.tandemlog.server.operation.TransactionId;
+import io.tandemlog.server.stream.BlockPool;
 import io.tandemlog.server.stream.IndexChunk;
 import io.tandemlog.server.stream.RecentIndex;
 import java.util.ArrayDeque;
@@ -34,7 +35,7 @@ public final class PartitionState {
   final StreamCache streams;
   final TransactionTable transactions = new TransactionTable();
   final Conditions conditions = new Conditions();
-  final RecentIndex recentIndex = new RecentIndex();
+  final RecentIndex recentIndex;
   final NavigableMap<String, RetentionRule> retentionRules = new TreeMap<>();
   RecentKeys recentKeys = new RecentKeys();
   RecentKeys oldestUnstoredKeys = recentKeys;
@@ -54,8 +55,9 @@ public final class PartitionState {
   private PartitionObserver observer = PartitionObserver.NONE;
   private long publishedCount;
 
-  public PartitionState(int partitionId, StreamCache streams) {
+  public PartitionState(int partitionId, StreamCache streams, BlockPool blocks) {
     this.partitionId = partitionId;
+    recentIndex = new RecentIndex(blocks);
     this.streams = streams;
   }
 
@@ -342,9 +344,10 @@ public final class PartitionState {
     Transaction transaction = write.transaction;
     long position = transaction.payloadPosition + write.payloadIndex;
     write.offset = stream.nextOffset;
+    int slot = streams.prepareAppend(stream);
     for (int length : write.write.recordLengths()) {
       long offset = stream.nextOffset;
-      stream.appendRecord(recentIndex, position, length, transaction.outcome);
+      stream.appendRecord(recentIndex, slot, position, length, transaction.outcome);
       historyHash +=
           (31L * stream.hashCode() + offset) * (transaction.outcome + transaction.hashCode());
       publishedCount++;
@@ -353,8 +356,8 @@ public final class PartitionState {
     }
     if (write.write.hasConditionsOrCursors()) {
       stream.setCursors(write.write.cursors());
+      streams.markDirty(stream);
     }
-    streams.markDirty(stream);
     dequeueWrite(write);
     if (transaction.isPublished()) {
       onPublished(transaction);

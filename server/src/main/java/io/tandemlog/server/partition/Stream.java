@@ -24,13 +24,18 @@ public final class Stream extends StreamName {
   private @Nullable Map<String, Long> cursors;
 
   private long lastEntry = RecentIndex.NO_ENTRY;
-  private long skipEntry = RecentIndex.NO_ENTRY;
+
+  /** How far before {@code lastEntry} the entry of the last skip offset is. Saturates. */
+  private int skipDistance;
 
   // The remaining fields are local to this replica.
   boolean isLoaded;
-  boolean isDirty;
+
   boolean isCached;
   int pinCount;
+
+  /** The number of its latest slot in {@link ChangedStreams}. */
+  long changeNumber = -1;
 
   /** Each subscriber is a node id in the upper half and a mask of its loops in the lower. */
   private long firstSubscriber;
@@ -83,10 +88,6 @@ public final class Stream extends StreamName {
     return new StreamState(firstOffset, nextOffset, isDeleted(), getCursors());
   }
 
-  StreamState getStoredState() {
-    return new StreamState(firstOffset, nextOffset, isSealed, getCursors());
-  }
-
   void load(byte @Nullable [] stored) {
     isLoaded = true;
     if (stored != null) {
@@ -98,11 +99,11 @@ public final class Stream extends StreamName {
     }
   }
 
-  void appendRecord(RecentIndex index, long position, int length, long timestamp) {
-    lastEntry = index.append(position, length, timestamp, lastEntry, skipEntry);
-    if (nextOffset++ % RecentIndex.SKIP_INTERVAL == 0) {
-      skipEntry = lastEntry;
-    }
+  void appendRecord(RecentIndex index, int slot, long position, int length, long timestamp) {
+    long skipEntry = lastEntry - skipDistance;
+    lastEntry = index.append(slot, position, length, timestamp, lastEntry, skipEntry);
+    boolean isSkipOffset = nextOffset++ % RecentIndex.SKIP_INTERVAL == 0;
+    skipDistance = isSkipOffset ? 0 : (int) Math.min(lastEntry - skipEntry, Integer.MAX_VALUE);
   }
 
   long getLastEntry() {

@@ -34,8 +34,11 @@ public final class StreamCache {
   private final ArrayDeque<Stream> evictionOrder = new ArrayDeque<>();
   private final ObjectArrayFIFOQueue<Load> writeLoads = new ObjectArrayFIFOQueue<>();
   private final ObjectArrayFIFOQueue<Load> readLoads = new ObjectArrayFIFOQueue<>();
-  private List<Stream> dirtyStreams = new ArrayList<>();
-  private List<Stream> checkpointStreams = List.of();
+  private ChangedStreams changes = new ChangedStreams(0);
+
+  /** The changes of the running checkpoint, or else {@code changes}. */
+  private ChangedStreams oldestChanges = changes;
+
   private int loadJobCount;
   private boolean isLoadScheduled;
   private boolean isClosed;
@@ -134,7 +137,7 @@ public final class StreamCache {
     int limit = capacity.getAsInt();
     for (int step = 0; step < maxSteps && evictionOrder.size() > limit; step++) {
       Stream stream = evictionOrder.remove();
-      if (stream.isDirty || stream.pending != null) {
+      if (stream.changeNumber >= oldestChanges.getFirstNumber() || stream.pending != null) {
         evictionOrder.add(stream);
       } else {
         stream.isCached = false;
@@ -143,37 +146,37 @@ public final class StreamCache {
     }
   }
 
+  /** Returns the stream's slot for {@link Stream#appendRecord}. */
+  int prepareAppend(Stream stream) {
+    return changes.addStream(stream);
+  }
+
+  /** Records that the stream's first offset, seal or cursors have changed. */
   void markDirty(Stream stream) {
-    if (!stream.isDirty) {
-      stream.isDirty = true;
-      dirtyStreams.add(stream);
-    }
+    changes.updateStream(stream);
   }
 
   int getDirtyCount() {
-    return dirtyStreams.size();
+    return changes.getStreams().size();
   }
 
   /** Returns the changed streams, and keeps them in memory until {@link #finishCheckpoint}. */
-  List<Stream> startCheckpoint() {
-    checkpointStreams = dirtyStreams;
-    dirtyStreams = new ArrayList<>();
-    for (Stream stream : checkpointStreams) {
-      stream.isDirty = false;
-      stream.pinCount++;
-    }
-    return checkpointStreams;
+  ChangedStreams startCheckpoint() {
+    oldestChanges = changes;
+    changes = changes.createSuccessor();
+    return oldestChanges;
   }
 
   void finishCheckpoint() {
-    checkpointStreams.forEach(this::unpin);
-    checkpointStreams = List.of();
+    oldestChanges = changes;
   }
 
   /** Passes each stream whose state in the store may be out of date, possibly twice. */
   public void forEachChanged(Consumer<Stream> visitor) {
-    checkpointStreams.forEach(visitor);
-    dirtyStreams.forEach(visitor);
+    if (oldestChanges.getFirstNumber() < changes.getFirstNumber()) {
+      oldestChanges.getStreams().forEach(visitor);
+    }
+    changes.getStreams().forEach(visitor);
   }
 
   /** Returns a copy of the set of streams that have subscribers. */

@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * state goes through this queue, so no two overlap.
  */
 final class Checkpointer {
-  private static final long UNCHANGED = Long.MAX_VALUE;
 
   private final NodeLoop loop;
   private final SharedLog log;
@@ -26,8 +25,7 @@ final class Checkpointer {
   private final Collection<ReplicaGroup> groups;
   private final CheckpointRounds rounds;
   private final ArrayDeque<Job> jobs = new ArrayDeque<>();
-  private long roundDeadlineNanos = UNCHANGED;
-  private boolean isTimerScheduled;
+  private boolean hasReportedChange;
 
   /** A step that needs the stored state to itself until it runs {@code onDone}. */
   interface Job {
@@ -48,11 +46,11 @@ final class Checkpointer {
     this.rounds = rounds;
   }
 
-  /** Makes sure that a round follows within the checkpoint interval. */
+  /** Makes sure that every group is checkpointed within the checkpoint interval. */
   void noteChange() {
-    if (roundDeadlineNanos == UNCHANGED) {
-      roundDeadlineNanos = loop.getNanos() + settings.checkpointInterval().toNanos();
-      scheduleTimer();
+    if (!hasReportedChange) {
+      hasReportedChange = true;
+      rounds.noteChange(loop);
     }
   }
 
@@ -75,10 +73,12 @@ final class Checkpointer {
                 }));
   }
 
-  /** Checkpoints every group, and passes on the lowest position that their checkpoints need. */
-  void checkpointAllGroups(LongConsumer onWritten) {
-    roundDeadlineNanos = UNCHANGED;
-    checkpointRemaining(new ArrayDeque<>(groups), Long.MAX_VALUE, onWritten);
+  /** Checkpoints the round's groups, and passes on the lowest position that they still need. */
+  void checkpointRound(CheckpointSchedule.Round round, LongConsumer onWritten) {
+    hasReportedChange = false;
+    ArrayDeque<ReplicaGroup> remaining = new ArrayDeque<>(groups);
+    remaining.removeIf(group -> !round.containsGroup(group.state.groupId));
+    checkpointRemaining(remaining, Long.MAX_VALUE, onWritten);
   }
 
   private void checkpointRemaining(
@@ -171,24 +171,6 @@ final class Checkpointer {
           if (machineCheckpoint != null) {
             machineCheckpoint.write(batch);
           }
-        });
-  }
-
-  private void scheduleTimer() {
-    if (isTimerScheduled || roundDeadlineNanos == UNCHANGED) {
-      return;
-    }
-    isTimerScheduled = true;
-    loop.schedule(
-        Math.max(0, roundDeadlineNanos - loop.getNanos()),
-        () -> {
-          isTimerScheduled = false;
-          if (roundDeadlineNanos <= loop.getNanos()) {
-            // A round that is already running may have passed this loop, so the timer repeats.
-            roundDeadlineNanos = loop.getNanos() + settings.checkpointInterval().toNanos();
-            rounds.requestRound(loop, null);
-          }
-          scheduleTimer();
         });
   }
 }

@@ -138,7 +138,7 @@ public final class ReplicationHost {
 
   /** Starts a node-wide checkpoint round, and runs {@code onDurable} on this loop after it. */
   public void checkpointNode(Runnable onDurable) {
-    rounds.requestRound(host.loop, onDurable);
+    rounds.requestFullRound(host.loop, onDurable);
   }
 
   private void bootstrapGroup(int groupId, Configuration configuration) {

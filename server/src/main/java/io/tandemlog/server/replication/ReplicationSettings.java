@@ -5,8 +5,8 @@ import java.time.Duration;
 /**
  * The settings of replication. Budgets are for the whole node unless they name a smaller unit.
  *
- * @param checkpointBytes the growth of the log that starts a checkpoint round
- * @param checkpointInterval how long after a change a round starts at the latest
+ * @param checkpointBytes how much of the log a recovery replays, about at most
+ * @param checkpointInterval how long after a change its checkpoint is durable, about at most
  * @param unappliedBytes a leader refuses proposals while its group has more bytes unapplied
  * @param followerWindowBytes the unacknowledged bytes per group and follower
  * @param operationsBytes the heap for unapplied operations; the excess is read from the log again

@@ -1,7 +1,6 @@
 package io.tandemlog.server.snapshot;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.partition.PayloadLocation;
 import io.tandemlog.server.replication.StateMachine;
@@ -26,7 +25,7 @@ public final class PartitionImporter implements StateMachine.SnapshotImporter {
   @Override
   public void importChunk(ByteBuf chunk, long chunkPosition, KeyValueStore.Batch batch) {
     ByteBuf input = chunk.slice();
-    ByteBuf scratch = Unpooled.buffer();
+
     int earlierPayloadCount = payloads.size();
     while (input.isReadable()) {
       int itemType = input.readByte();
@@ -38,7 +37,7 @@ public final class PartitionImporter implements StateMachine.SnapshotImporter {
         case PartitionExporter.RECORDS_ITEM -> {
           StreamName name = StreamName.read(input);
           IndexChunk records = readRecords(input, chunkPosition);
-          records.store(batch, partitionId, name, scratch);
+          records.store(batch, partitionId, name);
         }
         case PartitionExporter.PAYLOAD_ITEM -> {
           long ordinal = Wire.readVarint(input);

@@ -8,8 +8,12 @@ public final class Deltas {
   private Deltas() {}
 
   public static void write(ByteBuf output, long value, long base) {
+    Wire.writeVarint(output, encode(value, base));
+  }
+
+  static long encode(long value, long base) {
     long delta = value - base;
-    Wire.writeVarint(output, (delta << 1) ^ (delta >> 63));
+    return (delta << 1) ^ (delta >> 63);
   }
 
   public static long read(ByteBuf input, long base) {

@@ -1,15 +1,17 @@
 package io.tandemlog.server.stream;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.storage.KeyValueStore;
+import java.util.Arrays;
 
 /** The log positions, lengths and timestamps of consecutive records of one stream. */
 public final class IndexChunk {
   /** The most records in one stored chunk. */
   public static final int MAX_STORED_RECORDS = 512;
+
+  private static final int MAX_VARINT_BYTES = 10;
 
   private final long firstOffset;
   private final long[] fields;
@@ -34,18 +36,11 @@ public final class IndexChunk {
     return chunk;
   }
 
-  /** Stores the entries, using {@code scratch} as the work space. */
-  public void store(KeyValueStore.Batch batch, int partitionId, StreamName name, ByteBuf scratch) {
+  /** Stores the entries. */
+  public void store(KeyValueStore.Batch batch, int partitionId, StreamName name) {
     for (long start = firstOffset; start < getEndOffset(); start += MAX_STORED_RECORDS) {
       long end = Math.min(start + MAX_STORED_RECORDS, getEndOffset());
-      Wire.writeVarint(scratch.clear(), end - start);
-      for (long offset = start; offset < end; offset++) {
-        boolean isFirst = offset == start;
-        Deltas.write(scratch, getPosition(offset), isFirst ? 0 : getPosition(offset - 1));
-        Wire.writeVarint(scratch, getTimestamp(offset) - (isFirst ? 0 : getTimestamp(offset - 1)));
-        Wire.writeVarint(scratch, getLength(offset));
-      }
-      batch.put(PartitionKeys.getChunkKey(partitionId, name, end), ByteBufUtil.getBytes(scratch));
+      batch.put(PartitionKeys.getChunkKey(partitionId, name, end), encodeRange(start, end));
     }
   }
 
@@ -82,5 +77,30 @@ public final class IndexChunk {
 
   private int getIndex(long offset) {
     return 3 * Math.toIntExact(offset - firstOffset);
+  }
+
+  /** Writes to a plain array, which takes a fraction of the time of a buffer's accessors. */
+  private byte[] encodeRange(long start, long end) {
+    byte[] output = new byte[MAX_VARINT_BYTES * (1 + 3 * (int) (end - start))];
+    int size = putVarint(output, 0, end - start);
+    long position = 0;
+    long timestamp = 0;
+    for (long offset = start; offset < end; offset++) {
+      size = putVarint(output, size, Deltas.encode(getPosition(offset), position));
+      size = putVarint(output, size, getTimestamp(offset) - timestamp);
+      size = putVarint(output, size, getLength(offset));
+      position = getPosition(offset);
+      timestamp = getTimestamp(offset);
+    }
+    return Arrays.copyOf(output, size);
+  }
+
+  /** Returns the index after the value. */
+  private static int putVarint(byte[] output, int index, long value) {
+    for (; (value & ~0x7FL) != 0; value >>>= 7) {
+      output[index++] = (byte) (value | 0x80);
+    }
+    output[index] = (byte) value;
+    return index + 1;
   }
 }

@@ -1,16 +1,17 @@
 package io.tandemlog.server.stream;
 
-import java.util.ArrayDeque;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * The index entries of one partition's records since its last checkpoint.
  *
- * <p>Entries are numbered in order of publication and live in primitive arrays, so an append
- * allocates nothing and the collector has no objects to trace. Each entry links back to its
+ * <p>Entries are numbered in order of publication and live in pooled blocks, so an append allocates
+ * nothing and the collector has nothing to trace or copy. For reads, each entry links back to its
  * stream's preceding record, and to the last one whose offset is a multiple of {@link
- * #SKIP_INTERVAL}.
+ * #SKIP_INTERVAL}. For checkpoints, which visit all entries, it holds a small number for its
+ * stream.
  */
 public final class RecentIndex {
   /** The entry number that stands for no entry. */
@@ -18,27 +19,66 @@ public final class RecentIndex {
 
   public static final int SKIP_INTERVAL = 256;
 
-  private static final int BLOCK_ENTRY_BITS = 9;
-  private static final int BLOCK_ENTRIES = 1 << BLOCK_ENTRY_BITS;
   private static final int POSITION = 0;
   private static final int TIMESTAMP = 1;
-  private static final int LENGTH = 2;
+  private static final int SLOT_AND_LENGTH = 2;
   private static final int LINKS = 3;
-  private static final int ENTRY_LONGS = 4;
+  private static final int ENTRY_BYTES = 4 * Long.BYTES;
+  private static final int BLOCK_ENTRIES = BlockPool.BLOCK_BYTES / ENTRY_BYTES;
 
-  private final ArrayList<long[]> blocks;
-  private final ArrayDeque<long[]> spareBlocks = new ArrayDeque<>(0);
+  private final BlockPool pool;
+  private final ArrayList<ByteBuffer> blocks;
   private long firstEntry;
   private long endEntry;
 
-  public RecentIndex() {
+  public RecentIndex(BlockPool pool) {
+    this.pool = pool;
     blocks = new ArrayList<>();
   }
 
   private RecentIndex(RecentIndex source) {
+    pool = source.pool;
     blocks = new ArrayList<>(source.blocks);
     firstEntry = source.firstEntry;
     endEntry = source.endEntry;
+  }
+
+  /** The entries of a view, grouped by the slot of their stream. */
+  public final class SlotGroups {
+    /** Entries relative to the first one. Those of a slot begin at its index in {@code starts}. */
+    private final int[] entries = new int[Math.toIntExact(getEntryCount())];
+
+    private final int[] starts;
+
+    /** A counting sort reads the entries sequentially. Following links would miss the cache. */
+    private SlotGroups(int slotCount) {
+      starts = new int[slotCount + 1];
+      for (int i = 0; i < entries.length; i++) {
+        starts[getSlot(firstEntry + i)]++;
+      }
+      for (int slot = 1; slot <= slotCount; slot++) {
+        starts[slot] += starts[slot - 1];
+      }
+      for (int i = entries.length - 1; i >= 0; i--) {
+        entries[--starts[getSlot(firstEntry + i)]] = i;
+      }
+    }
+
+    public int getRecordCount(int slot) {
+      return starts[slot + 1] - starts[slot];
+    }
+
+    /**
+     * Returns the entries from {@code fromOffset} on of a stream that ends at {@code nextOffset}.
+     */
+    public IndexChunk getChunk(int slot, long fromOffset, long nextOffset) {
+      int count = (int) Math.min(getRecordCount(slot), nextOffset - fromOffset);
+      IndexChunk chunk = new IndexChunk(nextOffset - count, count);
+      for (int i = count; i > 0; i--) {
+        copyEntry(firstEntry + entries[starts[slot + 1] - i], chunk, nextOffset - i);
+      }
+      return chunk;
+    }
   }
 
   /** Returns a view of the present entries, which a worker may read until {@link #discard}. */
@@ -48,9 +88,10 @@ public final class RecentIndex {
 
   /** Drops the entries of {@code view}, which are in the store now. */
   public void discard(RecentIndex view) {
-    List<long[]> released = blocks.subList(0, getBlockIndex(view.endEntry));
-    spareBlocks.clear();
-    spareBlocks.addAll(released);
+    boolean isEmptied = view.endEntry == endEntry;
+    List<ByteBuffer> released =
+        blocks.subList(0, isEmptied ? blocks.size() : getBlockIndex(view.endEntry));
+    released.forEach(pool::releaseBlock);
     released.clear();
     firstEntry = view.endEntry;
   }
@@ -59,20 +100,25 @@ public final class RecentIndex {
     return endEntry - firstEntry;
   }
 
-  /** Adds an entry, and returns its number. */
+  /** Adds an entry, and returns its number. A {@code slot} names one stream within one view. */
   public long append(
-      long position, int length, long timestamp, long previousEntry, long skipEntry) {
+      int slot, long position, int length, long timestamp, long previousEntry, long skipEntry) {
     if (getBlockIndex(endEntry) == blocks.size()) {
-      long[] spare = spareBlocks.poll();
-      blocks.add(spare != null ? spare : new long[BLOCK_ENTRIES * ENTRY_LONGS]);
+      blocks.add(pool.acquireBlock());
     }
-    long[] block = blocks.getLast();
-    int index = getFieldIndex(endEntry);
-    block[index + POSITION] = position;
-    block[index + TIMESTAMP] = timestamp;
-    block[index + LENGTH] = length;
-    block[index + LINKS] = getDistance(previousEntry) << Integer.SIZE | getDistance(skipEntry);
+    ByteBuffer block = blocks.getLast();
+    block.putLong(getByteIndex(endEntry, POSITION), position);
+    block.putLong(getByteIndex(endEntry, TIMESTAMP), timestamp);
+    block.putLong(getByteIndex(endEntry, SLOT_AND_LENGTH), (long) slot << Integer.SIZE | length);
+    block.putLong(
+        getByteIndex(endEntry, LINKS),
+        getDistance(previousEntry) << Integer.SIZE | getDistance(skipEntry));
     return endEntry++;
+  }
+
+  /** Groups all entries, whose slots are below {@code slotCount}. */
+  public SlotGroups groupBySlot(int slotCount) {
+    return new SlotGroups(slotCount);
   }
 
   /**
@@ -96,8 +142,7 @@ public final class RecentIndex {
     }
     IndexChunk chunk = new IndexChunk(toOffset - count, count);
     for (int i = 1; i <= count; i++, entry = getPrevious(entry)) {
-      chunk.set(
-          toOffset - i, get(entry, POSITION), (int) get(entry, LENGTH), get(entry, TIMESTAMP));
+      copyEntry(entry, chunk, toOffset - i);
     }
     return chunk;
   }
@@ -114,15 +159,24 @@ public final class RecentIndex {
     return distance == 0 ? NO_ENTRY : entry - distance;
   }
 
+  private void copyEntry(long entry, IndexChunk chunk, long offset) {
+    chunk.set(
+        offset, get(entry, POSITION), (int) get(entry, SLOT_AND_LENGTH), get(entry, TIMESTAMP));
+  }
+
+  private int getSlot(long entry) {
+    return (int) (get(entry, SLOT_AND_LENGTH) >>> Integer.SIZE);
+  }
+
   private long get(long entry, int field) {
-    return blocks.get(getBlockIndex(entry))[getFieldIndex(entry) + field];
+    return blocks.get(getBlockIndex(entry)).getLong(getByteIndex(entry, field));
   }
 
   private int getBlockIndex(long entry) {
-    return (int) ((entry >> BLOCK_ENTRY_BITS) - (firstEntry >> BLOCK_ENTRY_BITS));
+    return (int) (entry / BLOCK_ENTRIES - firstEntry / BLOCK_ENTRIES);
   }
 
-  private static int getFieldIndex(long entry) {
-    return ((int) entry & (BLOCK_ENTRIES - 1)) * ENTRY_LONGS;
+  private static int getByteIndex(long entry, int field) {
+    return ((int) entry & (BLOCK_ENTRIES - 1)) * ENTRY_BYTES + field * Long.BYTES;
   }
 }

@@ -18,6 +18,7 @@ import io.tandemlog.server.partition.PartitionState;
 import io.tandemlog.server.partition.Stream;
 import io.tandemlog.server.partition.StreamCache;
 import io.tandemlog.server.partition.Transaction;
+import io.tandemlog.server.stream.BlockPool;
 import io.tandemlog.server.stream.StreamName;
 import io.tandemlog.simulator.runtime.Scheduler;
 import io.tandemlog.simulator.runtime.SimulatedNetwork;
@@ -38,7 +39,8 @@ class PublishOrderTest {
   private final SimulatedProcess process =
       new SimulatedNetwork(scheduler).addHost("node").startProcess(1);
   private final PartitionState state =
-      new PartitionState(0, new StreamCache(0, process.getLoop(0), new MemoryStore(), () -> 100));
+      new PartitionState(
+          0, new StreamCache(0, process.getLoop(0), new MemoryStore(), () -> 100), new BlockPool());
   private final EntryApplier applier = new EntryApplier(state, () -> {});
   private final List<Long> publishedClientIds = new ArrayList<>();
 
