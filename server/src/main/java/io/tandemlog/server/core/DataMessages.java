@@ -5,12 +5,15 @@ public final class DataMessages {
   /** To a partition: {@code reply_loop:u8 seen_timestamp:i64 prepare payload}. */
   public static final int PREPARE = 64;
 
-  /** To a partition: {@code id source_partition vote:i64}, and an error if the vote is no. */
+  /**
+   * To a partition: {@code id source_partition vote:i64}, then {@code content_digest:i32} for a yes
+   * or an error for a no.
+   */
   public static final int VOTE = 65;
 
   /**
    * To a partition, to ask for its vote and offsets: {@code id source_partition submit:i64
-   * is_coordinator:u8}.
+   * is_coordinator:u8 content_digest:i32}.
    */
   public static final int QUERY = 66;
 

@@ -18,6 +18,7 @@ import io.tandemlog.server.security.Access;
 import io.tandemlog.server.security.Right;
 import io.tandemlog.server.stream.StoredRecord;
 import io.tandemlog.server.stream.StreamName;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -39,7 +40,7 @@ final class CommitFrame {
   private final long submitMicros;
   private final long seenTimestamp;
   private final StreamName sender;
-  private final int recordPrefixLength;
+  private final byte[] recordPrefix;
   private final @Nullable IdempotencyKey key;
   private final int coordinator;
 
@@ -50,8 +51,12 @@ final class CommitFrame {
   private int cursorCount;
   private long recordBytes;
 
+  /** Covers all that the transmissions of one id must share. Payloads enter by their checksums. */
+  private long contentDigest;
+
   /** A stream's write, whose encoded records start at {@code recordsIndex} in the frame. */
-  private record Part(int partitionId, StreamWrite write, int recordsIndex) {}
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Part(int partitionId, StreamWrite write, int recordsIndex, int[] checksums) {}
 
   /** Parses {@code body} from the field after the sequence. */
   CommitFrame(TransactionId id, ByteBuf body, int partitionCount, Access access)
@@ -66,7 +71,10 @@ final class CommitFrame {
     int contentIndex = body.readerIndex();
     sender = readStreamName(body, access, Right.SENDER);
     coordinator = sender.getPartition(partitionCount);
-    recordPrefixLength = StoredRecord.getPrefixLength(id.getSequence(), sender);
+    recordPrefix = StoredRecord.encodePrefix(id.getClientId(), id.getSequence(), sender);
+    addToDigest(submitMicros);
+    addToDigest(Arrays.hashCode(keyName));
+    addToDigest(sender.hashCode());
     int streamCount = Wire.readLength(body);
     checkLimit("the transaction's stream count", streamCount, Limits.MAX_TRANSACTION_STREAMS);
     if (streamCount == 0) {
@@ -84,7 +92,11 @@ final class CommitFrame {
     key =
         keyName.length == 0
             ? null
-            : IdempotencyKey.of(sender, keyName, computeDigest(contentIndex));
+            : IdempotencyKey.of(sender, keyName, computeKeyDigest(contentIndex));
+  }
+
+  long getSubmitMicros() {
+    return submitMicros;
   }
 
   boolean hasRecords() {
@@ -117,6 +129,7 @@ final class CommitFrame {
     new Prepare(
             id,
             submitMicros,
+            Long.hashCode(contentDigest),
             sequence - watermarkDistance,
             isCoordinator,
             isCoordinator
@@ -129,9 +142,9 @@ final class CommitFrame {
         .write(output.writeLong(seenTimestamp), 0);
     for (int i = start; i < end; i++) {
       body.readerIndex(parts[i].recordsIndex);
-      for (int length : parts[i].write.recordLengths()) {
-        StoredRecord.write(
-            output, id.getClientId(), sequence, sender, body, length - recordPrefixLength);
+      int[] lengths = parts[i].write.recordLengths();
+      for (int j = 0; j < lengths.length; j++) {
+        StoredRecord.write(output, parts[i].checksums[j], recordPrefix, body, lengths[j]);
       }
     }
   }
@@ -183,11 +196,22 @@ final class CommitFrame {
     }
     int recordsIndex = body.readerIndex();
     int[] recordLengths = new int[count];
+    int[] checksums = new int[count];
+    addToDigest(name.hashCode());
+    addToDigest(expectedOffset);
     for (int i = 0; i < count; i++) {
-      recordLengths[i] = recordPrefixLength + skipRecord();
+      int index = body.readerIndex();
+      int length = skipRecord();
+      recordLengths[i] = StoredRecord.CHECKSUM_BYTES + recordPrefix.length + length;
+      checksums[i] = StoredRecord.computeChecksum(recordPrefix, body.nioBuffer(index, length));
+      addToDigest(checksums[i]);
     }
     StreamWrite write = new StreamWrite(streamIndex, name, expectedOffset, cursors, recordLengths);
-    return new Part(name.getPartition(partitionCount), write, recordsIndex);
+    return new Part(name.getPartition(partitionCount), write, recordsIndex, checksums);
+  }
+
+  private void addToDigest(long value) {
+    contentDigest = HashCommon.mix(contentDigest + value);
   }
 
   private List<CursorChange> readCursors() throws InvalidRequestException {
@@ -207,6 +231,9 @@ final class CommitFrame {
       if (!cursor.isCheck() && !cursor.isSet()) {
         throw new InvalidRequestException("cursor \"" + name + "\" is neither checked nor set");
       }
+      addToDigest(Names.hashName(nameBytes) + cursor.flags());
+      addToDigest(cursor.expectedValue());
+      addToDigest(cursor.newValue());
       if (cursors.put(name, cursor) != null) {
         throw new InvalidRequestException("cursor \"" + name + "\" appears twice for one stream");
       }
@@ -246,7 +273,7 @@ final class CommitFrame {
   }
 
   /** Two checksums with different polynomials make 64 bits. Both are hardware-accelerated. */
-  private long computeDigest(int contentIndex) {
+  private long computeKeyDigest(int contentIndex) {
     ByteBuffer content = body.nioBuffer(contentIndex, body.readerIndex() - contentIndex);
     CRC32C upperHalf = new CRC32C();
     CRC32 lowerHalf = new CRC32();

@@ -39,6 +39,12 @@ final class ConnectionCommits {
   /** Exceptions are many just when the cluster is behind, and every partition logs them all. */
   private static final long FINISH_NANOS_PER_EXCEPTION = 200_000;
 
+  /**
+   * Partitions remember a client until its last submit time has passed. This tolerates a wrong time
+   * zone.
+   */
+  private static final long MAX_SUBMIT_LEAD_MICROS = TimeUnit.DAYS.toMicros(1);
+
   private static final long ACTIVE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final LoopContext context;
@@ -89,8 +95,7 @@ final class ConnectionCommits {
       TransactionId id = new TransactionId(clientId, sequence);
       CommitFrame frame = new CommitFrame(id, body, context.cluster().getPartitionCount(), access);
       int[] partitions = frame.listPartitions();
-      InvalidRequestException.throwIfPresent(
-          findRefusal(partitions, frame.hasRecords(), chargedBytes));
+      InvalidRequestException.throwIfPresent(findRefusal(frame, partitions, chargedBytes));
       inFlight.put(sequence, new InFlight(sequence, chargedBytes, partitions, nowNanos));
       charge(chargedBytes);
       highestSequence = Math.max(highestSequence, sequence);
@@ -128,7 +133,9 @@ final class ConnectionCommits {
               + " exceptions exceed the limit of "
               + Limits.MAX_FINISHED_EXCEPTIONS);
     }
-    unforwardedFinish = finish;
+    if (!isFarAhead(finish.submitMicros())) {
+      unforwardedFinish = finish;
+    }
   }
 
   void onRouteReset(int partitionId) {
@@ -176,8 +183,7 @@ final class ConnectionCommits {
     forwardFinish();
   }
 
-  private @Nullable ErrorDetail findRefusal(
-      int[] partitions, boolean hasRecords, int chargedBytes) {
+  private @Nullable ErrorDetail findRefusal(CommitFrame frame, int[] partitions, int chargedBytes) {
     ClusterView cluster = context.cluster();
     if (!cluster.isAcceptingWrites()) {
       String message =
@@ -189,16 +195,28 @@ final class ConnectionCommits {
         String message = "partition " + partitionId + " has no reachable leader";
         return new ErrorDetail(ErrorCode.UNAVAILABLE, message, "", "", partitionId);
       }
-      ErrorDetail diskError = hasRecords ? fullPartitions.findRefusal(partitionId) : null;
+      ErrorDetail diskError = frame.hasRecords() ? fullPartitions.findRefusal(partitionId) : null;
       if (diskError != null) {
         return diskError;
       }
+    }
+    if (isFarAhead(frame.getSubmitMicros())) {
+      String message =
+          "submit_micros "
+              + frame.getSubmitMicros()
+              + " is over a day ahead of cluster time "
+              + cluster.getClusterMicros();
+      return new ErrorDetail(ErrorCode.UNAVAILABLE, message, "", "", -1);
     }
     if (!budget.admits(inFlightBytes, chargedBytes)) {
       String message = "node " + cluster.getLocalNodeId() + " has too many transactions in flight";
       return new ErrorDetail(ErrorCode.OVERLOADED, message, "", "", -1);
     }
     return null;
+  }
+
+  private boolean isFarAhead(long submitMicros) {
+    return submitMicros > context.cluster().getClusterMicros() + MAX_SUBMIT_LEAD_MICROS;
   }
 
   private void scatter(CommitFrame frame, int[] partitions) {

@@ -21,7 +21,7 @@ public sealed interface Operation
         Operation.AdvanceHorizon,
         Operation.Trim,
         Operation.Delete {
-  int PREPARE = 1;
+  int PREPARE_WITHOUT_DIGEST = 1;
   int FENCE = 2;
   int DECIDE = 3;
   int RELEASE = 4;
@@ -31,6 +31,7 @@ public sealed interface Operation
   int TRIM = 8;
   int DELETE = 9;
   int RETENTION_RULE = 10;
+  int PREPARE = 11;
 
   /** The vote or outcome that stands for an abort. Every timestamp is above it. */
   long ABORT = -1;
@@ -43,6 +44,7 @@ public sealed interface Operation
   static Operation read(int type, ByteBuf input, long baseMicros) {
     return switch (type) {
       case PREPARE -> Prepare.read(input, baseMicros);
+      case PREPARE_WITHOUT_DIGEST -> Prepare.readWithoutDigest(input, baseMicros);
       case FENCE -> new Fence(TransactionId.read(input), input.readLong());
       case DECIDE -> new Decide(Wire.readVarint(input), Deltas.read(input, baseMicros));
       case RELEASE -> new Release(Wire.readVarint(input));

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One partition's part of a transaction. Its records are in the entry's payload.
  *
+ * @param contentDigest a digest of the whole transaction. Parts with different digests never commit
+ *     together, even if a client has sent them under one id.
  * @param peers for the coordinator the other partitions, ascending; otherwise the coordinator
  * @param previousSequence the sender's preceding transaction, or 0; for the coordinator only
  * @param streamCount the number of streams in the whole transaction; for the coordinator only
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record Prepare(
     TransactionId id,
     long submitMicros,
+    int contentDigest,
     long watermark,
     boolean isCoordinator,
     int[] peers,
@@ -30,6 +33,15 @@ public record Prepare(
   private static final int FLAG_BITS = 2;
 
   public static Prepare read(ByteBuf input, long baseMicros) {
+    return readFields(input, baseMicros, input.readInt());
+  }
+
+  /** Reads the encoding of data format 1. */
+  public static Prepare readWithoutDigest(ByteBuf input, long baseMicros) {
+    return readFields(input, baseMicros, 0);
+  }
+
+  private static Prepare readFields(ByteBuf input, long baseMicros, int contentDigest) {
     TransactionId id = TransactionId.read(input);
     long submitMicros = Deltas.read(input, baseMicros);
     long watermark = id.getSequence() - Wire.readVarint(input);
@@ -53,6 +65,7 @@ public record Prepare(
     return new Prepare(
         id,
         submitMicros,
+        contentDigest,
         watermark,
         isCoordinator,
         peers,
@@ -69,7 +82,7 @@ public record Prepare(
 
   @Override
   public void write(ByteBuf output, long baseMicros) {
-    id.writeId(output);
+    id.writeId(output.writeInt(contentDigest));
     Deltas.write(output, submitMicros, baseMicros);
     Wire.writeVarint(output, id.getSequence() - watermark);
     int flags = (isCoordinator ? COORDINATOR_FLAG : 0) | (key != null ? KEY_FLAG : 0);

@@ -23,7 +23,8 @@ import java.util.Map;
  * same bytes, so the encoding also serves snapshots and the comparison of replicas.
  */
 public final class StateCodec {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+  private static final int VERSION_WITHOUT_DIGESTS = 1;
 
   private StateCodec() {}
 
@@ -61,7 +62,7 @@ public final class StateCodec {
     }
     ByteBuf input = Unpooled.wrappedBuffer(encoded);
     int version = input.readByte();
-    if (version != FORMAT_VERSION) {
+    if (version != FORMAT_VERSION && version != VERSION_WITHOUT_DIGESTS) {
       throw new IllegalStateException(
           "partition "
               + state.partitionId
@@ -87,7 +88,11 @@ public final class StateCodec {
     }
     Map<TransactionId, Transaction> restored = new HashMap<>();
     for (int remaining = Wire.readLength(input); remaining > 0; remaining--) {
-      readUnfinished(input, state, store, restored);
+      Prepare prepare =
+          version == VERSION_WITHOUT_DIGESTS
+              ? Prepare.readWithoutDigest(input, 0)
+              : Prepare.read(input, 0);
+      readUnfinished(prepare, input, state, store, restored);
     }
     for (PayloadLocation location : PayloadLocation.load(store, state.partitionId)) {
       requireNonNull(table.unfinished.get(location.ordinal())).payloadPosition =
@@ -137,11 +142,11 @@ public final class StateCodec {
   }
 
   private static void readUnfinished(
+      Prepare prepare,
       ByteBuf input,
       PartitionState state,
       KeyValueReader store,
       Map<TransactionId, Transaction> restored) {
-    Prepare prepare = Prepare.read(input, 0);
     Transaction transaction =
         new Transaction(prepare.id(), Wire.readVarint(input), prepare.submitMicros());
     transaction.proposal = input.readLong();

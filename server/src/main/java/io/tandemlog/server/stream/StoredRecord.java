@@ -1,9 +1,11 @@
 package io.tandemlog.server.stream;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.storage.SharedLog;
+import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /**
@@ -15,26 +17,37 @@ public final class StoredRecord {
 
   private StoredRecord() {}
 
-  /** Returns the number of bytes that precede the headers. */
-  public static int getPrefixLength(long sequence, StreamName sender) {
+  /**
+   * Returns the bytes between the checksum and the headers, which a transaction's records share.
+   */
+  public static byte[] encodePrefix(long clientId, long sequence, StreamName sender) {
     int senderLength = sender.getBytes().length;
-    return CHECKSUM_BYTES
-        + Long.BYTES
-        + Wire.getVarintSize(sequence)
-        + Wire.getVarintSize(senderLength)
-        + senderLength;
+    byte[] prefix =
+        new byte
+            [Long.BYTES
+                + Wire.getVarintSize(sequence)
+                + Wire.getVarintSize(senderLength)
+                + senderLength];
+    ByteBuf output = Unpooled.wrappedBuffer(prefix).clear();
+    Wire.writeVarint(output.writeLong(clientId), sequence);
+    sender.writeName(output);
+    return prefix;
   }
 
-  /** Appends a record whose encoded headers and data are the next {@code length} input bytes. */
-  public static void write(
-      ByteBuf output, long clientId, long sequence, StreamName sender, ByteBuf input, int length) {
-    int startIndex = output.writerIndex();
-    output.writeInt(0).writeLong(clientId);
-    Wire.writeVarint(output, sequence);
-    sender.writeName(output);
-    output.writeBytes(input, length);
-    output.setInt(
-        startIndex, computeChecksum(output, startIndex, output.writerIndex() - startIndex));
+  /** Returns the checksum of a record whose encoded headers and data are {@code content}. */
+  public static int computeChecksum(byte[] prefix, ByteBuffer content) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(prefix);
+    checksum.update(content);
+    return (int) checksum.getValue();
+  }
+
+  /** Appends a record of {@code length} bytes, whose headers and data are next in {@code input}. */
+  public static void write(ByteBuf output, int checksum, byte[] prefix, ByteBuf input, int length) {
+    output
+        .writeInt(checksum)
+        .writeBytes(prefix)
+        .writeBytes(input, length - CHECKSUM_BYTES - prefix.length);
   }
 
   /** Appends a record from the log, and returns whether it is there and intact. Blocks. */
@@ -45,7 +58,7 @@ public final class StoredRecord {
 
   public static boolean isIntact(ByteBuf buffer, int index, int length) {
     return length > CHECKSUM_BYTES
-        && buffer.getInt(index) == computeChecksum(buffer, index, length);
+        && buffer.getInt(index) == computeStoredChecksum(buffer, index, length);
   }
 
   /** Returns whether the readable bytes are a sequence of intact records. Consumes them. */
@@ -64,7 +77,7 @@ public final class StoredRecord {
     }
   }
 
-  private static int computeChecksum(ByteBuf buffer, int index, int length) {
+  private static int computeStoredChecksum(ByteBuf buffer, int index, int length) {
     CRC32C checksum = new CRC32C();
     checksum.update(buffer.nioBuffer(index + CHECKSUM_BYTES, length - CHECKSUM_BYTES));
     return (int) checksum.getValue();

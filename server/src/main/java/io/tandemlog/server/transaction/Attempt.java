@@ -1,8 +1,10 @@
 package io.tandemlog.server.transaction;
 
+import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.server.core.ClusterView;
 import io.tandemlog.server.operation.Operation;
+import io.tandemlog.server.operation.Prepare;
 import io.tandemlog.server.operation.TransactionId;
 import io.tandemlog.server.partition.KeyResult;
 import io.tandemlog.server.partition.PendingWrite;
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Attempt extends TransactionId {
   private static final int[] NO_PEERS = {};
+  private static final ErrorDetail REUSED_ID =
+      ErrorDetail.of(ErrorCode.ABORTED, "the client sent this sequence with different contents");
 
   /** Null until the PREPARE or FENCE is applied. */
   @Nullable Transaction transaction;
@@ -38,9 +42,14 @@ final class Attempt extends TransactionId {
   boolean isPublicationReported;
   boolean isSettleLogged;
 
-  final PartitionSet voters = new PartitionSet();
+  PartitionSet voters = new PartitionSet();
   long highestVote;
   @Nullable ErrorDetail remoteRefusal;
+
+  /** The content digest of the yes votes so far, unless they differ. */
+  private int voteDigest;
+
+  private boolean hasMixedDigests;
 
   /** For the coordinator: the participants that have published, and the offsets so far. */
   @Nullable PartitionSet publishers;
@@ -75,10 +84,46 @@ final class Attempt extends TransactionId {
     return false;
   }
 
-  void addVote(int partitionId, long vote, @Nullable ErrorDetail refusal) {
+  /**
+   * Connects the applied PREPARE. If a vote that came before it was for another use of the id, all
+   * are dropped, and recovery asks again.
+   */
+  void attach(Transaction prepared) {
+    transaction = prepared;
+    Prepare prepare = prepared.getPrepare();
+    peers = prepare.peers();
+    isCoordinator = prepare.isCoordinator();
+    boolean isOtherContent =
+        highestVote > 0 && (hasMixedDigests || voteDigest != prepare.contentDigest());
+    if (isOtherContent || !voters.isSubsetOf(peers)) {
+      voters = new PartitionSet();
+      highestVote = 0;
+      remoteRefusal = null;
+    }
+  }
+
+  /**
+   * Returns whether the applied PREPARE excludes the partition, which then has other content under
+   * this id.
+   */
+  boolean isForeignPartition(int partitionId) {
+    return transaction != null && Arrays.binarySearch(peers, partitionId) < 0;
+  }
+
+  void addYesVote(int partitionId, long vote, int contentDigest) {
+    if (transaction != null && contentDigest != transaction.getPrepare().contentDigest()) {
+      addNoVote(partitionId, REUSED_ID);
+      return;
+    }
+    hasMixedDigests |= highestVote > 0 && contentDigest != voteDigest;
+    voteDigest = contentDigest;
     voters.add(partitionId);
     highestVote = Math.max(highestVote, vote);
-    if (refusal != null && (remoteRefusal == null || !refusal.code().isRetryable())) {
+  }
+
+  void addNoVote(int partitionId, ErrorDetail refusal) {
+    voters.add(partitionId);
+    if (remoteRefusal == null || !refusal.code().isRetryable()) {
       remoteRefusal = refusal;
     }
   }

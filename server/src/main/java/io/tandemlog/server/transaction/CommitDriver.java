@@ -21,7 +21,6 @@ import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Drives a partition's transactions while this replica leads it: exchanges votes, logs decisions
@@ -72,7 +71,7 @@ public final class CommitDriver {
       if (prepare.key() != null) {
         admission.claimKey(attempt, prepare.key());
       }
-      attach(attempt, transaction);
+      attempt.attach(transaction);
       advance(attempt, transaction);
       recovery.queryPeers(attempt);
     }
@@ -107,7 +106,8 @@ public final class CommitDriver {
     }
     attempt.peers = prepare.peers();
     attempt.isCoordinator = prepare.isCoordinator();
-    if (!attempt.isAdmitted && !finishIfKnown(attempt, prepare.submitMicros())) {
+    if (!attempt.isAdmitted
+        && !finishIfKnown(attempt, prepare.submitMicros(), prepare.contentDigest())) {
       attempt.isAdmitted = true;
       recovery.startTimer(attempt, body.readableBytes());
       admission.admit(attempt, prepare, seenTimestamp, body);
@@ -131,7 +131,14 @@ public final class CommitDriver {
       // The vote overtook the PREPARE. If that never arrives, the timer drops the attempt.
       attempt = getOrCreateAttempt(id);
     }
-    attempt.addVote(peer, vote, refusal);
+    if (attempt.isForeignPartition(peer)) {
+      return;
+    }
+    if (refusal == null) {
+      attempt.addYesVote(peer, vote, body.readInt());
+    } else {
+      attempt.addNoVote(peer, refusal);
+    }
     if (attempt.transaction != null) {
       advance(attempt, attempt.transaction);
     }
@@ -141,7 +148,9 @@ public final class CommitDriver {
     TransactionId id = TransactionId.read(body);
     int peer = Wire.readVarintAsInt(body);
     long submitMicros = body.readLong();
-    if (body.readBoolean() && isOtherTransaction(transactions.find(id))) {
+    boolean isFromCoordinator = body.readBoolean();
+    int contentDigest = body.readInt();
+    if (isOtherTransaction(id, peer, isFromCoordinator)) {
       messages.sendNoVote(peer, id, RECOVERY_ABORT);
       return;
     }
@@ -151,7 +160,7 @@ public final class CommitDriver {
       return;
     }
     attempt.addPeer(peer);
-    if (!attempt.isAdmitted && !finishIfKnown(attempt, submitMicros)) {
+    if (!attempt.isAdmitted && !finishIfKnown(attempt, submitMicros, contentDigest)) {
       context.counters().increment("commit.fenced");
       attempt.isAdmitted = true;
       entries.append(new Operation.Fence(id, submitMicros));
@@ -173,8 +182,8 @@ public final class CommitDriver {
       }
       return;
     }
-    if (!attempt.isCoordinator) {
-      // A client has sent one id with different senders, so the peer has no coordinator.
+    if (!attempt.isCoordinator || attempt.isForeignPartition(peer)) {
+      // A client has reused the id after this partition forgot it, so the peer has no coordinator.
       messages.sendSettled(peer, id);
       return;
     }
@@ -221,7 +230,7 @@ public final class CommitDriver {
       return;
     }
     if (attempt.transaction == null) {
-      attach(attempt, transaction);
+      attempt.attach(transaction);
     }
     advance(attempt, transaction);
   }
@@ -233,13 +242,17 @@ public final class CommitDriver {
   }
 
   /**
-   * Returns whether {@code known} cannot be the transaction that a coordinator asks about: this
-   * partition coordinates it too, or has settled it. Either a client has reused the id, and without
-   * a no vote the two would wait for ever, or the asking leader is deposed and can log nothing.
+   * Returns whether what this partition knows under {@code id} cannot be the transaction that
+   * {@code peer} asks about. Either a client has reused the id, and without a no vote the peer
+   * would wait for ever, or the asking leader is deposed and can log nothing.
    */
-  private static boolean isOtherTransaction(@Nullable Transaction known) {
-    return known != null
-        && (known.isFinished() ? !known.isAborted() : known.getPrepare().isCoordinator());
+  private boolean isOtherTransaction(TransactionId id, int peer, boolean isPeerCoordinator) {
+    Attempt attempt = attempts.get(id);
+    if (attempt != null && attempt.transaction != null) {
+      return attempt.isForeignPartition(peer) || attempt.isCoordinator == isPeerCoordinator;
+    }
+    Transaction finished = transactions.find(id);
+    return isPeerCoordinator && finished != null && !finished.isAborted();
   }
 
   private Attempt getOrCreateAttempt(TransactionId id) {
@@ -250,12 +263,6 @@ public final class CommitDriver {
       recovery.startTimer(attempt, 0);
     }
     return attempt;
-  }
-
-  private static void attach(Attempt attempt, Transaction transaction) {
-    attempt.transaction = transaction;
-    attempt.peers = transaction.getPrepare().peers();
-    attempt.isCoordinator = transaction.getPrepare().isCoordinator();
   }
 
   /** Takes every step that the transaction's state and the received messages allow. */
@@ -309,7 +316,8 @@ public final class CommitDriver {
         logSettle(attempt, transaction, offsets);
       }
     } else if (attempt.remoteRefusal != null) {
-      // That peer will never publish; see isOtherTransaction. The result waits for the log.
+      // That peer will never publish, because it lost its part in a recovery. The result waits for
+      // the log.
       logSettle(
           attempt,
           transaction,
@@ -352,13 +360,12 @@ public final class CommitDriver {
   }
 
   /** Answers for an id that has finished or is barred, and returns whether it is either. */
-  private boolean finishIfKnown(Attempt attempt, long submitMicros) {
+  private boolean finishIfKnown(Attempt attempt, long submitMicros, int contentDigest) {
     Transaction finished = transactions.find(attempt);
     if (finished != null) {
       context.counters().increment("commit.answer_repeated");
       if (!finished.isAborted()) {
-        Arrays.stream(attempt.peers)
-            .forEach(peer -> messages.sendYesVote(peer, finished, finished.getOutcome()));
+        voteOnSettled(attempt, finished, contentDigest);
       }
       finish(attempt, finished);
       return true;
@@ -368,6 +375,21 @@ public final class CommitDriver {
       return true;
     }
     return false;
+  }
+
+  /**
+   * Every partition of a settled transaction has logged its decision, so a peer that still needs a
+   * vote has other content under the id, or a deposed leader. The exception is a participant that
+   * lost its part in a recovery, and now has it again from the client.
+   */
+  private void voteOnSettled(Attempt attempt, Transaction settled, int contentDigest) {
+    for (int peer : attempt.peers) {
+      if (isRecovered(peer)) {
+        messages.sendYesVote(peer, settled, settled.getOutcome(), contentDigest);
+      } else {
+        messages.sendNoVote(peer, settled, RECOVERY_ABORT);
+      }
+    }
   }
 
   private void finish(Attempt attempt, Transaction transaction) {

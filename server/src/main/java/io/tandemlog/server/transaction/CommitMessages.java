@@ -34,10 +34,14 @@ final class CommitMessages {
     this.partitionId = partitionId;
   }
 
-  void sendYesVote(int peer, TransactionId id, long timestamp) {
+  void sendYesVote(int peer, Transaction unfinished, long timestamp) {
+    sendYesVote(peer, unfinished, timestamp, unfinished.getPrepare().contentDigest());
+  }
+
+  void sendYesVote(int peer, TransactionId id, long timestamp, int contentDigest) {
     ByteBuf output = beginToPartition(peer, DataMessages.VOTE, id);
     if (output != null) {
-      output.writeLong(timestamp);
+      output.writeLong(timestamp).writeInt(contentDigest);
       messenger.end();
     }
   }
@@ -55,6 +59,7 @@ final class CommitMessages {
     if (output != null) {
       output.writeLong(transaction.getSubmitMicros());
       output.writeBoolean(transaction.getPrepare().isCoordinator());
+      output.writeInt(transaction.getPrepare().contentDigest());
       messenger.end();
     }
   }

@@ -1,6 +1,7 @@
 package io.tandemlog.server.transaction;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A set of partition ids that allocates nothing for one element, the usual size. */
@@ -24,6 +25,13 @@ final class PartitionSet {
 
   boolean contains(int partitionId) {
     return partitionId == first || (others != null && others.contains(partitionId));
+  }
+
+  boolean isSubsetOf(int[] sortedIds) {
+    return first == NONE
+        || (Arrays.binarySearch(sortedIds, first) >= 0
+            && (others == null
+                || others.intStream().allMatch(id -> Arrays.binarySearch(sortedIds, id) >= 0)));
   }
 
   int size() {

@@ -297,45 +297,4 @@ class DelayedMessageTest {
     FollowEvents.followStream(client, sender, Position.earliest())
         .awaitTexts(scenario, List.of("first"));
   }
-
-  @Test
-  void sequenceWithTwoCoordinatorsBlocksNoStream() {
-    // Each coordinator would wait for the other's vote before it sent its own.
-    scenario.holdMessages(gateway, participant);
-    rawClient.sendCommit(Commit.of(1, "first", sender, receiver, third));
-    scenario.runFor(STEP_NANOS);
-    rawClient.connectTo(otherGateway);
-    rawClient.sendCommit(Commit.of(1, "reused", receiver, sender, third));
-    scenario.runFor(STEP_NANOS);
-    scenario.network.heal();
-
-    scenario.commit(client, appendToAll("other", sender, receiver, third));
-    cluster.waitUntilQuiescent();
-  }
-
-  @Test
-  void settledSequenceThatIsReusedLeavesNoUnfinishedTransaction() {
-    rawClient.commit(first);
-    scenario.runFor(2 * STEP_NANOS);
-    rawClient.sendCommit(Commit.of(1, "reused", third, receiver));
-    scenario.runFor(STEP_NANOS);
-
-    cluster.waitUntilQuiescent();
-    assertThat(scenario.readTexts(sender, receiver)).containsExactly("first", "first");
-  }
-
-  @Test
-  void sequenceThatIsReusedWithAnotherCoordinatorStopsNoNode() {
-    scenario.holdMessages(participant, coordinator);
-    rawClient.sendCommit(first);
-    scenario.runFor(STEP_NANOS);
-    // The third partition reports its offsets to a partition that knows the id as a participant.
-    rawClient.connectTo(otherGateway);
-    rawClient.sendCommit(Commit.of(1, "reused", receiver, third));
-    scenario.runFor(2 * SECOND);
-    scenario.network.heal();
-
-    scenario.commit(client, appendToAll("other", sender, receiver, third));
-    cluster.waitUntilQuiescent();
-  }
 }

@@ -76,6 +76,7 @@ class PublishOrderTest {
     return new Prepare(
         new TransactionId(clientId, 1),
         CLOCK_MICROS,
+        0,
         1,
         false,
         new int[] {1},

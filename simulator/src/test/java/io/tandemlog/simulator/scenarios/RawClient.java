@@ -12,6 +12,7 @@ import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.simulator.runtime.SimulatedProcess;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +24,7 @@ final class RawClient {
   private final Scenario scenario;
   private final SimulatedProcess process;
   private final byte[] identity;
-  private final long submitMicros;
+  private long submitMicros;
   private final Map<Long, Result> results = new HashMap<>();
   private Connection connection;
 
@@ -93,6 +94,10 @@ final class RawClient {
     scenario.cluster.waitUntil("a WELCOME", () -> connection != null);
   }
 
+  void shiftSubmitTime(Duration shift) {
+    submitMicros += shift.toNanos() / 1000;
+  }
+
   void sendCommit(Commit commit) {
     results.remove(commit.sequence);
     sendFrame(FrameType.COMMIT, output -> commit.writeBody(output, submitMicros));
@@ -129,8 +134,7 @@ final class RawClient {
   /** Returns the result of a commit that was sent, and sends it again while the outcome is open. */
   Result awaitOutcome(Commit commit) {
     for (int attempt = 0; attempt < 500; attempt++) {
-      scenario.cluster.waitUntil("a result for " + commit, () -> hasResult(commit));
-      Result result = results.get(commit.sequence);
+      Result result = awaitResult(commit);
       if (result.status != CommitStatus.RESEND && result.status != CommitStatus.REFUSED) {
         return result;
       }
@@ -143,6 +147,11 @@ final class RawClient {
   Result commit(Commit commit) {
     sendCommit(commit);
     return awaitOutcome(commit);
+  }
+
+  Result awaitResult(Commit commit) {
+    scenario.cluster.waitUntil("a result for " + commit, () -> hasResult(commit));
+    return results.get(commit.sequence);
   }
 
   boolean hasResult(Commit commit) {
