@@ -19,14 +19,13 @@ final class ClientOptions {
       description = "Producers per group. One fills a transaction while the others commit.")
   int rotationSize = 3;
 
-  @Option(names = "--commit-interval-ms", description = "How long a transaction takes exchanges.")
+  @Option(
+      names = "--commit-interval-ms",
+      description = "The minimum time for which a transaction takes exchanges.")
   int commitIntervalMillis = 20;
 
-  @Option(
-      names = "--unordered",
-      description =
-          "Start a group's next transaction before the last one's records are written. This can reorder a sender's exchanges.")
-  boolean isUnordered;
+  @Option(names = "--batch-bytes", description = "The producers' batch.size.")
+  int batchBytes = 8 << 20;
 
   @Option(
       names = "--producer-setting",
