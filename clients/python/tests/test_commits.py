@@ -212,3 +212,14 @@ async def test_probes_a_dead_partition_without_a_storm_or_a_delay_to_others(clus
     assert client.statistics.refusals - start_count <= 12 + 375 * (loop.time() - start_time)
     dead_streams.clear()
     assert len(await asyncio.gather(*futures)) == 2000
+
+
+async def test_resolves_an_expired_transaction_through_its_key(cluster, client):
+    transaction = create_transaction("x", idempotency_key="k")
+    future = client.commit(transaction)
+    for status in (RESEND, EXPIRED):
+        (commit,) = await cluster.take_commits(1)
+        commit.answer(status)
+    await assert_error(future, ErrorCode.EXPIRED, False)
+    cluster.on_commit = lambda commit: commit.answer_offset(4, DUPLICATE)
+    assert (await client.commit(transaction)).offsets == [4]

@@ -60,8 +60,12 @@ class PendingCommit:
         self.previous: PendingCommit | None = None
         self.next: PendingCommit | None = None
 
-    def has_definitely_failed(self) -> bool:
-        return isinstance(self.outcome, TandemError) and self.outcome.is_outcome_known
+    def can_start_again(self) -> bool:
+        """Returns whether it failed so that a new submission cannot write a second copy."""
+        return isinstance(self.outcome, TandemError) and (
+            self.outcome.is_outcome_known
+            or (self.content.is_keyed and self.outcome.code == ErrorCode.EXPIRED)
+        )
 
     def create_abandon_error(self, cause: TandemError) -> TandemError:
         """A keyed transaction stays unknown, because an earlier run may have committed its key."""

@@ -60,7 +60,7 @@ class CommitPipeline:
         """Returns the earlier submission that this call retries, or else starts a new one."""
         content = transaction._encode_content()
         earlier = transaction._pending
-        if earlier and not earlier.has_definitely_failed():
+        if earlier and not earlier.can_start_again():
             if earlier.owner is self or (earlier.outcome is not None and not content.is_keyed):
                 return earlier
             if not content.is_keyed:

@@ -152,10 +152,13 @@ public final class ClientBuilder {
 
   /** Throws {@link IllegalArgumentException} for settings that are unsafe together. */
   public ClientBuilder validateSettings() {
-    if (eventLoop == null || eventLoop instanceof NettyEventLoop) {
-      servers.forEach(this::checkCredentialExposure);
-    } else if (tls != null) {
+    if (tls != null && !hasRealNetwork()) {
       throw new IllegalArgumentException("tls needs an eventLoop that is a NettyEventLoop");
+    }
+    for (String address : servers) {
+      if (isLimitedToLoopback() && !Addresses.isLoopback(address)) {
+        throw new IllegalArgumentException(describeCredentialExposure(address));
+      }
     }
     return this;
   }
@@ -179,7 +182,16 @@ public final class ClientBuilder {
   /** Returns what opens the connections of a client that runs on {@code loop}. */
   BiConsumer<String, ConnectionHandler> createConnector(EventLoop loop) {
     TlsContexts contexts = tls;
-    if (contexts == null) {
+    if (isLimitedToLoopback()) {
+      // A server behind a tunnel on loopback names the other nodes by their real addresses.
+      return (address, handler) -> {
+        if (Addresses.isLoopback(address)) {
+          loop.connect(address, handler);
+        } else {
+          loop.execute(() -> handler.onClosed(describeCredentialExposure(address)));
+        }
+      };
+    } else if (contexts == null) {
       return loop::connect;
     }
     return (address, handler) -> {
@@ -188,16 +200,18 @@ public final class ClientBuilder {
     };
   }
 
-  private void checkCredentialExposure(String address) {
-    if (!secret.isEmpty()
-        && tls == null
-        && !isPlaintextCredentialAllowed
-        && !Addresses.isLoopback(address)) {
-      throw new IllegalArgumentException(
-          "the credential would cross the network to "
-              + address
-              + " unencrypted: use TLS (--tls-ca), or allowPlaintextCredential (--insecure)");
-    }
+  private boolean hasRealNetwork() {
+    return eventLoop == null || eventLoop instanceof NettyEventLoop;
+  }
+
+  private boolean isLimitedToLoopback() {
+    return hasRealNetwork() && !secret.isEmpty() && tls == null && !isPlaintextCredentialAllowed;
+  }
+
+  private static String describeCredentialExposure(String address) {
+    return "the credential would cross the network to "
+        + address
+        + " unencrypted: use TLS (--tls-ca), or allowPlaintextCredential (--insecure)";
   }
 
   private static String checkAddress(String text) {

@@ -33,7 +33,7 @@ final class CommitSubmitter {
       PendingCommit earlier = transaction.submission;
       // Through another client, it is the key that prevents a second copy.
       if (earlier != null
-          && !earlier.hasDefinitelyFailed()
+          && !earlier.canStartAgain()
           && (earlier.clientId == clientId || !content.isKeyed)) {
         return joinEarlier(earlier, waiter);
       }

@@ -1,5 +1,6 @@
 package io.tandemlog.client;
 
+import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -59,9 +60,12 @@ final class PendingCommit {
     return state == State.IN_FLIGHT || state == State.UNRESOLVED;
   }
 
-  boolean hasDefinitelyFailed() {
+  /** Returns whether it failed so that a new submission cannot write a second copy. */
+  boolean canStartAgain() {
     TandemException finalError = error;
-    return finalError != null && finalError.isOutcomeKnown();
+    return finalError != null
+        && (finalError.isOutcomeKnown()
+            || (content.isKeyed && finalError.getCode() == ErrorCode.EXPIRED));
   }
 
   /**

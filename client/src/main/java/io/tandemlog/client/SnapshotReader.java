@@ -59,8 +59,8 @@ final class SnapshotReader implements Runnable {
 
     @Override
     void wakeConsumer(Executor executor) {
-      if (this == current && wakeCount.getAndIncrement() == 0) {
-        executor.execute(SnapshotReader.this);
+      if (this == current) {
+        wakeUp(executor);
       }
     }
   }
@@ -101,7 +101,15 @@ final class SnapshotReader implements Runnable {
   void start(long timeoutNanos) {
     run();
     if (!future.isDone()) {
-      table.context.post(() -> scheduleTimeout(timeoutNanos));
+      // The wake-up closes the follows of a read that the application cancels.
+      var timeout = new Timeout(this, timeoutNanos);
+      var unused =
+          future.whenComplete(
+              (snapshot, error) -> {
+                timeout.reader = null;
+                wakeUp(table.context.handlerExecutor);
+              });
+      table.context.post(timeout::schedule);
     }
   }
 
@@ -122,6 +130,12 @@ final class SnapshotReader implements Runnable {
       }
       handledCount = wakeCount.addAndGet(-handledCount);
     } while (handledCount != 0);
+  }
+
+  private void wakeUp(Executor executor) {
+    if (wakeCount.getAndIncrement() == 0) {
+      executor.execute(this);
+    }
   }
 
   private void drain() {
@@ -163,23 +177,35 @@ final class SnapshotReader implements Runnable {
     }
   }
 
-  private void scheduleTimeout(long timeoutNanos) {
-    hasProgressed = false;
-    table.context.loop.schedule(
-        timeoutNanos,
-        () -> {
-          Range range = current;
-          if (range == null) {
-            return;
-          }
-          if (!hasProgressed && wakeCount.get() == 0) {
-            range.abort(
-                TandemException.ofFailure(
-                    ErrorCode.TIMEOUT,
-                    "the read received no record of stream \"%s\" for %d ms"
-                        .formatted(range.getStream(), timeoutNanos / 1_000_000)));
-          }
-          scheduleTimeout(timeoutNanos);
-        });
+  /** A timer cannot be cancelled, so it must not keep a finished read's consumer and result. */
+  private static final class Timeout {
+    volatile @Nullable SnapshotReader reader;
+    private final long timeoutNanos;
+
+    Timeout(SnapshotReader reader, long timeoutNanos) {
+      this.reader = reader;
+      this.timeoutNanos = timeoutNanos;
+    }
+
+    void schedule() {
+      SnapshotReader active = reader;
+      if (active != null) {
+        active.hasProgressed = false;
+        active.table.context.loop.schedule(timeoutNanos, this::checkProgress);
+      }
+    }
+
+    private void checkProgress() {
+      SnapshotReader active = reader;
+      Range range = active == null ? null : active.current;
+      if (active != null && range != null && !active.hasProgressed && active.wakeCount.get() == 0) {
+        range.abort(
+            TandemException.ofFailure(
+                ErrorCode.TIMEOUT,
+                "the read received no record of stream \"%s\" for %d ms"
+                    .formatted(range.getStream(), timeoutNanos / 1_000_000)));
+      }
+      schedule();
+    }
   }
 }

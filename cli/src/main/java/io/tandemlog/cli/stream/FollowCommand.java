@@ -4,14 +4,11 @@ import io.tandemlog.cli.io.BadInputException;
 import io.tandemlog.cli.io.ClientOptions;
 import io.tandemlog.cli.io.ClosedPipeWatcher;
 import io.tandemlog.cli.io.Console;
-import io.tandemlog.cli.io.OutputLoop;
-import io.tandemlog.cli.io.ResultWriter;
 import io.tandemlog.cli.io.StreamNames;
 import io.tandemlog.client.FollowHandler;
 import io.tandemlog.client.FollowOptions;
 import io.tandemlog.client.Position;
 import io.tandemlog.client.StreamRecord;
-import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import java.io.IOException;
 import java.util.List;
@@ -57,18 +54,17 @@ public final class FollowCommand implements Callable<Integer> {
     if (streams.isEmpty()) {
       throw new BadInputException("--streams-file names no stream");
     }
-    try (ResultWriter writer = new ResultWriter(console)) {
-      OutputLoop loop = new OutputLoop(writer);
-      try (TandemClient client = clientOptions.createBuilder().handlerExecutor(loop).build()) {
-        loop.runUntilDone(client.whenConnected());
-        RecordPrinter printer = new RecordPrinter(recordOptions, writer, maxRecordCount);
-        client
-            .createFollowSet(new PrintingHandler(printer, streams.size()))
-            .add(streams, FollowOptions.from(start));
-        ClosedPipeWatcher.startWatching(console, () -> printer.finishPrinting(null));
-        loop.runUntilDone(printer.getCompletion());
-      }
-    }
+    RecordPrinter.printRecords(
+        console,
+        clientOptions,
+        recordOptions,
+        maxRecordCount,
+        (client, printer) -> {
+          client
+              .createFollowSet(new PrintingHandler(printer, streams.size()))
+              .add(streams, FollowOptions.from(start));
+          ClosedPipeWatcher.startWatching(console, () -> printer.finishPrinting(null));
+        });
     return ExitCode.OK;
   }
 

@@ -3,11 +3,8 @@ package io.tandemlog.cli.stream;
 import io.tandemlog.cli.io.BadInputException;
 import io.tandemlog.cli.io.ClientOptions;
 import io.tandemlog.cli.io.Console;
-import io.tandemlog.cli.io.OutputLoop;
-import io.tandemlog.cli.io.ResultWriter;
 import io.tandemlog.cli.io.StreamNames;
 import io.tandemlog.client.Position;
-import io.tandemlog.client.TandemClient;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -48,18 +45,17 @@ public final class ReadCommand implements Callable<Integer> {
     if (streams.isEmpty()) {
       return ExitCode.OK;
     }
-    try (ResultWriter writer = new ResultWriter(console)) {
-      OutputLoop loop = new OutputLoop(writer);
-      try (TandemClient client = clientOptions.createBuilder().handlerExecutor(loop).build()) {
-        loop.runUntilDone(client.whenConnected());
-        RecordPrinter printer = new RecordPrinter(recordOptions, writer, Long.MAX_VALUE);
-        var _ =
-            client
-                .read(streams, start, limit, printer::printRecord)
-                .whenComplete((_, error) -> printer.finishPrinting(error));
-        loop.runUntilDone(printer.getCompletion());
-      }
-    }
+    RecordPrinter.printRecords(
+        console,
+        clientOptions,
+        recordOptions,
+        Long.MAX_VALUE,
+        (client, printer) -> {
+          var _ =
+              client
+                  .read(streams, start, limit, printer::printRecord)
+                  .whenComplete((_, error) -> printer.finishPrinting(error));
+        });
     return ExitCode.OK;
   }
 }

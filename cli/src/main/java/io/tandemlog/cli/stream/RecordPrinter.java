@@ -1,8 +1,14 @@
 package io.tandemlog.cli.stream;
 
+import io.tandemlog.cli.io.ClientOptions;
+import io.tandemlog.cli.io.Console;
+import io.tandemlog.cli.io.OutputLoop;
 import io.tandemlog.cli.io.ResultWriter;
 import io.tandemlog.client.StreamRecord;
+import io.tandemlog.client.TandemClient;
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Prints records until a limit, a failed write or {@link #finishPrinting}. */
@@ -12,15 +18,31 @@ final class RecordPrinter {
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
   private long remainingRecordCount;
 
-  RecordPrinter(RecordOptions options, ResultWriter writer, long maxRecordCount) {
+  private RecordPrinter(RecordOptions options, ResultWriter writer, long maxRecordCount) {
     this.options = options;
     this.writer = writer;
     remainingRecordCount = maxRecordCount;
   }
 
-  /** Returns a future that is done once nothing more is printed. */
-  CompletableFuture<Void> getCompletion() {
-    return completion;
+  /**
+   * Connects, lets {@code startSource} feed a printer, and returns once nothing more is printed.
+   */
+  static void printRecords(
+      Console console,
+      ClientOptions clientOptions,
+      RecordOptions recordOptions,
+      long maxRecordCount,
+      BiConsumer<TandemClient, RecordPrinter> startSource)
+      throws IOException, InterruptedException {
+    try (ResultWriter writer = new ResultWriter(console)) {
+      OutputLoop loop = new OutputLoop(writer);
+      try (TandemClient client = clientOptions.createBuilder().handlerExecutor(loop).build()) {
+        loop.runUntilDone(client.whenConnected());
+        RecordPrinter printer = new RecordPrinter(recordOptions, writer, maxRecordCount);
+        startSource.accept(client, printer);
+        loop.runUntilDone(printer.completion);
+      }
+    }
   }
 
   /** Must be called on the writer's thread. */

@@ -281,4 +281,17 @@ class ClientCommitTest extends ScriptedClientFixture {
     assertThat(scheduler.runUntil(waiting::isDone, 200 * MILLISECOND)).isTrue();
     assertThat(waiting).isCompleted();
   }
+
+  @Test
+  void resolvesAnExpiredTransactionThroughItsKey() {
+    Transaction transaction = createAppend("s", "a").idempotencyKey("k").build();
+    var first = client.commit(transaction);
+    expectCommits("a:1<0").getFirst().answer(CommitStatus.RESEND);
+    expectCommits("a:1<0").getFirst().answer(CommitStatus.EXPIRED);
+    assertThat(awaitError(first).isOutcomeKnown()).isFalse();
+
+    var retry = client.commit(transaction);
+    expectCommits("a:2<0").getFirst().answerOffset(CommitStatus.DUPLICATE, 4);
+    assertThat(await(retry).getOffsets()).containsExactly(4);
+  }
 }

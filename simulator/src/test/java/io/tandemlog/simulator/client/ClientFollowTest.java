@@ -13,6 +13,7 @@ import io.tandemlog.client.TandemException;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Limits;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Flow;
@@ -221,5 +222,24 @@ class ClientFollowTest extends ScriptedClientFixture {
     runUntil(() -> !events.isEmpty());
     nodes.get("n1:7400").crash();
     assertThat(awaitError(read).getCode()).isEqualTo(ErrorCode.TIMEOUT);
+  }
+
+  @Test
+  void keepsNoReferenceToAFinishedRead() {
+    cluster.append("s", 10, 1000);
+    var records = new WeakReference<>(await(client.readAll(List.of("s"), Position.earliest())));
+    runUntilQuiet();
+    System.gc();
+    assertThat(records.get()).isNull();
+  }
+
+  @Test
+  void closesTheFollowsOfACancelledRead() {
+    cluster.append("s", 100_000, 10);
+    var read = client.read(List.of("s"), Position.earliest(), Long.MAX_VALUE, recorder::onRecord);
+    runUntil(() -> !events.isEmpty());
+    read.cancel(false);
+    runUntilQuiet();
+    assertThat(cluster.getGateway().subscriptions).isEmpty();
   }
 }
