@@ -89,7 +89,7 @@ final class ClientCore implements GatewayConnection.Listener {
   public void onFrame(int frameType, ByteBuf body) {
     switch (frameType) {
       case FrameType.COMMIT_RESULT -> commits.onResult(body);
-      case FrameType.COMMIT_WINDOW -> commits.setWindow(Wire.readVarint(body));
+      case FrameType.COMMIT_WINDOW -> commits.onWindow(body);
       case FrameType.RESPONSE -> requests.onResponse(body);
       case FrameType.RECORD,
           FrameType.FOLLOW_OPENED,

@@ -1,4 +1,6 @@
 package io.tandemlog.client;
+import java.util.PriorityQueue;
+import java.util.Comparator;
 
 import static java.util.Objects.requireNonNull;
 
@@ -39,7 +41,15 @@ final class CommitPipeline {
   private final RetryScheduler retries;
   private final Map<Object, SenderChain> chains = new LinkedHashMap<>();
   private final ArrayDeque<SenderChain> sendQueue = new ArrayDeque<>();
-  private long windowBytes;
+  
+/**
+ * The chains that repeat transactions, oldest first, ahead of the send queue. A repetition can take
+ * three rounds, and each would otherwise wait behind the whole backlog of an outage.
+ */
+private final PriorityQueue<SenderChain> retryQueue = new PriorityQueue<>(Comparator.comparingLong(chain -> chain.retryOrdinal));
+
+private long submissionCount;
+private long windowBytes;
   private long chargedBytes;
   private boolean isSendDeferred;
   private boolean isScanScheduled;
@@ -61,7 +71,7 @@ final class CommitPipeline {
       chain = new SenderChain(key, sequences);
       chains.put(key, chain);
     }
-    chain.append(commit);
+    commit.ordinal = submissionCount++; chain.append(commit);
     addWaiter(commit, waiter);
     queueToSend(chain);
   }
@@ -83,13 +93,18 @@ final class CommitPipeline {
     setWindow(commitWindowBytes);
   }
 
-  void setWindow(long commitWindowBytes) {
+  void onWindow(ByteBuf body) {
+setWindow(Wire.readVarint(body));
+if (body.isReadable()) { retries.onPartitionAvailable(Wire.readVarint(body)); }
+}
+
+private void setWindow(long commitWindowBytes) {
     windowBytes = commitWindowBytes;
     deferSend();
   }
 
   boolean hasBacklog() {
-    return !sendQueue.isEmpty() && !canSend();
+    return hasQueuedChains() && !canSend();
   }
 
   void onDisconnected() {
@@ -140,7 +155,7 @@ final class CommitPipeline {
   }
 
   void deferSend() {
-    if (!isSendDeferred && !sendQueue.isEmpty()) {
+    if (!isSendDeferred && hasQueuedChains()) {
       isSendDeferred = true;
       loop.deferWork(this::sendQueued);
     }
@@ -261,13 +276,28 @@ final class CommitPipeline {
     commit.waiters = null;
   }
 
-  private void queueToSend(SenderChain chain) {
-    if (!chain.isQueuedToSend && !chain.isBackingOff && chain.getHead() != null) {
-      chain.isQueuedToSend = true;
-      sendQueue.add(chain);
-    }
-    deferSend();
+private void queueToSend(SenderChain chain) {
+enqueue(chain);
+deferSend();
+}
+
+/** A chain may be in both queues. Its second turn may then have nothing to send. */
+private void enqueue(SenderChain chain) {
+PendingCommit head = chain.getHead();
+if (chain.isBackingOff || head == null) { return; }
+if (!chain.isRetrying()) {
+  if (!chain.isQueuedToSend) {
+    chain.isQueuedToSend = true;
+    sendQueue.add(chain);
   }
+} else if (!chain.isQueuedToRetry) {
+  chain.isQueuedToRetry = true;
+  chain.retryOrdinal = head.ordinal;
+  retryQueue.add(chain);
+}
+}
+
+private boolean hasQueuedChains() { return !sendQueue.isEmpty() || !retryQueue.isEmpty(); }
 
   private boolean canSend() {
     return chargedBytes < windowBytes && gateway.isWritable();
@@ -276,14 +306,15 @@ final class CommitPipeline {
   /** Serves the chains in turn, so that one pipelining sender cannot keep the whole window. */
   private void sendQueued() {
     isSendDeferred = false;
-    while (!sendQueue.isEmpty() && canSend()) {
-      SenderChain chain = sendQueue.remove();
-      chain.isQueuedToSend = sendTurn(chain);
-      if (chain.isQueuedToSend) {
-        sendQueue.add(chain);
-      }
-    }
-  }
+while (hasQueuedChains() && canSend()) {
+SenderChain chain = retryQueue.poll();
+if (chain != null) { chain.isQueuedToRetry = false; } else {
+  chain = sendQueue.remove();
+  chain.isQueuedToSend = false;
+}
+if (sendTurn(chain)) { enqueue(chain); }
+}
+}
 
   /** Returns whether {@code chain} may have more to send. */
   private boolean sendTurn(SenderChain chain) {

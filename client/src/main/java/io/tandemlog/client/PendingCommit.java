@@ -38,7 +38,10 @@ final class PendingCommit {
   volatile @Nullable CommitResult result;
   volatile @Nullable TandemException error;
 
-  State state = State.UNSENT;
+  /** Its index in the order of this client's submissions. */
+long ordinal;
+
+State state = State.UNSENT;
   long sequence;
   long submitMicros;
   boolean isRetransmitted;

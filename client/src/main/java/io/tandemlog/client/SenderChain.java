@@ -15,11 +15,19 @@ import org.jspecify.annotations.Nullable;
 final class SenderChain {
   private static final int MAX_WINDOW = 1 << 30;
 
+/** A chain whose window has grown past this has recovered, and loses its priority. */
+private static final int MAX_RETRYING_WINDOW = 64;
+
   /** The sender's name, or the transaction itself if it is exempt from sender order. */
   final Object key;
 
   boolean isQueuedToSend;
-  boolean isBackingOff;
+  boolean isQueuedToRetry;
+
+/** The ordinal of the head when the chain entered the retry queue. */
+long retryOrdinal;
+
+boolean isBackingOff;
   int failureCount;
   @Nullable ErrorDetail lastError;
 
@@ -51,7 +59,9 @@ final class SenderChain {
     return abortedCount > 0;
   }
 
-  void append(PendingCommit commit) {
+  boolean isRetrying() { return unresolvedCount > 0 || window <= MAX_RETRYING_WINDOW; }
+
+void append(PendingCommit commit) {
     commit.chain = this;
     commit.previous = tail;
     if (tail == null) {

@@ -46,7 +46,7 @@ public final class DataMessages {
 
   // Requests start with {@code reply_loop:u8 token:i64}, and are answered by a RESPONSE.
 
-  /** {@code name}; the result is {@code next_offset is_deleted:u8}. */
+  /** Names up to the end; the result is {@code next_offset is_deleted:u8} for each. */
   public static final int SUBSCRIBE = 80;
 
   /** {@code name}; the result is {@code clock:i64 state}. */

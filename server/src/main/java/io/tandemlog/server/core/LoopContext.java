@@ -10,4 +10,7 @@ public record LoopContext(
     ClusterView cluster,
     SharedLog log,
     KeyValueStore store,
-    Counters counters) {}
+    Counters counters, BulkWork bulkWork) {
+
+public LoopContext(NodeLoop loop, Messenger messenger, ClusterView cluster, SharedLog log, KeyValueStore store, Counters counters) {
+this(loop, messenger, cluster, log, store, counters, new BulkWork(loop)); } }

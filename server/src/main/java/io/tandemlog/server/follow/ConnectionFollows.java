@@ -1,4 +1,7 @@
 package io.tandemlog.server.follow;
+import io.tandemlog.server.core.BulkWork;
+import it.unimi.dsi.fastutil.objects.ObjectArrayFIFOQueue;
+import java.util.Iterator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -30,6 +33,9 @@ public final class ConnectionFollows {
   private static final int HEADERS_ONLY_FLAG = 1;
   private static final int RESUMED_FLAG = 2;
 
+/** Bounds the queue of a client that opens and closes faster than the loop attaches. */
+private static final int MAX_CLOSED_OPENINGS = 1024;
+
   private final FollowService service;
   final ClientOutput output;
   private final Access access;
@@ -39,7 +45,16 @@ public final class ConnectionFollows {
   private final Int2ObjectOpenHashMap<UpstreamRequest> requests = new Int2ObjectOpenHashMap<>(2);
 
   final CatchUpScheduler.Queue catchUpQueue = new CatchUpScheduler.Queue(this);
-  private int deliveryCredit;
+  
+/** The accepted follows that have no subscription yet. Some may have been closed since. */
+private final ObjectArrayFIFOQueue<Opening> openings = new ObjectArrayFIFOQueue<>();
+
+private int deliveryCredit;
+private boolean isOpenJobSubmitted;
+private boolean isClosed;
+
+private record Opening(Follow follow, StreamName name, int startKind, long startValue, String cursorName) {}
+
 
   ConnectionFollows(FollowService service, ClientOutput output, Access access) {
     this.access = access;
@@ -68,15 +83,19 @@ public final class ConnectionFollows {
       return;
     }
     follows.add(follow);
-    service.attach(follow, name);
-    // A new follow asks the leader even for an offset: a deposed one would serve trimmed records.
-    if (startKind == StartKind.OFFSET && (flags & RESUMED_FLAG) != 0) {
-      follow.nextOffset = startValue;
-      advance(follow);
-    } else {
-      resolveStart(follow, startKind, startValue, new String(cursorName, UTF_8));
-    }
-  }
+// A new follow asks the leader even for an offset: a deposed one would serve trimmed records.
+if (startKind == StartKind.OFFSET && (flags & RESUMED_FLAG) != 0) {
+  follow.nextOffset = startValue;
+}
+String cursor = startKind == StartKind.CURSOR ? new String(cursorName, UTF_8) : "";
+openings.enqueue(new Opening(follow, name, startKind, startValue, cursor));
+if (!isOpenJobSubmitted) {
+  isOpenJobSubmitted = true;
+  service.context.bulkWork().submit(() -> isOpenJobSubmitted = attachFollows());
+} else if (openings.size() > follows.size() + MAX_CLOSED_OPENINGS) {
+  attachFollows();
+}
+}
 
   public void onCredit(ByteBuf body) {
     Follow follow = follows.get(new FollowId(Wire.readVarintAsInt(body)));
@@ -104,11 +123,20 @@ public final class ConnectionFollows {
     sendEvent(FrameType.FOLLOW_CLOSED, followId);
   }
 
-  public void closeAll() {
-    follows.forEach(this::release);
-    access.releaseFollows(follows.size());
-    follows.clear();
+/** Stops all output at once, and releases the follows in slices. */
+public void closeAll() {
+isClosed = true;
+deliveryCredit = 0;
+openings.clear();
+access.releaseFollows(follows.size());
+Iterator<Follow> remaining = follows.iterator();
+service.context.bulkWork().submit(() -> {
+  for (int i = 0; i < BulkWork.ITEMS_PER_STEP && remaining.hasNext(); i++) {
+    release(remaining.next());
   }
+  return remaining.hasNext();
+});
+}
 
   Follow[] copyFollows() {
     return follows.toArray(new Follow[0]);
@@ -152,8 +180,7 @@ public final class ConnectionFollows {
   /** Takes the next step that the follow's position, credit and stream call for. */
   void advance(Follow follow) {
     Subscription subscription = follow.subscription;
-    if (subscription == null
-        || subscription.tailOffset == Subscription.UNKNOWN_TAIL
+    if (subscription == null || isClosed || subscription.tailOffset == Subscription.UNKNOWN_TAIL
         || follow.nextOffset == Follow.UNRESOLVED) {
       return;
     }
@@ -185,8 +212,7 @@ public final class ConnectionFollows {
   }
 
   void end(Follow follow, ErrorDetail error) {
-    release(follow);
-    sendEnded(follow.id, error);
+    release(follow); if (!isClosed) { sendEnded(follow.id, error); }
   }
 
   void endWithHistoryChange(Follow follow, Subscription subscription) {
@@ -225,7 +251,23 @@ public final class ConnectionFollows {
         : error;
   }
 
-  private void resolveStart(Follow follow, int startKind, long startValue, String cursorName) {
+  /** Starts one step's follows, and returns whether more are waiting. */
+private boolean attachFollows() {
+for (int i = 0; i < BulkWork.ITEMS_PER_STEP && !openings.isEmpty(); i++) {
+  Opening opening = openings.dequeue();
+  Follow follow = opening.follow;
+  if (follow.getPhase() == Follow.Phase.ENDED) { continue; }
+  service.attach(follow, opening.name);
+  if (follow.nextOffset == Follow.UNRESOLVED) {
+    resolveStart(follow, opening.startKind, opening.startValue, opening.cursorName);
+  } else {
+    advance(follow);
+  }
+}
+return !openings.isEmpty();
+}
+
+private void resolveStart(Follow follow, int startKind, long startValue, String cursorName) {
     Subscription subscription = requireNonNull(follow.subscription);
     submitRequest(
         follow,
@@ -268,7 +310,7 @@ public final class ConnectionFollows {
       service.upstream.cancel(request);
     }
     service.catchUp.cancel(follow, request);
-    service.detach(follow);
+    if (follow.subscription != null) { service.detach(follow); }
   }
 
   private void sendEnded(int followId, ErrorDetail error) {

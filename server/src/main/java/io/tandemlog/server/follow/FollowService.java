@@ -33,12 +33,7 @@ public final class FollowService {
   final LoopContext context;
   final UpstreamRequests upstream;
   final CatchUpScheduler catchUp;
-  private final Int2ObjectOpenHashMap<ObjectOpenHashSet<Subscription>> subscriptionsByPartition =
-      new Int2ObjectOpenHashMap<>();
-
-  /** Few subscriptions have one, so it is not a field of each. */
-  private final Object2ObjectOpenHashMap<Subscription, UpstreamRequest> subscribeRequests =
-      new Object2ObjectOpenHashMap<>();
+private final Int2ObjectOpenHashMap<PartitionSubscriptions> subscriptionsByPartition = new Int2ObjectOpenHashMap<>();
 
   /** The epoch of the open follows, for each partition that has been recovered. */
   private final Int2IntOpenHashMap historyEpochs = new Int2IntOpenHashMap();
@@ -60,80 +55,46 @@ public final class FollowService {
 
   /** Subscribes again to all streams of a partition whose leader may have forgotten them. */
   public void onRouteReset(int partitionId) {
-    int epoch = context.cluster().getHistoryEpoch(partitionId);
-    if (epoch > 0
-        && historyEpochs.put(partitionId, epoch) != epoch
-        && subscriptionsByPartition.containsKey(partitionId)) {
-      List.copyOf(subscriptionsByPartition.get(partitionId)).forEach(Subscription::discardHistory);
-    }
-    Set<Subscription> subscriptions = subscriptionsByPartition.get(partitionId);
-    if (subscriptions != null) {
-      context.counters().increment("follow.resubscribed");
-      // Keys that arrive in hash order cluster in a table that has to grow meanwhile.
-      subscribeRequests.ensureCapacity(subscribeRequests.size() + subscriptions.size());
-      subscriptions.forEach(this::subscribe);
-    }
-  }
+int epoch = context.cluster().getHistoryEpoch(partitionId);
+boolean isNewEpoch = epoch > 0 && historyEpochs.put(partitionId, epoch) != epoch;
+PartitionSubscriptions subscriptions = subscriptionsByPartition.get(partitionId);
+if (subscriptions != null) {
+  if (isNewEpoch) { subscriptions.discardHistory(); }
+  context.counters().increment("follow.resubscribed");
+  subscriptions.renew();
+}
+}
 
-  void attach(Follow follow, StreamName name) {
-    int partitionId = name.getPartition(context.cluster().getPartitionCount());
-    Subscription subscription = find(partitionId, name);
-    if (subscription == null) {
-      subscription = new Subscription(name, partitionId);
-      subscriptionsByPartition
-          .computeIfAbsent(partitionId, _ -> new ObjectOpenHashSet<>(2, Hash.FAST_LOAD_FACTOR))
-          .add(subscription);
-      subscribe(subscription);
-    }
-    subscription.link(follow);
-  }
+void attach(Follow follow, StreamName name) {
+int partitionId = name.getPartition(context.cluster().getPartitionCount());
+PartitionSubscriptions subscriptions = subscriptionsByPartition.get(partitionId);
+if (subscriptions == null) {
+  subscriptions = new PartitionSubscriptions(context, upstream, partitionId);
+  subscriptionsByPartition.put(partitionId, subscriptions);
+}
+Subscription subscription = subscriptions.find(name);
+if (subscription == null) {
+  subscription = new Subscription(name, partitionId);
+  subscriptions.add(subscription);
+}
+subscription.link(follow);
+}
 
-  void detach(Follow follow) {
-    Subscription subscription = requireNonNull(follow.subscription);
-    subscription.unlink(follow);
-    if (subscription.firstFollow != null) {
-      return;
-    }
-    int partitionId = subscription.partitionId;
-    Set<Subscription> subscriptions = requireNonNull(subscriptionsByPartition.get(partitionId));
-    subscriptions.remove(subscription);
-    if (subscriptions.isEmpty()) {
-      subscriptionsByPartition.remove(partitionId);
-    }
-    UpstreamRequest request = subscribeRequests.remove(subscription);
-    if (request != null) {
-      upstream.cancel(request);
-    }
-    unsubscribe(context.cluster().getLeader(partitionId), partitionId, subscription);
-  }
+void detach(Follow follow) {
+Subscription subscription = requireNonNull(follow.subscription);
+subscription.unlink(follow);
+if (!subscription.isEnded()) { return; }
+int partitionId = subscription.partitionId;
+PartitionSubscriptions subscriptions = requireNonNull(subscriptionsByPartition.get(partitionId));
+subscriptions.remove(subscription);
+if (subscriptions.isEmpty()) { subscriptionsByPartition.remove(partitionId); }
+unsubscribe(context.cluster().getLeader(partitionId), partitionId, subscription);
+}
 
-  private @Nullable Subscription find(int partitionId, StreamName name) {
-    ObjectOpenHashSet<Subscription> subscriptions = subscriptionsByPartition.get(partitionId);
-    return subscriptions == null ? null : subscriptions.get(name);
-  }
-
-  private void subscribe(Subscription subscription) {
-    if (subscribeRequests.containsKey(subscription)) {
-      return;
-    }
-    UpstreamRequest request =
-        new UpstreamRequest(subscription.partitionId, DataMessages.SUBSCRIBE) {
-          @Override
-          protected void writeBody(ByteBuf output) {
-            subscription.writeName(output);
-          }
-
-          @Override
-          protected void onResult(ByteBuf result) {
-            subscribeRequests.remove(subscription);
-            subscription.updateTail(Wire.readVarint(result), result.readBoolean());
-            // Follows that were behind while the partition had no leader can fetch again.
-            subscription.advanceFollows();
-          }
-        };
-    subscribeRequests.put(subscription, request);
-    upstream.submit(request);
-  }
+private @Nullable Subscription find(int partitionId, StreamName name) {
+PartitionSubscriptions subscriptions = subscriptionsByPartition.get(partitionId);
+return subscriptions == null ? null : subscriptions.find(name);
+}
 
   private void unsubscribe(int nodeId, int partitionId, StreamName name) {
     if (nodeId != ClusterView.NO_NODE) {

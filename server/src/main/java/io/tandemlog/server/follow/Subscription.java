@@ -43,13 +43,12 @@ final class Subscription extends StreamName {
     follow.next = null;
   }
 
-  /** Records what a replica reported, and lets every follow act on a change. */
-  void updateTail(long nextOffset, boolean isNowDeleted) {
+  boolean isEnded() { return firstFollow == null; }
+
+/** Records what a replica reported. On a change it advances every follow, and returns true. */ boolean updateTail(long nextOffset, boolean isNowDeleted) {
     if (nextOffset > tailOffset || (isNowDeleted && !isDeleted)) {
       tailOffset = Math.max(tailOffset, nextOffset);
-      isDeleted |= isNowDeleted;
-      advanceFollows();
-    }
+      isDeleted |= isNowDeleted; advanceFollows(); return true; } return false;
   }
 
   /** Forgets the stream's state, and ends the follows that have opened. */

@@ -56,6 +56,10 @@ final class ConnectionCommits {
   private final Long2ObjectLinkedOpenHashMap<InFlight> inFlight =
       new Long2ObjectLinkedOpenHashMap<>(2);
   private final BitSet touchedPartitions = new BitSet();
+
+/** The partitions for which a transaction was refused because they had no leader. */
+private final BitSet awaitedPartitions = new BitSet();
+
   private Operation.@Nullable Finish unforwardedFinish;
   private long highestSequence;
   private long inFlightBytes;
@@ -148,6 +152,13 @@ final class ConnectionCommits {
       }
     }
     affected.forEach(transaction -> requestResend(transaction, "commit.resend_after_route_reset"));
+if (awaitedPartitions.get(partitionId)) {
+awaitedPartitions.clear(partitionId);
+ByteBuf frame = output.beginFrame(FrameType.COMMIT_WINDOW);
+Wire.writeVarint(frame, grantedWindowBytes);
+Wire.writeVarint(frame, partitionId);
+output.endFrame();
+}
   }
 
   boolean isActive(long nowNanos) {
@@ -192,7 +203,7 @@ final class ConnectionCommits {
     }
     for (int partitionId : partitions) {
       if (cluster.getLeader(partitionId) == ClusterView.NO_NODE) {
-        String message = "partition " + partitionId + " has no reachable leader";
+        awaitedPartitions.set(partitionId); String message = "partition " + partitionId + " has no reachable leader";
         return new ErrorDetail(ErrorCode.UNAVAILABLE, message, "", "", partitionId);
       }
       ErrorDetail diskError = frame.hasRecords() ? fullPartitions.findRefusal(partitionId) : null;

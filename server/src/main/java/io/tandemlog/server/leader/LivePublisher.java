@@ -1,4 +1,7 @@
 package io.tandemlog.server.leader;
+import io.tandemlog.server.core.BulkWork;
+import java.util.List;
+import java.util.ArrayList;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
@@ -31,7 +34,8 @@ final class LivePublisher {
   private final Int2IntOpenHashMap streamCountByNode = new Int2IntOpenHashMap();
   private final Int2ObjectOpenHashMap<ObjectLinkedOpenHashSet<Stream>> staleStreamsByNode =
       new Int2ObjectOpenHashMap<>();
-  private boolean isClosed;
+  private final Int2ObjectOpenHashMap<Sweep> sweepsByNode = new Int2ObjectOpenHashMap<>();
+private boolean isClosed;
 
   LivePublisher(LoopContext context, PartitionState state, long budgetBytes) {
     this.budgetBytes = budgetBytes;
@@ -41,19 +45,21 @@ final class LivePublisher {
     this.streams = state.getStreams();
   }
 
-  void onSubscribe(Responder responder, ByteBuf body) {
-    Stream stream = streams.pin(StreamName.read(body));
-    int nodeId = responder.nodeId();
-    setLoopMask(stream, nodeId, stream.findLoopMask(nodeId) | 1 << responder.loopIndex());
-    streams.whenLoaded(
-        stream,
-        () -> {
-          if (!isClosed) {
-            responder.sendResult(Lane.DELIVERY, output -> writeTail(output, stream));
-          }
-          streams.unpin(stream);
-        });
-  }
+void onSubscribe(Responder responder, ByteBuf body) {
+int nodeId = responder.nodeId();
+Sweep sweep = sweepsByNode.get(nodeId);
+if (sweep != null) {
+  // Later it would drop the new subscriptions too.
+  sweep.visitStreams(Integer.MAX_VALUE);
+}
+SubscribeReply reply = new SubscribeReply(responder);
+while (body.isReadable()) {
+  Stream stream = streams.pin(StreamName.read(body));
+  setLoopMask(stream, nodeId, stream.findLoopMask(nodeId) | 1 << responder.loopIndex());
+  reply.addStream(stream);
+}
+reply.run();
+}
 
   void onUnsubscribe(int nodeId, ByteBuf body) {
     int loopIndex = body.readByte();
@@ -110,9 +116,10 @@ final class LivePublisher {
 
   /** Drops the node's subscriptions. It gets the same reset, and subscribes again. */
   void onPeerReset(int nodeId) {
-    if (streamCountByNode.get(nodeId) > 0) {
-      streams.listSubscribed().forEach(stream -> setLoopMask(stream, nodeId, 0));
-    }
+    if (streamCountByNode.get(nodeId) > 0 && !sweepsByNode.containsKey(nodeId)) {
+Sweep sweep = new Sweep(nodeId);
+sweepsByNode.put(nodeId, sweep);
+context.bulkWork().submit(() -> sweep.visitStreams(BulkWork.ITEMS_PER_STEP)); }
     staleStreamsByNode.remove(nodeId);
   }
 
@@ -166,4 +173,49 @@ final class LivePublisher {
     stream.writeName(output);
     return output;
   }
+
+
+/** Answers a SUBSCRIBE once all its streams are loaded. It runs once more than it has streams. */
+private final class SubscribeReply implements Runnable {
+private final Responder responder;
+private final List<Stream> pinnedStreams = new ArrayList<>();
+private int remainingRunCount = 1;
+
+SubscribeReply(Responder responder) { this.responder = responder; }
+
+void addStream(Stream stream) {
+  pinnedStreams.add(stream);
+  remainingRunCount++;
+  streams.whenLoaded(stream, this);
+}
+
+@Override public void run() {
+  if (--remainingRunCount > 0) { return; }
+  if (!isClosed) {
+    responder.sendResult(Lane.DELIVERY, output -> pinnedStreams.forEach(stream -> writeTail(output, stream)));
+  }
+  pinnedStreams.forEach(streams::unpin);
+}
+}
+
+/** Drops a node's subscriptions. That is due just when an election needs the loop. */
+private final class Sweep {
+private final int nodeId;
+private final Stream[] snapshot = streams.copyStreams();
+private int nextIndex;
+
+Sweep(int nodeId) { this.nodeId = nodeId; }
+
+/** Returns whether streams remain. */
+boolean visitStreams(int maxCount) {
+  for (int i = 0; i < maxCount && nextIndex < snapshot.length && !isClosed; i++) {
+    Stream stream = snapshot[nextIndex++];
+    // A stream without this subscriber may have been evicted and replaced.
+    if (stream.findLoopMask(nodeId) != 0) { setLoopMask(stream, nodeId, 0); }
+  }
+  if (nextIndex < snapshot.length && !isClosed) { return true; }
+  sweepsByNode.remove(nodeId, this);
+  return false;
+}
+}
 }

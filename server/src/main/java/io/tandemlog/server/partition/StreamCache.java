@@ -179,7 +179,10 @@ public final class StreamCache {
     changes.getStreams().forEach(visitor);
   }
 
-  /** Returns a copy of the set of streams that have subscribers. */
+  /** Returns all streams in memory. It reads none of them, so it is fast. */
+public Stream[] copyStreams() { return streams.toArray(new Stream[0]); }
+
+/** Returns a copy of the set of streams that have subscribers. */
   public List<Stream> listSubscribed() {
     return streams.stream().filter(stream -> stream.getSubscriberCount() > 0).toList();
   }

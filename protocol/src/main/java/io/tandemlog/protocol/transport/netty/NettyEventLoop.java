@@ -97,8 +97,9 @@ public class NettyEventLoop implements EventLoop, AutoCloseable {
     return cachedNanos;
   }
 
-  @Override
-  public final RandomGenerator getRandom() {
+  @Override public final long readClockNanos() { return System.nanoTime(); }
+
+@Override public final RandomGenerator getRandom() {
     return random;
   }
 

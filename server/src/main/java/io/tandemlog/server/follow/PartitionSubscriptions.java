@@ -1,0 +1,142 @@
+package io.tandemlog.server.follow;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.core.ClusterView;
+import io.tandemlog.server.core.DataMessages;
+import io.tandemlog.server.core.LoopContext;
+import io.tandemlog.server.relay.UpstreamRequest;
+import io.tandemlog.server.relay.UpstreamRequests;
+import io.tandemlog.server.stream.StreamName;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+import it.unimi.dsi.fastutil.Hash;
+import it.unimi.dsi.fastutil.objects.ObjectArrayFIFOQueue;
+
+/**
+ * One loop's subscriptions at one partition. They go to its leader in batches, a few at a time, so
+ * that renewing all of them after an election is cheap and fills no iteration of either loop.
+ */
+final class PartitionSubscriptions {
+  private static final int MAX_BATCH_SIZE = 128;
+  private static final int MAX_OUTSTANDING_BATCHES = 3;
+
+  private final LoopContext context;
+  private final UpstreamRequests upstream;
+  private final int partitionId;
+  private final ObjectOpenHashSet<Subscription> subscriptions =
+      new ObjectOpenHashSet<>(2, Hash.FAST_LOAD_FACTOR);
+
+  /** May hold subscriptions that have ended since. */
+  private final ObjectArrayFIFOQueue<Subscription> unsent = new ObjectArrayFIFOQueue<>();
+
+  private final List<Batch> outstanding = new ArrayList<>();
+  private boolean isSendDeferred;
+
+  PartitionSubscriptions(LoopContext context, UpstreamRequests upstream, int partitionId) {
+    this.context = context;
+    this.upstream = upstream;
+    this.partitionId = partitionId;
+  }
+
+  @Nullable Subscription find(StreamName name) {
+    return subscriptions.get(name);
+  }
+
+  boolean isEmpty() {
+    return subscriptions.isEmpty();
+  }
+
+  /** Adds a subscription. The caller links a follow to it in the same task. */
+  void add(Subscription subscription) {
+    subscriptions.add(subscription);
+    // Without a leader it waits for the route reset, which renews all.
+    if (context.cluster().getLeader(partitionId) != ClusterView.NO_NODE) {
+      unsent.enqueue(subscription);
+      deferSend();
+    }
+  }
+
+  void remove(Subscription subscription) {
+    subscriptions.remove(subscription);
+    if (subscriptions.isEmpty()) {
+      cancelRequests();
+    } else if (unsent.size() > 2 * subscriptions.size() + MAX_BATCH_SIZE) {
+      for (int remaining = unsent.size(); remaining > 0; remaining--) {
+        Subscription queued = unsent.dequeue();
+        if (!queued.isEnded()) {
+          unsent.enqueue(queued);
+        }
+      }
+    }
+  }
+
+  void discardHistory() {
+    List.copyOf(subscriptions).forEach(Subscription::discardHistory);
+  }
+
+  /** Sends every subscription again. */
+  void renew() {
+    cancelRequests();
+    subscriptions.forEach(unsent::enqueue);
+    deferSend();
+  }
+
+  private void cancelRequests() {
+    outstanding.forEach(upstream::cancel);
+    outstanding.clear();
+    unsent.clear();
+    unsent.trim();
+  }
+
+  private void deferSend() {
+    if (!isSendDeferred && !unsent.isEmpty() && outstanding.size() < MAX_OUTSTANDING_BATCHES) {
+      isSendDeferred = true;
+      context.loop().deferWork(this::sendBatches);
+    }
+  }
+
+  private void sendBatches() {
+    isSendDeferred = false;
+    while (!unsent.isEmpty() && outstanding.size() < MAX_OUTSTANDING_BATCHES) {
+      Batch batch = new Batch();
+      while (!unsent.isEmpty() && batch.members.size() < MAX_BATCH_SIZE) {
+        batch.members.add(unsent.dequeue());
+      }
+      outstanding.add(batch);
+      upstream.submit(batch);
+    }
+  }
+
+  private final class Batch extends UpstreamRequest {
+    final List<Subscription> members = new ArrayList<>();
+
+    Batch() {
+      super(partitionId, DataMessages.SUBSCRIBE);
+    }
+
+    @Override
+    protected void writeBody(ByteBuf output) {
+      // The UNSUBSCRIBE of an ended subscription has been sent already.
+      members.removeIf(Subscription::isEnded);
+      for (Subscription subscription : members) {
+        subscription.writeName(output);
+      }
+    }
+
+    @Override
+    protected void onResult(ByteBuf result) {
+      outstanding.remove(this);
+      for (Subscription subscription : members) {
+        // Follows that were behind while the partition had no leader can fetch again.
+        if (!subscription.updateTail(Wire.readVarint(result), result.readBoolean())) {
+          subscription.advanceFollows();
+        }
+      }
+      deferSend();
+    }
+  }
+}
