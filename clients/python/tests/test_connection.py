@@ -22,7 +22,7 @@ async def test_spreads_clients_that_know_one_address(cluster):
     assert gateway_addresses == set(cluster.addresses)
 
 
-@pytest.mark.parametrize("fault", ["death", "goaway", "cut_off", "silence", "malformed"])
+@pytest.mark.parametrize("fault", ["death", "goaway", "move", "cut_off", "silence", "malformed"])
 async def test_moves_to_another_gateway_and_resends(cluster, create_client, fault):
     await cluster.add_node()
     client = await create_client(silence_timeout=0.5 if fault == "silence" else 60)
@@ -34,6 +34,9 @@ async def test_moves_to_another_gateway_and_resends(cluster, create_client, faul
             commit.gateway.transport.abort()
         case "goaway":
             commit.gateway.send_frame(wire.GOAWAY, b"\x00" + encode_addresses(cluster.addresses))
+        case "move":
+            other_address = next(each for each in cluster.addresses if each != address)
+            commit.gateway.send_frame(wire.MOVE, wire.encode_string(other_address))
         case "cut_off":
             commit.answer(REFUSED, encode_error(ErrorCode.UNAVAILABLE, -1))
         case "silence":

@@ -26,6 +26,9 @@ _KEEPALIVE_SECONDS = 5
 _STABLE_SECONDS = 5
 _CLOSE_TIMEOUT_SECONDS = 1
 _FAILURES_WITHOUT_BACKOFF = 2
+_ACCEPTS_MOVE_FEATURE = 1
+# A client that cannot reach the advertised addresses would lose a second with every move.
+_FAILED_MOVE_DELAY_SECONDS = 600
 _MAX_BATCH_BYTES = 256 << 10
 
 
@@ -68,6 +71,9 @@ class GatewayConnection:
         self._attempt: _Attempt | None = None
         self._output = bytearray()
         self._cluster_id = 0
+        # The node that a MOVE named, until its handshake ends.
+        self._move_address: str | None = None
+        self._next_move_time = self.loop.time()
         self._failure_count = 0
         self._timeout_count = 0
         self._is_flush_deferred = False
@@ -162,6 +168,9 @@ class GatewayConnection:
         _LOGGER.debug("leaving %s: %s", address, reason)
         self.last_error = TandemError(code, f"connection to {address} failed: {reason}")
         self._addresses.failed.add(address)
+        if address == self._move_address:
+            self._next_move_time = self.loop.time() + _FAILED_MOVE_DELAY_SECONDS
+        self._move_address = None
         self._detach_attempt()
         if not code.is_retryable and self._cluster_id == 0 and not self._addresses.get_candidates():
             self._listener.on_rejected(self.last_error)
@@ -173,13 +182,15 @@ class GatewayConnection:
 
     def on_opened(self) -> None:
         self.clock.on_hello_sent()
-        hello = wire.encode_hello(self._cluster_id, self._settings.credential, self._identity)
+        features = 0 if self._settings.pin_gateway else _ACCEPTS_MOVE_FEATURE
+        credential = self._settings.credential
+        hello = wire.encode_hello(self._cluster_id, credential, self._identity, features)
         self.send_frame(wire.HELLO, hello)
 
     def on_data(self, attempt: _Attempt, data: bytes) -> None:
         try:
             for frame_type, body in attempt.splitter.split_chunk(data):
-                if frame_type > wire.GOAWAY and self.is_ready:
+                if frame_type > wire.MOVE and self.is_ready:
                     self._listener.on_frame(frame_type, Reader(body))
                 else:
                     self._on_connection_frame(attempt, frame_type, Reader(body))
@@ -209,10 +220,18 @@ class GatewayConnection:
             self._fail_attempt(ErrorCode.UNAVAILABLE, reason)
         elif frame_type == wire.WELCOME and not self.is_ready:
             self._on_welcome(attempt, reader)
+        elif frame_type == wire.MOVE and self.is_ready:
+            self._on_move(reader.read_string())
         elif frame_type == wire.PONG and self.is_ready:
             self.clock.on_report(reader.read_int64())
         else:
             raise MalformedFrameError(f"frame type {frame_type} violates the handshake")
+
+    def _on_move(self, address: str) -> None:
+        if not self._settings.pin_gateway and self.loop.time() >= self._next_move_time:
+            self._move_address = address
+            self._detach_attempt()
+            self._connect(address)
 
     def _on_welcome(self, attempt: _Attempt, reader: Reader) -> None:
         _version, features = reader.read_varint(), reader.read_varint()
@@ -238,6 +257,7 @@ class GatewayConnection:
                 self._connect(chosen_address)
                 return
         self.clock.on_report(cluster_micros)
+        self._move_address = None
         self.is_ready = True
         self._listener.on_connected(commit_window_bytes)
 

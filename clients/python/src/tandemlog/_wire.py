@@ -12,6 +12,7 @@ CONNECTION_ERROR = 3
 PING = 4
 PONG = 5
 GOAWAY = 6
+MOVE = 7
 COMMIT = 16
 COMMIT_RESULT = 17
 COMMIT_WINDOW = 18
@@ -72,9 +73,9 @@ def encode_string(value: str) -> bytes:
     return encode_bytes(value.encode())
 
 
-def encode_hello(cluster_id: int, credential: str, identity: bytes) -> bytes:
+def encode_hello(cluster_id: int, credential: str, identity: bytes, features: int = 0) -> bytes:
     # The fields are min_version, max_version, features and role.
-    fixed_fields = b"TNDM" + encode_varints(1, 1, 0, 0) + INT64.pack(cluster_id)
+    fixed_fields = b"TNDM" + encode_varints(1, 1, features, 0) + INT64.pack(cluster_id)
     return fixed_fields + encode_string(credential) + encode_bytes(identity)
 
 

@@ -1,4 +1,5 @@
 package io.tandemlog.client;
+import java.util.SplittableRandom;
 
 import static java.util.Objects.requireNonNull;
 
@@ -24,11 +25,14 @@ final class ClientContext {
   /** The highest commit timestamp seen. Owned by the loop. */
   long seenTimestamp;
 
-  private List<Runnable> inbox = new ArrayList<>();
+  /** The loop's generator is secure and takes a lock, which thousands of retries would queue for. */
+private final SplittableRandom jitter;
+
+private List<Runnable> inbox = new ArrayList<>();
   private volatile @Nullable ErrorDetail closeReason;
 
   ClientContext(EventLoop loop, @Nullable Executor handlerExecutor) {
-    this.loop = loop;
+    this.loop = loop; this.jitter = new SplittableRandom(loop.getRandom().nextLong());
     this.dispatcher = new HandlerDispatcher(loop, handlerExecutor);
     this.handlerExecutor = dispatcher.executor;
   }
@@ -78,7 +82,7 @@ final class ClientContext {
   /** Returns a delay that doubles with {@code failureCount} from 2 ms to 100 ms, less jitter. */
   long getBackoffNanos(int failureCount) {
     long limit = Math.min(MAX_BACKOFF_NANOS, 1_000_000L << Math.min(failureCount, 7));
-    return limit - loop.getRandom().nextLong(limit / 2);
+    return limit - jitter.nextLong(limit / 2);
   }
 
   /** Converts {@code timeout}, capped so that adding it to a clock reading cannot overflow. */

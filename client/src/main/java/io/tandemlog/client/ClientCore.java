@@ -117,10 +117,7 @@ final class ClientCore implements GatewayConnection.Listener {
     return requests.hasAdminRequests();
   }
 
-  @Override
-  public boolean hasCommitBacklog() {
-    return commits.hasBacklog();
-  }
+  
 
   private void completeConnectWaiters() {
     if (gateway.isReady()) {

@@ -103,9 +103,7 @@ private void setWindow(long commitWindowBytes) {
     deferSend();
   }
 
-  boolean hasBacklog() {
-    return hasQueuedChains() && !canSend();
-  }
+  
 
   void onDisconnected() {
     chargedBytes = 0;

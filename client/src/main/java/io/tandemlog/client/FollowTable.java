@@ -18,8 +18,10 @@ final class FollowTable {
   private static final long STALL_CHECK_INTERVAL_NANOS = 10_000_000;
   private static final int REOPEN_BACKOFF_LEVEL = 7;
 
-  /** Bounds the work of one loop iteration, so that a bulk open does not hold up commits. */
-  private static final int OPENS_PER_ITERATION = 2048;
+  /** A gateway handles all that it has received at once, so a bulk open is paced. */
+private static final int OPENS_PER_BURST = 512;
+
+private static final long BURST_INTERVAL_NANOS = 2_000_000;
 
   final ClientContext context;
   final DeliveryBudget budget;
@@ -36,7 +38,7 @@ final class FollowTable {
 
   private @Nullable BufferedFollow firstFollow;
   private int followCount;
-  private int lowestFreeId;
+  private int lowestFreeId; private int burstOpenCount;
   private boolean isSendDeferred;
   private boolean isStallCheckScheduled;
 
@@ -156,21 +158,18 @@ final class FollowTable {
     if (!openQueue.isEmpty() || !followsById.isEmpty()) {
       budget.grantCredit();
     }
-    for (int count = 0; !openQueue.isEmpty() && gateway.isWritable(); count++) {
+    while (!openQueue.isEmpty() && gateway.isWritable() && burstOpenCount < OPENS_PER_BURST) {
       lowestFreeId = usedIds.nextClearBit(lowestFreeId);
       if (lowestFreeId >= Limits.MAX_FOLLOWS_PER_CONNECTION) {
-        return;
-      } else if (count == OPENS_PER_ITERATION) {
-        context.post(this::deferSend);
         return;
       }
       BufferedFollow follow = openQueue.remove();
       follow.isQueuedToOpen = false;
       if (follow.needsSubscription()) {
-        subscribe(follow, lowestFreeId);
-      }
-    }
-  }
+        subscribe(follow, lowestFreeId); }
+if (++burstOpenCount == OPENS_PER_BURST) { context.loop.schedule(BURST_INTERVAL_NANOS, this::startBurst); } } }
+
+private void startBurst() { burstOpenCount = 0; deferSend(); }
 
   private void subscribe(BufferedFollow follow, int id) {
     usedIds.set(id);

@@ -53,7 +53,9 @@ final class GatewayAddresses {
     return hasMoreThanSeeds() ? choose(random) : null;
   }
 
-  void markFailed(String address) {
+  boolean isPinned() { return isPinned; }
+
+void markFailed(String address) {
     failed.add(address);
   }
 

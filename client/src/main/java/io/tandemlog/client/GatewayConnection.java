@@ -31,7 +31,11 @@ final class GatewayConnection {
   private static final long KEEPALIVE_NANOS = 5_000_000_000L;
   private static final long STABLE_NANOS = 5_000_000_000L;
   private static final long CLOSE_TIMEOUT_NANOS = 50_000_000;
-  private static final int FAILURES_WITHOUT_BACKOFF = 2;
+  
+/** A client that cannot reach the advertised addresses would lose a second with every move. */
+private static final long FAILED_MOVE_DELAY_NANOS = 600_000_000_000L;
+
+private static final int FAILURES_WITHOUT_BACKOFF = 2;
   private static final int OUTPUT_CHUNK_BYTES = 60 << 10;
 
   /** Receives the events of the connection that is in use, on the loop. */
@@ -49,8 +53,7 @@ final class GatewayConnection {
 
     boolean hasAdminRequests();
 
-    /** Returns whether transactions wait for the commit window or for the socket. */
-    boolean hasCommitBacklog();
+    
   }
 
   private final ClientContext context;
@@ -62,13 +65,17 @@ final class GatewayConnection {
   private final byte[] identity;
   private final long tickNanos;
   private final ClusterClock clock;
-  private final GatewayRedraw redraw = new GatewayRedraw();
+  
 
   private @Nullable Attempt attempt;
   private @Nullable ByteBuf output;
   private volatile @Nullable String gatewayAddress;
   private ErrorDetail lastError;
-  private long clusterId;
+  
+/** The node that a MOVE named, until its handshake ends. */
+private @Nullable String moveAddress;
+
+private long nextMoveNanos; private long clusterId;
   private int failureCount;
   private int timeoutCount;
   private boolean isReady;
@@ -85,7 +92,7 @@ final class GatewayConnection {
     this.addresses = new GatewayAddresses(settings.servers, settings.isGatewayPinned);
     this.connector = settings.createConnector(loop);
     this.secret = settings.secret;
-    this.identity = identity;
+    this.identity = identity; this.nextMoveNanos = loop.getNanos();
     this.tickNanos = ClientContext.toNanos(settings.silenceTimeout) / TICKS_PER_TIMEOUT;
     this.lastError =
         ErrorDetail.of(ErrorCode.UNAVAILABLE, "no answer from " + settings.servers + " yet");
@@ -227,17 +234,7 @@ final class GatewayConnection {
       if (attempt != null) {
         attempt.checkLiveness();
       }
-      if (isReady && redraw.recordTick(listener.hasCommitBacklog())) {
-        redrawGateway(requireNonNull(attempt));
-      }
-    }
-  }
-
-  private void redrawGateway(Attempt current) {
-    addresses.clearFailures();
-    String chosenAddress = addresses.choose(loop.getRandom());
-    if (!chosenAddress.equals(current.address)) {
-      current.detach(() -> connect(chosenAddress));
+      
     }
   }
 
@@ -263,7 +260,7 @@ final class GatewayConnection {
       transport = connection;
       silentTickCount = 0;
       clock.onHelloSent();
-      Hello.ofClient(clusterId, secret, identity).writeFrame(getOutput());
+      Hello.ofClient(clusterId, secret, identity).withFeatures(addresses.isPinned() ? 0 : Hello.ACCEPTS_MOVE).writeFrame(getOutput());
     }
 
     @Override
@@ -282,7 +279,7 @@ final class GatewayConnection {
         throw new MalformedFrameException("frame type " + frameType + " violates the handshake");
       } else if (frameType == FrameType.WELCOME) {
         onWelcome(Welcome.read(body));
-      } else if (frameType == FrameType.PONG) {
+      } else if (frameType == FrameType.MOVE) { onMove(Wire.readString(body)); } else if (frameType == FrameType.PONG) {
         clock.onReport(body.readLong());
       } else {
         listener.onFrame(frameType, body);
@@ -323,7 +320,12 @@ final class GatewayConnection {
       }
     }
 
-    private void onConnectionError(ErrorDetail error) {
+    private void onMove(String newAddress) {
+if (!addresses.isPinned() && loop.getNanos() - nextMoveNanos >= 0) {
+moveAddress = newAddress;
+detach(() -> connect(newAddress)); } }
+
+private void onConnectionError(ErrorDetail error) {
       addresses.markFailed(address);
       boolean isFinal = !error.code().isRetryable() && clusterId == 0 && !addresses.hasCandidates();
       fail(error.code(), error.message());
@@ -359,7 +361,7 @@ final class GatewayConnection {
       getTransport().setMaxFrameBytes(Limits.MAX_FRAME_BYTES);
       getTransport().setReading(isReading);
       clock.onReport(welcome.clusterMicros());
-      gatewayAddress = address;
+      gatewayAddress = address; moveAddress = null;
       isReady = clusterId != 0;
       if (!isReady) {
         lastError =
@@ -407,7 +409,7 @@ final class GatewayConnection {
       LOG.debug("leaving {}: {}", address, reason);
       lastError = ErrorDetail.of(code, "connection to " + address + " failed: " + reason);
       addresses.markFailed(address);
-      redraw.onGatewayLost(loop.getRandom());
+      if (address.equals(moveAddress)) { nextMoveNanos = loop.getNanos() + FAILED_MOVE_DELAY_NANOS; } moveAddress = null;
       detach(GatewayConnection.this::connectAfterFailure);
     }
 

@@ -23,7 +23,10 @@ public record Hello(
   /** The protocol version that this build implements. */
   public static final int VERSION = 1;
 
-  public static final int ROLE_CLIENT = 0;
+  /** The feature bit of a client that takes MOVE frames. */
+public static final long ACCEPTS_MOVE = 1;
+
+public static final int ROLE_CLIENT = 0;
   public static final int ROLE_PEER = 1;
 
   public static Hello ofClient(long clusterId, String credential, byte[] identity) {
@@ -34,7 +37,9 @@ public record Hello(
     return new Hello(VERSION, VERSION, 0, ROLE_PEER, clusterId, credential, identity);
   }
 
-  /** Reads the body of a HELLO frame. */
+  public Hello withFeatures(long newFeatures) { return new Hello(minVersion, maxVersion, newFeatures, role, clusterId, credential, identity); }
+
+/** Reads the body of a HELLO frame. */
   public static Hello read(ByteBuf body) {
     int magic = body.readInt();
     if (magic != MAGIC) {

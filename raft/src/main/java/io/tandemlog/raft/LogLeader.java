@@ -28,7 +28,10 @@ final class LogLeader {
     updateFollowers();
     // Most logs match a new leader's, so sending at once saves a round trip in a failover.
     for (Progress follower : followers) {
-      follower.mode = environment.isAlive(follower.memberId) ? Mode.REPLICATE : Mode.PROBE;
+      if (environment.isAlive(follower.memberId)) {
+follower.mode = Mode.REPLICATE;
+// A probe would void the first acknowledgement, which is slow on a node that is busy with a failover.
+follower.retryDeadlineNanos = environment.getNanos() + Timing.CONTACT_TIMEOUT_NANOS; }
     }
     appendFirstEntry();
   }

@@ -89,5 +89,11 @@ public final class DataMessages {
   /** To this node's cleaner; the body is empty. */
   public static final int GARBAGE_NOTICE = 98;
 
-  private DataMessages() {}
+  /** To this node's balancer: {@code loop:u8 client_count:u32 movable_count:u32}. */
+public static final int CLIENT_COUNT = 99;
+
+/** To a gateway of this node, which moves one client: {@code address:string}. */
+public static final int MOVE_CLIENT = 100;
+
+private DataMessages() {}
 }

@@ -138,7 +138,9 @@ service.context.bulkWork().submit(() -> {
 });
 }
 
-  Follow[] copyFollows() {
+  public int getFollowCount() { return follows.size(); }
+
+Follow[] copyFollows() {
     return follows.toArray(new Follow[0]);
   }
 

@@ -23,7 +23,10 @@ final class ClientConnection implements ConnectionHandler {
   /** A reader gets this long on a node that is cut off, in case every node is. */
   private static final long MOVE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  final long clientId;
+  /** A short-lived client is not worth a move, and one that has just moved should stay a while. */
+private static final long MIN_MOVABLE_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+final long clientId;
   final ClientOutput output;
   private final Gateway gateway;
   private final Access access;
@@ -35,7 +38,11 @@ final class ClientConnection implements ConnectionHandler {
   final @Nullable ConnectionCommits commits;
   final @Nullable ConnectionFollows follows;
 
-  private long lastHeardNanos;
+  /** Whether the client takes a MOVE frame. It gets at most one. */
+boolean acceptsMove;
+
+private final long startNanos;
+private long lastHeardNanos;
   private long moveNanos;
   private boolean usesStreams;
   private boolean isClosed;
@@ -61,7 +68,7 @@ final class ClientConnection implements ConnectionHandler {
             : new ConnectionCommits(services, output, gateway.budget, clientId, access);
     follows = services == null ? null : services.follows().createConnectionFollows(output, access);
     lastHeardNanos = gateway.loop.getNanos();
-    moveNanos = lastHeardNanos + MOVE_DELAY_NANOS;
+    startNanos = lastHeardNanos; moveNanos = lastHeardNanos + MOVE_DELAY_NANOS;
   }
 
   @Override
@@ -136,7 +143,18 @@ final class ClientConnection implements ConnectionHandler {
     return usesStreams && !isClosed && nowNanos - moveNanos >= 0;
   }
 
-  void sendGoAway(String reason, List<String> addresses) {
+  /** Returns whether the client counts when gateways are balanced. */
+boolean isLoad() { return commits != null && (usesStreams || commits.hasCommitted()); }
+
+boolean isMovable() { return acceptsMove && isLoad() && gateway.loop.getNanos() - startNanos >= MIN_MOVABLE_AGE_NANOS; }
+
+void sendMove(String address) {
+acceptsMove = false;
+Wire.writeString(output.beginFrame(FrameType.MOVE), address);
+output.endFrame();
+}
+
+void sendGoAway(String reason, List<String> addresses) {
     moveNanos = gateway.loop.getNanos() + MOVE_DELAY_NANOS;
     ByteBuf frame = output.beginFrame(FrameType.GOAWAY);
     Wire.writeString(frame, reason);

@@ -161,7 +161,9 @@ output.endFrame();
 }
   }
 
-  boolean isActive(long nowNanos) {
+  boolean hasCommitted() { return highestSequence > 0; }
+
+boolean isActive(long nowNanos) {
     return !inFlight.isEmpty() || nowNanos - activeUntilNanos < 0;
   }
 

@@ -56,7 +56,7 @@ public final class Gateway {
   @Nullable GatewayServices services;
   private final Long2ObjectLinkedOpenHashMap<ClientConnection> clients =
       new Long2ObjectLinkedOpenHashMap<>();
-  private boolean isTickScheduled;
+  private @Nullable ClientMover mover; private boolean isTickScheduled;
 
   public Gateway(NodeLoop loop, AdminService admin, long budgetBytes, long bufferBytes) {
     outputBudget = new OutputBudget(loop, bufferBytes);
@@ -98,13 +98,14 @@ public final class Gateway {
                 dismissClients(CUT_OFF_REASON);
               }
             });
-    dismissClients("the node has joined its cluster");
+    mover = new ClientMover(context, clients.values()); dismissClients("the node has joined its cluster");
   }
 
   public void acceptClient(Connection connection, Hello hello, Access access) {
     ClientConnection client =
         new ClientConnection(this, connection, ClientIds.deriveClientId(hello.identity()), access);
-    ClientConnection replaced = clients.get(client.clientId);
+    client.acceptsMove = (hello.features() & Hello.ACCEPTS_MOVE) != 0;
+ClientConnection replaced = clients.get(client.clientId);
     if (replaced != null) {
       replaced.closeWithError(
           ErrorDetail.of(ErrorCode.UNAVAILABLE, "the client has connected again"));
@@ -183,7 +184,7 @@ public final class Gateway {
                 .filter(client -> client.commits != null && client.commits.isActive(nowNanos))
                 .count());
     current.forEach(client -> client.onTick(nowNanos));
-    inputBudget.evictStalledConnections();
+    inputBudget.evictStalledConnections(); if (mover != null) { mover.reportChanges(); }
     if (services != null && !services.context().cluster().isAcceptingWrites()) {
       current.stream()
           .filter(client -> client.shouldMove(nowNanos))

@@ -1,4 +1,6 @@
 package io.tandemlog.server.leader;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
 import io.tandemlog.server.core.BulkWork;
 import java.util.List;
 import java.util.ArrayList;
@@ -26,6 +28,9 @@ import java.util.Set;
  * changed streams are kept; it later gets their new tails, and its follows catch up from the log.
  */
 final class LivePublisher {
+/** A reset often means a failover, which needs the loop first. */
+private static final long SWEEP_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final LoopContext context;
   private final Messenger messenger;
   private final int partitionId;
@@ -119,7 +124,7 @@ reply.run();
     if (streamCountByNode.get(nodeId) > 0 && !sweepsByNode.containsKey(nodeId)) {
 Sweep sweep = new Sweep(nodeId);
 sweepsByNode.put(nodeId, sweep);
-context.bulkWork().submit(() -> sweep.visitStreams(BulkWork.ITEMS_PER_STEP)); }
+context.loop().schedule(SWEEP_DELAY_NANOS, () -> context.bulkWork().submit(() -> sweep.visitStreams(BulkWork.ITEMS_PER_STEP))); }
     staleStreamsByNode.remove(nodeId);
   }
 
@@ -144,7 +149,7 @@ context.bulkWork().submit(() -> sweep.visitStreams(BulkWork.ITEMS_PER_STEP)); }
     }
   }
 
-  private boolean deferIfCongested(Stream stream, int nodeId) {
+  private boolean deferIfCongested(Stream stream, int nodeId) { if (!sweepsByNode.isEmpty() && sweepsByNode.containsKey(nodeId)) { return true; }
     if (!messenger.isCongested(nodeId, Lane.DELIVERY)) {
       return false;
     }
@@ -198,16 +203,16 @@ void addStream(Stream stream) {
 }
 }
 
-/** Drops a node's subscriptions. That is due just when an election needs the loop. */
+/** Drops a node's subscriptions. Until it has, the node is sent nothing. */
 private final class Sweep {
 private final int nodeId;
-private final Stream[] snapshot = streams.copyStreams();
+private Stream @Nullable [] snapshot;
 private int nextIndex;
 
 Sweep(int nodeId) { this.nodeId = nodeId; }
 
 /** Returns whether streams remain. */
-boolean visitStreams(int maxCount) {
+boolean visitStreams(int maxCount) { if (snapshot == null) { snapshot = streams.copyStreams(); }
   for (int i = 0; i < maxCount && nextIndex < snapshot.length && !isClosed; i++) {
     Stream stream = snapshot[nextIndex++];
     // A stream without this subscriber may have been evicted and replaced.

@@ -1,4 +1,5 @@
 package io.tandemlog.simulator.client;
+import io.tandemlog.protocol.Wire;
 
 import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
@@ -54,27 +55,26 @@ class ClientConnectionTest extends ScriptedClientFixture {
   }
 
   @Test
-  void returnsToARestartedNodeOnlyWithABacklog() {
-    cluster.commitWindowBytes = 1;
-    List<TandemClient> clients = Stream.generate(this::connectToThreeNodes).limit(90).toList();
-    LongSupplier restartedNodeClientCount =
-        () -> clients.stream().filter(each -> "n2:7400".equals(each.getGatewayAddress())).count();
-    nodes.get("n2:7400").crash();
-    runUntilQuiet();
-    nodes.get("n2:7400").getHost().startProcess(1).listen(7400, cluster::accept);
-    scheduler.runFor(10 * SECOND);
-    assertThat(restartedNodeClientCount.getAsLong()).isZero();
+void followsAMoveUntilOneNamesAnUnreachableNode() {
+TandemClient client = connectToThreeNodes();
+for (String address : List.of("n2:7400", "n3:7400")) {
+  sendMove(address);
+  assertThat(client.getGatewayAddress()).isEqualTo(address);
+}
+nodes.get("n2:7400").crash();
+sendMove("n2:7400");
+String fallbackAddress = client.getGatewayAddress();
+assertThat(fallbackAddress).isNotNull();
+long reconnectCount = client.getStatistics().getCount(ClientStatistics.Counter.RECONNECTS);
+sendMove("n2:7400");
+assertThat(client.getStatistics().getCount(ClientStatistics.Counter.RECONNECTS)).isEqualTo(reconnectCount);
+}
 
-    for (TandemClient client : clients) {
-      var _ = client.commit(createAppend("s", "in flight").build());
-      var _ = client.commit(createAppend("s", "waits for the window").build());
-    }
-    scheduler.runFor(7 * SECOND);
-    assertThat(restartedNodeClientCount.getAsLong()).isPositive();
-    List<String> addresses = clients.stream().map(TandemClient::getGatewayAddress).toList();
-    scheduler.runFor(20 * SECOND);
-    assertThat(clients).map(TandemClient::getGatewayAddress).isEqualTo(addresses);
-  }
+private void sendMove(String address) {
+runUntilQuiet();
+cluster.getGateway().send(FrameType.MOVE, body -> Wire.writeString(body, address));
+scheduler.runFor(100 * MILLISECOND);
+}
 
   @Test
   void movesAtOnceOnGoAwayAndOnRequest() {

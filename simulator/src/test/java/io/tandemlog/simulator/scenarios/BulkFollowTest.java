@@ -1,0 +1,79 @@
+package io.tandemlog.simulator.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
+import io.tandemlog.client.Position;
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.simulator.cluster.SimulatedNode;
+import java.util.stream.IntStream;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Opens, renewals and closes that take many batches and slices. */
+class BulkFollowTest {
+  private static final int FOLLOW_COUNT = 12_000;
+
+  private final Scenario scenario = Scenario.startCluster(3, 3);
+  private final SimulatedNode gateway = scenario.cluster.getNode(1);
+  private final TandemClient writer = scenario.connectClient(scenario.cluster.getNode(2));
+  private final List<String> streams = IntStream.range(0, FOLLOW_COUNT).mapToObj(index -> "inbox-" + index).toList();
+
+  private List<FollowEvents> followAll(TandemClient reader) {
+    List<FollowEvents> follows =
+        streams.stream().map(stream -> FollowEvents.followStream(reader, stream, Position.tail())).toList();
+    scenario.cluster.waitUntil("every open", () -> follows.reversed().stream().allMatch(follow -> follow.openedOffset == 0));
+    return follows;
+  }
+
+  private void assertAllDeliver(List<FollowEvents> follows) {
+    for (int start = 0; start < FOLLOW_COUNT; start += 500) {
+      scenario.commit(writer, appendToAll("a", streams.subList(start, start + 500).toArray(String[]::new)));
+    }
+    scenario.runFor(SECOND);
+    assertThat(follows).allMatch(follow -> follow.texts.equals(List.of("a")));
+  }
+
+  private int countFollowers(String stream) {
+    return JsonMapper.shared().readTree(scenario.cluster.waitFor(writer.explain(stream))).path("followers").size();
+  }
+
+  @Test
+  void everySubscriptionIsRenewedAtANewLeader() {
+    List<FollowEvents> follows = followAll(scenario.connectClient(gateway));
+    scenario.cluster.getNode(0).kill();
+    assertAllDeliver(follows);
+  }
+
+  @Test
+  void subscriptionsOfARestartedGatewaySurviveTheSweepOfItsOldOnes() {
+    List<FollowEvents> follows = followAll(scenario.connectClient(gateway));
+    scenario.restartNode(gateway);
+    scenario.runFor(5 * SECOND);
+    assertAllDeliver(follows);
+  }
+
+  @Test
+  void leadersDropTheSubscriptionsOfADeadGateway() {
+    followAll(scenario.connectClient(gateway));
+    gateway.kill();
+    scenario.runFor(3 * SECOND);
+    assertThat(streams.subList(0, 20)).allMatch(stream -> countFollowers(stream) == 0);
+  }
+
+  @Test
+  void followsOfANewClientSurviveTheCloseOfItsPredecessor() {
+    TandemClient crashing = scenario.connectClient(gateway);
+    TandemClient successor = scenario.connectClient(gateway);
+    followAll(crashing);
+    crashing.abort();
+    assertAllDeliver(followAll(successor));
+    assertThat(countFollowers(streams.getLast())).isOne();
+
+    successor.abort();
+    scenario.runFor(SECOND);
+    assertThat(streams.subList(0, 20)).allMatch(stream -> countFollowers(stream) == 0);
+  }
+}
