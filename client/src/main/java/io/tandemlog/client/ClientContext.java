@@ -1,5 +1,4 @@
 package io.tandemlog.client;
-import java.util.SplittableRandom;
 
 import static java.util.Objects.requireNonNull;
 
@@ -8,6 +7,7 @@ import io.tandemlog.protocol.transport.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -25,14 +25,17 @@ final class ClientContext {
   /** The highest commit timestamp seen. Owned by the loop. */
   long seenTimestamp;
 
-  /** The loop's generator is secure and takes a lock, which thousands of retries would queue for. */
-private final SplittableRandom jitter;
+  /**
+   * The loop's generator is secure and takes a lock, which thousands of retries would queue for.
+   */
+  private final SplittableRandom jitter;
 
-private List<Runnable> inbox = new ArrayList<>();
+  private List<Runnable> inbox = new ArrayList<>();
   private volatile @Nullable ErrorDetail closeReason;
 
   ClientContext(EventLoop loop, @Nullable Executor handlerExecutor) {
-    this.loop = loop; this.jitter = new SplittableRandom(loop.getRandom().nextLong());
+    this.loop = loop;
+    this.jitter = new SplittableRandom(loop.getRandom().nextLong());
     this.dispatcher = new HandlerDispatcher(loop, handlerExecutor);
     this.handlerExecutor = dispatcher.executor;
   }

@@ -5,7 +5,6 @@ import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.Welcome;
-import io.tandemlog.protocol.Wire;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -116,8 +115,6 @@ final class ClientCore implements GatewayConnection.Listener {
   public boolean hasAdminRequests() {
     return requests.hasAdminRequests();
   }
-
-  
 
   private void completeConnectWaiters() {
     if (gateway.isReady()) {

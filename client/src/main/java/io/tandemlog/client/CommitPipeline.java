@@ -1,6 +1,4 @@
 package io.tandemlog.client;
-import java.util.PriorityQueue;
-import java.util.Comparator;
 
 import static java.util.Objects.requireNonNull;
 
@@ -18,9 +16,11 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.protocol.transport.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Sends transactions, interprets their results and enforces deadlines. Runs on the loop. */
@@ -41,15 +41,16 @@ final class CommitPipeline {
   private final RetryScheduler retries;
   private final Map<Object, SenderChain> chains = new LinkedHashMap<>();
   private final ArrayDeque<SenderChain> sendQueue = new ArrayDeque<>();
-  
-/**
- * The chains that repeat transactions, oldest first, ahead of the send queue. A repetition can take
- * three rounds, and each would otherwise wait behind the whole backlog of an outage.
- */
-private final PriorityQueue<SenderChain> retryQueue = new PriorityQueue<>(Comparator.comparingLong(chain -> chain.retryOrdinal));
 
-private long submissionCount;
-private long windowBytes;
+  /**
+   * The chains that repeat transactions, oldest first, ahead of the send queue. A repetition can
+   * take three rounds, and each would otherwise wait behind the whole backlog of an outage.
+   */
+  private final PriorityQueue<SenderChain> retryQueue =
+      new PriorityQueue<>(Comparator.comparingLong(chain -> chain.retryOrdinal));
+
+  private long submissionCount;
+  private long windowBytes;
   private long chargedBytes;
   private boolean isSendDeferred;
   private boolean isScanScheduled;
@@ -71,7 +72,8 @@ private long windowBytes;
       chain = new SenderChain(key, sequences);
       chains.put(key, chain);
     }
-    commit.ordinal = submissionCount++; chain.append(commit);
+    commit.ordinal = submissionCount++;
+    chain.append(commit);
     addWaiter(commit, waiter);
     queueToSend(chain);
   }
@@ -94,16 +96,16 @@ private long windowBytes;
   }
 
   void onWindow(ByteBuf body) {
-setWindow(Wire.readVarint(body));
-if (body.isReadable()) { retries.onPartitionAvailable(Wire.readVarint(body)); }
-}
+    setWindow(Wire.readVarint(body));
+    if (body.isReadable()) {
+      retries.onPartitionAvailable(Wire.readVarint(body));
+    }
+  }
 
-private void setWindow(long commitWindowBytes) {
+  private void setWindow(long commitWindowBytes) {
     windowBytes = commitWindowBytes;
     deferSend();
   }
-
-  
 
   void onDisconnected() {
     chargedBytes = 0;
@@ -274,28 +276,32 @@ private void setWindow(long commitWindowBytes) {
     commit.waiters = null;
   }
 
-private void queueToSend(SenderChain chain) {
-enqueue(chain);
-deferSend();
-}
-
-/** A chain may be in both queues. Its second turn may then have nothing to send. */
-private void enqueue(SenderChain chain) {
-PendingCommit head = chain.getHead();
-if (chain.isBackingOff || head == null) { return; }
-if (!chain.isRetrying()) {
-  if (!chain.isQueuedToSend) {
-    chain.isQueuedToSend = true;
-    sendQueue.add(chain);
+  private void queueToSend(SenderChain chain) {
+    enqueue(chain);
+    deferSend();
   }
-} else if (!chain.isQueuedToRetry) {
-  chain.isQueuedToRetry = true;
-  chain.retryOrdinal = head.ordinal;
-  retryQueue.add(chain);
-}
-}
 
-private boolean hasQueuedChains() { return !sendQueue.isEmpty() || !retryQueue.isEmpty(); }
+  /** A chain may be in both queues. Its second turn may then have nothing to send. */
+  private void enqueue(SenderChain chain) {
+    PendingCommit head = chain.getHead();
+    if (chain.isBackingOff || head == null) {
+      return;
+    }
+    if (!chain.isRetrying()) {
+      if (!chain.isQueuedToSend) {
+        chain.isQueuedToSend = true;
+        sendQueue.add(chain);
+      }
+    } else if (!chain.isQueuedToRetry) {
+      chain.isQueuedToRetry = true;
+      chain.retryOrdinal = head.ordinal;
+      retryQueue.add(chain);
+    }
+  }
+
+  private boolean hasQueuedChains() {
+    return !sendQueue.isEmpty() || !retryQueue.isEmpty();
+  }
 
   private boolean canSend() {
     return chargedBytes < windowBytes && gateway.isWritable();
@@ -304,15 +310,19 @@ private boolean hasQueuedChains() { return !sendQueue.isEmpty() || !retryQueue.i
   /** Serves the chains in turn, so that one pipelining sender cannot keep the whole window. */
   private void sendQueued() {
     isSendDeferred = false;
-while (hasQueuedChains() && canSend()) {
-SenderChain chain = retryQueue.poll();
-if (chain != null) { chain.isQueuedToRetry = false; } else {
-  chain = sendQueue.remove();
-  chain.isQueuedToSend = false;
-}
-if (sendTurn(chain)) { enqueue(chain); }
-}
-}
+    while (hasQueuedChains() && canSend()) {
+      SenderChain chain = retryQueue.poll();
+      if (chain != null) {
+        chain.isQueuedToRetry = false;
+      } else {
+        chain = sendQueue.remove();
+        chain.isQueuedToSend = false;
+      }
+      if (sendTurn(chain)) {
+        enqueue(chain);
+      }
+    }
+  }
 
   /** Returns whether {@code chain} may have more to send. */
   private boolean sendTurn(SenderChain chain) {

@@ -19,9 +19,9 @@ final class FollowTable {
   private static final int REOPEN_BACKOFF_LEVEL = 7;
 
   /** A gateway handles all that it has received at once, so a bulk open is paced. */
-private static final int OPENS_PER_BURST = 512;
+  private static final int OPENS_PER_BURST = 512;
 
-private static final long BURST_INTERVAL_NANOS = 2_000_000;
+  private static final long BURST_INTERVAL_NANOS = 2_000_000;
 
   final ClientContext context;
   final DeliveryBudget budget;
@@ -38,7 +38,8 @@ private static final long BURST_INTERVAL_NANOS = 2_000_000;
 
   private @Nullable BufferedFollow firstFollow;
   private int followCount;
-  private int lowestFreeId; private int burstOpenCount;
+  private int lowestFreeId;
+  private int burstOpenCount;
   private boolean isSendDeferred;
   private boolean isStallCheckScheduled;
 
@@ -166,10 +167,18 @@ private static final long BURST_INTERVAL_NANOS = 2_000_000;
       BufferedFollow follow = openQueue.remove();
       follow.isQueuedToOpen = false;
       if (follow.needsSubscription()) {
-        subscribe(follow, lowestFreeId); }
-if (++burstOpenCount == OPENS_PER_BURST) { context.loop.schedule(BURST_INTERVAL_NANOS, this::startBurst); } } }
+        subscribe(follow, lowestFreeId);
+      }
+      if (++burstOpenCount == OPENS_PER_BURST) {
+        context.loop.schedule(BURST_INTERVAL_NANOS, this::startBurst);
+      }
+    }
+  }
 
-private void startBurst() { burstOpenCount = 0; deferSend(); }
+  private void startBurst() {
+    burstOpenCount = 0;
+    deferSend();
+  }
 
   private void subscribe(BufferedFollow follow, int id) {
     usedIds.set(id);

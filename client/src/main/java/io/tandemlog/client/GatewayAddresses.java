@@ -53,9 +53,11 @@ final class GatewayAddresses {
     return hasMoreThanSeeds() ? choose(random) : null;
   }
 
-  boolean isPinned() { return isPinned; }
+  boolean isPinned() {
+    return isPinned;
+  }
 
-void markFailed(String address) {
+  void markFailed(String address) {
     failed.add(address);
   }
 

@@ -31,11 +31,11 @@ final class GatewayConnection {
   private static final long KEEPALIVE_NANOS = 5_000_000_000L;
   private static final long STABLE_NANOS = 5_000_000_000L;
   private static final long CLOSE_TIMEOUT_NANOS = 50_000_000;
-  
-/** A client that cannot reach the advertised addresses would lose a second with every move. */
-private static final long FAILED_MOVE_DELAY_NANOS = 600_000_000_000L;
 
-private static final int FAILURES_WITHOUT_BACKOFF = 2;
+  /** A client that cannot reach the advertised addresses would lose a second with every move. */
+  private static final long FAILED_MOVE_DELAY_NANOS = 600_000_000_000L;
+
+  private static final int FAILURES_WITHOUT_BACKOFF = 2;
   private static final int OUTPUT_CHUNK_BYTES = 60 << 10;
 
   /** Receives the events of the connection that is in use, on the loop. */
@@ -52,8 +52,6 @@ private static final int FAILURES_WITHOUT_BACKOFF = 2;
     void onRejected(ErrorDetail error);
 
     boolean hasAdminRequests();
-
-    
   }
 
   private final ClientContext context;
@@ -65,17 +63,17 @@ private static final int FAILURES_WITHOUT_BACKOFF = 2;
   private final byte[] identity;
   private final long tickNanos;
   private final ClusterClock clock;
-  
 
   private @Nullable Attempt attempt;
   private @Nullable ByteBuf output;
   private volatile @Nullable String gatewayAddress;
   private ErrorDetail lastError;
-  
-/** The node that a MOVE named, until its handshake ends. */
-private @Nullable String moveAddress;
 
-private long nextMoveNanos; private long clusterId;
+  /** The node that a MOVE named, until its handshake ends. */
+  private @Nullable String moveAddress;
+
+  private long nextMoveNanos;
+  private long clusterId;
   private int failureCount;
   private int timeoutCount;
   private boolean isReady;
@@ -92,7 +90,8 @@ private long nextMoveNanos; private long clusterId;
     this.addresses = new GatewayAddresses(settings.servers, settings.isGatewayPinned);
     this.connector = settings.createConnector(loop);
     this.secret = settings.secret;
-    this.identity = identity; this.nextMoveNanos = loop.getNanos();
+    this.identity = identity;
+    this.nextMoveNanos = loop.getNanos();
     this.tickNanos = ClientContext.toNanos(settings.silenceTimeout) / TICKS_PER_TIMEOUT;
     this.lastError =
         ErrorDetail.of(ErrorCode.UNAVAILABLE, "no answer from " + settings.servers + " yet");
@@ -234,7 +233,6 @@ private long nextMoveNanos; private long clusterId;
       if (attempt != null) {
         attempt.checkLiveness();
       }
-      
     }
   }
 
@@ -260,7 +258,9 @@ private long nextMoveNanos; private long clusterId;
       transport = connection;
       silentTickCount = 0;
       clock.onHelloSent();
-      Hello.ofClient(clusterId, secret, identity).withFeatures(addresses.isPinned() ? 0 : Hello.ACCEPTS_MOVE).writeFrame(getOutput());
+      Hello.ofClient(clusterId, secret, identity)
+          .withFeatures(addresses.isPinned() ? 0 : Hello.ACCEPTS_MOVE)
+          .writeFrame(getOutput());
     }
 
     @Override
@@ -279,7 +279,9 @@ private long nextMoveNanos; private long clusterId;
         throw new MalformedFrameException("frame type " + frameType + " violates the handshake");
       } else if (frameType == FrameType.WELCOME) {
         onWelcome(Welcome.read(body));
-      } else if (frameType == FrameType.MOVE) { onMove(Wire.readString(body)); } else if (frameType == FrameType.PONG) {
+      } else if (frameType == FrameType.MOVE) {
+        onMove(Wire.readString(body));
+      } else if (frameType == FrameType.PONG) {
         clock.onReport(body.readLong());
       } else {
         listener.onFrame(frameType, body);
@@ -321,11 +323,13 @@ private long nextMoveNanos; private long clusterId;
     }
 
     private void onMove(String newAddress) {
-if (!addresses.isPinned() && loop.getNanos() - nextMoveNanos >= 0) {
-moveAddress = newAddress;
-detach(() -> connect(newAddress)); } }
+      if (!addresses.isPinned() && loop.getNanos() - nextMoveNanos >= 0) {
+        moveAddress = newAddress;
+        detach(() -> connect(newAddress));
+      }
+    }
 
-private void onConnectionError(ErrorDetail error) {
+    private void onConnectionError(ErrorDetail error) {
       addresses.markFailed(address);
       boolean isFinal = !error.code().isRetryable() && clusterId == 0 && !addresses.hasCandidates();
       fail(error.code(), error.message());
@@ -361,7 +365,8 @@ private void onConnectionError(ErrorDetail error) {
       getTransport().setMaxFrameBytes(Limits.MAX_FRAME_BYTES);
       getTransport().setReading(isReading);
       clock.onReport(welcome.clusterMicros());
-      gatewayAddress = address; moveAddress = null;
+      gatewayAddress = address;
+      moveAddress = null;
       isReady = clusterId != 0;
       if (!isReady) {
         lastError =
@@ -409,7 +414,10 @@ private void onConnectionError(ErrorDetail error) {
       LOG.debug("leaving {}: {}", address, reason);
       lastError = ErrorDetail.of(code, "connection to " + address + " failed: " + reason);
       addresses.markFailed(address);
-      if (address.equals(moveAddress)) { nextMoveNanos = loop.getNanos() + FAILED_MOVE_DELAY_NANOS; } moveAddress = null;
+      if (address.equals(moveAddress)) {
+        nextMoveNanos = loop.getNanos() + FAILED_MOVE_DELAY_NANOS;
+      }
+      moveAddress = null;
       detach(GatewayConnection.this::connectAfterFailure);
     }
 

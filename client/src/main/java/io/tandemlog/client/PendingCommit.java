@@ -39,9 +39,9 @@ final class PendingCommit {
   volatile @Nullable TandemException error;
 
   /** Its index in the order of this client's submissions. */
-long ordinal;
+  long ordinal;
 
-State state = State.UNSENT;
+  State state = State.UNSENT;
   long sequence;
   long submitMicros;
   boolean isRetransmitted;

@@ -67,9 +67,11 @@ final class RetryScheduler {
   }
 
   /** Resumes every chain that waits for a leader of the partition, which the gateway now has. */
-void onPartitionAvailable(long partition) { release(new Cause(ErrorCode.UNAVAILABLE, partition), Integer.MAX_VALUE); }
+  void onPartitionAvailable(long partition) {
+    release(new Cause(ErrorCode.UNAVAILABLE, partition), Integer.MAX_VALUE);
+  }
 
-private static @Nullable Cause getSharedCause(SenderChain chain, @Nullable ErrorDetail error) {
+  private static @Nullable Cause getSharedCause(SenderChain chain, @Nullable ErrorDetail error) {
     if (error == null) {
       return chain.failureCount < MAX_UNPACED_RESENDS ? null : REPEATED_RESEND;
     }

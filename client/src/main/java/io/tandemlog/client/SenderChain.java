@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class SenderChain {
   private static final int MAX_WINDOW = 1 << 30;
 
-/** A chain whose window has grown past this has recovered, and loses its priority. */
-private static final int MAX_RETRYING_WINDOW = 64;
+  /** A chain whose window has grown past this has recovered, and loses its priority. */
+  private static final int MAX_RETRYING_WINDOW = 64;
 
   /** The sender's name, or the transaction itself if it is exempt from sender order. */
   final Object key;
@@ -24,10 +24,10 @@ private static final int MAX_RETRYING_WINDOW = 64;
   boolean isQueuedToSend;
   boolean isQueuedToRetry;
 
-/** The ordinal of the head when the chain entered the retry queue. */
-long retryOrdinal;
+  /** The ordinal of the head when the chain entered the retry queue. */
+  long retryOrdinal;
 
-boolean isBackingOff;
+  boolean isBackingOff;
   int failureCount;
   @Nullable ErrorDetail lastError;
 
@@ -59,9 +59,11 @@ boolean isBackingOff;
     return abortedCount > 0;
   }
 
-  boolean isRetrying() { return unresolvedCount > 0 || window <= MAX_RETRYING_WINDOW; }
+  boolean isRetrying() {
+    return unresolvedCount > 0 || window <= MAX_RETRYING_WINDOW;
+  }
 
-void append(PendingCommit commit) {
+  void append(PendingCommit commit) {
     commit.chain = this;
     commit.previous = tail;
     if (tail == null) {

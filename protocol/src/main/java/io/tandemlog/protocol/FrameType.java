@@ -7,7 +7,8 @@ public final class FrameType {
   public static final int CONNECTION_ERROR = 3;
   public static final int PING = 4;
   public static final int PONG = 5;
-  public static final int GOAWAY = 6; public static final int MOVE = 7;
+  public static final int GOAWAY = 6;
+  public static final int MOVE = 7;
 
   public static final int COMMIT = 16;
   public static final int COMMIT_RESULT = 17;

@@ -24,9 +24,9 @@ public record Hello(
   public static final int VERSION = 1;
 
   /** The feature bit of a client that takes MOVE frames. */
-public static final long ACCEPTS_MOVE = 1;
+  public static final long ACCEPTS_MOVE = 1;
 
-public static final int ROLE_CLIENT = 0;
+  public static final int ROLE_CLIENT = 0;
   public static final int ROLE_PEER = 1;
 
   public static Hello ofClient(long clusterId, String credential, byte[] identity) {
@@ -37,9 +37,11 @@ public static final int ROLE_CLIENT = 0;
     return new Hello(VERSION, VERSION, 0, ROLE_PEER, clusterId, credential, identity);
   }
 
-  public Hello withFeatures(long newFeatures) { return new Hello(minVersion, maxVersion, newFeatures, role, clusterId, credential, identity); }
+  public Hello withFeatures(long newFeatures) {
+    return new Hello(minVersion, maxVersion, newFeatures, role, clusterId, credential, identity);
+  }
 
-/** Reads the body of a HELLO frame. */
+  /** Reads the body of a HELLO frame. */
   public static Hello read(ByteBuf body) {
     int magic = body.readInt();
     if (magic != MAGIC) {

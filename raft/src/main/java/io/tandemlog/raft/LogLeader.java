@@ -29,9 +29,11 @@ final class LogLeader {
     // Most logs match a new leader's, so sending at once saves a round trip in a failover.
     for (Progress follower : followers) {
       if (environment.isAlive(follower.memberId)) {
-follower.mode = Mode.REPLICATE;
-// A probe would void the first acknowledgement, which is slow on a node that is busy with a failover.
-follower.retryDeadlineNanos = environment.getNanos() + Timing.CONTACT_TIMEOUT_NANOS; }
+        follower.mode = Mode.REPLICATE;
+        // A probe would void the first acknowledgement, which is slow on a node that is busy with a
+        // failover.
+        follower.retryDeadlineNanos = environment.getNanos() + Timing.CONTACT_TIMEOUT_NANOS;
+      }
     }
     appendFirstEntry();
   }

@@ -4,6 +4,7 @@ import io.tandemlog.http.HttpServer;
 import io.tandemlog.http.HttpSettings;
 import io.tandemlog.server.runtime.Server;
 import io.tandemlog.server.runtime.ServerSettings;
+import io.tandemlog.server.runtime.ThreadNiceness;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -32,6 +33,7 @@ public final class ServerCommand implements Callable<Integer> {
     HttpSettings httpSettings = merged.toHttpSettings(Runtime.getRuntime().maxMemory());
     // Shutdown hooks could wait for the failed thread, and state may be half changed.
     Server server = Server.start(settings, _ -> Runtime.getRuntime().halt(ExitCode.SOFTWARE));
+    ThreadNiceness.raiseForCompiler(settings.loopCount());
     HttpServer http;
     try {
       http = httpSettings == null ? null : HttpServer.start(server, httpSettings);

@@ -13,8 +13,12 @@ public interface EventLoop {
   /** Returns monotonic time. The value may be cached for one iteration, so the call is cheap. */
   long getNanos();
 
-  /** Returns the time of {@link #getNanos} without its cache, to measure work within an iteration. */
-  default long readClockNanos() { return getNanos(); }
+  /**
+   * Returns the time of {@link #getNanos} without its cache, to measure work within an iteration.
+   */
+  default long readClockNanos() {
+    return getNanos();
+  }
 
   RandomGenerator getRandom();
 

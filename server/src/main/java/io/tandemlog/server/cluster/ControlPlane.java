@@ -142,7 +142,9 @@ public final class ControlPlane {
             (_, _, body) -> replicas.advanceMove(body.readInt(), body.readLong()));
     metadata.addListener(this::onMetadataChanged);
     context.runPeriodically(PeerMonitor.INTERVAL_NANOS, this::onTick);
-new GatewayBalancer(context, services.loops().size(), metadata, probes, replicas, () -> isAcceptingWrites).start();
+    new GatewayBalancer(
+            context, services.loops().size(), metadata, probes, replicas, () -> isAcceptingWrites)
+        .start();
     probes.getContacts().stream().filter(this::isWitness).forEach(probes::probeAtOnce);
     awaitWitnesses(context.getNanos() + WITNESS_TIMEOUT_NANOS, onDiskChecked);
   }

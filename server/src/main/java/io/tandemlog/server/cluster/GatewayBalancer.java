@@ -66,8 +66,10 @@ final class GatewayBalancer {
     nextAcceptNanos = lastTickNanos + STABLE_NANOS;
     Messenger messenger = context.messenger();
     messenger.register(DataMessages.CLIENT_COUNT, (_, _, body) -> onClientCount(body));
-    messenger.register(MessageTypes.CLIENT_OFFER, (source, _, body) -> onOffer(source, body.readInt()));
-    messenger.register(MessageTypes.CLIENT_REQUEST, (source, _, body) -> moveClients(source, body.readInt()));
+    messenger.register(
+        MessageTypes.CLIENT_OFFER, (source, _, body) -> onOffer(source, body.readInt()));
+    messenger.register(
+        MessageTypes.CLIENT_REQUEST, (source, _, body) -> moveClients(source, body.readInt()));
     context.runPeriodically(INTERVAL_NANOS, this::onTick);
   }
 
@@ -91,7 +93,8 @@ final class GatewayBalancer {
     if (!contacts.isEmpty()) {
       Contact contact = contacts.get(context.loop().getRandom().nextInt(contacts.size()));
       if (!contact.isDown) {
-        context.sendMessage(contact.nodeId, MessageTypes.CLIENT_OFFER, body -> body.writeInt(clientCount));
+        context.sendMessage(
+            contact.nodeId, MessageTypes.CLIENT_OFFER, body -> body.writeInt(clientCount));
       }
     }
   }
@@ -113,9 +116,11 @@ final class GatewayBalancer {
     replicas.collectReport(
         report -> {
           // Catching up keeps the loops busy, and a new client would wait for them.
-          if (report.replicas().stream().allMatch(replica -> replica.isLeader() || replica.isCaughtUp())) {
+          if (report.replicas().stream()
+              .allMatch(replica -> replica.isLeader() || replica.isCaughtUp())) {
             int moveCount = Math.max(1, difference / STEP_DIVISOR);
-            context.sendMessage(sourceId, MessageTypes.CLIENT_REQUEST, body -> body.writeInt(moveCount));
+            context.sendMessage(
+                sourceId, MessageTypes.CLIENT_REQUEST, body -> body.writeInt(moveCount));
           }
         });
   }
@@ -131,7 +136,8 @@ final class GatewayBalancer {
       movableCounts[loopIndex]--;
       Messenger messenger = context.messenger();
       Wire.writeString(
-          messenger.begin(context.nodeId(), Lane.CONTROL, DataMessages.MOVE_CLIENT, Targets.ofLoop(loopIndex)),
+          messenger.begin(
+              context.nodeId(), Lane.CONTROL, DataMessages.MOVE_CLIENT, Targets.ofLoop(loopIndex)),
           destination.getAddress());
       messenger.end();
     }

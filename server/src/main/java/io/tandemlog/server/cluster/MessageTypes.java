@@ -11,9 +11,9 @@ final class MessageTypes {
   static final int RESTART_GROUP = 38;
 
   static final int CLIENT_OFFER = 48;
-static final int CLIENT_REQUEST = 49;
+  static final int CLIENT_REQUEST = 49;
 
-// Requests to the controller's leader.
+  // Requests to the controller's leader.
   static final int ADD_NODE = 40;
   static final int CONFIRM_NODE = 41;
   static final int SET_NODE_STATE = 42;

@@ -90,10 +90,10 @@ public final class DataMessages {
   public static final int GARBAGE_NOTICE = 98;
 
   /** To this node's balancer: {@code loop:u8 client_count:u32 movable_count:u32}. */
-public static final int CLIENT_COUNT = 99;
+  public static final int CLIENT_COUNT = 99;
 
-/** To a gateway of this node, which moves one client: {@code address:string}. */
-public static final int MOVE_CLIENT = 100;
+  /** To a gateway of this node, which moves one client: {@code address:string}. */
+  public static final int MOVE_CLIENT = 100;
 
-private DataMessages() {}
+  private DataMessages() {}
 }

@@ -10,7 +10,16 @@ public record LoopContext(
     ClusterView cluster,
     SharedLog log,
     KeyValueStore store,
-    Counters counters, BulkWork bulkWork) {
+    Counters counters,
+    BulkWork bulkWork) {
 
-public LoopContext(NodeLoop loop, Messenger messenger, ClusterView cluster, SharedLog log, KeyValueStore store, Counters counters) {
-this(loop, messenger, cluster, log, store, counters, new BulkWork(loop)); } }
+  public LoopContext(
+      NodeLoop loop,
+      Messenger messenger,
+      ClusterView cluster,
+      SharedLog log,
+      KeyValueStore store,
+      Counters counters) {
+    this(loop, messenger, cluster, log, store, counters, new BulkWork(loop));
+  }
+}

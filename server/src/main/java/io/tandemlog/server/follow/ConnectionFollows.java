@@ -1,7 +1,4 @@
 package io.tandemlog.server.follow;
-import io.tandemlog.server.core.BulkWork;
-import it.unimi.dsi.fastutil.objects.ObjectArrayFIFOQueue;
-import java.util.Iterator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -16,6 +13,7 @@ import io.tandemlog.protocol.Names;
 import io.tandemlog.protocol.StartKind;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.core.BulkWork;
 import io.tandemlog.server.core.DataMessages;
 import io.tandemlog.server.core.HistoryEpochs;
 import io.tandemlog.server.relay.ClientOutput;
@@ -25,7 +23,9 @@ import io.tandemlog.server.security.Right;
 import io.tandemlog.server.stream.StoredRecord;
 import io.tandemlog.server.stream.StreamName;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectArrayFIFOQueue;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
+import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /** The follows of one client connection, and the frames that concern them. */
@@ -33,8 +33,8 @@ public final class ConnectionFollows {
   private static final int HEADERS_ONLY_FLAG = 1;
   private static final int RESUMED_FLAG = 2;
 
-/** Bounds the queue of a client that opens and closes faster than the loop attaches. */
-private static final int MAX_CLOSED_OPENINGS = 1024;
+  /** Bounds the queue of a client that opens and closes faster than the loop attaches. */
+  private static final int MAX_CLOSED_OPENINGS = 1024;
 
   private final FollowService service;
   final ClientOutput output;
@@ -45,16 +45,16 @@ private static final int MAX_CLOSED_OPENINGS = 1024;
   private final Int2ObjectOpenHashMap<UpstreamRequest> requests = new Int2ObjectOpenHashMap<>(2);
 
   final CatchUpScheduler.Queue catchUpQueue = new CatchUpScheduler.Queue(this);
-  
-/** The accepted follows that have no subscription yet. Some may have been closed since. */
-private final ObjectArrayFIFOQueue<Opening> openings = new ObjectArrayFIFOQueue<>();
 
-private int deliveryCredit;
-private boolean isOpenJobSubmitted;
-private boolean isClosed;
+  /** The accepted follows that have no subscription yet. Some may have been closed since. */
+  private final ObjectArrayFIFOQueue<Opening> openings = new ObjectArrayFIFOQueue<>();
 
-private record Opening(Follow follow, StreamName name, int startKind, long startValue, String cursorName) {}
+  private int deliveryCredit;
+  private boolean isOpenJobSubmitted;
+  private boolean isClosed;
 
+  private record Opening(
+      Follow follow, StreamName name, int startKind, long startValue, String cursorName) {}
 
   ConnectionFollows(FollowService service, ClientOutput output, Access access) {
     this.access = access;
@@ -83,19 +83,19 @@ private record Opening(Follow follow, StreamName name, int startKind, long start
       return;
     }
     follows.add(follow);
-// A new follow asks the leader even for an offset: a deposed one would serve trimmed records.
-if (startKind == StartKind.OFFSET && (flags & RESUMED_FLAG) != 0) {
-  follow.nextOffset = startValue;
-}
-String cursor = startKind == StartKind.CURSOR ? new String(cursorName, UTF_8) : "";
-openings.enqueue(new Opening(follow, name, startKind, startValue, cursor));
-if (!isOpenJobSubmitted) {
-  isOpenJobSubmitted = true;
-  service.context.bulkWork().submit(() -> isOpenJobSubmitted = attachFollows());
-} else if (openings.size() > follows.size() + MAX_CLOSED_OPENINGS) {
-  attachFollows();
-}
-}
+    // A new follow asks the leader even for an offset: a deposed one would serve trimmed records.
+    if (startKind == StartKind.OFFSET && (flags & RESUMED_FLAG) != 0) {
+      follow.nextOffset = startValue;
+    }
+    String cursor = startKind == StartKind.CURSOR ? new String(cursorName, UTF_8) : "";
+    openings.enqueue(new Opening(follow, name, startKind, startValue, cursor));
+    if (!isOpenJobSubmitted) {
+      isOpenJobSubmitted = true;
+      service.context.bulkWork().submit(() -> isOpenJobSubmitted = attachFollows());
+    } else if (openings.size() > follows.size() + MAX_CLOSED_OPENINGS) {
+      attachFollows();
+    }
+  }
 
   public void onCredit(ByteBuf body) {
     Follow follow = follows.get(new FollowId(Wire.readVarintAsInt(body)));
@@ -123,24 +123,30 @@ if (!isOpenJobSubmitted) {
     sendEvent(FrameType.FOLLOW_CLOSED, followId);
   }
 
-/** Stops all output at once, and releases the follows in slices. */
-public void closeAll() {
-isClosed = true;
-deliveryCredit = 0;
-openings.clear();
-access.releaseFollows(follows.size());
-Iterator<Follow> remaining = follows.iterator();
-service.context.bulkWork().submit(() -> {
-  for (int i = 0; i < BulkWork.ITEMS_PER_STEP && remaining.hasNext(); i++) {
-    release(remaining.next());
+  /** Stops all output at once, and releases the follows in slices. */
+  public void closeAll() {
+    isClosed = true;
+    deliveryCredit = 0;
+    openings.clear();
+    access.releaseFollows(follows.size());
+    Iterator<Follow> remaining = follows.iterator();
+    service
+        .context
+        .bulkWork()
+        .submit(
+            () -> {
+              for (int i = 0; i < BulkWork.ITEMS_PER_STEP && remaining.hasNext(); i++) {
+                release(remaining.next());
+              }
+              return remaining.hasNext();
+            });
   }
-  return remaining.hasNext();
-});
-}
 
-  public int getFollowCount() { return follows.size(); }
+  public int getFollowCount() {
+    return follows.size();
+  }
 
-Follow[] copyFollows() {
+  Follow[] copyFollows() {
     return follows.toArray(new Follow[0]);
   }
 
@@ -182,7 +188,9 @@ Follow[] copyFollows() {
   /** Takes the next step that the follow's position, credit and stream call for. */
   void advance(Follow follow) {
     Subscription subscription = follow.subscription;
-    if (subscription == null || isClosed || subscription.tailOffset == Subscription.UNKNOWN_TAIL
+    if (subscription == null
+        || isClosed
+        || subscription.tailOffset == Subscription.UNKNOWN_TAIL
         || follow.nextOffset == Follow.UNRESOLVED) {
       return;
     }
@@ -214,7 +222,10 @@ Follow[] copyFollows() {
   }
 
   void end(Follow follow, ErrorDetail error) {
-    release(follow); if (!isClosed) { sendEnded(follow.id, error); }
+    release(follow);
+    if (!isClosed) {
+      sendEnded(follow.id, error);
+    }
   }
 
   void endWithHistoryChange(Follow follow, Subscription subscription) {
@@ -254,22 +265,24 @@ Follow[] copyFollows() {
   }
 
   /** Starts one step's follows, and returns whether more are waiting. */
-private boolean attachFollows() {
-for (int i = 0; i < BulkWork.ITEMS_PER_STEP && !openings.isEmpty(); i++) {
-  Opening opening = openings.dequeue();
-  Follow follow = opening.follow;
-  if (follow.getPhase() == Follow.Phase.ENDED) { continue; }
-  service.attach(follow, opening.name);
-  if (follow.nextOffset == Follow.UNRESOLVED) {
-    resolveStart(follow, opening.startKind, opening.startValue, opening.cursorName);
-  } else {
-    advance(follow);
+  private boolean attachFollows() {
+    for (int i = 0; i < BulkWork.ITEMS_PER_STEP && !openings.isEmpty(); i++) {
+      Opening opening = openings.dequeue();
+      Follow follow = opening.follow;
+      if (follow.getPhase() == Follow.Phase.ENDED) {
+        continue;
+      }
+      service.attach(follow, opening.name);
+      if (follow.nextOffset == Follow.UNRESOLVED) {
+        resolveStart(follow, opening.startKind, opening.startValue, opening.cursorName);
+      } else {
+        advance(follow);
+      }
+    }
+    return !openings.isEmpty();
   }
-}
-return !openings.isEmpty();
-}
 
-private void resolveStart(Follow follow, int startKind, long startValue, String cursorName) {
+  private void resolveStart(Follow follow, int startKind, long startValue, String cursorName) {
     Subscription subscription = requireNonNull(follow.subscription);
     submitRequest(
         follow,
@@ -312,7 +325,9 @@ private void resolveStart(Follow follow, int startKind, long startValue, String 
       service.upstream.cancel(request);
     }
     service.catchUp.cancel(follow, request);
-    if (follow.subscription != null) { service.detach(follow); }
+    if (follow.subscription != null) {
+      service.detach(follow);
+    }
   }
 
   private void sendEnded(int followId, ErrorDetail error) {

@@ -12,17 +12,11 @@ import io.tandemlog.server.core.Messenger;
 import io.tandemlog.server.core.Targets;
 import io.tandemlog.server.relay.ClientOutput;
 import io.tandemlog.server.relay.OutputBudget;
-import io.tandemlog.server.relay.UpstreamRequest;
 import io.tandemlog.server.relay.UpstreamRequests;
 import io.tandemlog.server.security.Access;
 import io.tandemlog.server.stream.StreamName;
-import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
-import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +27,8 @@ public final class FollowService {
   final LoopContext context;
   final UpstreamRequests upstream;
   final CatchUpScheduler catchUp;
-private final Int2ObjectOpenHashMap<PartitionSubscriptions> subscriptionsByPartition = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectOpenHashMap<PartitionSubscriptions> subscriptionsByPartition =
+      new Int2ObjectOpenHashMap<>();
 
   /** The epoch of the open follows, for each partition that has been recovered. */
   private final Int2IntOpenHashMap historyEpochs = new Int2IntOpenHashMap();
@@ -55,46 +50,53 @@ private final Int2ObjectOpenHashMap<PartitionSubscriptions> subscriptionsByParti
 
   /** Subscribes again to all streams of a partition whose leader may have forgotten them. */
   public void onRouteReset(int partitionId) {
-int epoch = context.cluster().getHistoryEpoch(partitionId);
-boolean isNewEpoch = epoch > 0 && historyEpochs.put(partitionId, epoch) != epoch;
-PartitionSubscriptions subscriptions = subscriptionsByPartition.get(partitionId);
-if (subscriptions != null) {
-  if (isNewEpoch) { subscriptions.discardHistory(); }
-  context.counters().increment("follow.resubscribed");
-  subscriptions.renew();
-}
-}
+    int epoch = context.cluster().getHistoryEpoch(partitionId);
+    boolean isNewEpoch = epoch > 0 && historyEpochs.put(partitionId, epoch) != epoch;
+    PartitionSubscriptions subscriptions = subscriptionsByPartition.get(partitionId);
+    if (subscriptions != null) {
+      if (isNewEpoch) {
+        subscriptions.discardHistory();
+      }
+      context.counters().increment("follow.resubscribed");
+      subscriptions.renew();
+    }
+  }
 
-void attach(Follow follow, StreamName name) {
-int partitionId = name.getPartition(context.cluster().getPartitionCount());
-PartitionSubscriptions subscriptions = subscriptionsByPartition.get(partitionId);
-if (subscriptions == null) {
-  subscriptions = new PartitionSubscriptions(context, upstream, partitionId);
-  subscriptionsByPartition.put(partitionId, subscriptions);
-}
-Subscription subscription = subscriptions.find(name);
-if (subscription == null) {
-  subscription = new Subscription(name, partitionId);
-  subscriptions.add(subscription);
-}
-subscription.link(follow);
-}
+  void attach(Follow follow, StreamName name) {
+    int partitionId = name.getPartition(context.cluster().getPartitionCount());
+    PartitionSubscriptions subscriptions = subscriptionsByPartition.get(partitionId);
+    if (subscriptions == null) {
+      subscriptions = new PartitionSubscriptions(context, upstream, partitionId);
+      subscriptionsByPartition.put(partitionId, subscriptions);
+    }
+    Subscription subscription = subscriptions.find(name);
+    if (subscription == null) {
+      subscription = new Subscription(name, partitionId);
+      subscriptions.add(subscription);
+    }
+    subscription.link(follow);
+  }
 
-void detach(Follow follow) {
-Subscription subscription = requireNonNull(follow.subscription);
-subscription.unlink(follow);
-if (!subscription.isEnded()) { return; }
-int partitionId = subscription.partitionId;
-PartitionSubscriptions subscriptions = requireNonNull(subscriptionsByPartition.get(partitionId));
-subscriptions.remove(subscription);
-if (subscriptions.isEmpty()) { subscriptionsByPartition.remove(partitionId); }
-unsubscribe(context.cluster().getLeader(partitionId), partitionId, subscription);
-}
+  void detach(Follow follow) {
+    Subscription subscription = requireNonNull(follow.subscription);
+    subscription.unlink(follow);
+    if (!subscription.isEnded()) {
+      return;
+    }
+    int partitionId = subscription.partitionId;
+    PartitionSubscriptions subscriptions =
+        requireNonNull(subscriptionsByPartition.get(partitionId));
+    subscriptions.remove(subscription);
+    if (subscriptions.isEmpty()) {
+      subscriptionsByPartition.remove(partitionId);
+    }
+    unsubscribe(context.cluster().getLeader(partitionId), partitionId, subscription);
+  }
 
-private @Nullable Subscription find(int partitionId, StreamName name) {
-PartitionSubscriptions subscriptions = subscriptionsByPartition.get(partitionId);
-return subscriptions == null ? null : subscriptions.find(name);
-}
+  private @Nullable Subscription find(int partitionId, StreamName name) {
+    PartitionSubscriptions subscriptions = subscriptionsByPartition.get(partitionId);
+    return subscriptions == null ? null : subscriptions.find(name);
+  }
 
   private void unsubscribe(int nodeId, int partitionId, StreamName name) {
     if (nodeId != ClusterView.NO_NODE) {

@@ -8,13 +8,12 @@ import io.tandemlog.server.core.LoopContext;
 import io.tandemlog.server.relay.UpstreamRequest;
 import io.tandemlog.server.relay.UpstreamRequests;
 import io.tandemlog.server.stream.StreamName;
+import it.unimi.dsi.fastutil.Hash;
+import it.unimi.dsi.fastutil.objects.ObjectArrayFIFOQueue;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-
-import it.unimi.dsi.fastutil.Hash;
-import it.unimi.dsi.fastutil.objects.ObjectArrayFIFOQueue;
 
 /**
  * One loop's subscriptions at one partition. They go to its leader in batches, a few at a time, so

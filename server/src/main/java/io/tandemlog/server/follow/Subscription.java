@@ -43,12 +43,19 @@ final class Subscription extends StreamName {
     follow.next = null;
   }
 
-  boolean isEnded() { return firstFollow == null; }
+  boolean isEnded() {
+    return firstFollow == null;
+  }
 
-/** Records what a replica reported. On a change it advances every follow, and returns true. */ boolean updateTail(long nextOffset, boolean isNowDeleted) {
+  /** Records what a replica reported. On a change it advances every follow, and returns true. */
+  boolean updateTail(long nextOffset, boolean isNowDeleted) {
     if (nextOffset > tailOffset || (isNowDeleted && !isDeleted)) {
       tailOffset = Math.max(tailOffset, nextOffset);
-      isDeleted |= isNowDeleted; advanceFollows(); return true; } return false;
+      isDeleted |= isNowDeleted;
+      advanceFollows();
+      return true;
+    }
+    return false;
   }
 
   /** Forgets the stream's state, and ends the follows that have opened. */

@@ -24,9 +24,9 @@ final class ClientConnection implements ConnectionHandler {
   private static final long MOVE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** A short-lived client is not worth a move, and one that has just moved should stay a while. */
-private static final long MIN_MOVABLE_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long MIN_MOVABLE_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-final long clientId;
+  final long clientId;
   final ClientOutput output;
   private final Gateway gateway;
   private final Access access;
@@ -39,10 +39,10 @@ final long clientId;
   final @Nullable ConnectionFollows follows;
 
   /** Whether the client takes a MOVE frame. It gets at most one. */
-boolean acceptsMove;
+  boolean acceptsMove;
 
-private final long startNanos;
-private long lastHeardNanos;
+  private final long startNanos;
+  private long lastHeardNanos;
   private long moveNanos;
   private boolean usesStreams;
   private boolean isClosed;
@@ -68,7 +68,8 @@ private long lastHeardNanos;
             : new ConnectionCommits(services, output, gateway.budget, clientId, access);
     follows = services == null ? null : services.follows().createConnectionFollows(output, access);
     lastHeardNanos = gateway.loop.getNanos();
-    startNanos = lastHeardNanos; moveNanos = lastHeardNanos + MOVE_DELAY_NANOS;
+    startNanos = lastHeardNanos;
+    moveNanos = lastHeardNanos + MOVE_DELAY_NANOS;
   }
 
   @Override
@@ -144,17 +145,21 @@ private long lastHeardNanos;
   }
 
   /** Returns whether the client counts when gateways are balanced. */
-boolean isLoad() { return commits != null && (usesStreams || commits.hasCommitted()); }
+  boolean isLoad() {
+    return commits != null && (usesStreams || commits.hasCommitted());
+  }
 
-boolean isMovable() { return acceptsMove && isLoad() && gateway.loop.getNanos() - startNanos >= MIN_MOVABLE_AGE_NANOS; }
+  boolean isMovable() {
+    return acceptsMove && isLoad() && gateway.loop.getNanos() - startNanos >= MIN_MOVABLE_AGE_NANOS;
+  }
 
-void sendMove(String address) {
-acceptsMove = false;
-Wire.writeString(output.beginFrame(FrameType.MOVE), address);
-output.endFrame();
-}
+  void sendMove(String address) {
+    acceptsMove = false;
+    Wire.writeString(output.beginFrame(FrameType.MOVE), address);
+    output.endFrame();
+  }
 
-void sendGoAway(String reason, List<String> addresses) {
+  void sendGoAway(String reason, List<String> addresses) {
     moveNanos = gateway.loop.getNanos() + MOVE_DELAY_NANOS;
     ByteBuf frame = output.beginFrame(FrameType.GOAWAY);
     Wire.writeString(frame, reason);

@@ -1,6 +1,7 @@
 package io.tandemlog.server.gateway;
 
 import static java.util.Objects.requireNonNull;
+
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.core.DataMessages;
 import io.tandemlog.server.core.Lane;
@@ -21,7 +22,9 @@ final class ClientMover {
   ClientMover(LoopContext context, Collection<ClientConnection> clients) {
     this.context = context;
     this.clients = clients;
-    context.messenger().register(DataMessages.MOVE_CLIENT, (_, _, body) -> moveClient(Wire.readString(body)));
+    context
+        .messenger()
+        .register(DataMessages.MOVE_CLIENT, (_, _, body) -> moveClient(Wire.readString(body)));
   }
 
   void reportChanges() {

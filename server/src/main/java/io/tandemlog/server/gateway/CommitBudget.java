@@ -16,10 +16,12 @@ final class CommitBudget {
   /** The lowest latency of the last one or two such periods stands for an unloaded cluster's. */
   private static final long BASE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-  /** The completion rate decays this slowly, so that the backlog of a failover drains at full rate. */
-private static final double PEAK_DECAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+  /**
+   * The completion rate decays this slowly, so that the backlog of a failover drains at full rate.
+   */
+  private static final double PEAK_DECAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-final LatencyHistogram latencies = new LatencyHistogram();
+  final LatencyHistogram latencies = new LatencyHistogram();
   private final long maxBudgetBytes;
   private final long minWindowBytes;
   private long budgetBytes;
@@ -29,7 +31,8 @@ final LatencyHistogram latencies = new LatencyHistogram();
   private long targetLatencyNanos = TARGET_LATENCY_NANOS;
   private long lowestLatencyNanos = Long.MAX_VALUE;
   private long previousLowestLatencyNanos = Long.MAX_VALUE;
-  private long basePeriodStartNanos; private double peakBytesPerNano;
+  private long basePeriodStartNanos;
+  private double peakBytesPerNano;
 
   // Since the last adjustment.
   private long sampleStartNanos;
@@ -78,8 +81,11 @@ final LatencyHistogram latencies = new LatencyHistogram();
   /** Adapts the budget to the commits since the last call, and shares it anew. */
   void adjust(long nowNanos, int activeConnectionCount) {
     long sampleNanos = Math.max(1, nowNanos - sampleStartNanos);
-peakBytesPerNano = Math.max((double) completedBytes / sampleNanos, peakBytesPerNano * PEAK_DECAY_NANOS / (PEAK_DECAY_NANOS + sampleNanos));
-long sustainableBytes = (long) (peakBytesPerNano * targetLatencyNanos);
+    peakBytesPerNano =
+        Math.max(
+            (double) completedBytes / sampleNanos,
+            peakBytesPerNano * PEAK_DECAY_NANOS / (PEAK_DECAY_NANOS + sampleNanos));
+    long sustainableBytes = (long) (peakBytesPerNano * targetLatencyNanos);
     if (slowCountExcess > 0) {
       budgetBytes = Math.clamp(sustainableBytes, budgetBytes / 2, budgetBytes);
     } else if (completedBytes > 0) {

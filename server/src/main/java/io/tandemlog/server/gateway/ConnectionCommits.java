@@ -57,8 +57,8 @@ final class ConnectionCommits {
       new Long2ObjectLinkedOpenHashMap<>(2);
   private final BitSet touchedPartitions = new BitSet();
 
-/** The partitions for which a transaction was refused because they had no leader. */
-private final BitSet awaitedPartitions = new BitSet();
+  /** The partitions for which a transaction was refused because they had no leader. */
+  private final BitSet awaitedPartitions = new BitSet();
 
   private Operation.@Nullable Finish unforwardedFinish;
   private long highestSequence;
@@ -152,18 +152,20 @@ private final BitSet awaitedPartitions = new BitSet();
       }
     }
     affected.forEach(transaction -> requestResend(transaction, "commit.resend_after_route_reset"));
-if (awaitedPartitions.get(partitionId)) {
-awaitedPartitions.clear(partitionId);
-ByteBuf frame = output.beginFrame(FrameType.COMMIT_WINDOW);
-Wire.writeVarint(frame, grantedWindowBytes);
-Wire.writeVarint(frame, partitionId);
-output.endFrame();
-}
+    if (awaitedPartitions.get(partitionId)) {
+      awaitedPartitions.clear(partitionId);
+      ByteBuf frame = output.beginFrame(FrameType.COMMIT_WINDOW);
+      Wire.writeVarint(frame, grantedWindowBytes);
+      Wire.writeVarint(frame, partitionId);
+      output.endFrame();
+    }
   }
 
-  boolean hasCommitted() { return highestSequence > 0; }
+  boolean hasCommitted() {
+    return highestSequence > 0;
+  }
 
-boolean isActive(long nowNanos) {
+  boolean isActive(long nowNanos) {
     return !inFlight.isEmpty() || nowNanos - activeUntilNanos < 0;
   }
 
@@ -205,7 +207,8 @@ boolean isActive(long nowNanos) {
     }
     for (int partitionId : partitions) {
       if (cluster.getLeader(partitionId) == ClusterView.NO_NODE) {
-        awaitedPartitions.set(partitionId); String message = "partition " + partitionId + " has no reachable leader";
+        awaitedPartitions.set(partitionId);
+        String message = "partition " + partitionId + " has no reachable leader";
         return new ErrorDetail(ErrorCode.UNAVAILABLE, message, "", "", partitionId);
       }
       ErrorDetail diskError = frame.hasRecords() ? fullPartitions.findRefusal(partitionId) : null;

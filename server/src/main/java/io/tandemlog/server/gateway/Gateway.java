@@ -56,7 +56,8 @@ public final class Gateway {
   @Nullable GatewayServices services;
   private final Long2ObjectLinkedOpenHashMap<ClientConnection> clients =
       new Long2ObjectLinkedOpenHashMap<>();
-  private @Nullable ClientMover mover; private boolean isTickScheduled;
+  private @Nullable ClientMover mover;
+  private boolean isTickScheduled;
 
   public Gateway(NodeLoop loop, AdminService admin, long budgetBytes, long bufferBytes) {
     outputBudget = new OutputBudget(loop, bufferBytes);
@@ -98,14 +99,15 @@ public final class Gateway {
                 dismissClients(CUT_OFF_REASON);
               }
             });
-    mover = new ClientMover(context, clients.values()); dismissClients("the node has joined its cluster");
+    mover = new ClientMover(context, clients.values());
+    dismissClients("the node has joined its cluster");
   }
 
   public void acceptClient(Connection connection, Hello hello, Access access) {
     ClientConnection client =
         new ClientConnection(this, connection, ClientIds.deriveClientId(hello.identity()), access);
     client.acceptsMove = (hello.features() & Hello.ACCEPTS_MOVE) != 0;
-ClientConnection replaced = clients.get(client.clientId);
+    ClientConnection replaced = clients.get(client.clientId);
     if (replaced != null) {
       replaced.closeWithError(
           ErrorDetail.of(ErrorCode.UNAVAILABLE, "the client has connected again"));
@@ -184,7 +186,10 @@ ClientConnection replaced = clients.get(client.clientId);
                 .filter(client -> client.commits != null && client.commits.isActive(nowNanos))
                 .count());
     current.forEach(client -> client.onTick(nowNanos));
-    inputBudget.evictStalledConnections(); if (mover != null) { mover.reportChanges(); }
+    inputBudget.evictStalledConnections();
+    if (mover != null) {
+      mover.reportChanges();
+    }
     if (services != null && !services.context().cluster().isAcceptingWrites()) {
       current.stream()
           .filter(client -> client.shouldMove(nowNanos))

@@ -1,12 +1,8 @@
 package io.tandemlog.server.leader;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.TimeUnit;
-import io.tandemlog.server.core.BulkWork;
-import java.util.List;
-import java.util.ArrayList;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.core.BulkWork;
 import io.tandemlog.server.core.DataMessages;
 import io.tandemlog.server.core.Lane;
 import io.tandemlog.server.core.LoopContext;
@@ -19,7 +15,11 @@ import io.tandemlog.server.stream.StreamName;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a leader's new records to the gateways that subscribe to their streams, once per node.
@@ -28,8 +28,8 @@ import java.util.Set;
  * changed streams are kept; it later gets their new tails, and its follows catch up from the log.
  */
 final class LivePublisher {
-/** A reset often means a failover, which needs the loop first. */
-private static final long SWEEP_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+  /** A reset often means a failover, which needs the loop first. */
+  private static final long SWEEP_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final LoopContext context;
   private final Messenger messenger;
@@ -40,7 +40,7 @@ private static final long SWEEP_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
   private final Int2ObjectOpenHashMap<ObjectLinkedOpenHashSet<Stream>> staleStreamsByNode =
       new Int2ObjectOpenHashMap<>();
   private final Int2ObjectOpenHashMap<Sweep> sweepsByNode = new Int2ObjectOpenHashMap<>();
-private boolean isClosed;
+  private boolean isClosed;
 
   LivePublisher(LoopContext context, PartitionState state, long budgetBytes) {
     this.budgetBytes = budgetBytes;
@@ -50,21 +50,21 @@ private boolean isClosed;
     this.streams = state.getStreams();
   }
 
-void onSubscribe(Responder responder, ByteBuf body) {
-int nodeId = responder.nodeId();
-Sweep sweep = sweepsByNode.get(nodeId);
-if (sweep != null) {
-  // Later it would drop the new subscriptions too.
-  sweep.visitStreams(Integer.MAX_VALUE);
-}
-SubscribeReply reply = new SubscribeReply(responder);
-while (body.isReadable()) {
-  Stream stream = streams.pin(StreamName.read(body));
-  setLoopMask(stream, nodeId, stream.findLoopMask(nodeId) | 1 << responder.loopIndex());
-  reply.addStream(stream);
-}
-reply.run();
-}
+  void onSubscribe(Responder responder, ByteBuf body) {
+    int nodeId = responder.nodeId();
+    Sweep sweep = sweepsByNode.get(nodeId);
+    if (sweep != null) {
+      // Later it would drop the new subscriptions too.
+      sweep.visitStreams(Integer.MAX_VALUE);
+    }
+    SubscribeReply reply = new SubscribeReply(responder);
+    while (body.isReadable()) {
+      Stream stream = streams.pin(StreamName.read(body));
+      setLoopMask(stream, nodeId, stream.findLoopMask(nodeId) | 1 << responder.loopIndex());
+      reply.addStream(stream);
+    }
+    reply.run();
+  }
 
   void onUnsubscribe(int nodeId, ByteBuf body) {
     int loopIndex = body.readByte();
@@ -122,9 +122,14 @@ reply.run();
   /** Drops the node's subscriptions. It gets the same reset, and subscribes again. */
   void onPeerReset(int nodeId) {
     if (streamCountByNode.get(nodeId) > 0 && !sweepsByNode.containsKey(nodeId)) {
-Sweep sweep = new Sweep(nodeId);
-sweepsByNode.put(nodeId, sweep);
-context.loop().schedule(SWEEP_DELAY_NANOS, () -> context.bulkWork().submit(() -> sweep.visitStreams(BulkWork.ITEMS_PER_STEP))); }
+      Sweep sweep = new Sweep(nodeId);
+      sweepsByNode.put(nodeId, sweep);
+      context
+          .loop()
+          .schedule(
+              SWEEP_DELAY_NANOS,
+              () -> context.bulkWork().submit(() -> sweep.visitStreams(BulkWork.ITEMS_PER_STEP)));
+    }
     staleStreamsByNode.remove(nodeId);
   }
 
@@ -149,7 +154,10 @@ context.loop().schedule(SWEEP_DELAY_NANOS, () -> context.bulkWork().submit(() ->
     }
   }
 
-  private boolean deferIfCongested(Stream stream, int nodeId) { if (!sweepsByNode.isEmpty() && sweepsByNode.containsKey(nodeId)) { return true; }
+  private boolean deferIfCongested(Stream stream, int nodeId) {
+    if (!sweepsByNode.isEmpty() && sweepsByNode.containsKey(nodeId)) {
+      return true;
+    }
     if (!messenger.isCongested(nodeId, Lane.DELIVERY)) {
       return false;
     }
@@ -179,48 +187,62 @@ context.loop().schedule(SWEEP_DELAY_NANOS, () -> context.bulkWork().submit(() ->
     return output;
   }
 
+  /** Answers a SUBSCRIBE once all its streams are loaded. It runs once more than it has streams. */
+  private final class SubscribeReply implements Runnable {
+    private final Responder responder;
+    private final List<Stream> pinnedStreams = new ArrayList<>();
+    private int remainingRunCount = 1;
 
-/** Answers a SUBSCRIBE once all its streams are loaded. It runs once more than it has streams. */
-private final class SubscribeReply implements Runnable {
-private final Responder responder;
-private final List<Stream> pinnedStreams = new ArrayList<>();
-private int remainingRunCount = 1;
+    SubscribeReply(Responder responder) {
+      this.responder = responder;
+    }
 
-SubscribeReply(Responder responder) { this.responder = responder; }
+    void addStream(Stream stream) {
+      pinnedStreams.add(stream);
+      remainingRunCount++;
+      streams.whenLoaded(stream, this);
+    }
 
-void addStream(Stream stream) {
-  pinnedStreams.add(stream);
-  remainingRunCount++;
-  streams.whenLoaded(stream, this);
-}
-
-@Override public void run() {
-  if (--remainingRunCount > 0) { return; }
-  if (!isClosed) {
-    responder.sendResult(Lane.DELIVERY, output -> pinnedStreams.forEach(stream -> writeTail(output, stream)));
+    @Override
+    public void run() {
+      if (--remainingRunCount > 0) {
+        return;
+      }
+      if (!isClosed) {
+        responder.sendResult(
+            Lane.DELIVERY, output -> pinnedStreams.forEach(stream -> writeTail(output, stream)));
+      }
+      pinnedStreams.forEach(streams::unpin);
+    }
   }
-  pinnedStreams.forEach(streams::unpin);
-}
-}
 
-/** Drops a node's subscriptions. Until it has, the node is sent nothing. */
-private final class Sweep {
-private final int nodeId;
-private Stream @Nullable [] snapshot;
-private int nextIndex;
+  /** Drops a node's subscriptions. Until it has, the node is sent nothing. */
+  private final class Sweep {
+    private final int nodeId;
+    private Stream @Nullable [] snapshot;
+    private int nextIndex;
 
-Sweep(int nodeId) { this.nodeId = nodeId; }
+    Sweep(int nodeId) {
+      this.nodeId = nodeId;
+    }
 
-/** Returns whether streams remain. */
-boolean visitStreams(int maxCount) { if (snapshot == null) { snapshot = streams.copyStreams(); }
-  for (int i = 0; i < maxCount && nextIndex < snapshot.length && !isClosed; i++) {
-    Stream stream = snapshot[nextIndex++];
-    // A stream without this subscriber may have been evicted and replaced.
-    if (stream.findLoopMask(nodeId) != 0) { setLoopMask(stream, nodeId, 0); }
+    /** Returns whether streams remain. */
+    boolean visitStreams(int maxCount) {
+      if (snapshot == null) {
+        snapshot = streams.copyStreams();
+      }
+      for (int i = 0; i < maxCount && nextIndex < snapshot.length && !isClosed; i++) {
+        Stream stream = snapshot[nextIndex++];
+        // A stream without this subscriber may have been evicted and replaced.
+        if (stream.findLoopMask(nodeId) != 0) {
+          setLoopMask(stream, nodeId, 0);
+        }
+      }
+      if (nextIndex < snapshot.length && !isClosed) {
+        return true;
+      }
+      sweepsByNode.remove(nodeId, this);
+      return false;
+    }
   }
-  if (nextIndex < snapshot.length && !isClosed) { return true; }
-  sweepsByNode.remove(nodeId, this);
-  return false;
-}
-}
 }

@@ -180,9 +180,11 @@ public final class StreamCache {
   }
 
   /** Returns all streams in memory. It reads none of them, so it is fast. */
-public Stream[] copyStreams() { return streams.toArray(new Stream[0]); }
+  public Stream[] copyStreams() {
+    return streams.toArray(new Stream[0]);
+  }
 
-/** Returns a copy of the set of streams that have subscribers. */
+  /** Returns a copy of the set of streams that have subscribers. */
   public List<Stream> listSubscribed() {
     return streams.stream().filter(stream -> stream.getSubscriberCount() > 0).toList();
   }

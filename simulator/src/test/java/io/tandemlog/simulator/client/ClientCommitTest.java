@@ -1,6 +1,4 @@
 package io.tandemlog.simulator.client;
-import io.tandemlog.protocol.Wire;
-import io.tandemlog.protocol.FrameType;
 
 import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
@@ -13,6 +11,8 @@ import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.CommitStatus;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.FrameType;
+import io.tandemlog.protocol.Wire;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -238,29 +238,39 @@ class ClientCommitTest extends ScriptedClientFixture {
   }
 
   @Test
-void repeatsAnOldTransactionAheadOfTheBacklog() {
-cluster.commitWindowBytes = 1;
-TandemClient narrow = connect(createBuilder());
-List.of("a", "b", "c", "d").forEach(name -> narrow.commit(createAppend(name, name).build()));
-expectCommits("a:1<0").getFirst().answer(CommitStatus.RESEND);
-expectCommits("b:2<0").getFirst().answerCommitted(0);
-expectCommits("a:1<0").getFirst().answerCommitted(0);
-expectCommits("c:3<0");
-}
+  void repeatsAnOldTransactionAheadOfTheBacklog() {
+    cluster.commitWindowBytes = 1;
+    TandemClient narrow = connect(createBuilder());
+    List.of("a", "b", "c", "d").forEach(name -> narrow.commit(createAppend(name, name).build()));
+    expectCommits("a:1<0").getFirst().answer(CommitStatus.RESEND);
+    expectCommits("b:2<0").getFirst().answerCommitted(0);
+    expectCommits("a:1<0").getFirst().answerCommitted(0);
+    expectCommits("c:3<0");
+  }
 
-@Test
-void resumesAllWaitersOfAPartitionWhenTheGatewayReportsItsLeader() {
-cluster.commitHandler = commit -> commit.answerRefused(7);
-for (int i = 0; i < 1000; i++) { var _ = client.commit(createAppend("s" + i, "a").build()); }
-runUntilQuiet();
-Set<String> senders = new HashSet<>();
-cluster.commitHandler = commit -> senders.add(commit.sender());
-cluster.getGateway().send(FrameType.COMMIT_WINDOW, body -> { Wire.writeVarint(body, cluster.commitWindowBytes); Wire.writeVarint(body, 7); });
-scheduler.runFor(10 * MILLISECOND);
-assertThat(senders).hasSize(1000);
-}
+  @Test
+  void resumesAllWaitersOfAPartitionWhenTheGatewayReportsItsLeader() {
+    cluster.commitHandler = commit -> commit.answerRefused(7);
+    for (int i = 0; i < 1000; i++) {
+      var _ = client.commit(createAppend("s" + i, "a").build());
+    }
+    runUntilQuiet();
+    Set<String> senders = new HashSet<>();
+    cluster.commitHandler = commit -> senders.add(commit.sender());
+    cluster
+        .getGateway()
+        .send(
+            FrameType.COMMIT_WINDOW,
+            body -> {
+              Wire.writeVarint(body, cluster.commitWindowBytes);
+              Wire.writeVarint(body, 7);
+            });
+    scheduler.runFor(10 * MILLISECOND);
+    assertThat(senders).hasSize(1000);
+  }
 
-@Test void distinguishesSentFromUnsentTransactionsOnClose() {
+  @Test
+  void distinguishesSentFromUnsentTransactionsOnClose() {
     Transaction transaction = createAppend("s", "a").build();
     var sent = client.commit(transaction);
     var unsent = client.commit(createAppend("s", "b").expectOffset(1).build());

@@ -1,5 +1,4 @@
 package io.tandemlog.simulator.client;
-import io.tandemlog.protocol.Wire;
 
 import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
@@ -11,12 +10,11 @@ import io.tandemlog.client.TandemException;
 import io.tandemlog.protocol.CommitStatus;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.FrameType;
+import io.tandemlog.protocol.Wire;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ClientConnectionTest extends ScriptedClientFixture {
@@ -55,26 +53,27 @@ class ClientConnectionTest extends ScriptedClientFixture {
   }
 
   @Test
-void followsAMoveUntilOneNamesAnUnreachableNode() {
-TandemClient client = connectToThreeNodes();
-for (String address : List.of("n2:7400", "n3:7400")) {
-  sendMove(address);
-  assertThat(client.getGatewayAddress()).isEqualTo(address);
-}
-nodes.get("n2:7400").crash();
-sendMove("n2:7400");
-String fallbackAddress = client.getGatewayAddress();
-assertThat(fallbackAddress).isNotNull();
-long reconnectCount = client.getStatistics().getCount(ClientStatistics.Counter.RECONNECTS);
-sendMove("n2:7400");
-assertThat(client.getStatistics().getCount(ClientStatistics.Counter.RECONNECTS)).isEqualTo(reconnectCount);
-}
+  void followsAMoveUntilOneNamesAnUnreachableNode() {
+    TandemClient client = connectToThreeNodes();
+    for (String address : List.of("n2:7400", "n3:7400")) {
+      sendMove(address);
+      assertThat(client.getGatewayAddress()).isEqualTo(address);
+    }
+    nodes.get("n2:7400").crash();
+    sendMove("n2:7400");
+    String fallbackAddress = client.getGatewayAddress();
+    assertThat(fallbackAddress).isNotNull();
+    long reconnectCount = client.getStatistics().getCount(ClientStatistics.Counter.RECONNECTS);
+    sendMove("n2:7400");
+    assertThat(client.getStatistics().getCount(ClientStatistics.Counter.RECONNECTS))
+        .isEqualTo(reconnectCount);
+  }
 
-private void sendMove(String address) {
-runUntilQuiet();
-cluster.getGateway().send(FrameType.MOVE, body -> Wire.writeString(body, address));
-scheduler.runFor(100 * MILLISECOND);
-}
+  private void sendMove(String address) {
+    runUntilQuiet();
+    cluster.getGateway().send(FrameType.MOVE, body -> Wire.writeString(body, address));
+    scheduler.runFor(100 * MILLISECOND);
+  }
 
   @Test
   void movesAtOnceOnGoAwayAndOnRequest() {

@@ -1,15 +1,15 @@
 package io.tandemlog.simulator.scenarios;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tandemlog.client.Position;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.simulator.cluster.SimulatedNode;
+import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Opens, renewals and closes that take many batches and slices. */
@@ -19,25 +19,34 @@ class BulkFollowTest {
   private final Scenario scenario = Scenario.startCluster(3, 3);
   private final SimulatedNode gateway = scenario.cluster.getNode(1);
   private final TandemClient writer = scenario.connectClient(scenario.cluster.getNode(2));
-  private final List<String> streams = IntStream.range(0, FOLLOW_COUNT).mapToObj(index -> "inbox-" + index).toList();
+  private final List<String> streams =
+      IntStream.range(0, FOLLOW_COUNT).mapToObj(index -> "inbox-" + index).toList();
 
   private List<FollowEvents> followAll(TandemClient reader) {
     List<FollowEvents> follows =
-        streams.stream().map(stream -> FollowEvents.followStream(reader, stream, Position.tail())).toList();
-    scenario.cluster.waitUntil("every open", () -> follows.reversed().stream().allMatch(follow -> follow.openedOffset == 0));
+        streams.stream()
+            .map(stream -> FollowEvents.followStream(reader, stream, Position.tail()))
+            .toList();
+    scenario.cluster.waitUntil(
+        "every open",
+        () -> follows.reversed().stream().allMatch(follow -> follow.openedOffset == 0));
     return follows;
   }
 
   private void assertAllDeliver(List<FollowEvents> follows) {
     for (int start = 0; start < FOLLOW_COUNT; start += 500) {
-      scenario.commit(writer, appendToAll("a", streams.subList(start, start + 500).toArray(String[]::new)));
+      scenario.commit(
+          writer, appendToAll("a", streams.subList(start, start + 500).toArray(String[]::new)));
     }
     scenario.runFor(SECOND);
     assertThat(follows).allMatch(follow -> follow.texts.equals(List.of("a")));
   }
 
   private int countFollowers(String stream) {
-    return JsonMapper.shared().readTree(scenario.cluster.waitFor(writer.explain(stream))).path("followers").size();
+    return JsonMapper.shared()
+        .readTree(scenario.cluster.waitFor(writer.explain(stream)))
+        .path("followers")
+        .size();
   }
 
   @Test

@@ -1,17 +1,16 @@
 package io.tandemlog.simulator.scenarios;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tandemlog.client.Position;
 import io.tandemlog.client.TandemClient;
-import io.tandemlog.simulator.cluster.SimulatedClient;
 import io.tandemlog.simulator.cluster.SimulatedNode;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /** Clients spread over the gateways again after a node has returned. */
 class GatewayBalanceTest {
@@ -19,16 +18,21 @@ class GatewayBalanceTest {
   private final SimulatedNode restarted = scenario.cluster.getNode(2);
 
   private static long countClients(List<TandemClient> clients, SimulatedNode node) {
-    return clients.stream().filter(client -> node.getAddress().equals(client.getGatewayAddress())).count();
+    return clients.stream()
+        .filter(client -> node.getAddress().equals(client.getGatewayAddress()))
+        .count();
   }
 
   @Test
   void clientsReturnOneAtATimeAndThenStay() {
     scenario.cluster.getNode(2).kill();
     scenario.runFor(SECOND);
-    List<TandemClient> clients = IntStream.range(0, 24).mapToObj(_ -> scenario.connectClient()).toList();
+    List<TandemClient> clients =
+        IntStream.range(0, 24).mapToObj(_ -> scenario.connectClient()).toList();
     List<FollowEvents> follows =
-        clients.stream().map(client -> FollowEvents.followStream(client, "inbox", Position.earliest())).toList();
+        clients.stream()
+            .map(client -> FollowEvents.followStream(client, "inbox", Position.earliest()))
+            .toList();
     restarted.start();
     scenario.runFor(4 * SECOND);
     assertThat(countClients(clients, restarted)).isZero();
@@ -52,8 +56,10 @@ class GatewayBalanceTest {
   @Test
   void pinnedClientsCountButStay() {
     SimulatedNode crowded = scenario.cluster.getNode(0);
-    List<TandemClient> pinned = IntStream.range(0, 8).mapToObj(_ -> scenario.connectClient(crowded)).toList();
-    List<TandemClient> others = IntStream.range(0, 9).mapToObj(_ -> scenario.connectClient()).toList();
+    List<TandemClient> pinned =
+        IntStream.range(0, 8).mapToObj(_ -> scenario.connectClient(crowded)).toList();
+    List<TandemClient> others =
+        IntStream.range(0, 9).mapToObj(_ -> scenario.connectClient()).toList();
     pinned.forEach(client -> scenario.commit(client, appendToAll("a", "inbox")));
     others.forEach(client -> scenario.commit(client, appendToAll("b", "inbox")));
     assertThat(countClients(others, crowded)).isPositive();

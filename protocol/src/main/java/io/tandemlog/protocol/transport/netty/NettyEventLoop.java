@@ -97,9 +97,13 @@ public class NettyEventLoop implements EventLoop, AutoCloseable {
     return cachedNanos;
   }
 
-  @Override public final long readClockNanos() { return System.nanoTime(); }
+  @Override
+  public final long readClockNanos() {
+    return System.nanoTime();
+  }
 
-@Override public final RandomGenerator getRandom() {
+  @Override
+  public final RandomGenerator getRandom() {
     return random;
   }
 
