@@ -51,11 +51,6 @@ public final class ClientBuilder {
     return this;
   }
 
-  /** The same as {@link #token}. */
-  public ClientBuilder secret(String secret) {
-    return token(secret);
-  }
-
   /**
    * Uses TLS, verifies each node's host name, and trusts only the CA certificates in the PEM file
    * {@code caFile}. The file is read again before each connection.

@@ -106,7 +106,7 @@ final class HttpCluster implements AutoCloseable {
     ClientBuilder clientBuilder = TandemClient.builder().servers(addresses.getLast());
     HttpClient.Builder httpBuilder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
     if (isSecure) {
-      clientBuilder.secret(SECRET).tls(tls.caFile());
+      clientBuilder.token(SECRET).tls(tls.caFile());
       httpBuilder.sslContext(createTlsContext(tls.caFile()));
     }
     client = clientBuilder.build();

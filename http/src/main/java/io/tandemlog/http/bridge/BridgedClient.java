@@ -60,7 +60,7 @@ public final class BridgedClient {
             .servers(NOMINAL_ADDRESS)
             .allowPlaintextCredential(true)
             .pinGateway(true)
-            .secret(credential)
+            .token(credential)
             .silenceTimeout(SILENCE_TIMEOUT)
             .deliveryBudgetBytes(DELIVERY_BUDGET_BYTES)
             .submissionBufferBytes(submissionBufferBytes)

@@ -139,7 +139,7 @@ class ClientConnectionTest extends ScriptedClientFixture {
   @Test
   void failsAtOnceWithAWrongSecret() {
     cluster.secret = "expected";
-    TandemClient client = createBuilder().secret("other").build();
+    TandemClient client = createBuilder().token("other").build();
     assertThat(awaitError(client.admin("status", "{}")).getCode())
         .isEqualTo(ErrorCode.UNAUTHENTICATED);
     assertThat(scheduler.getNanos()).isLessThan(100 * MILLISECOND);

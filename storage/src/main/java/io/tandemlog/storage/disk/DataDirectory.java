@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -221,6 +222,8 @@ public final class DataDirectory implements NodeStorage {
   private void createContents() throws IOException {
     Path root = path.resolve(INCOMPLETE);
     FileTrees.deleteTree(root);
+    // Records are not encrypted, so another local user could read them without a token.
+    Files.createDirectory(root, PosixFilePermissions.asFileAttribute(FileTrees.OWNER_ONLY));
     Files.createDirectories(root.resolve(LOG));
     Files.createDirectories(root.resolve(STORE));
     FormatFile.writeVersion(root, FormatFile.VERSION);

@@ -11,10 +11,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFileAttributes;
-import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
-import java.util.Set;
 import org.rocksdb.RocksDB;
 import org.rocksdb.util.Environment;
 import org.slf4j.Logger;
@@ -26,8 +24,6 @@ import org.slf4j.LoggerFactory;
  */
 final class RocksLibrary {
   private static final Logger LOGGER = LoggerFactory.getLogger(RocksLibrary.class);
-  private static final Set<PosixFilePermission> OWNER_ONLY =
-      PosixFilePermissions.fromString("rwx------");
 
   private static boolean isLoaded;
 
@@ -59,11 +55,11 @@ final class RocksLibrary {
 
   /** Another user who could write to the directory could run code in this process. */
   private static void createPrivateDirectory(Path directory, Object userId) throws IOException {
-    Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(OWNER_ONLY));
+    Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(FileTrees.OWNER_ONLY));
     PosixFileAttributes attributes =
         Files.readAttributes(directory, PosixFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
     if (!attributes.isDirectory()
-        || !attributes.permissions().equals(OWNER_ONLY)
+        || !attributes.permissions().equals(FileTrees.OWNER_ONLY)
         || !Files.getAttribute(directory, "unix:uid", LinkOption.NOFOLLOW_LINKS).equals(userId)) {
       throw new IOException(directory + " is not a private directory of user " + userId);
     }

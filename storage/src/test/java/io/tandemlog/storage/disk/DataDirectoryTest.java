@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -50,6 +51,13 @@ class DataDirectoryTest extends StorageContract {
   @AfterEach
   void checkNoFailure() {
     assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void onlyTheOwnerCanReachTheRecords() throws IOException {
+    var _ = storage.getLog();
+    assertThat(Files.getPosixFilePermissions(path.resolve("tandem")))
+        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
   }
 
   @Test
