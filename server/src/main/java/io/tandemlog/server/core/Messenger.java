@@ -45,7 +45,15 @@ public interface Messenger {
 
   void register(int messageType, Handler handler);
 
+  /** Sets what prepares the cache for a batch's messages of this type, before any is handled. */
+  default void registerWarmer(int messageType, Warmer warmer) {}
+
   void addListener(Listener listener);
+
+  /** Names the objects that a message's handler will need. It changes no state. */
+  interface Warmer {
+    void warmMessage(int target, ByteBuf body, CacheWarmer warmer);
+  }
 
   /** Handles one type of message. */
   interface Handler {

@@ -1,4 +1,5 @@
 package io.tandemlog.server.data;
+import io.tandemlog.server.core.CacheWarmer;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.server.cleaner.RecordRepair;
@@ -50,7 +51,9 @@ final class PartitionHost
     DataMessages.RETENTION
   };
 
-  final LoopContext context;
+  private static final int[] WARMED_MESSAGE_TYPES = {DataMessages.PREPARE, DataMessages.VOTE, DataMessages.PUBLISHED, DataMessages.SETTLED};
+
+final LoopContext context;
   final LeaderSettings leaderSettings;
   private final DataSettings settings;
   private final int loopCount;
@@ -82,7 +85,8 @@ final class PartitionHost
       messenger.register(
           type, (source, target, body) -> onLeaderMessage(type, source, target, body));
     }
-    messenger.register(DataMessages.FETCH, this::onFetch);
+    for (int type : WARMED_MESSAGE_TYPES) { messenger.registerWarmer(type, (target, body, warmer) -> warmLeaderMessage(type, target, body, warmer)); }
+messenger.register(DataMessages.FETCH, this::onFetch);
     messenger.addListener(this);
     context.cluster().addListener(this);
   }
@@ -171,7 +175,11 @@ final class PartitionHost
     }
   }
 
-  private void onFetch(int sourceNodeId, int partitionId, ByteBuf body) {
+  private void warmLeaderMessage(int messageType, int partitionId, ByteBuf body, CacheWarmer warmer) {
+    PartitionMachine machine = machines.get(partitionId);
+    if (machine != null && machine.leader != null) { machine.leader.warmMessage(messageType, body, warmer); } }
+
+private void onFetch(int sourceNodeId, int partitionId, ByteBuf body) {
     PartitionMachine machine = machines.get(partitionId);
     if (machine != null) {
       Responder responder = Responder.read(context.messenger(), sourceNodeId, partitionId, body);

@@ -22,7 +22,7 @@ final class PartitionMachine implements StateMachine {
     this.host = host;
     this.replica = replica;
     this.state = state;
-    applier = new EntryApplier(state, replica::resumeApply);
+    applier = new EntryApplier(state, host.context.loop().getAllocator(), replica::resumeApply);
   }
 
   @Override

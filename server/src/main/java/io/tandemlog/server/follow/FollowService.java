@@ -1,4 +1,5 @@
 package io.tandemlog.server.follow;
+import io.tandemlog.server.core.CacheWarmer;
 
 import static java.util.Objects.requireNonNull;
 
@@ -39,7 +40,7 @@ public final class FollowService {
     catchUp = new CatchUpScheduler(context, outputBudget);
     Messenger messenger = context.messenger();
     messenger.register(DataMessages.LIVE_RECORD, (source, _, body) -> onLiveRecord(source, body));
-    messenger.register(DataMessages.TAIL, (source, _, body) -> onTail(source, body));
+    messenger.registerWarmer(DataMessages.LIVE_RECORD, (_, body, warmer) -> warmPush(body, warmer)); messenger.register(DataMessages.TAIL, (source, _, body) -> onTail(source, body));
     messenger.register(
         DataMessages.FOLLOW_LAG_QUERY, (source, _, body) -> onLagQuery(source, body));
   }
@@ -119,7 +120,11 @@ public final class FollowService {
     return subscription;
   }
 
-  private void onLiveRecord(int sourceNodeId, ByteBuf body) {
+  private void warmPush(ByteBuf body, CacheWarmer warmer) {
+PartitionSubscriptions subscriptions = subscriptionsByPartition.get(Wire.readVarintAsInt(body));
+if (subscriptions != null) { subscriptions.warmLookup(StreamName.read(body), warmer); } }
+
+private void onLiveRecord(int sourceNodeId, ByteBuf body) {
     Subscription subscription = readSubscription(sourceNodeId, body);
     if (subscription == null) {
       return;

@@ -1,4 +1,6 @@
 package io.tandemlog.server.follow;
+import io.tandemlog.server.core.CacheWarmer;
+import io.tandemlog.server.core.WarmableSet;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
@@ -26,8 +28,7 @@ final class PartitionSubscriptions {
   private final LoopContext context;
   private final UpstreamRequests upstream;
   private final int partitionId;
-  private final ObjectOpenHashSet<Subscription> subscriptions =
-      new ObjectOpenHashSet<>(2, Hash.FAST_LOAD_FACTOR);
+  private final WarmableSet<Subscription> subscriptions = new WarmableSet<>(2, Hash.FAST_LOAD_FACTOR);
 
   /** May hold subscriptions that have ended since. */
   private final ObjectArrayFIFOQueue<Subscription> unsent = new ObjectArrayFIFOQueue<>();
@@ -50,7 +51,9 @@ final class PartitionSubscriptions {
   }
 
   /** Adds a subscription. The caller links a follow to it in the same task. */
-  void add(Subscription subscription) {
+  void warmLookup(StreamName name, CacheWarmer warmer) { subscriptions.warmLookup(name, warmer); }
+
+void add(Subscription subscription) {
     subscriptions.add(subscription);
     // Without a leader it waits for the route reset, which renews all.
     if (context.cluster().getLeader(partitionId) != ClusterView.NO_NODE) {

@@ -1,4 +1,5 @@
 package io.tandemlog.server.follow;
+import io.tandemlog.server.core.CacheWarmer;
 
 import io.tandemlog.server.stream.StreamName;
 import org.jspecify.annotations.Nullable;
@@ -7,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * One loop's interest in a stream, shared by all its follows of that stream. Its fields are sized
  * to fit 32 bytes; a cluster has at most 16,384 partitions.
  */
-final class Subscription extends StreamName {
+final class Subscription extends StreamName implements CacheWarmer.Source {
   static final long UNKNOWN_TAIL = -1;
 
   final short partitionId;
@@ -80,4 +81,6 @@ final class Subscription extends StreamName {
       follow = next;
     }
   }
+
+@Override public void addReferences(CacheWarmer warmer) {warmer.addLeaf(getBytes()); warmer.addLeaf(firstFollow);}
 }

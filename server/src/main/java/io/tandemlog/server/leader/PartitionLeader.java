@@ -1,4 +1,5 @@
 package io.tandemlog.server.leader;
+import io.tandemlog.server.core.CacheWarmer;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
@@ -81,6 +82,9 @@ public final class PartitionLeader implements PartitionObserver {
     }
   }
 
+  public void warmMessage(int messageType, ByteBuf body, CacheWarmer warmer) {
+  if (messageType == DataMessages.PREPARE) { commits.warmPrepare(body, warmer); } else { commits.warmAttempt(TransactionId.read(body), warmer); } }
+
   public void onRouteReset(int partitionId) {
     commits.getRecovery().onRouteReset(partitionId);
   }
@@ -99,8 +103,9 @@ public final class PartitionLeader implements PartitionObserver {
     commits.onIgnored(id);
   }
 
-  @Override
-  public void onProgress(Transaction transaction) {
+  @Override public void warmProgress(TransactionId id, CacheWarmer warmer) { commits.warmAttempt(id, warmer); }
+
+@Override public void onProgress(Transaction transaction) {
     commits.onProgress(transaction);
   }
 

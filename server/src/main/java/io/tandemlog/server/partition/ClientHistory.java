@@ -1,4 +1,5 @@
 package io.tandemlog.server.partition;
+import io.tandemlog.server.core.CacheWarmer;
 
 import static java.util.Objects.requireNonNull;
 
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * What a partition knows of one client: its promises, and its transactions that are not obsolete.
  * Sequences arrive in order and become obsolete in order, so a sorted array serves as the index.
  */
-final class ClientHistory {
+final class ClientHistory implements CacheWarmer.Source {
   long watermark;
   long finishedBound;
   long[] exceptions = Transaction.NO_OFFSETS;
@@ -87,11 +88,6 @@ final class ClientHistory {
     reallocate();
   }
 
-  /** Reads what {@link #add} will touch; see {@link CacheWarmer}. */
-  long touch() {
-    return sequences[head] + transactions.length;
-  }
-
   private int search(long sequence) {
     return head == tail || sequence > sequences[tail - 1]
         ? -1 - tail
@@ -113,4 +109,6 @@ final class ClientHistory {
     head = 0;
     tail = count;
   }
+
+@Override public void addReferences(CacheWarmer warmer) {warmer.consume(sequences[Math.max(0, tail - 1)]); warmer.addLeaf(transactions);}
 }

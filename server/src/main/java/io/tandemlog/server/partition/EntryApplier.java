@@ -1,4 +1,5 @@
 package io.tandemlog.server.partition;
+import io.netty.buffer.ByteBufAllocator;
 
 import io.tandemlog.server.operation.Entry;
 import io.tandemlog.server.operation.Operation;
@@ -18,7 +19,7 @@ import java.util.Set;
 public final class EntryApplier {
   private final PartitionState state;
   private final Runnable resumeApply;
-  private final CacheWarmer warmer = new CacheWarmer();
+  private final ByteBufAllocator allocator;
   private final ArrayDeque<byte[]> upcomingEntries = new ArrayDeque<>();
   private final List<Stream> resolved = new ArrayList<>();
   private final Set<StreamName> loadingNames = new HashSet<>();
@@ -30,7 +31,7 @@ public final class EntryApplier {
 
   private int evictionSteps;
 
-  public EntryApplier(PartitionState state, Runnable resumeApply) {
+  public EntryApplier(PartitionState state, ByteBufAllocator allocator, Runnable resumeApply) { this.allocator = allocator;
     this.state = state;
     this.resumeApply = resumeApply;
   }
@@ -45,8 +46,8 @@ public final class EntryApplier {
       return false;
     }
     dropAnnouncements(operations);
-    Entry entry = Entry.decode(operations);
-    warmer.warm(entry, state);
+    Entry entry = Entry.decode(operations, allocator);
+    EntryWarmer.warmEntry(entry, state);
     resolveStreams(entry);
     if (!loadingNames.isEmpty()) {
       // A stream that is evicted before its entry applies would cost a disk read for each entry.
@@ -54,7 +55,7 @@ public final class EntryApplier {
         preloadedEntryCount = 1 + upcomingEntries.size();
       }
       while (!upcomingEntries.isEmpty()) {
-        resolveStreams(Entry.decode(upcomingEntries.remove()));
+        resolveStreams(Entry.decode(upcomingEntries.remove(), allocator));
       }
       resolved.clear();
       return false;

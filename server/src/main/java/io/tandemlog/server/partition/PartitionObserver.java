@@ -1,4 +1,5 @@
 package io.tandemlog.server.partition;
+import io.tandemlog.server.core.CacheWarmer;
 
 import io.tandemlog.server.operation.TransactionId;
 
@@ -16,7 +17,10 @@ public interface PartitionObserver {
   /** The transaction was prepared, stopped waiting, was decided, published or finished. */
   default void onProgress(Transaction transaction) {}
 
-  /** A record became visible. It is {@code length} bytes at {@code position} in the log. */
+  /** Adds what {@link #onProgress} will need for {@code id}. */
+ default void warmProgress(TransactionId id, CacheWarmer warmer) {}
+
+/** A record became visible. It is {@code length} bytes at {@code position} in the log. */
   default void onRecord(Stream stream, long offset, long timestamp, long position, int length) {}
 
   /** The transaction's write to the stream was published or aborted. */

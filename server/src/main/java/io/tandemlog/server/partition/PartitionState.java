@@ -106,7 +106,9 @@ public final class PartitionState {
     return recentIndex.find(stream.getLastEntry(), stream.nextOffset, fromOffset, toOffset);
   }
 
-  public void setObserver(PartitionObserver observer) {
+  PartitionObserver getObserver() { return observer; }
+
+public void setObserver(PartitionObserver observer) {
     this.observer = observer;
   }
 

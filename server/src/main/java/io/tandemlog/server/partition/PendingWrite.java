@@ -1,9 +1,10 @@
 package io.tandemlog.server.partition;
+import io.tandemlog.server.core.CacheWarmer;
 
 import io.tandemlog.server.operation.StreamWrite;
 
 /** A prepared transaction's write to one stream, until the transaction finishes. */
-public final class PendingWrite {
+public final class PendingWrite implements CacheWarmer.Source {
   static final long UNPUBLISHED = -1;
 
   final Transaction transaction;
@@ -39,4 +40,6 @@ public final class PendingWrite {
         ? timestamp < otherTimestamp
         : transaction.compareTo(other.transaction) < 0;
   }
+
+@Override public void addReferences(CacheWarmer warmer) {warmer.addLeaf(write); warmer.add(stream);}
 }

@@ -1,4 +1,5 @@
 package io.tandemlog.server.partition;
+import io.tandemlog.server.core.CacheWarmer;
 
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.StreamState;
@@ -12,7 +13,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A stream's state while it is in memory. */
-public final class Stream extends StreamName {
+public final class Stream extends StreamName implements CacheWarmer.Source {
   private static final long[] NO_SUBSCRIBERS = {};
 
   long firstOffset;
@@ -169,5 +170,12 @@ public final class Stream extends StreamName {
     } else {
       otherSubscribers[index - 1] = subscriber;
     }
+  }
+
+  @Override
+  public void addReferences(CacheWarmer warmer) {
+    warmer.addLeaf(getBytes());
+    warmer.addLeaf(pending);
+    warmer.addLeaf(otherSubscribers);
   }
 }

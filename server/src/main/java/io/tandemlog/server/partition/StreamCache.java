@@ -1,13 +1,14 @@
 package io.tandemlog.server.partition;
 
+import io.tandemlog.server.core.CacheWarmer;
 import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.server.core.WarmableSet;
 import io.tandemlog.server.stream.PartitionKeys;
 import io.tandemlog.server.stream.StreamName;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
-import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.objects.ObjectArrayFIFOQueue;
-import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +31,7 @@ public final class StreamCache {
   private final NodeLoop loop;
   private final KeyValueStore store;
   private final IntSupplier capacity;
-  private final StreamSet streams = new StreamSet();
+  private final WarmableSet<Stream> streams = new WarmableSet<>(4, Hash.FAST_LOAD_FACTOR);
   private final ArrayDeque<Stream> evictionOrder = new ArrayDeque<>();
   private final ObjectArrayFIFOQueue<Load> writeLoads = new ObjectArrayFIFOQueue<>();
   private final ObjectArrayFIFOQueue<Load> readLoads = new ObjectArrayFIFOQueue<>();
@@ -42,20 +43,6 @@ public final class StreamCache {
   private int loadJobCount;
   private boolean isLoadScheduled;
   private boolean isClosed;
-
-  @SuppressWarnings("serial")
-  private static final class StreamSet extends ObjectOpenHashSet<Stream> {
-    StreamSet() {
-      super(4, FAST_LOAD_FACTOR);
-    }
-
-    long touch(StreamName name) {
-      Object[] slots = key;
-      return slots[HashCommon.mix(name.hashCode()) & mask] instanceof Stream stream
-          ? stream.getBytes().length + stream.pinCount
-          : 0;
-    }
-  }
 
   private record Load(Stream stream, Runnable callback) {}
 
@@ -71,9 +58,8 @@ public final class StreamCache {
     return streams.get(name);
   }
 
-  /** Reads what a lookup of {@code name} will probably touch; see {@link CacheWarmer}. */
-  long touch(StreamName name) {
-    return streams.touch(name);
+  void warmLookup(StreamName name, CacheWarmer warmer) {
+    streams.warmLookup(name, warmer);
   }
 
   /** Returns the stream, which may not be loaded yet, and keeps it until {@link #unpin}. */

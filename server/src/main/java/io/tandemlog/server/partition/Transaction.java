@@ -1,4 +1,5 @@
 package io.tandemlog.server.partition;
+import io.tandemlog.server.core.CacheWarmer;
 
 import static java.util.Objects.requireNonNull;
 
@@ -9,7 +10,7 @@ import io.tandemlog.server.operation.TransactionId;
 import org.jspecify.annotations.Nullable;
 
 /** What one partition knows of a transaction, from its PREPARE or FENCE until it is forgotten. */
-public final class Transaction extends TransactionId {
+public final class Transaction extends TransactionId implements CacheWarmer.Source {
   /** The outcome, or the remote vote, while it is unknown. */
   public static final long UNDECIDED = 0;
 
@@ -116,4 +117,6 @@ public final class Transaction extends TransactionId {
     nextSibling = predecessor.firstSuccessor;
     predecessor.firstSuccessor = this;
   }
+
+@Override public void addReferences(CacheWarmer warmer) {warmer.addLeaf(prepare); if (unpublishedCount > 0) { warmer.add(writes[0]); }}
 }

@@ -1,4 +1,6 @@
 package io.tandemlog.server.partition;
+import io.tandemlog.server.core.CacheWarmer;
+import it.unimi.dsi.fastutil.HashCommon;
 
 import static java.util.Objects.requireNonNull;
 
@@ -21,10 +23,25 @@ public final class TransactionTable {
   final UnfinishedTransactions unfinished = new UnfinishedTransactions();
 
   /** A client is dropped when the horizon passes its last id. */
-  final Long2ObjectOpenHashMap<ClientHistory> clients = new Long2ObjectOpenHashMap<>(4, 0.5f);
+  final Clients clients = new Clients();
 
   long horizonMicros = Long.MIN_VALUE;
   long nextOrdinal;
+
+  @SuppressWarnings("serial")
+  static final class Clients extends Long2ObjectOpenHashMap<ClientHistory> {
+    Clients() { super(4, FAST_LOAD_FACTOR); }
+
+    void warmLookup(long clientId, CacheWarmer warmer) {
+      Object[] values = value;
+      int index = (int) HashCommon.mix(clientId) & mask;
+      warmer.consume(key[index]);
+      warmer.add(values[index]);
+    }
+  }
+
+  /** Adds what {@link #find} and {@link #create} need for {@code id}. */
+  public void warmClient(TransactionId id, CacheWarmer warmer) { clients.warmLookup(id.getClientId(), warmer); }
 
   /** Returns the transaction if its id is known and not obsolete. */
   public @Nullable Transaction find(TransactionId id) {

@@ -27,7 +27,7 @@ public record ServerSettings(
     NodeSettings node,
     @Nullable TlsFiles tls) {
 
-  public static final Duration DEFAULT_LOOP_CADENCE = Duration.ofNanos(500_000);
+  public static final Duration DEFAULT_LOOP_CADENCE = Duration.ofMillis(1);
   public static final Duration DEFAULT_STOP_TIMEOUT = Duration.ofSeconds(20);
 
   private static final int MAX_DEFAULT_LOOP_COUNT = 8;

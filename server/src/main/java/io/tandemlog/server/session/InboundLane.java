@@ -60,7 +60,10 @@ final class InboundLane {
           "FRAGMENT frame extends " + body.readableBytes() + " bytes past its message");
     }
     if (message.readableBytes() == messageBytes) {
-      postMessages(message);
+      for (int mask = readLoopMask(message, message.readerIndex()); mask != 0; mask &= mask - 1) {
+        int loopIndex = Integer.numberOfTrailingZeros(mask);
+        addReceipt(shard.sorter.shareMessage(loopIndex, nodeId, message), loopIndex, messageBytes);
+      }
       releasePartialMessage();
     }
     announceCredit();
@@ -103,28 +106,37 @@ final class InboundLane {
   }
 
   private void postMessages(ByteBuf messages) {
-
+    int[] bytesByLoop = new int[shard.loopCount];
+    @Nullable InboundBatch[] lastBatchByLoop = new InboundBatch[shard.loopCount];
     for (int index = messages.readerIndex(); index < messages.writerIndex(); ) {
       int messageBytes = readMessageBytes(messages, index);
       if (messageBytes > messages.writerIndex() - index) {
         throw new MalformedFrameException(
             "message of " + messageBytes + " bytes extends past its frame");
       }
-      int loopMask =
-          PeerFrames.getLoopMask(
-              messages.getInt(index + PeerFrames.MESSAGE_TARGET_OFFSET), shard.loopCount);
-      unhandledBytes += (long) messageBytes * Integer.bitCount(loopMask);
-
+      for (int mask = readLoopMask(messages, index); mask != 0; mask &= mask - 1) {
+        int loopIndex = Integer.numberOfTrailingZeros(mask);
+        lastBatchByLoop[loopIndex] = shard.sorter.copyMessage(loopIndex, nodeId, messages, index);
+        bytesByLoop[loopIndex] += messageBytes;
+      }
       index += messageBytes;
     }
-    @Nullable InboundMessages[] byLoop = InboundMessages.splitByLoop(messages, shard.loopCount);
-    for (int i = 0; i < byLoop.length; i++) {
-      int loopIndex = i;
-      InboundMessages share = byLoop[loopIndex];
-      if (share != null) {
-        shard.mailboxes.post(loopIndex, () -> handleOnTargetLoop(loopIndex, share));
+    for (int loopIndex = 0; loopIndex < bytesByLoop.length; loopIndex++) {
+      InboundBatch batch = lastBatchByLoop[loopIndex];
+      if (batch != null) {
+        addReceipt(batch, loopIndex, bytesByLoop[loopIndex]);
       }
     }
+  }
+
+  private int readLoopMask(ByteBuf messages, int index) {
+    return PeerFrames.getLoopMask(
+        messages.getInt(index + PeerFrames.MESSAGE_TARGET_OFFSET), shard.loopCount);
+  }
+
+  private void addReceipt(InboundBatch batch, int loopIndex, int bytes) {
+    unhandledBytes += bytes;
+    batch.addReceipt(() -> reportFromTargetLoop(loopIndex, bytes));
   }
 
   private static int readMessageBytes(ByteBuf messages, int index) {
@@ -139,10 +151,9 @@ final class InboundLane {
     return PeerFrames.getMessageBytes(messages, index);
   }
 
-  private void handleOnTargetLoop(int loopIndex, InboundMessages messages) {
+  private void reportFromTargetLoop(int loopIndex, int bytes) {
     SessionShard target = shard.layer.getShard(loopIndex);
-    int handledBytes =
-        unreportedBytesByLoop[loopIndex] + target.messenger.dispatch(nodeId, messages);
+    int handledBytes = unreportedBytesByLoop[loopIndex] + bytes;
     // All loops together withhold under a quarter of the window, so the sender cannot deadlock.
     if (handledBytes < windowBytes / (4 * shard.loopCount)) {
       unreportedBytesByLoop[loopIndex] = handledBytes;

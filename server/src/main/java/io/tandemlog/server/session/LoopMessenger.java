@@ -1,6 +1,7 @@
 package io.tandemlog.server.session;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.tandemlog.server.core.Lane;
 import io.tandemlog.server.core.Messenger;
 import io.tandemlog.server.session.Outbox.Batch;
@@ -9,9 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link Messenger} of one loop: it batches outgoing messages and dispatches incoming ones. */
+/** The {@link Messenger} of one loop: it batches outgoing messages. */
 final class LoopMessenger implements Messenger {
-  private static final int MESSAGE_TYPE_COUNT = 256;
 
   /**
    * What a lane may hold while the loop's budget is exhausted, so that small records still flow.
@@ -21,13 +21,15 @@ final class LoopMessenger implements Messenger {
   private final SessionShard shard;
   private final Int2ObjectOpenHashMap<@Nullable Outbox[]> outboxesByNode =
       new Int2ObjectOpenHashMap<>();
-  private final @Nullable Handler[] handlers = new Handler[MESSAGE_TYPE_COUNT];
+  private final LocalMessages localMessages;
   private final List<Listener> listeners = new ArrayList<>();
   private final List<Batch> batches = new ArrayList<>();
   private final Runnable flushTask = this::flush;
   private final int localNodeId;
   private final int softLimitBytes;
-  private @Nullable Batch startedBatch;
+  private boolean isFlushDeferred;
+  private @Nullable Outbox startedOutbox;
+  private ByteBuf startedBuffer = Unpooled.EMPTY_BUFFER;
   private int startedIndex;
 
   /** The sum over this loop's outboxes. */
@@ -37,11 +39,12 @@ final class LoopMessenger implements Messenger {
     this.shard = shard;
     this.localNodeId = shard.layer.identity.nodeId();
     this.softLimitBytes = shard.layer.settings.softLimitBytes();
+    this.localMessages = new LocalMessages(shard, this);
   }
 
   @Override
   public ByteBuf begin(int nodeId, Lane lane, int messageType, int target) {
-    if (startedBatch != null || nodeId <= 0) {
+    if (startedOutbox != null || nodeId <= 0) {
       throw new IllegalStateException(
           "cannot begin a message of type "
               + messageType
@@ -50,44 +53,47 @@ final class LoopMessenger implements Messenger {
               + (nodeId <= 0 ? "" : ": the previous message has not ended"));
     }
     Outbox outbox = getOutbox(nodeId, lane);
-    Batch batch = outbox.openBatch;
-    if (batch == null || !outbox.hasRoom(batch)) {
-      batch = new Batch(outbox, shard.loop.getAllocator().buffer(outbox.estimateBatchBytes()));
-      outbox.openBatch = batch;
-      if (batches.isEmpty()) {
-        shard.loop.deferFlush(flushTask);
-      }
-      batches.add(batch);
+    startedOutbox = outbox;
+    if (!isFlushDeferred) {
+      isFlushDeferred = true;
+      shard.loop.deferFlush(flushTask);
     }
-
-    startedBatch = batch;
-    startedIndex = batch.messages.writerIndex();
-    return batch.messages.writeInt(0).writeByte(messageType).writeInt(target);
+    if (nodeId == localNodeId) {
+      startedBuffer = localMessages.beginMessage(messageType, target);
+      startedIndex = startedBuffer.writerIndex();
+      return startedBuffer;
+    }
+    startedBuffer = prepareBatch(outbox).messages;
+    startedIndex = startedBuffer.writerIndex();
+    return startedBuffer.writeInt(0).writeByte(messageType).writeInt(target);
   }
 
   @Override
   public void end() {
-    Batch batch = takeStartedBatch();
-    int messageBytes = batch.messages.writerIndex() - startedIndex;
-    int bodyBytes = messageBytes - PeerFrames.MESSAGE_HEADER_BYTES;
+    Outbox outbox = takeStartedOutbox();
+    boolean isLocal = outbox.nodeId == localNodeId;
+    int messageBytes = startedBuffer.writerIndex() - startedIndex;
+    int bodyBytes = messageBytes - (isLocal ? 0 : PeerFrames.MESSAGE_HEADER_BYTES);
     if (bodyBytes < 0 || bodyBytes > MAX_MESSAGE_BYTES) {
       throw new IllegalStateException(
           "message body has " + bodyBytes + " bytes, expected 0 to " + MAX_MESSAGE_BYTES);
     }
-    batch.messages.setInt(startedIndex, bodyBytes);
-    batch.outbox.recordMessage(messageBytes);
-    if (batch.outbox.nodeId != localNodeId) {
-      batch.outbox.unsentBytes += messageBytes;
+    if (isLocal) {
+      localMessages.endMessage(startedBuffer, outbox);
+      return;
     }
-    if (batch.outbox.carriesRecords()) {
-      batch.outbox.undelivered.add(messageBytes);
-      undelivered.add(messageBytes);
+    startedBuffer.setInt(startedIndex, bodyBytes);
+    outbox.sizer.recordMessage(messageBytes);
+    outbox.unsentBytes += messageBytes;
+    if (outbox.carriesRecords()) {
+      recordUndelivered(outbox, messageBytes);
     }
   }
 
   @Override
   public void cancel() {
-    takeStartedBatch().messages.writerIndex(startedIndex);
+    takeStartedOutbox();
+    startedBuffer.writerIndex(startedIndex);
   }
 
   @Override
@@ -107,37 +113,17 @@ final class LoopMessenger implements Messenger {
 
   @Override
   public void register(int messageType, Handler handler) {
-    if (handlers[messageType] != null) {
-      throw new IllegalStateException("message type " + messageType + " already has a handler");
-    }
-    handlers[messageType] = handler;
+    shard.handlers.register(messageType, handler);
+  }
+
+  @Override
+  public void registerWarmer(int messageType, Warmer warmer) {
+    shard.handlers.registerWarmer(messageType, warmer);
   }
 
   @Override
   public void addListener(Listener listener) {
     listeners.add(listener);
-  }
-
-  /** Handles the messages, releases their buffer, and returns their size. */
-  int dispatch(int sourceNodeId, InboundMessages inbound) {
-    inbound.warmCache();
-    ByteBuf messages = inbound.buffer;
-    int handledBytes = 0;
-    for (int i = 0; i < inbound.indexes.size(); i++) {
-      int index = inbound.indexes.getInt(i);
-      int messageBytes = PeerFrames.getMessageBytes(messages, index);
-      handledBytes += messageBytes;
-      Handler handler = handlers[messages.getUnsignedByte(index + PeerFrames.MESSAGE_TYPE_OFFSET)];
-      if (handler == null) {
-        shard.counters.increment("session.message_without_handler");
-      } else {
-        messages.setIndex(index + PeerFrames.MESSAGE_HEADER_BYTES, index + messageBytes);
-        handler.onMessage(
-            sourceNodeId, messages.getInt(index + PeerFrames.MESSAGE_TARGET_OFFSET), messages);
-      }
-    }
-    messages.release();
-    return handledBytes;
   }
 
   void notifyReset(int nodeId) {
@@ -157,6 +143,11 @@ final class LoopMessenger implements Messenger {
     }
   }
 
+  void recordUndelivered(Outbox outbox, int bytes) {
+    outbox.undelivered.add(bytes);
+    undelivered.add(bytes);
+  }
+
   /** Takes bytes of one of this loop's outboxes off the budget. May be called on any loop. */
   void recordDelivered(Outbox outbox, int bytes) {
     if (outbox.carriesRecords()) {
@@ -169,7 +160,7 @@ final class LoopMessenger implements Messenger {
     outboxesByNode.remove(nodeId);
   }
 
-  private Outbox getOutbox(int nodeId, Lane lane) {
+  Outbox getOutbox(int nodeId, Lane lane) {
     @Nullable Outbox[] outboxes = outboxesByNode.get(nodeId);
     if (outboxes == null) {
       outboxes = new Outbox[PeerFrames.LANE_COUNT];
@@ -184,56 +175,44 @@ final class LoopMessenger implements Messenger {
     return outbox;
   }
 
-  private Batch takeStartedBatch() {
-    Batch batch = startedBatch;
-    if (batch == null) {
-      throw new IllegalStateException("no message was begun");
+  private Batch prepareBatch(Outbox outbox) {
+    Batch batch = outbox.openBatch;
+    if (batch == null || !outbox.sizer.hasRoom(batch.messages)) {
+      batch =
+          new Batch(outbox, shard.loop.getAllocator().buffer(outbox.sizer.estimateBatchBytes()));
+      outbox.openBatch = batch;
+      batches.add(batch);
     }
-    startedBatch = null;
     return batch;
   }
 
+  private Outbox takeStartedOutbox() {
+    Outbox outbox = startedOutbox;
+    if (outbox == null) {
+      throw new IllegalStateException("no message was begun");
+    }
+    startedOutbox = null;
+    return outbox;
+  }
+
   private void flush() {
-    if (startedBatch != null) {
+    if (startedOutbox != null) {
       throw new IllegalStateException(
-          "a message to node " + startedBatch.outbox.nodeId + " was begun and not ended");
+          "a message to node " + startedOutbox.nodeId + " was begun and not ended");
     }
     // Handing a batch to a session can send relay messages, which extend the list.
     for (int i = 0; i < batches.size(); i++) {
       Batch batch = batches.get(i);
       batch.outbox.endIteration();
-      if (!batch.messages.isReadable()) {
-        batch.messages.release();
-      } else if (batch.outbox.nodeId == localNodeId) {
-        deliverLocally(batch);
-      } else {
+      if (batch.messages.isReadable()) {
         handToSession(batch);
+      } else {
+        batch.messages.release();
       }
     }
     batches.clear();
-  }
-
-  private void deliverLocally(Batch batch) {
-    Outbox outbox = batch.outbox;
-    int batchBytes = batch.messages.readableBytes();
-    @Nullable InboundMessages[] byLoop =
-        InboundMessages.splitByLoop(batch.messages, shard.loopCount);
-    for (int loopIndex = 0; loopIndex < byLoop.length; loopIndex++) {
-      InboundMessages share = byLoop[loopIndex];
-      if (share != null) {
-        LoopMessenger receiver = shard.layer.getShard(loopIndex).messenger;
-        // Each receiver keeps the whole buffer alive.
-        recordDelivered(outbox, -batchBytes);
-        shard.mailboxes.post(
-            loopIndex,
-            () -> {
-              recordDelivered(outbox, batchBytes);
-              receiver.dispatch(localNodeId, share);
-            });
-      }
-    }
-    recordDelivered(outbox, batchBytes);
-    batch.messages.release();
+    localMessages.postBatches();
+    isFlushDeferred = false;
   }
 
   private void handToSession(Batch batch) {

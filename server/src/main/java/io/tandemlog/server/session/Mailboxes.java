@@ -15,7 +15,9 @@ final class Mailboxes {
   private final List<List<Runnable>> queues = new ArrayList<>();
   private final Runnable flushTask = this::flushToOtherLoops;
   private final Runnable ownEventsTask = this::runOwnEvents;
+  private final Runnable earlyFlushTask = this::flushEarly;
   private boolean isFlushDeferred;
+  private boolean isEarlyFlushDeferred;
 
   Mailboxes(List<? extends NodeLoop> loops, int loopIndex) {
     this.loops = loops;
@@ -37,6 +39,21 @@ final class Mailboxes {
     queue.add(event);
   }
 
+  /** Like {@link #post}, but hands the event over before this iteration's writes. */
+  void postPromptly(int loopIndex, Runnable event) {
+    if (loopIndex != getOwnIndex() && !isEarlyFlushDeferred) {
+      isEarlyFlushDeferred = true;
+      loop.deferWork(earlyFlushTask);
+    }
+    post(loopIndex, event);
+  }
+
+  /** Returns whether {@code event} is the last one posted to the loop, and is still here. */
+  boolean isLastEvent(int loopIndex, Runnable event) {
+    List<Runnable> queue = queues.get(loopIndex);
+    return !queue.isEmpty() && queue.getLast().equals(event);
+  }
+
   private int getOwnIndex() {
     return loop.getIndex();
   }
@@ -45,8 +62,17 @@ final class Mailboxes {
     runEvents(takeEvents(getOwnIndex()));
   }
 
+  private void flushEarly() {
+    isEarlyFlushDeferred = false;
+    handOverEvents();
+  }
+
   private void flushToOtherLoops() {
     isFlushDeferred = false;
+    handOverEvents();
+  }
+
+  private void handOverEvents() {
     for (int loopIndex = 0; loopIndex < loops.size(); loopIndex++) {
       if (loopIndex != getOwnIndex() && !queues.get(loopIndex).isEmpty()) {
         List<Runnable> events = takeEvents(loopIndex);

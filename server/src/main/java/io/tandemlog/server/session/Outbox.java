@@ -6,8 +6,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One loop's output to one lane of one node. The sending loop owns it, except where noted. */
 final class Outbox {
-  private static final int MIN_BATCH_BYTES = 512;
-  private static final int MAX_BATCH_BYTES = 256 << 10;
 
   final int loopIndex;
   final int nodeId;
@@ -27,9 +25,7 @@ final class Outbox {
   /** The bytes sent or dropped and not yet reported. The session's loop owns this field. */
   long unreportedBytes;
 
-  private int largeMessageBytes;
-  private int iterationBytes;
-  private int expectedIterationBytes;
+  final BatchSizer sizer = new BatchSizer();
 
   Outbox(int loopIndex, int nodeId, Lane lane) {
     this.loopIndex = loopIndex;
@@ -37,31 +33,14 @@ final class Outbox {
     this.lane = lane;
   }
 
-  /** Returns whether a message is likely to fit {@code batch}: growing it would copy it. */
-  boolean hasRoom(Batch batch) {
-    return batch.messages.isWritable(largeMessageBytes);
-  }
-
   boolean carriesRecords() {
     return lane == Lane.DELIVERY || lane == Lane.BULK;
-  }
-
-  int estimateBatchBytes() {
-    long bytes = (long) Math.max(expectedIterationBytes, iterationBytes) + largeMessageBytes;
-    return Math.clamp(bytes, MIN_BATCH_BYTES, MAX_BATCH_BYTES);
-  }
-
-  void recordMessage(int messageBytes) {
-    int boundedBytes = Math.min(messageBytes, MAX_BATCH_BYTES / 2);
-    largeMessageBytes = Math.max(boundedBytes, largeMessageBytes - (largeMessageBytes >> 5));
-    iterationBytes = Math.min(iterationBytes + boundedBytes, MAX_BATCH_BYTES);
   }
 
   void endIteration() {
     if (openBatch != null) {
       openBatch = null;
-      expectedIterationBytes = (expectedIterationBytes + iterationBytes) / 2;
-      iterationBytes = 0;
+      sizer.endIteration();
     }
   }
 

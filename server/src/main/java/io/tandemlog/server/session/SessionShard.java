@@ -20,6 +20,8 @@ final class SessionShard {
   final Coalescer coalescer;
   final LoopMessenger messenger;
   final Relay relay;
+  final MessageHandlers handlers;
+  final InboundSorter sorter;
 
   private final Int2ObjectLinkedOpenHashMap<PeerSession> sessions =
       new Int2ObjectLinkedOpenHashMap<>();
@@ -35,6 +37,8 @@ final class SessionShard {
     this.mailboxes = new Mailboxes(loops, loopIndex);
     this.coalescer =
         new Coalescer(loop, layer.settings.packetsPerSecond(), layer.settings.maxHold());
+    this.handlers = new MessageHandlers(counters);
+    this.sorter = new InboundSorter(this);
     this.messenger = new LoopMessenger(this);
     this.relay = new Relay(this, messenger);
   }

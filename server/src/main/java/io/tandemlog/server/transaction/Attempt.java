@@ -1,4 +1,5 @@
 package io.tandemlog.server.transaction;
+import io.tandemlog.server.core.CacheWarmer;
 
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * A leader's volatile state for one unfinished transaction. Recovery can rebuild all of it, from
  * the partition's state and by asking the other partitions.
  */
-final class Attempt extends TransactionId {
+final class Attempt extends TransactionId implements CacheWarmer.Source {
   private static final int[] NO_PEERS = {};
   private static final ErrorDetail REUSED_ID =
       ErrorDetail.of(ErrorCode.ABORTED, "the client sent this sequence with different contents");
@@ -54,7 +55,7 @@ final class Attempt extends TransactionId {
   /** For the coordinator: the participants that have published, and the offsets so far. */
   @Nullable PartitionSet publishers;
 
-  long @Nullable [] offsets;
+  long @Nullable [] offsets; private boolean hasOwnOffsets;
 
   /** Why this leader logged a FENCE instead of the PREPARE: a refusal, or the key's original. */
   @Nullable ErrorDetail localRefusal;
@@ -160,12 +161,12 @@ final class Attempt extends TransactionId {
     return publishers != null && publishers.size() >= peers.length;
   }
 
-  /** Returns the coordinator's result offsets, with those of its own streams filled in. */
+  /** Returns the coordinator's result offsets, with those of its own streams once they are published. */
   long[] collectOffsets(Transaction prepared) {
     offsets = offsets != null ? offsets : new long[prepared.getPrepare().streamCount()];
-    for (PendingWrite write : prepared.getWrites()) {
-      offsets[write.getStreamIndex()] = write.getOffset();
-    }
+    if (!hasOwnOffsets && prepared.isPublished()) { hasOwnOffsets = true; for (PendingWrite write : prepared.getWrites()) { offsets[write.getStreamIndex()] = write.getOffset(); } }
     return offsets;
   }
+
+@Override public void addReferences(CacheWarmer warmer) {warmer.addLeaf(transaction); warmer.addLeaf(peers); warmer.addLeaf(voters); warmer.addLeaf(offsets);}
 }

@@ -1,4 +1,6 @@
 package io.tandemlog.server.transaction;
+import io.tandemlog.server.core.CacheWarmer;
+import io.tandemlog.server.core.WarmableSet;
 
 import static java.util.Objects.requireNonNull;
 
@@ -42,8 +44,7 @@ public final class CommitDriver {
   private final CommitMessages messages;
   private final Admission admission;
   private final Recovery recovery;
-  private final ObjectOpenHashSet<Attempt> attempts =
-      new ObjectOpenHashSet<>(64, Hash.VERY_FAST_LOAD_FACTOR);
+  private final WarmableSet<Attempt> attempts = new WarmableSet<>(64, Hash.VERY_FAST_LOAD_FACTOR);
 
   public CommitDriver(
       LoopContext context,
@@ -90,6 +91,12 @@ public final class CommitDriver {
   public Recovery getRecovery() {
     return recovery;
   }
+
+  public void warmPrepare(ByteBuf body, CacheWarmer warmer) {
+  TransactionId id = TransactionId.read(body.skipBytes(1 + Long.BYTES));
+  warmAttempt(id, warmer); transactions.warmClient(id, warmer); }
+
+  public void warmAttempt(TransactionId id, CacheWarmer warmer) { attempts.warmLookup(id, warmer); }
 
   public void onPrepare(int gatewayNodeId, ByteBuf body) {
     int gatewayLoopIndex = body.readByte();
@@ -308,9 +315,8 @@ public final class CommitDriver {
       }
       return;
     }
-    boolean isComplete = attempt.haveAllPeersPublished();
+    long[] offsets = attempt.collectOffsets(transaction); boolean isComplete = attempt.haveAllPeersPublished();
     if (isComplete || SafetyRule.ACKNOWLEDGE_AFTER_ALL_PUBLISHED.isRemoved()) {
-      long[] offsets = attempt.collectOffsets(transaction);
       messages.sendOffsets(attempt, CommitStatus.COMMITTED, transaction.getOutcome(), offsets);
       if (isComplete) {
         logSettle(attempt, transaction, offsets);
@@ -321,7 +327,7 @@ public final class CommitDriver {
       logSettle(
           attempt,
           transaction,
-          involvesRecoveredPartition(attempt) ? new long[0] : attempt.collectOffsets(transaction));
+          involvesRecoveredPartition(attempt) ? new long[0] : offsets);
     }
   }
 

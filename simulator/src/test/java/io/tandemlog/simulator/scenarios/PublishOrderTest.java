@@ -1,4 +1,5 @@
 package io.tandemlog.simulator.scenarios;
+import io.netty.buffer.UnpooledByteBufAllocator;
 
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -41,7 +42,7 @@ class PublishOrderTest {
   private final PartitionState state =
       new PartitionState(
           0, new StreamCache(0, process.getLoop(0), new MemoryStore(), () -> 100), new BlockPool());
-  private final EntryApplier applier = new EntryApplier(state, () -> {});
+  private final EntryApplier applier = new EntryApplier(state, UnpooledByteBufAllocator.DEFAULT, () -> {});
   private final List<Long> publishedClientIds = new ArrayList<>();
 
   @ParameterizedTest
