@@ -60,7 +60,8 @@ public final class CacheWarmer {
     int leafStart = 0;
     while (sourceStart < sourceCount || leafStart < leafCount) {
       int sourceEnd = sourceCount;
-      sum += loadHeaders(sources, sourceStart, sourceEnd) + loadHeaders(leaves, leafStart, leafCount);
+      sum +=
+          loadHeaders(sources, sourceStart, sourceEnd) + loadHeaders(leaves, leafStart, leafCount);
       leafStart = leafCount;
       for (; sourceStart < sourceEnd; sourceStart++) {
         if (sources[sourceStart] instanceof Source source) {

@@ -1,8 +1,8 @@
 package io.tandemlog.server.data;
-import io.tandemlog.server.core.CacheWarmer;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.server.cleaner.RecordRepair;
+import io.tandemlog.server.core.CacheWarmer;
 import io.tandemlog.server.core.ClusterView;
 import io.tandemlog.server.core.DataMessages;
 import io.tandemlog.server.core.Lane;
@@ -51,9 +51,11 @@ final class PartitionHost
     DataMessages.RETENTION
   };
 
-  private static final int[] WARMED_MESSAGE_TYPES = {DataMessages.PREPARE, DataMessages.VOTE, DataMessages.PUBLISHED, DataMessages.SETTLED};
+  private static final int[] WARMED_MESSAGE_TYPES = {
+    DataMessages.PREPARE, DataMessages.VOTE, DataMessages.PUBLISHED, DataMessages.SETTLED
+  };
 
-final LoopContext context;
+  final LoopContext context;
   final LeaderSettings leaderSettings;
   private final DataSettings settings;
   private final int loopCount;
@@ -85,8 +87,11 @@ final LoopContext context;
       messenger.register(
           type, (source, target, body) -> onLeaderMessage(type, source, target, body));
     }
-    for (int type : WARMED_MESSAGE_TYPES) { messenger.registerWarmer(type, (target, body, warmer) -> warmLeaderMessage(type, target, body, warmer)); }
-messenger.register(DataMessages.FETCH, this::onFetch);
+    for (int type : WARMED_MESSAGE_TYPES) {
+      messenger.registerWarmer(
+          type, (target, body, warmer) -> warmLeaderMessage(type, target, body, warmer));
+    }
+    messenger.register(DataMessages.FETCH, this::onFetch);
     messenger.addListener(this);
     context.cluster().addListener(this);
   }
@@ -175,11 +180,15 @@ messenger.register(DataMessages.FETCH, this::onFetch);
     }
   }
 
-  private void warmLeaderMessage(int messageType, int partitionId, ByteBuf body, CacheWarmer warmer) {
+  private void warmLeaderMessage(
+      int messageType, int partitionId, ByteBuf body, CacheWarmer warmer) {
     PartitionMachine machine = machines.get(partitionId);
-    if (machine != null && machine.leader != null) { machine.leader.warmMessage(messageType, body, warmer); } }
+    if (machine != null && machine.leader != null) {
+      machine.leader.warmMessage(messageType, body, warmer);
+    }
+  }
 
-private void onFetch(int sourceNodeId, int partitionId, ByteBuf body) {
+  private void onFetch(int sourceNodeId, int partitionId, ByteBuf body) {
     PartitionMachine machine = machines.get(partitionId);
     if (machine != null) {
       Responder responder = Responder.read(context.messenger(), sourceNodeId, partitionId, body);

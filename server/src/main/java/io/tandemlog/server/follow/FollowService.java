@@ -1,10 +1,10 @@
 package io.tandemlog.server.follow;
-import io.tandemlog.server.core.CacheWarmer;
 
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.core.CacheWarmer;
 import io.tandemlog.server.core.ClusterView;
 import io.tandemlog.server.core.DataMessages;
 import io.tandemlog.server.core.Lane;
@@ -40,7 +40,8 @@ public final class FollowService {
     catchUp = new CatchUpScheduler(context, outputBudget);
     Messenger messenger = context.messenger();
     messenger.register(DataMessages.LIVE_RECORD, (source, _, body) -> onLiveRecord(source, body));
-    messenger.registerWarmer(DataMessages.LIVE_RECORD, (_, body, warmer) -> warmPush(body, warmer)); messenger.register(DataMessages.TAIL, (source, _, body) -> onTail(source, body));
+    messenger.registerWarmer(DataMessages.LIVE_RECORD, (_, body, warmer) -> warmPush(body, warmer));
+    messenger.register(DataMessages.TAIL, (source, _, body) -> onTail(source, body));
     messenger.register(
         DataMessages.FOLLOW_LAG_QUERY, (source, _, body) -> onLagQuery(source, body));
   }
@@ -121,10 +122,13 @@ public final class FollowService {
   }
 
   private void warmPush(ByteBuf body, CacheWarmer warmer) {
-PartitionSubscriptions subscriptions = subscriptionsByPartition.get(Wire.readVarintAsInt(body));
-if (subscriptions != null) { subscriptions.warmLookup(StreamName.read(body), warmer); } }
+    PartitionSubscriptions subscriptions = subscriptionsByPartition.get(Wire.readVarintAsInt(body));
+    if (subscriptions != null) {
+      subscriptions.warmLookup(StreamName.read(body), warmer);
+    }
+  }
 
-private void onLiveRecord(int sourceNodeId, ByteBuf body) {
+  private void onLiveRecord(int sourceNodeId, ByteBuf body) {
     Subscription subscription = readSubscription(sourceNodeId, body);
     if (subscription == null) {
       return;

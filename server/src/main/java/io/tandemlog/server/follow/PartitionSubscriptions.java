@@ -1,18 +1,17 @@
 package io.tandemlog.server.follow;
-import io.tandemlog.server.core.CacheWarmer;
-import io.tandemlog.server.core.WarmableSet;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.core.CacheWarmer;
 import io.tandemlog.server.core.ClusterView;
 import io.tandemlog.server.core.DataMessages;
 import io.tandemlog.server.core.LoopContext;
+import io.tandemlog.server.core.WarmableSet;
 import io.tandemlog.server.relay.UpstreamRequest;
 import io.tandemlog.server.relay.UpstreamRequests;
 import io.tandemlog.server.stream.StreamName;
 import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.objects.ObjectArrayFIFOQueue;
-import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +27,8 @@ final class PartitionSubscriptions {
   private final LoopContext context;
   private final UpstreamRequests upstream;
   private final int partitionId;
-  private final WarmableSet<Subscription> subscriptions = new WarmableSet<>(2, Hash.FAST_LOAD_FACTOR);
+  private final WarmableSet<Subscription> subscriptions =
+      new WarmableSet<>(2, Hash.FAST_LOAD_FACTOR);
 
   /** May hold subscriptions that have ended since. */
   private final ObjectArrayFIFOQueue<Subscription> unsent = new ObjectArrayFIFOQueue<>();
@@ -50,10 +50,12 @@ final class PartitionSubscriptions {
     return subscriptions.isEmpty();
   }
 
-  /** Adds a subscription. The caller links a follow to it in the same task. */
-  void warmLookup(StreamName name, CacheWarmer warmer) { subscriptions.warmLookup(name, warmer); }
+  void warmLookup(StreamName name, CacheWarmer warmer) {
+    subscriptions.warmLookup(name, warmer);
+  }
 
-void add(Subscription subscription) {
+  /** Adds a subscription. The caller links a follow to it in the same task. */
+  void add(Subscription subscription) {
     subscriptions.add(subscription);
     // Without a leader it waits for the route reset, which renews all.
     if (context.cluster().getLeader(partitionId) != ClusterView.NO_NODE) {

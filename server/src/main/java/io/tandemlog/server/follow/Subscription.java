@@ -1,6 +1,6 @@
 package io.tandemlog.server.follow;
-import io.tandemlog.server.core.CacheWarmer;
 
+import io.tandemlog.server.core.CacheWarmer;
 import io.tandemlog.server.stream.StreamName;
 import org.jspecify.annotations.Nullable;
 
@@ -82,5 +82,9 @@ final class Subscription extends StreamName implements CacheWarmer.Source {
     }
   }
 
-@Override public void addReferences(CacheWarmer warmer) {warmer.addLeaf(getBytes()); warmer.addLeaf(firstFollow);}
+  @Override
+  public void addReferences(CacheWarmer warmer) {
+    warmer.addLeaf(getBytes());
+    warmer.addLeaf(firstFollow);
+  }
 }

@@ -1,8 +1,8 @@
 package io.tandemlog.server.leader;
-import io.tandemlog.server.core.CacheWarmer;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.core.CacheWarmer;
 import io.tandemlog.server.core.DataMessages;
 import io.tandemlog.server.core.Lane;
 import io.tandemlog.server.core.LoopContext;
@@ -83,7 +83,12 @@ public final class PartitionLeader implements PartitionObserver {
   }
 
   public void warmMessage(int messageType, ByteBuf body, CacheWarmer warmer) {
-  if (messageType == DataMessages.PREPARE) { commits.warmPrepare(body, warmer); } else { commits.warmAttempt(TransactionId.read(body), warmer); } }
+    if (messageType == DataMessages.PREPARE) {
+      commits.warmPrepare(body, warmer);
+    } else {
+      commits.warmAttempt(TransactionId.read(body), warmer);
+    }
+  }
 
   public void onRouteReset(int partitionId) {
     commits.getRecovery().onRouteReset(partitionId);
@@ -103,9 +108,13 @@ public final class PartitionLeader implements PartitionObserver {
     commits.onIgnored(id);
   }
 
-  @Override public void warmProgress(TransactionId id, CacheWarmer warmer) { commits.warmAttempt(id, warmer); }
+  @Override
+  public void warmProgress(TransactionId id, CacheWarmer warmer) {
+    commits.warmAttempt(id, warmer);
+  }
 
-@Override public void onProgress(Transaction transaction) {
+  @Override
+  public void onProgress(Transaction transaction) {
     commits.onProgress(transaction);
   }
 

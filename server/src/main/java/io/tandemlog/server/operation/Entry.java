@@ -1,8 +1,7 @@
 package io.tandemlog.server.operation;
-import io.netty.buffer.ByteBufAllocator;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,15 +14,20 @@ import java.util.List;
 public record Entry(long clusterMicros, long clockFloor, List<Operation> operations) {
   private static final int CLOCK_FLOOR_INDEX = Long.BYTES;
 
-  /** Decodes a copy in one of {@code allocator}'s buffers: a second buffer class slows every accessor. */
-public static Entry decode(byte[] encoded, ByteBufAllocator allocator) { ByteBuf input = allocator.buffer(encoded.length).writeBytes(encoded);
+  /**
+   * Decodes a copy in one of {@code allocator}'s buffers: a second buffer class slows every
+   * accessor.
+   */
+  public static Entry decode(byte[] encoded, ByteBufAllocator allocator) {
+    ByteBuf input = allocator.buffer(encoded.length).writeBytes(encoded);
     long clusterMicros = input.readLong();
     long clockFloor = input.readLong();
     List<Operation> operations = new ArrayList<>(encoded.length / 16);
     while (input.isReadable()) {
       operations.add(Operation.read(input.readByte(), input, clusterMicros));
     }
-    input.release(); return new Entry(clusterMicros, clockFloor, operations);
+    input.release();
+    return new Entry(clusterMicros, clockFloor, operations);
   }
 
   /** Starts an entry in the empty buffer {@code encoded}. */

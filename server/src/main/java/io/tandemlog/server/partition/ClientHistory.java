@@ -1,8 +1,8 @@
 package io.tandemlog.server.partition;
-import io.tandemlog.server.core.CacheWarmer;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tandemlog.server.core.CacheWarmer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -110,5 +110,9 @@ final class ClientHistory implements CacheWarmer.Source {
     tail = count;
   }
 
-@Override public void addReferences(CacheWarmer warmer) {warmer.consume(sequences[Math.max(0, tail - 1)]); warmer.addLeaf(transactions);}
+  @Override
+  public void addReferences(CacheWarmer warmer) {
+    warmer.consume(sequences[Math.max(0, tail - 1)]);
+    warmer.addLeaf(transactions);
+  }
 }

@@ -1,6 +1,6 @@
 package io.tandemlog.server.partition;
-import io.netty.buffer.ByteBufAllocator;
 
+import io.netty.buffer.ByteBufAllocator;
 import io.tandemlog.server.operation.Entry;
 import io.tandemlog.server.operation.Operation;
 import io.tandemlog.server.operation.Prepare;
@@ -31,7 +31,8 @@ public final class EntryApplier {
 
   private int evictionSteps;
 
-  public EntryApplier(PartitionState state, ByteBufAllocator allocator, Runnable resumeApply) { this.allocator = allocator;
+  public EntryApplier(PartitionState state, ByteBufAllocator allocator, Runnable resumeApply) {
+    this.allocator = allocator;
     this.state = state;
     this.resumeApply = resumeApply;
   }

@@ -1,6 +1,6 @@
 package io.tandemlog.server.partition;
-import io.tandemlog.server.core.CacheWarmer;
 
+import io.tandemlog.server.core.CacheWarmer;
 import io.tandemlog.server.operation.TransactionId;
 
 /**
@@ -18,9 +18,9 @@ public interface PartitionObserver {
   default void onProgress(Transaction transaction) {}
 
   /** Adds what {@link #onProgress} will need for {@code id}. */
- default void warmProgress(TransactionId id, CacheWarmer warmer) {}
+  default void warmProgress(TransactionId id, CacheWarmer warmer) {}
 
-/** A record became visible. It is {@code length} bytes at {@code position} in the log. */
+  /** A record became visible. It is {@code length} bytes at {@code position} in the log. */
   default void onRecord(Stream stream, long offset, long timestamp, long position, int length) {}
 
   /** The transaction's write to the stream was published or aborted. */

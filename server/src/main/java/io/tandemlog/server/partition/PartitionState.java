@@ -106,9 +106,11 @@ public final class PartitionState {
     return recentIndex.find(stream.getLastEntry(), stream.nextOffset, fromOffset, toOffset);
   }
 
-  PartitionObserver getObserver() { return observer; }
+  PartitionObserver getObserver() {
+    return observer;
+  }
 
-public void setObserver(PartitionObserver observer) {
+  public void setObserver(PartitionObserver observer) {
     this.observer = observer;
   }
 

@@ -1,6 +1,6 @@
 package io.tandemlog.server.partition;
-import io.tandemlog.server.core.CacheWarmer;
 
+import io.tandemlog.server.core.CacheWarmer;
 import io.tandemlog.server.operation.StreamWrite;
 
 /** A prepared transaction's write to one stream, until the transaction finishes. */
@@ -41,5 +41,9 @@ public final class PendingWrite implements CacheWarmer.Source {
         : transaction.compareTo(other.transaction) < 0;
   }
 
-@Override public void addReferences(CacheWarmer warmer) {warmer.addLeaf(write); warmer.add(stream);}
+  @Override
+  public void addReferences(CacheWarmer warmer) {
+    warmer.addLeaf(write);
+    warmer.add(stream);
+  }
 }

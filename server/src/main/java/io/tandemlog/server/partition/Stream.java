@@ -1,8 +1,8 @@
 package io.tandemlog.server.partition;
-import io.tandemlog.server.core.CacheWarmer;
 
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.StreamState;
+import io.tandemlog.server.core.CacheWarmer;
 import io.tandemlog.server.operation.CursorChange;
 import io.tandemlog.server.stream.RecentIndex;
 import io.tandemlog.server.stream.StreamName;

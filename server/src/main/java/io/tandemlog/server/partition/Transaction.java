@@ -1,9 +1,9 @@
 package io.tandemlog.server.partition;
-import io.tandemlog.server.core.CacheWarmer;
 
 import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.server.core.CacheWarmer;
 import io.tandemlog.server.operation.Operation;
 import io.tandemlog.server.operation.Prepare;
 import io.tandemlog.server.operation.TransactionId;
@@ -118,5 +118,11 @@ public final class Transaction extends TransactionId implements CacheWarmer.Sour
     predecessor.firstSuccessor = this;
   }
 
-@Override public void addReferences(CacheWarmer warmer) {warmer.addLeaf(prepare); if (unpublishedCount > 0) { warmer.add(writes[0]); }}
+  @Override
+  public void addReferences(CacheWarmer warmer) {
+    warmer.addLeaf(prepare);
+    if (unpublishedCount > 0) {
+      warmer.add(writes[0]);
+    }
+  }
 }

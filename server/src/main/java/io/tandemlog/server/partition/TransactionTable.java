@@ -1,12 +1,12 @@
 package io.tandemlog.server.partition;
-import io.tandemlog.server.core.CacheWarmer;
-import it.unimi.dsi.fastutil.HashCommon;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tandemlog.server.core.CacheWarmer;
 import io.tandemlog.server.core.SafetyRule;
 import io.tandemlog.server.operation.Operation;
 import io.tandemlog.server.operation.TransactionId;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
@@ -30,7 +30,9 @@ public final class TransactionTable {
 
   @SuppressWarnings("serial")
   static final class Clients extends Long2ObjectOpenHashMap<ClientHistory> {
-    Clients() { super(4, FAST_LOAD_FACTOR); }
+    Clients() {
+      super(4, FAST_LOAD_FACTOR);
+    }
 
     void warmLookup(long clientId, CacheWarmer warmer) {
       Object[] values = value;
@@ -41,7 +43,9 @@ public final class TransactionTable {
   }
 
   /** Adds what {@link #find} and {@link #create} need for {@code id}. */
-  public void warmClient(TransactionId id, CacheWarmer warmer) { clients.warmLookup(id.getClientId(), warmer); }
+  public void warmClient(TransactionId id, CacheWarmer warmer) {
+    clients.warmLookup(id.getClientId(), warmer);
+  }
 
   /** Returns the transaction if its id is known and not obsolete. */
   public @Nullable Transaction find(TransactionId id) {

@@ -1,5 +1,4 @@
 package io.tandemlog.server.session;
-import static java.util.Objects.requireNonNull;
 
 import static java.util.Objects.requireNonNull;
 

@@ -1,8 +1,8 @@
 package io.tandemlog.server.transaction;
-import io.tandemlog.server.core.CacheWarmer;
 
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.server.core.CacheWarmer;
 import io.tandemlog.server.core.ClusterView;
 import io.tandemlog.server.operation.Operation;
 import io.tandemlog.server.operation.Prepare;
@@ -55,7 +55,8 @@ final class Attempt extends TransactionId implements CacheWarmer.Source {
   /** For the coordinator: the participants that have published, and the offsets so far. */
   @Nullable PartitionSet publishers;
 
-  long @Nullable [] offsets; private boolean hasOwnOffsets;
+  long @Nullable [] offsets;
+  private boolean hasOwnOffsets;
 
   /** Why this leader logged a FENCE instead of the PREPARE: a refusal, or the key's original. */
   @Nullable ErrorDetail localRefusal;
@@ -161,12 +162,26 @@ final class Attempt extends TransactionId implements CacheWarmer.Source {
     return publishers != null && publishers.size() >= peers.length;
   }
 
-  /** Returns the coordinator's result offsets, with those of its own streams once they are published. */
+  /**
+   * Returns the coordinator's result offsets, with those of its own streams once they are
+   * published.
+   */
   long[] collectOffsets(Transaction prepared) {
     offsets = offsets != null ? offsets : new long[prepared.getPrepare().streamCount()];
-    if (!hasOwnOffsets && prepared.isPublished()) { hasOwnOffsets = true; for (PendingWrite write : prepared.getWrites()) { offsets[write.getStreamIndex()] = write.getOffset(); } }
+    if (!hasOwnOffsets && prepared.isPublished()) {
+      hasOwnOffsets = true;
+      for (PendingWrite write : prepared.getWrites()) {
+        offsets[write.getStreamIndex()] = write.getOffset();
+      }
+    }
     return offsets;
   }
 
-@Override public void addReferences(CacheWarmer warmer) {warmer.addLeaf(transaction); warmer.addLeaf(peers); warmer.addLeaf(voters); warmer.addLeaf(offsets);}
+  @Override
+  public void addReferences(CacheWarmer warmer) {
+    warmer.addLeaf(transaction);
+    warmer.addLeaf(peers);
+    warmer.addLeaf(voters);
+    warmer.addLeaf(offsets);
+  }
 }

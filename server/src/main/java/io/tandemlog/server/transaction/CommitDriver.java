@@ -1,6 +1,4 @@
 package io.tandemlog.server.transaction;
-import io.tandemlog.server.core.CacheWarmer;
-import io.tandemlog.server.core.WarmableSet;
 
 import static java.util.Objects.requireNonNull;
 
@@ -9,8 +7,10 @@ import io.tandemlog.protocol.CommitStatus;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.core.CacheWarmer;
 import io.tandemlog.server.core.LoopContext;
 import io.tandemlog.server.core.SafetyRule;
+import io.tandemlog.server.core.WarmableSet;
 import io.tandemlog.server.operation.Operation;
 import io.tandemlog.server.operation.Prepare;
 import io.tandemlog.server.operation.TransactionId;
@@ -19,7 +19,6 @@ import io.tandemlog.server.partition.Transaction;
 import io.tandemlog.server.partition.TransactionTable;
 import io.tandemlog.server.replication.Replica;
 import it.unimi.dsi.fastutil.Hash;
-import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -93,10 +92,14 @@ public final class CommitDriver {
   }
 
   public void warmPrepare(ByteBuf body, CacheWarmer warmer) {
-  TransactionId id = TransactionId.read(body.skipBytes(1 + Long.BYTES));
-  warmAttempt(id, warmer); transactions.warmClient(id, warmer); }
+    TransactionId id = TransactionId.read(body.skipBytes(1 + Long.BYTES));
+    warmAttempt(id, warmer);
+    transactions.warmClient(id, warmer);
+  }
 
-  public void warmAttempt(TransactionId id, CacheWarmer warmer) { attempts.warmLookup(id, warmer); }
+  public void warmAttempt(TransactionId id, CacheWarmer warmer) {
+    attempts.warmLookup(id, warmer);
+  }
 
   public void onPrepare(int gatewayNodeId, ByteBuf body) {
     int gatewayLoopIndex = body.readByte();
@@ -315,7 +318,8 @@ public final class CommitDriver {
       }
       return;
     }
-    long[] offsets = attempt.collectOffsets(transaction); boolean isComplete = attempt.haveAllPeersPublished();
+    long[] offsets = attempt.collectOffsets(transaction);
+    boolean isComplete = attempt.haveAllPeersPublished();
     if (isComplete || SafetyRule.ACKNOWLEDGE_AFTER_ALL_PUBLISHED.isRemoved()) {
       messages.sendOffsets(attempt, CommitStatus.COMMITTED, transaction.getOutcome(), offsets);
       if (isComplete) {
@@ -324,10 +328,7 @@ public final class CommitDriver {
     } else if (attempt.remoteRefusal != null) {
       // That peer will never publish, because it lost its part in a recovery. The result waits for
       // the log.
-      logSettle(
-          attempt,
-          transaction,
-          involvesRecoveredPartition(attempt) ? new long[0] : offsets);
+      logSettle(attempt, transaction, involvesRecoveredPartition(attempt) ? new long[0] : offsets);
     }
   }
 

@@ -1,5 +1,4 @@
 package io.tandemlog.simulator.scenarios;
-import io.netty.buffer.UnpooledByteBufAllocator;
 
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import io.tandemlog.server.operation.Entry;
 import io.tandemlog.server.operation.Operation;
 import io.tandemlog.server.operation.Prepare;
@@ -42,7 +42,8 @@ class PublishOrderTest {
   private final PartitionState state =
       new PartitionState(
           0, new StreamCache(0, process.getLoop(0), new MemoryStore(), () -> 100), new BlockPool());
-  private final EntryApplier applier = new EntryApplier(state, UnpooledByteBufAllocator.DEFAULT, () -> {});
+  private final EntryApplier applier =
+      new EntryApplier(state, UnpooledByteBufAllocator.DEFAULT, () -> {});
   private final List<Long> publishedClientIds = new ArrayList<>();
 
   @ParameterizedTest
