@@ -12,4 +12,17 @@ public interface KeyValueReader {
    * visitor} in order, until it returns false.
    */
   void scan(byte[] startKey, byte[] endKey, BiPredicate<byte[], byte[]> visitor);
+
+  /** Returns whether there is an entry from {@code startKey} (inclusive) to {@code endKey}. */
+  default boolean containsAny(byte[] startKey, byte[] endKey) {
+    boolean[] isFound = {false};
+    scan(
+        startKey,
+        endKey,
+        (_, _) -> {
+          isFound[0] = true;
+          return false;
+        });
+    return isFound[0];
+  }
 }

@@ -57,6 +57,13 @@ final class DataOptions {
   @Nullable Long recentRecordCount;
 
   @Option(
+      names = "--key-filters",
+      paramLabel = "SIZE",
+      converter = ByteSizes.class,
+      description = "Memory for the filters of stored idempotency keys.")
+  @Nullable Long keyFilterBytes;
+
+  @Option(
       names = "--log-buffer",
       paramLabel = "SIZE",
       converter = ByteSizes.class,
@@ -112,6 +119,8 @@ final class DataOptions {
             heapBytes),
         Ranges.selectInt("--cached-streams", cachedStreamCount, defaults.cachedStreamCount(), 1),
         Ranges.selectInt("--recent-records", recentRecordCount, defaults.recentRecordCount(), 1),
+        Ranges.selectLong(
+            "--key-filters", keyFilterBytes, defaults.keyFilterBytes(), 0, heapBytes / 2),
         defaults.maintenanceInterval());
   }
 

@@ -45,7 +45,8 @@ public final class Cleaner {
   /** Starts on loop 0. */
   public void start() {
     context.messenger().register(DataMessages.GARBAGE_NOTICE, (_, _, _) -> noteGarbage());
-    if (context.log().getEndPosition() > context.log().getStartPosition()) {
+    // A new node has no checkpoint yet, and so no stored trim.
+    if (logOwner.getLowestNeededPosition() > 0) {
       noteGarbage(); // The process may have stopped between a trim and its cleaning.
     }
     scheduleCheck(0);

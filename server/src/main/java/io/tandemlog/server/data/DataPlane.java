@@ -6,7 +6,6 @@ import io.tandemlog.protocol.Hello;
 import io.tandemlog.protocol.Names;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.server.cleaner.Cleaner;
-import io.tandemlog.server.cleaner.KeyExpiry;
 import io.tandemlog.server.cleaner.RecordRepair;
 import io.tandemlog.server.core.AdminService;
 import io.tandemlog.server.core.LoopContext;
@@ -20,7 +19,6 @@ import io.tandemlog.server.relay.UpstreamRequests;
 import io.tandemlog.server.replication.StateMachine;
 import io.tandemlog.server.security.Access;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -55,13 +53,12 @@ public final class DataPlane {
     return partitions;
   }
 
-  /** Starts to free log space and to expire keys. Called on loop 0, once its replicas are open. */
+  /** Starts to free log space. Called on loop 0, once its replicas are open. */
   public void startCleaner(Cleaner.LogOwner logOwner) {
     LoopContext context = requireNonNull(partitions).context;
     // The disk's reserve is a multiple of the node's memory, and so is the admission budget.
     long maxCopyBytes = 4 * settings.admissionBytes();
     new Cleaner(context, logOwner, settings.maintenanceInterval().toNanos(), maxCopyBytes).start();
-    new KeyExpiry(context, TimeUnit.MICROSECONDS.convert(settings.keyWindow())).start();
   }
 
   /** Takes over a client's connection after its HELLO was validated, and sends WELCOME. */

@@ -11,6 +11,7 @@ import java.time.Duration;
  * @param clientBufferBytes the budget for each kind of buffer that clients make the node hold
  * @param cachedStreamCount how many streams without follows or changes stay in memory
  * @param recentRecordCount how many index entries stay in memory before a checkpoint is requested
+ * @param keyFilterBytes the budget for the filters of stored idempotency keys
  * @param maintenanceInterval how often retention and the cleaner check for work
  */
 public record DataSettings(
@@ -20,6 +21,7 @@ public record DataSettings(
     long clientBufferBytes,
     int cachedStreamCount,
     int recentRecordCount,
+    long keyFilterBytes,
     Duration maintenanceInterval) {
 
   /** Returns the defaults for a node whose maximum heap size is {@code heapBytes}. */
@@ -31,6 +33,7 @@ public record DataSettings(
         heapBytes / 8,
         (int) Math.min(heapBytes / 1024, 4_000_000),
         (int) Math.min(heapBytes / 256, 8_000_000),
+        heapBytes / 8,
         Duration.ofSeconds(2));
   }
 }

@@ -8,6 +8,7 @@ import io.tandemlog.server.core.DataMessages;
 import io.tandemlog.server.core.Lane;
 import io.tandemlog.server.core.LoopContext;
 import io.tandemlog.server.core.Messenger;
+import io.tandemlog.server.key.KeyPolicy;
 import io.tandemlog.server.leader.FetchServer;
 import io.tandemlog.server.leader.PartitionLeader;
 import io.tandemlog.server.leader.Responder;
@@ -55,6 +56,8 @@ final class PartitionHost
     DataMessages.PREPARE, DataMessages.VOTE, DataMessages.PUBLISHED, DataMessages.SETTLED
   };
 
+  private static final long MAX_FIRST_KEY_EXPIRY_NANOS = TimeUnit.MINUTES.toNanos(30);
+
   final LoopContext context;
   final LeaderSettings leaderSettings;
   private final DataSettings settings;
@@ -64,6 +67,7 @@ final class PartitionHost
   private final BlockPool blocks = new BlockPool();
   private final FetchServer fetches;
   private final RecordRepair repair;
+  private long keyExpiryMicros;
 
   PartitionHost(LoopContext context, int loopCount, DataSettings settings, RecordRepair repair) {
     this.repair = repair;
@@ -94,6 +98,7 @@ final class PartitionHost
     messenger.register(DataMessages.FETCH, this::onFetch);
     messenger.addListener(this);
     context.cluster().addListener(this);
+    scheduleKeyExpiry(Math.min(getKeyExpiryNanos(), MAX_FIRST_KEY_EXPIRY_NANOS));
   }
 
   @Nullable PartitionMachine find(int partitionId) {
@@ -108,20 +113,33 @@ final class PartitionHost
   /**
    * A partition may use twice its share, since load is uneven and they take turns to checkpoint.
    */
-  int getUnstoredEntryLimit() {
+  long getUnstoredEntryLimit() {
     return 2 * getShare(settings.recentRecordCount());
+  }
+
+  KeyPolicy getKeyPolicy() {
+    return new KeyPolicy(
+        context.cluster().getClusterMicros(),
+        keyExpiryMicros,
+        leaderSettings.keyWindowMicros(),
+        getShare(settings.keyFilterBytes()));
   }
 
   @Override
   public Function<Replica, StateMachine> load(int groupId, KeyValueReader store) {
     StreamCache streams =
         new StreamCache(
-            groupId, context.loop(), context.store(), () -> getShare(settings.cachedStreamCount()));
+            groupId,
+            context.loop(),
+            context.store(),
+            () -> (int) getShare(settings.cachedStreamCount()));
     PartitionState state = new PartitionState(groupId, streams, blocks);
+    streams.inspectStore(store);
     StateCodec.restore(state, store);
     return replica -> {
       PartitionMachine machine = new PartitionMachine(this, replica, state);
       machines.put(groupId, machine);
+      machine.loadKeyFilters();
       return machine;
     };
   }
@@ -159,8 +177,33 @@ final class PartitionHost
     forEachLeader(leader -> leader.onRouteReset(partitionId));
   }
 
-  private int getShare(int nodeBudget) {
-    return nodeBudget / (loopCount * Math.max(1, machines.size()));
+  /**
+   * Only a checkpoint deletes keys, and an idle partition has none unless it is requested. Nothing
+   * expires just after a start, when cluster time may still be this node's own clock.
+   */
+  private void scheduleKeyExpiry(long delayNanos) {
+    context
+        .loop()
+        .schedule(
+            delayNanos,
+            () -> {
+              keyExpiryMicros = context.cluster().getClusterMicros();
+              KeyPolicy policy = getKeyPolicy();
+              for (PartitionMachine machine : machines.values()) {
+                if (machine.state.getKeys().getStored().hasExpiredKeys(policy)) {
+                  machine.replica.requestCheckpoint();
+                }
+              }
+              scheduleKeyExpiry(getKeyExpiryNanos());
+            });
+  }
+
+  private long getKeyExpiryNanos() {
+    return TimeUnit.MICROSECONDS.toNanos(leaderSettings.keyWindowMicros() / 8);
+  }
+
+  private long getShare(long nodeBudget) {
+    return nodeBudget / ((long) loopCount * Math.max(1, machines.size()));
   }
 
   private void forEachLeader(Consumer<PartitionLeader> action) {

@@ -1,6 +1,9 @@
 package io.tandemlog.server.data;
 
 import io.tandemlog.server.cleaner.Cleaner;
+import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.server.key.KeyPolicy;
+import io.tandemlog.server.key.StoredKeys;
 import io.tandemlog.server.leader.PartitionLeader;
 import io.tandemlog.server.partition.EntryApplier;
 import io.tandemlog.server.partition.PartitionCheckpoint;
@@ -17,12 +20,36 @@ final class PartitionMachine implements StateMachine {
   private final PartitionHost host;
   private final EntryApplier applier;
   private boolean isCheckpointRequested;
+  private boolean isLoadingFilter;
+  private boolean isClosed;
 
   PartitionMachine(PartitionHost host, Replica replica, PartitionState state) {
     this.host = host;
     this.replica = replica;
     this.state = state;
     applier = new EntryApplier(state, host.context.loop().getAllocator(), replica::resumeApply);
+  }
+
+  /** Builds the missing filters of the stored keys, one per job, so checkpoints run in between. */
+  void loadKeyFilters() {
+    KeyPolicy policy = host.getKeyPolicy();
+    StoredKeys keys = state.getKeys().getStored();
+    if (!isLoadingFilter && !isClosed && keys.needsFilter(policy)) {
+      isLoadingFilter = true;
+      host.context
+          .loop()
+          .runBlocking(
+              NodeLoop.WorkClass.MAINTENANCE,
+              () -> {
+                keys.loadFilter(host.context.store(), policy);
+                return true;
+              },
+              _ -> {
+                host.context.counters().increment("partition.key_filter_loaded");
+                isLoadingFilter = false;
+                loadKeyFilters();
+              });
+    }
   }
 
   @Override
@@ -70,11 +97,14 @@ final class PartitionMachine implements StateMachine {
   @Override
   public Checkpoint startCheckpoint() {
     isCheckpointRequested = false;
-    return new PartitionCheckpoint(state, () -> Cleaner.reportGarbage(host.context));
+    loadKeyFilters();
+    return new PartitionCheckpoint(
+        state, host.getKeyPolicy(), () -> Cleaner.reportGarbage(host.context));
   }
 
   @Override
   public void close() {
+    isClosed = true;
     onLeaderStop();
     state.getStreams().close();
     host.remove(this);

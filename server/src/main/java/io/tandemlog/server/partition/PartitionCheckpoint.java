@@ -5,19 +5,21 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.server.core.StoreKeys;
+import io.tandemlog.server.key.KeyPolicy;
 import io.tandemlog.server.replication.StateMachine;
 import io.tandemlog.server.stream.PartitionKeys;
 import io.tandemlog.server.stream.RecentIndex;
 import io.tandemlog.storage.KeyValueStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Moves a partition's changes since its last checkpoint from memory to the store. */
 public final class PartitionCheckpoint implements StateMachine.Checkpoint {
   private final PartitionState state;
   private final byte[] encodedState;
   private final RecentIndex index;
-  private final RecentKeys keys;
+  private final Consumer<KeyValueStore.Batch> keyWriter;
   private final Runnable onStored;
   private final List<PayloadLocation> payloads = new ArrayList<>();
   private final ChangedStreams changes;
@@ -27,14 +29,13 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
    *
    * @param onTrimsStored runs once the checkpoint is written, if it has trims
    */
-  public PartitionCheckpoint(PartitionState state, Runnable onTrimsStored) {
+  public PartitionCheckpoint(PartitionState state, KeyPolicy keyPolicy, Runnable onTrimsStored) {
     onStored = state.hasUnstoredTrims ? onTrimsStored : () -> {};
     state.hasUnstoredTrims = false;
     this.state = state;
     encodedState = StateCodec.encode(state);
     index = state.recentIndex.createView();
-    keys = state.recentKeys;
-    state.recentKeys = keys.startNextGeneration();
+    keyWriter = state.keys.startCheckpoint(keyPolicy);
     for (Transaction transaction : state.transactions.getUnfinished()) {
       if (transaction.unpublishedCount > 0) {
         int length = transaction.getPrepare().getPayloadBytes();
@@ -50,13 +51,13 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
     batch.put(StoreKeys.getTableStart(partitionId, PartitionKeys.STATE_TABLE), encodedState);
     PayloadLocation.store(batch, partitionId, payloads);
     storeStreams(batch, partitionId);
-    keys.store(batch, partitionId);
+    keyWriter.accept(batch);
   }
 
   @Override
   public void onWritten() {
     state.recentIndex.discard(index);
-    state.oldestUnstoredKeys = state.recentKeys;
+    state.keys.finishCheckpoint();
     state.streams.finishCheckpoint();
     state.checkpointCount++;
     onStored.run();

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.server.core.SafetyRule;
+import io.tandemlog.server.key.KeyResult;
+import io.tandemlog.server.key.KeyTable;
 import io.tandemlog.server.operation.Entry;
 import io.tandemlog.server.operation.IdempotencyKey;
 import io.tandemlog.server.operation.Operation;
@@ -37,8 +39,7 @@ public final class PartitionState {
   final Conditions conditions = new Conditions();
   final RecentIndex recentIndex;
   final NavigableMap<String, RetentionRule> retentionRules = new TreeMap<>();
-  RecentKeys recentKeys = new RecentKeys();
-  RecentKeys oldestUnstoredKeys = recentKeys;
+  final KeyTable keys;
 
   /**
    * The hybrid logical clock: at or above every proposal given and commit timestamp logged here.
@@ -58,6 +59,7 @@ public final class PartitionState {
   public PartitionState(int partitionId, StreamCache streams, BlockPool blocks) {
     this.partitionId = partitionId;
     recentIndex = new RecentIndex(blocks);
+    keys = new KeyTable(partitionId, blocks);
     this.streams = streams;
   }
 
@@ -89,16 +91,13 @@ public final class PartitionState {
     return List.copyOf(retentionRules.values());
   }
 
-  /** Returns the keys that may be missing from the store, and all that settle from now on. */
-  public RecentKeys getUnstoredKeys() {
-    return oldestUnstoredKeys;
+  public KeyTable getKeys() {
+    return keys;
   }
 
   /** Returns the memory that a checkpoint would release, in units of one index entry. */
   public long getUnstoredEntryCount() {
-    return recentIndex.getEntryCount()
-        + 3L * recentKeys.getKeyCount()
-        + 3L * streams.getDirtyCount();
+    return recentIndex.getEntryCount() + 3L * keys.getRecentCount() + 3L * streams.getDirtyCount();
   }
 
   /** Returns the upper part of the range that is not in the store yet. */
@@ -393,8 +392,7 @@ public final class PartitionState {
   private void settle(Transaction transaction, long[] offsets) {
     IdempotencyKey key = transaction.getPrepare().key();
     if (key != null) {
-      recentKeys.add(
-          key.scopedName(), new KeyResult(transaction.outcome, key.contentDigest(), offsets));
+      keys.add(key.scopedName(), new KeyResult(transaction.outcome, key.contentDigest(), offsets));
     }
     transaction.settledOffsets = offsets;
     transactions.finish(transaction);

@@ -73,6 +73,7 @@ public final class StateCodec {
     }
     TransactionTable table = state.transactions;
     state.clock = input.readLong();
+    state.keys.getStored().restore(store, state.clock);
     state.historyHash = input.readLong();
     table.horizonMicros = input.readLong();
     table.nextOrdinal = input.readLong();

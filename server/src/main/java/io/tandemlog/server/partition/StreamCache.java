@@ -2,6 +2,7 @@ package io.tandemlog.server.partition;
 
 import io.tandemlog.server.core.CacheWarmer;
 import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.server.core.StoreKeys;
 import io.tandemlog.server.core.WarmableSet;
 import io.tandemlog.server.stream.PartitionKeys;
 import io.tandemlog.server.stream.StreamName;
@@ -44,6 +45,11 @@ public final class StreamCache {
   private boolean isLoadScheduled;
   private boolean isClosed;
 
+  /**
+   * Whether every stream in the store is also here. A stream that is not here then needs no load.
+   */
+  private boolean hasAllStreams;
+
   private record Load(Stream stream, Runnable callback) {}
 
   /** {@code capacity} gives the number of written streams to keep after they become clean. */
@@ -52,6 +58,14 @@ public final class StreamCache {
     this.loop = loop;
     this.store = store;
     this.capacity = capacity;
+  }
+
+  /** Checks whether the store has streams, before the loop uses this cache. Blocks. */
+  public void inspectStore(KeyValueReader reader) {
+    hasAllStreams =
+        !reader.containsAny(
+            StoreKeys.getTableStart(partitionId, PartitionKeys.STREAM_TABLE),
+            StoreKeys.getTableStart(partitionId, PartitionKeys.STREAM_TABLE + 1));
   }
 
   public @Nullable Stream find(StreamName name) {
@@ -115,6 +129,7 @@ public final class StreamCache {
   public void evictIfUnused(Stream stream) {
     if (!stream.isCached && stream.pinCount == 0 && stream.getSubscriberCount() == 0) {
       streams.remove(stream);
+      hasAllStreams &= stream.changeNumber < 0;
     }
   }
 
@@ -183,6 +198,7 @@ public final class StreamCache {
     Stream stream = streams.get(name);
     if (stream == null) {
       stream = new Stream(name);
+      stream.isLoaded = hasAllStreams;
       streams.add(stream);
     }
     return stream;

@@ -28,9 +28,12 @@ final class CheckpointRounds {
   private volatile long triggerPosition;
   private volatile long recoveryPosition;
 
-  CheckpointRounds(ReplicationNode node, long replayPosition, long recoveryPosition) {
+  CheckpointRounds(
+      ReplicationNode node, long replayPosition, long recoveryPosition, long logStartPosition) {
     this.node = node;
-    this.schedule = new CheckpointSchedule(node.settings, replayPosition, recoveryPosition);
+    this.schedule =
+        new CheckpointSchedule(
+            node.settings, Math.max(replayPosition, logStartPosition), recoveryPosition);
     this.durableReplayPosition = replayPosition;
     this.triggerPosition = schedule.getDuePosition();
     this.recoveryPosition = recoveryPosition;

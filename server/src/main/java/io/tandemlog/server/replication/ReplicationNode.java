@@ -54,7 +54,7 @@ public final class ReplicationNode {
         checkRecoveredGroup(state, log, store);
       }
     }
-    rounds = new CheckpointRounds(this, replayPosition, recoveryPosition);
+    rounds = new CheckpointRounds(this, replayPosition, recoveryPosition, log.getStartPosition());
   }
 
   /**

@@ -57,15 +57,8 @@ final class ReplicationTables {
   }
 
   static boolean hasGroupTables(KeyValueReader store, int groupId) {
-    boolean[] isFound = {false};
-    store.scan(
-        StoreKeys.getTableStart(groupId, 0),
-        StoreKeys.getTableStart(groupId + 1, 0),
-        (_, _) -> {
-          isFound[0] = true;
-          return false;
-        });
-    return isFound[0];
+    return store.containsAny(
+        StoreKeys.getTableStart(groupId, 0), StoreKeys.getTableStart(groupId + 1, 0));
   }
 
   /** Deletes the group's entry locations and the tables of its state machine. */

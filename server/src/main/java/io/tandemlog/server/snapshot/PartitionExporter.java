@@ -51,7 +51,7 @@ public final class PartitionExporter implements StateMachine.SnapshotExporter {
     this.damageListener = damageListener;
     payloads = new ArrayDeque<>(PayloadLocation.load(store, partitionId));
     nextKey = StoreKeys.getTableStart(partitionId, PartitionKeys.STREAM_TABLE);
-    endKey = StoreKeys.getTableStart(partitionId, PartitionKeys.KEY_TABLE + 1);
+    endKey = StoreKeys.getTableStart(partitionId, PartitionKeys.END_TABLE);
   }
 
   @Override

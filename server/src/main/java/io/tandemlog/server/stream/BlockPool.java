@@ -27,7 +27,7 @@ public final class BlockPool {
     }
   }
 
-  /** Returns a block with undefined contents, in the machine's byte order. */
+  /** Returns a block with undefined contents, in little-endian order. */
   public ByteBuffer acquireBlock() {
     int blockCount = 0;
     for (Slab slab : slabs) {
@@ -40,7 +40,10 @@ public final class BlockPool {
   }
 
   /** Takes back a block that no thread uses any more. */
-  @SuppressWarnings("ByteBufferBackingArray") // The array only identifies the slab.
+  @SuppressWarnings({
+    "ByteBufferBackingArray",
+    "ReferenceEquality"
+  }) // The array only identifies the slab.
   public void releaseBlock(ByteBuffer block) {
     for (int i = 0; i < slabs.size(); i++) {
       Slab slab = slabs.get(i);
@@ -71,7 +74,7 @@ public final class BlockPool {
         new Slab(ByteBuffer.allocate(blockCount * BLOCK_BYTES), new ArrayDeque<>(blockCount));
     for (int i = 0; i < blockCount; i++) {
       slab.freeBlocks.add(
-          slab.memory.slice(i * BLOCK_BYTES, BLOCK_BYTES).order(ByteOrder.nativeOrder()));
+          slab.memory.slice(i * BLOCK_BYTES, BLOCK_BYTES).order(ByteOrder.LITTLE_ENDIAN));
     }
     slabs.add(slab);
     return slab;

@@ -22,8 +22,22 @@ public final class PartitionKeys {
   /** Stream name, a zero byte and end offset to {@link IndexChunk}. It sorts like the names. */
   public static final int CHUNK_TABLE = STATE_TABLE + 3;
 
-  /** Sender, a zero byte and idempotency key to the original result. */
-  public static final int KEY_TABLE = STATE_TABLE + 4;
+  /**
+   * Sender, a zero byte and idempotency key to the original result. Only read, until it expires.
+   */
+  public static final int VERSION_1_KEY_TABLE = STATE_TABLE + 4;
+
+  /** One value: the generations of idempotency keys. */
+  public static final int KEY_GENERATION_TABLE = STATE_TABLE + 5;
+
+  /** Generation, bucket and ordinal to a page of idempotency keys with their results. */
+  public static final int KEY_PAGE_TABLE = STATE_TABLE + 6;
+
+  /** Generation, 0 and ordinal to the hashes of idempotency keys. */
+  public static final int KEY_HASH_TABLE = STATE_TABLE + 7;
+
+  /** The first id after a partition's tables. */
+  public static final int END_TABLE = STATE_TABLE + 8;
 
   private static final int CHUNK_SUFFIX_BYTES = 1 + Long.BYTES;
 

@@ -45,22 +45,22 @@ public final class RecentIndex {
 
   /** The entries of a view, grouped by the slot of their stream. */
   public final class SlotGroups {
-    /** Entries relative to the first one. Those of a slot begin at its index in {@code starts}. */
-    private final int[] entries = new int[Math.toIntExact(getEntryCount())];
+    /** All entries, numbered from 0. Those of a slot begin at its element of {@code starts}. */
+    private final IndexChunk entries = new IndexChunk(0, Math.toIntExact(getEntryCount()));
 
     private final int[] starts;
 
     /** A counting sort reads the entries sequentially. Following links would miss the cache. */
     private SlotGroups(int slotCount) {
       starts = new int[slotCount + 1];
-      for (int i = 0; i < entries.length; i++) {
-        starts[getSlot(firstEntry + i)]++;
+      for (long entry = firstEntry; entry < endEntry; entry++) {
+        starts[getSlot(entry)]++;
       }
       for (int slot = 1; slot <= slotCount; slot++) {
         starts[slot] += starts[slot - 1];
       }
-      for (int i = entries.length - 1; i >= 0; i--) {
-        entries[--starts[getSlot(firstEntry + i)]] = i;
+      for (long entry = endEntry - 1; entry >= firstEntry; entry--) {
+        copyEntry(entry, entries, --starts[getSlot(entry)]);
       }
     }
 
@@ -73,11 +73,7 @@ public final class RecentIndex {
      */
     public IndexChunk getChunk(int slot, long fromOffset, long nextOffset) {
       int count = (int) Math.min(getRecordCount(slot), nextOffset - fromOffset);
-      IndexChunk chunk = new IndexChunk(nextOffset - count, count);
-      for (int i = count; i > 0; i--) {
-        copyEntry(firstEntry + entries[starts[slot + 1] - i], chunk, nextOffset - i);
-      }
-      return chunk;
+      return entries.copyRange(starts[slot + 1] - count, count, nextOffset - count);
     }
   }
 

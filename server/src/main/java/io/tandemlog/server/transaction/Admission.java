@@ -3,7 +3,6 @@ package io.tandemlog.server.transaction;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Limits;
@@ -11,15 +10,14 @@ import io.tandemlog.server.core.ClusterView;
 import io.tandemlog.server.core.LoopContext;
 import io.tandemlog.server.core.NodeLoop;
 import io.tandemlog.server.core.SafetyRule;
+import io.tandemlog.server.key.KeyResult;
+import io.tandemlog.server.key.KeyTable;
 import io.tandemlog.server.operation.IdempotencyKey;
 import io.tandemlog.server.operation.Operation;
 import io.tandemlog.server.operation.Prepare;
-import io.tandemlog.server.partition.KeyResult;
 import io.tandemlog.server.partition.PartitionState;
-import io.tandemlog.server.partition.RecentKeys;
 import io.tandemlog.server.partition.Transaction;
 import io.tandemlog.server.replication.Replica;
-import io.tandemlog.server.stream.PartitionKeys;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -33,13 +31,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides whether a leader logs a new transaction's PREPARE, or a FENCE that refuses it.
  *
- * <p>An idempotency key is looked up in the store on a worker. The verdict combines that with the
- * keys that settled meanwhile and those that unfinished transactions claim. A coordinator's
- * transactions are logged in order of arrival, or a successor would not find its predecessor.
+ * <p>An idempotency key is new unless an unfinished transaction claims it, it settled recently, or
+ * it is in the store. The store is read on a worker, and only if its filters pass the key. A
+ * coordinator's transactions are logged in order of arrival, or a successor would not find its
+ * predecessor.
  */
 final class Admission {
   /** How far ahead of cluster time a client may move this partition's clock. */
   private static final long MAX_TIMESTAMP_LEAD_MICROS = TimeUnit.MINUTES.toMicros(1);
+
+  private static final long NO_LOOKUP = -1;
 
   private final LoopContext context;
   private final Replica replica;
@@ -58,16 +59,22 @@ final class Admission {
     final Attempt attempt;
     final Prepare prepare;
     final long seenTimestamp;
-    final ByteBuf payload;
-    @Nullable RecentKeys unstoredKeys;
-    byte @Nullable [] storedResult;
-    boolean isReady;
+    final long keyHash;
+    ByteBuf payload;
+
+    /** The {@link KeyTable#getStoreVersion} when the last lookup in the store was requested. */
+    long storeVersion = NO_LOOKUP;
+
+    boolean isLookupRunning;
+    boolean isKeyClaimed;
+    @Nullable KeyResult storedResult;
 
     Waiter(Attempt attempt, Prepare prepare, long seenTimestamp, ByteBuf payload) {
       this.attempt = attempt;
       this.prepare = prepare;
       this.seenTimestamp = seenTimestamp;
       this.payload = payload;
+      keyHash = prepare.key() == null ? 0 : KeyTable.hashKey(prepare.key().scopedName());
     }
   }
 
@@ -94,9 +101,10 @@ final class Admission {
     } else if (prepare.key() == null && (waiters.isEmpty() || !prepare.isCoordinator())) {
       entries.appendPrepare(prepare, seenTimestamp, payload);
     } else {
-      ByteBuf copy =
-          context.loop().getAllocator().buffer(payload.readableBytes()).writeBytes(payload);
-      enqueue(new Waiter(attempt, prepare, seenTimestamp, copy));
+      Waiter waiter = new Waiter(attempt, prepare, seenTimestamp, payload);
+      if (!waiters.isEmpty() || !tryLog(waiter)) {
+        enqueue(waiter);
+      }
     }
   }
 
@@ -155,13 +163,23 @@ final class Admission {
   }
 
   private void enqueue(Waiter waiter) {
+    ByteBuf payload = waiter.payload;
+    waiter.payload =
+        context.loop().getAllocator().buffer(payload.readableBytes()).writeBytes(payload);
     waiters.add(waiter);
     waitingBytes += waiter.payload.readableBytes() + Limits.COMMIT_OVERHEAD_BYTES;
-    if (waiter.prepare.key() == null) {
-      waiter.isReady = true;
+    // It would otherwise start only at the head of the queue, after the lookups before it.
+    if (waiter.prepare.key() != null && state.getKeys().getStored().mayContain(waiter.keyHash)) {
+      requestLookup(waiter);
+    }
+  }
+
+  private void requestLookup(Waiter waiter) {
+    if (waiter.isLookupRunning) {
       return;
     }
-    waiter.unstoredKeys = state.getUnstoredKeys();
+    waiter.isLookupRunning = true;
+    waiter.storeVersion = state.getKeys().getStoreVersion();
     if (nextLookup.isEmpty()) {
       context.loop().deferWork(this::startLookup);
     }
@@ -179,54 +197,86 @@ final class Admission {
   private List<Waiter> readKeys(List<Waiter> batch) {
     for (Waiter waiter : batch) {
       byte[] scopedName = requireNonNull(waiter.prepare.key()).scopedName();
-      byte[] key =
-          PartitionKeys.getKey(state.getPartitionId(), PartitionKeys.KEY_TABLE, scopedName);
-      waiter.storedResult = context.store().get(key);
+      waiter.storedResult =
+          state.getKeys().getStored().readResult(context.store(), scopedName, waiter.keyHash);
     }
     return batch;
   }
 
   private void finishLookup(List<Waiter> batch) {
-    batch.forEach(waiter -> waiter.isReady = true);
-    while (!isClosed && !waiters.isEmpty() && waiters.element().isReady) {
+    for (Waiter waiter : batch) {
+      waiter.isLookupRunning = false;
+      context.counters().increment("commit.key_read_from_store");
+    }
+    while (!isClosed && !waiters.isEmpty()) {
       Waiter waiter = waiters.remove();
-      Prepare prepare = waiter.prepare;
-      waitingBytes -= waiter.payload.readableBytes() + Limits.COMMIT_OVERHEAD_BYTES;
-      if (prepare.key() == null || tryClaimKey(waiter, prepare.key())) {
-        entries.appendPrepare(prepare, waiter.seenTimestamp, waiter.payload);
-      } else {
-        entries.append(new Operation.Fence(prepare.id(), prepare.submitMicros()));
+      int payloadBytes = waiter.payload.readableBytes();
+      if (!tryLog(waiter)) {
+        waiters.addFirst(waiter);
+        return;
       }
+      waitingBytes -= payloadBytes + Limits.COMMIT_OVERHEAD_BYTES;
       waiter.payload.release();
     }
   }
 
-  private boolean tryClaimKey(Waiter waiter, IdempotencyKey key) {
-    Attempt attempt = waiter.attempt;
+  /** Logs a PREPARE or a FENCE, or returns false if that has to wait for a lookup in the store. */
+  private boolean tryLog(Waiter waiter) {
+    Prepare prepare = waiter.prepare;
+    IdempotencyKey key = prepare.key();
+    if (key != null && !tryCheckKey(waiter, key)) {
+      requestLookup(waiter);
+      return false;
+    }
+    if (key == null || waiter.isKeyClaimed) {
+      entries.appendPrepare(prepare, waiter.seenTimestamp, waiter.payload);
+    } else {
+      entries.append(new Operation.Fence(prepare.id(), prepare.submitMicros()));
+    }
+    return true;
+  }
+
+  /** Claims the key or records why that fails. Returns false if only the store can tell. */
+  private boolean tryCheckKey(Waiter waiter, IdempotencyKey key) {
     Attempt holder = claims.get(ByteBuffer.wrap(key.scopedName()));
-    KeyResult original = holder != null ? findUnsettledResult(holder) : findResult(waiter, key);
+    if (holder != null) {
+      refuseKey(waiter.attempt, key, findUnsettledResult(holder));
+      return true;
+    }
+    KeyTable keys = state.getKeys();
+    boolean mayBeStored = keys.getStored().mayContain(waiter.keyHash);
+    KeyResult result = keys.findRecent(key.scopedName(), waiter.keyHash);
+    if (result == null && mayBeStored) {
+      // A checkpoint during the lookup may have moved the key from memory to the store.
+      if (waiter.isLookupRunning || waiter.storeVersion != keys.getStoreVersion()) {
+        return false;
+      }
+      result = waiter.storedResult;
+      if (result != null) {
+        context.counters().increment("commit.key_found_in_store");
+      }
+    }
+    if (result != null
+        && result.timestamp()
+            >= context.cluster().getClusterMicros() - settings.keyWindowMicros()) {
+      refuseKey(waiter.attempt, key, result);
+    } else {
+      claimKey(waiter.attempt, key);
+      waiter.isKeyClaimed = true;
+    }
+    return true;
+  }
+
+  private void refuseKey(Attempt attempt, IdempotencyKey key, @Nullable KeyResult original) {
     if (original != null) {
       context.counters().increment("commit.duplicate_key");
       attempt.original = original;
       attempt.isKeyMismatch = original.contentDigest() != key.contentDigest();
-    } else if (holder != null) {
+    } else {
       context.counters().increment("commit.key_in_use");
       String message = "a transaction with the same idempotency key is in progress";
       attempt.localRefusal = new ErrorDetail(ErrorCode.CONFLICT, message, "", "idempotency_key", 0);
-    } else {
-      claimKey(attempt, key);
     }
-    return original == null && holder == null;
-  }
-
-  private @Nullable KeyResult findResult(Waiter waiter, IdempotencyKey key) {
-    KeyResult result = requireNonNull(waiter.unstoredKeys).find(key.scopedName());
-    if (result == null && waiter.storedResult != null) {
-      context.counters().increment("commit.key_found_in_store");
-      result = KeyResult.read(Unpooled.wrappedBuffer(waiter.storedResult));
-    }
-    long oldestMicros = context.cluster().getClusterMicros() - settings.keyWindowMicros();
-    return result != null && result.timestamp() >= oldestMicros ? result : null;
   }
 
   /** Until the original settles its other offsets may be unknown or unpublished, so it is null. */

@@ -142,6 +142,7 @@ public record ClusterSettings(
         isRetryWindowShort ? 16 << 10 : defaults.clientBufferBytes(),
         random.nextBoolean() ? random.nextInt(1, 8) : defaults.cachedStreamCount(),
         random.nextBoolean() ? 8 << random.nextInt(5) : defaults.recentRecordCount(),
+        isRetryWindowShort ? 8 << 10 : defaults.keyFilterBytes(),
         random.nextInt(4) == 0 ? defaults.maintenanceInterval() : Duration.ofMillis(200));
   }
 }

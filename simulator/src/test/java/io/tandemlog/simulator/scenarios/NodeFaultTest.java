@@ -49,6 +49,7 @@ class NodeFaultTest {
             data.clientBufferBytes(),
             data.cachedStreamCount(),
             data.recentRecordCount(),
+            data.keyFilterBytes(),
             data.maintenanceInterval()));
   }
 

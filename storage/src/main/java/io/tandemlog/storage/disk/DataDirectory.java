@@ -167,7 +167,7 @@ public final class DataDirectory implements NodeStorage {
     }
     try (Stream<Path> entries = Files.list(root)) {
       for (Path entry : entries.toList()) {
-        if (!Set.of(FormatFile.NAME, METADATA, LOG, STORE)
+        if (!Set.of(FormatFile.NAME, FormatFile.TEMPORARY_NAME, METADATA, LOG, STORE)
             .contains(entry.getFileName().toString())) {
           throw new IOException(
               "%s is not a node's data: it has no valid format file, and contains %s"
@@ -195,8 +195,13 @@ public final class DataDirectory implements NodeStorage {
       }
       // A killed process may have left the rename of the contents unsynced.
       FileTrees.syncPath(path);
-      if (FormatFile.readVersion(root) == 0) {
+      int version = FormatFile.readVersion(root);
+      if (version == 0) {
         throw new CorruptionException("the format file in " + root + " is missing or damaged");
+      }
+      if (version < FormatFile.VERSION) {
+        // An older release would overlook the tables that this one adds.
+        FormatFile.writeVersion(root, FormatFile.VERSION);
       }
     } catch (IOException e) {
       throw new UncheckedIOException("cannot open data directory " + path + ": " + e, e);

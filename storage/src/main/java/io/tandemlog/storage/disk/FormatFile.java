@@ -13,17 +13,20 @@ import java.util.zip.CRC32C;
  * damaged digit is not taken for a newer version.
  */
 final class FormatFile {
-  static final int VERSION = 1;
+  static final int VERSION = 2;
 
   static final String NAME = "format";
+  static final String TEMPORARY_NAME = "format.new";
   private static final int MAX_BYTES = 4096;
   private static final Pattern VERSION_PATTERN = Pattern.compile("tandem-format (\\d{1,9}) ");
 
   private FormatFile() {}
 
   static void writeVersion(Path directory, int version) throws IOException {
-    Files.writeString(directory.resolve(NAME), formatLine(version));
-    FileTrees.syncPath(directory.resolve(NAME));
+    Path temporary = directory.resolve(TEMPORARY_NAME);
+    Files.writeString(temporary, formatLine(version));
+    FileTrees.syncPath(temporary);
+    FileTrees.renameDurably(temporary, NAME);
   }
 
   /** Returns the version, or 0 if the file is missing or damaged. */

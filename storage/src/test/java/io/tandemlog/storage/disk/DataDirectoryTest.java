@@ -76,12 +76,20 @@ class DataDirectoryTest extends StorageContract {
   }
 
   @Test
+  void olderFormatIsRaised() throws Exception {
+    storage.close();
+    FormatFile.writeVersion(path.resolve("tandem"), 1);
+    restart(0);
+    assertThat(FormatFile.readVersion(path.resolve("tandem"))).isEqualTo(FormatFile.VERSION);
+  }
+
+  @Test
   void newerFormatIsRefused() throws IOException {
     storage.close();
     FormatFile.writeVersion(path.resolve("tandem"), FormatFile.VERSION + 1);
     assertThatThrownBy(() -> openStorage(SETTINGS))
         .isInstanceOf(IOException.class)
-        .hasMessageContaining("has format version 2");
+        .hasMessageContaining("has format version " + (FormatFile.VERSION + 1));
   }
 
   @ParameterizedTest

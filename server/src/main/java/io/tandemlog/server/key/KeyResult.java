@@ -1,4 +1,4 @@
-package io.tandemlog.server.partition;
+package io.tandemlog.server.key;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;

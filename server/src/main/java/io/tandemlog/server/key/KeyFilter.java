@@ -1,0 +1,63 @@
+package io.tandemlog.server.key;
+
+/**
+ * A Bloom filter of 64-bit hashes in which a hash has one bit in each word of one 64-byte block. At
+ * 16 bits per key, about one absent hash in 1,000 passes.
+ *
+ * <p>One thread adds while another tests. Bits are only set, so a test that happens after an add
+ * always passes.
+ */
+final class KeyFilter {
+  static final int BLOCK_BYTES = 64;
+
+  private static final int BLOCK_WORDS = BLOCK_BYTES / Long.BYTES;
+  private static final int BIT_INDEX_BITS = 6;
+
+  private final long[] words;
+
+  KeyFilter(int blockCount) {
+    words = new long[blockCount * BLOCK_WORDS];
+  }
+
+  /** Maps a hash to one of {@code count} equal ranges, in the order of its upper half. */
+  static int getRange(long hash, int count) {
+    return (int) (((hash >>> Integer.SIZE) * count) >>> Integer.SIZE);
+  }
+
+  int getBlockCount() {
+    return words.length / BLOCK_WORDS;
+  }
+
+  void add(long hash) {
+    int start = getRange(hash, getBlockCount()) * BLOCK_WORDS;
+    long bitIndexes = getBitIndexes(hash);
+    for (int i = 0; i < BLOCK_WORDS; i++, bitIndexes >>>= BIT_INDEX_BITS) {
+      words[start + i] |= 1L << bitIndexes;
+    }
+  }
+
+  /** Has no branch on the contents, so that the cache misses of several filters overlap. */
+  boolean mayContain(long hash) {
+    int start = getRange(hash, getBlockCount()) * BLOCK_WORDS;
+    long bitIndexes = getBitIndexes(hash);
+    long match = 1;
+    for (int i = 0; i < BLOCK_WORDS; i++, bitIndexes >>>= BIT_INDEX_BITS) {
+      match &= words[start + i] >>> bitIndexes;
+    }
+    return match != 0;
+  }
+
+  /** Returns a smaller filter of the same hashes. {@code blockCount} divides the present count. */
+  KeyFilter fold(int blockCount) {
+    KeyFilter folded = new KeyFilter(blockCount);
+    int ratio = getBlockCount() / blockCount;
+    for (int i = 0; i < words.length; i++) {
+      folded.words[i / BLOCK_WORDS / ratio * BLOCK_WORDS + i % BLOCK_WORDS] |= words[i];
+    }
+    return folded;
+  }
+
+  private static long getBitIndexes(long hash) {
+    return (hash * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - BLOCK_WORDS * BIT_INDEX_BITS);
+  }
+}
