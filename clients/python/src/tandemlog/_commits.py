@@ -175,6 +175,7 @@ class CommitPipeline:
         self._schedule_resend(commit, error)
 
     def _on_expired(self, commit: PendingCommit) -> None:
+        self._sequences.reset_submit_time_if_far_ahead()
         message = f"submit_micros {commit.submit_micros} is older than the retry window"
         if commit.is_retransmitted:
             error = TandemError(ErrorCode.EXPIRED, message, is_outcome_known=False)

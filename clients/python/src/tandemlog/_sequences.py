@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 
 from . import _wire as wire
 from ._connection import GatewayConnection
-from ._limits import MAX_FINISHED_EXCEPTIONS
+from ._limits import MAX_FINISHED_EXCEPTIONS, MAX_SUBMIT_LEAD_MICROS
 
 if TYPE_CHECKING:
     from ._chain import PendingCommit
@@ -34,6 +34,12 @@ class SequenceTable:
         commit.is_retransmitted = False
         self.unfinished[commit.sequence] = commit
         self._next_sequence += 1
+
+    def reset_submit_time_if_far_ahead(self) -> None:
+        """Drops a submit time from a node with a wrong clock, which no gateway accepts."""
+        now_micros = self._gateway.clock.get_micros()
+        if self._last_submit_micros > now_micros + MAX_SUBMIT_LEAD_MICROS:
+            self._last_submit_micros = now_micros
 
     def finish_sequence(self, sequence: int) -> None:
         del self.unfinished[sequence]

@@ -174,8 +174,13 @@ class Client:
         self, command: str, arguments: Mapping[str, object] | None = None
     ) -> Any:
         """Runs an ADMIN command, such as "status", and returns its decoded JSON."""
-        body = encode_string(command) + encode_string(json.dumps(dict(arguments or {})))
-        return await self._request_json(wire.ADMIN, body)
+        text, must_repeat = json.dumps(dict(arguments or {})), True
+        while must_repeat:
+            body = encode_string(command) + encode_string(text)
+            text, must_repeat = await self._core.requests.run_request(
+                wire.ADMIN, body, lambda reader: (reader.read_string(), reader.read_byte() != 0)
+            )
+        return json.loads(text)
 
     async def _request_json(self, frame_type: int, body: bytes) -> Any:
         text = await self._core.requests.run_request(frame_type, body, Reader.read_string)

@@ -205,6 +205,7 @@ final class CommitPipeline {
   }
 
   private void onExpired(SenderChain chain, PendingCommit commit) {
+    sequences.resetSubmitTimeIfFarAhead();
     if (commit.isRetransmitted) {
       String message = "the transaction is older than the retry window, so its outcome is unknown";
       finishWithAnswer(commit, TandemException.ofUnknownOutcome(ErrorCode.EXPIRED, message));

@@ -88,7 +88,19 @@ final class RequestSubmitter {
   }
 
   CompletableFuture<String> admin(String command, String argumentsJson) {
-    return submit(FrameType.ADMIN, encodeStrings(command, argumentsJson), Wire::readString);
+    return submit(FrameType.ADMIN, encodeStrings(command, argumentsJson), AdminResult::read)
+        .thenCompose(
+            result ->
+                result.mustRepeat
+                    ? admin(command, result.json)
+                    : CompletableFuture.completedFuture(result.json));
+  }
+
+  /** A command's result or, if {@code mustRepeat}, the arguments with which to send it again. */
+  private record AdminResult(String json, boolean mustRepeat) {
+    static AdminResult read(ByteBuf input) {
+      return new AdminResult(Wire.readString(input), input.isReadable() && input.readBoolean());
+    }
   }
 
   private CompletableFuture<StatResult> submitStat(List<String> streams, boolean isSnapshot) {

@@ -40,6 +40,14 @@ final class SequenceTable {
     unfinished.put(commit.sequence, commit);
   }
 
+  /** Drops a submit time that came from a node with a wrong clock, and that no gateway accepts. */
+  void resetSubmitTimeIfFarAhead() {
+    long nowMicros = gateway.getClusterMicros();
+    if (lastSubmitMicros > nowMicros + Limits.MAX_SUBMIT_LEAD_MICROS) {
+      lastSubmitMicros = nowMicros;
+    }
+  }
+
   void finish(PendingCommit commit) {
     unfinished.remove(commit.sequence);
     scheduleReport();

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.InputStream;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -122,6 +123,18 @@ class CredentialTest {
     assertThat(
             cluster.send("/", null).headers().firstValue("Content-Security-Policy").orElseThrow())
         .startsWith("default-src 'none'");
+  }
+
+  @Test
+  void lateRevocationSparesANewerTokenOfTheSameName() throws Exception {
+    String token = createToken("reissued", ALL_GRANTS);
+    String lateArguments = "{\"name\":\"reissued\",\"base_version\":1}";
+
+    assertThat(cluster.client.admin("token.revoke", lateArguments))
+        .failsWithin(Duration.ofSeconds(10))
+        .withThrowableThat()
+        .withMessageContaining("replaced meanwhile");
+    assertThat(getStatusCode("/v1/node", null, token)).isEqualTo(200);
   }
 
   @Test

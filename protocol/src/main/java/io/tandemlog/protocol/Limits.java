@@ -27,5 +27,8 @@ public final class Limits {
   /** What a COMMIT frame is charged against the commit window, in addition to its body. */
   public static final int COMMIT_OVERHEAD_BYTES = 512;
 
+  /** How far a submit time may be ahead of cluster time: a day, which covers a wrong time zone. */
+  public static final long MAX_SUBMIT_LEAD_MICROS = 86_400_000_000L;
+
   private Limits() {}
 }

@@ -48,7 +48,7 @@ public final class NodeCommand {
           : arguments.put("node", node);
     }
 
-    /** Repeats an idempotent {@code command} until the cluster reports it done. */
+    /** Runs {@code command}, and polls its progress until the cluster reports it done. */
     JsonNode pollUntilDone(String command, ObjectNode arguments) throws InterruptedException {
       boolean movesReplicas = !arguments.path("leaders_only").asBoolean(false);
       try (AdminClient admin = new AdminClient(clientOptions);
@@ -65,6 +65,7 @@ public final class NodeCommand {
           }
           // The address of a removed node no longer identifies it.
           arguments.set("node", progress.path("node"));
+          arguments.put("progress_only", true);
           Thread.sleep(AdminClient.POLL_MILLIS);
         }
       }

@@ -2,6 +2,7 @@ package io.tandemlog.server.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tandemlog.server.core.AdminService;
 import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -72,6 +73,11 @@ public final class JsonObject {
           "\"%s\" is %d, expected %d to %d".formatted(name, value, minValue, maxValue));
     }
     return (int) value;
+  }
+
+  /** Returns the argument of {@link AdminService.Reply#requestRepeat}, or 0 in a first call. */
+  long getBaseVersion() {
+    return get(AdminService.BASE_VERSION) == null ? 0 : getLong(AdminService.BASE_VERSION);
   }
 
   String getString(String name) {

@@ -61,14 +61,11 @@ final class MemberCommands implements CommandHandler {
       case "drain" -> {
         NodeState state =
             arguments.getBoolean("leaders_only") ? NodeState.DRAINING_LEADERS : NodeState.DRAINING;
-        changeState(
-            resolveNode(arguments),
-            arguments.getBoolean("cancel") ? NodeState.ACTIVE : state,
-            reply);
+        changeState(arguments, arguments.getBoolean("cancel") ? NodeState.ACTIVE : state, reply);
       }
       case TokenCommands.CREATE, TokenCommands.REVOKE, TokenCommands.LIST ->
           tokens.executeCommand(command, arguments, reply);
-      case "remove" -> changeState(resolveNode(arguments), NodeState.REMOVING, reply);
+      case "remove" -> changeState(arguments, NodeState.REMOVING, reply);
       case "recover" -> {
         List<Integer> lostIds =
             arguments.get("lost") == null
@@ -137,17 +134,58 @@ final class MemberCommands implements CommandHandler {
     return nodeId;
   }
 
-  private void changeState(int nodeId, NodeState state, AdminService.Reply reply) {
-    ClusterMetadata current = metadata.getMetadata();
+  private void changeState(JsonObject arguments, NodeState state, AdminService.Reply reply) {
+    int nodeId = resolveNode(arguments);
+    collector.collectStatus(
+        false,
+        status ->
+            CommandException.runStep(
+                reply, () -> advanceStateChange(status, nodeId, state, arguments, reply)));
+  }
+
+  /**
+   * A command writes the node's record even if it has the state already, which invalidates the base
+   * version of every earlier command. It succeeds once that write is visible.
+   */
+  private void advanceStateChange(
+      ClusterStatus status,
+      int nodeId,
+      NodeState state,
+      JsonObject arguments,
+      AdminService.Reply reply) {
+    ClusterMetadata current = status.getMetadata();
     if (current.isRetired(nodeId)) {
       if (state != NodeState.REMOVING) {
         throw CommandException.ofInvalid("node " + nodeId + " is no longer a member");
       }
-    } else if (!current.hasState(nodeId, state)) {
-      checkCapacity(current, nodeId, state);
-      controller.requestNodeState(requireNonNull(current.getNode(nodeId)), state);
+      reply.succeed(describeProgress(status, nodeId, state).toString());
+      return;
     }
-    replyFromStatus(reply, status -> describeProgress(status, nodeId, state));
+    NodeRecord node = requireNonNull(current.getNode(nodeId));
+    long baseVersion = arguments.getBaseVersion();
+    boolean isProgressOnly = arguments.getBoolean("progress_only");
+    if (node.state() == state
+        && (isProgressOnly || (baseVersion > 0 && node.version() > baseVersion))) {
+      reply.succeed(describeProgress(status, nodeId, state).toString());
+      return;
+    }
+    if (status.getLeader(Targets.CONTROLLER_GROUP) == ClusterView.NO_NODE) {
+      throw CommandException.ofUnavailable("the controller has no leader");
+    } else if (!status.isMetadataCurrent()) {
+      throw CommandException.ofUnavailable("this node is fetching newer metadata");
+    } else if (isProgressOnly) {
+      throw CommandException.ofInvalid(
+          "a later command has changed the state of node " + nodeId + " to " + node.state());
+    } else if (node.state() != state) {
+      checkCapacity(current, nodeId, state);
+    }
+    if (node.version() != baseVersion) {
+      reply.requestRepeat(
+          arguments.put("node", nodeId).put(AdminService.BASE_VERSION, node.version()).toString());
+      return;
+    }
+    controller.requestNodeState(node, state);
+    throw CommandException.ofUnavailable("the controller has not recorded the change yet");
   }
 
   private void replyFromStatus(AdminService.Reply reply, Function<ClusterStatus, JsonObject> step) {
@@ -202,10 +240,7 @@ final class MemberCommands implements CommandHandler {
 
   private static JsonObject describeProgress(ClusterStatus status, int nodeId, NodeState state) {
     ClusterMetadata current = status.getMetadata();
-    boolean isRecorded = current.hasState(nodeId, state) || current.isRetired(nodeId);
-    if (!isRecorded && status.getLeader(Targets.CONTROLLER_GROUP) == ClusterView.NO_NODE) {
-      throw CommandException.ofUnavailable("the controller has no leader");
-    }
+
     long replicaCount =
         state.isVacating()
             ? current.placements().stream()
@@ -221,7 +256,7 @@ final class MemberCommands implements CommandHandler {
     boolean isDone =
         state == NodeState.REMOVING
             ? current.getNode(nodeId) == null
-            : isRecorded && replicaCount == 0 && leaderCount == 0;
+            : replicaCount == 0 && leaderCount == 0;
     return new JsonObject()
         .put("node", nodeId)
         .put("done", isDone && status.isMetadataCurrent())

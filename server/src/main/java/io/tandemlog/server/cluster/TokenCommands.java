@@ -55,11 +55,11 @@ final class TokenCommands implements CommandHandler {
     switch (command) {
       case CREATE -> {
         TokenRecord token = parseToken(arguments);
-        new Change(_ -> token, reply).poll();
+        new Change(_ -> token, arguments, reply).poll();
       }
       case REVOKE -> {
         String name = arguments.getString("name");
-        new Change(table -> findToken(table, name).toRevoked(), reply).poll();
+        new Change(table -> findToken(table, name).toRevoked(), arguments, reply).poll();
       }
       default -> {
         List<JsonObject> tokens =
@@ -128,10 +128,13 @@ final class TokenCommands implements CommandHandler {
   /** Repeats a request to the controller, until every reachable node has its effect. */
   private final class Change {
     private final Function<TokenTable, TokenRecord> planner;
+    private final JsonObject arguments;
     private final AdminService.Reply reply;
     private final long deadlineNanos = context.getNanos() + TIMEOUT_NANOS;
 
-    Change(Function<TokenTable, TokenRecord> planner, AdminService.Reply reply) {
+    Change(
+        Function<TokenTable, TokenRecord> planner, JsonObject arguments, AdminService.Reply reply) {
+      this.arguments = arguments;
       this.planner = planner;
       this.reply = reply;
     }
@@ -153,6 +156,9 @@ final class TokenCommands implements CommandHandler {
           if (conflict != null) {
             throw CommandException.ofInvalid(conflict);
           }
+          if (change.isRevoked() && !checkBaseVersion(findToken(current.tokens(), change.name()))) {
+            return;
+          }
           controller.requestTokenChange(change);
         } else if (replyIfDistributed(status, change.name(), isLate)) {
           return;
@@ -163,6 +169,20 @@ final class TokenCommands implements CommandHandler {
             "the controller has not confirmed the change of the token; it may have no leader");
       }
       context.loop().schedule(POLL_NANOS, () -> CommandException.runStep(reply, this::poll));
+    }
+
+    /**
+     * A delayed revocation must spare a newer token of the same name. Replies if it returns false.
+     */
+    private boolean checkBaseVersion(TokenRecord token) {
+      long baseVersion = arguments.getBaseVersion();
+      if (baseVersion == 0) {
+        reply.requestRepeat(arguments.put(AdminService.BASE_VERSION, token.version()).toString());
+        return false;
+      } else if (baseVersion != token.version()) {
+        throw CommandException.ofInvalid("token \"" + token.name() + "\" was replaced meanwhile");
+      }
+      return true;
     }
 
     private boolean replyIfDistributed(ClusterStatus status, String name, boolean isLate) {

@@ -8,7 +8,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.TreeMap;
 
-/** Builds the next version of the metadata. Every edit is idempotent. */
+/** Builds the next version of the metadata. */
 final class MetadataEditor {
   private final ClusterMetadata base;
   private final long version;
@@ -65,10 +65,14 @@ final class MetadataEditor {
     }
   }
 
+  /**
+   * Gives the record a new version even if it has the state; see {@link Controller#setNodeState}.
+   */
   void setNodeState(int nodeId, NodeState state) {
     NodeRecord node = nodes.get(nodeId);
     if (node != null && node.state() != NodeState.REPLACED) {
-      putNode(nodeId, state, node.description());
+      nodes.put(nodeId, new NodeRecord(nodeId, version, state, node.description()));
+      isChanged = true;
     }
   }
 

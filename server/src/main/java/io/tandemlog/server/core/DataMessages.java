@@ -74,7 +74,10 @@ public final class DataMessages {
   /** {@code name}; the result is {@code json:string [node_id loop_mask]}. */
   public static final int EXPLAIN = 87;
 
-  /** {@code [rule]} to set; the result is {@code [rule]}, all the partition's rules. */
+  /**
+   * {@code version}, and the {@code rule} to set unless that is 0. The result is {@code version
+   * [rule]}, all the partition's rules.
+   */
   public static final int RETENTION = 88;
 
   /** No fields; the result is {@code is_full:u8}, whether a replica's disk is nearly full. */

@@ -95,6 +95,14 @@ final class ClientRequest {
     succeed(output -> Wire.writeString(output, json));
   }
 
+  void answerCommand(String json, boolean mustRepeat) {
+    succeed(
+        output -> {
+          Wire.writeString(output, json);
+          output.writeBoolean(mustRepeat);
+        });
+  }
+
   void fail(ErrorDetail error) {
     if (cancel()) {
       owner.sendResponse(id, /* isError= */ true, error::write);

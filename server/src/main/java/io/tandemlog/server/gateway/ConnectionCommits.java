@@ -39,12 +39,6 @@ final class ConnectionCommits {
   /** Exceptions are many just when the cluster is behind, and every partition logs them all. */
   private static final long FINISH_NANOS_PER_EXCEPTION = 200_000;
 
-  /**
-   * Partitions remember a client until its last submit time has passed. This tolerates a wrong time
-   * zone.
-   */
-  private static final long MAX_SUBMIT_LEAD_MICROS = TimeUnit.DAYS.toMicros(1);
-
   private static final long ACTIVE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final LoopContext context;
@@ -99,7 +93,14 @@ final class ConnectionCommits {
       TransactionId id = new TransactionId(clientId, sequence);
       CommitFrame frame = new CommitFrame(id, body, context.cluster().getPartitionCount(), access);
       int[] partitions = frame.listPartitions();
-      InvalidRequestException.throwIfPresent(findRefusal(frame, partitions, chargedBytes));
+      InvalidRequestException.throwIfPresent(
+          findRefusal(partitions, frame.hasRecords(), chargedBytes));
+      if (isFarAhead(frame.getSubmitMicros())) {
+        context.counters().increment("commit.submit_time_ahead");
+        beginResult(sequence).writeByte(CommitStatus.EXPIRED);
+        output.endFrame();
+        return;
+      }
       inFlight.put(sequence, new InFlight(sequence, chargedBytes, partitions, nowNanos));
       charge(chargedBytes);
       highestSequence = Math.max(highestSequence, sequence);
@@ -198,7 +199,8 @@ final class ConnectionCommits {
     forwardFinish();
   }
 
-  private @Nullable ErrorDetail findRefusal(CommitFrame frame, int[] partitions, int chargedBytes) {
+  private @Nullable ErrorDetail findRefusal(
+      int[] partitions, boolean hasRecords, int chargedBytes) {
     ClusterView cluster = context.cluster();
     if (!cluster.isAcceptingWrites()) {
       String message =
@@ -211,18 +213,10 @@ final class ConnectionCommits {
         String message = "partition " + partitionId + " has no reachable leader";
         return new ErrorDetail(ErrorCode.UNAVAILABLE, message, "", "", partitionId);
       }
-      ErrorDetail diskError = frame.hasRecords() ? fullPartitions.findRefusal(partitionId) : null;
+      ErrorDetail diskError = hasRecords ? fullPartitions.findRefusal(partitionId) : null;
       if (diskError != null) {
         return diskError;
       }
-    }
-    if (isFarAhead(frame.getSubmitMicros())) {
-      String message =
-          "submit_micros "
-              + frame.getSubmitMicros()
-              + " is over a day ahead of cluster time "
-              + cluster.getClusterMicros();
-      return new ErrorDetail(ErrorCode.UNAVAILABLE, message, "", "", -1);
     }
     if (!budget.admits(inFlightBytes, chargedBytes)) {
       String message = "node " + cluster.getLocalNodeId() + " has too many transactions in flight";
@@ -231,8 +225,9 @@ final class ConnectionCommits {
     return null;
   }
 
+  /** Partitions would remember the client until such a time had passed. */
   private boolean isFarAhead(long submitMicros) {
-    return submitMicros > context.cluster().getClusterMicros() + MAX_SUBMIT_LEAD_MICROS;
+    return submitMicros > context.cluster().getClusterMicros() + Limits.MAX_SUBMIT_LEAD_MICROS;
   }
 
   private void scatter(CommitFrame frame, int[] partitions) {

@@ -189,7 +189,12 @@ final class ConnectionRequests {
         new AdminService.Reply() {
           @Override
           public void succeed(String resultJson) {
-            loop.execute(() -> request.succeedWithJson(resultJson));
+            loop.execute(() -> request.answerCommand(resultJson, /* mustRepeat= */ false));
+          }
+
+          @Override
+          public void requestRepeat(String newArgumentsJson) {
+            loop.execute(() -> request.answerCommand(newArgumentsJson, /* mustRepeat= */ true));
           }
 
           @Override

@@ -5,8 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Names;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.core.AdminService;
 import io.tandemlog.server.core.DataMessages;
 import io.tandemlog.server.operation.RetentionRule;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -20,38 +24,88 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * The administrative command {@code retention}. With a {@code prefix} it logs that rule in every
  * partition; without one it changes nothing. It returns the rules.
+ *
+ * <p>The first call only reads the highest version of any partition's rules. The repeated call logs
+ * the rule with the next version, so a delayed copy cannot undo a later command.
  */
 final class RetentionCommand {
   private static final Set<String> FIELDS =
-      Set.of("prefix", "remove", "max_age_s", "max_bytes", "max_stream_bytes");
+      Set.of(
+          "prefix",
+          "remove",
+          "max_age_s",
+          "max_bytes",
+          "max_stream_bytes",
+          AdminService.BASE_VERSION);
 
-  private RetentionCommand() {}
+  private final ClientRequest request;
+  private final JsonNode arguments;
+  private final @Nullable RetentionRule rule;
+  private int remainingCount;
+  private long highestVersion;
+  private boolean isSetEverywhere;
+
+  private RetentionCommand(ClientRequest request, JsonNode arguments)
+      throws InvalidRequestException {
+    this.request = request;
+    this.arguments = arguments;
+    rule = parseRule(arguments);
+  }
 
   static void execute(ClientRequest request, String argumentsJson, GatewayServices services)
       throws InvalidRequestException {
-    RetentionRule rule = parseRule(argumentsJson);
-    int partitionCount = rule == null ? 1 : services.context().cluster().getPartitionCount();
-    int[] remainingCount = {partitionCount};
-    for (int partitionId = 0; partitionId < partitionCount; partitionId++) {
+    new RetentionCommand(request, parseArguments(argumentsJson))
+        .askPartitions(services.context().cluster().getPartitionCount());
+  }
+
+  private void askPartitions(int partitionCount) throws InvalidRequestException {
+    long version =
+        arguments.has(AdminService.BASE_VERSION)
+            ? readCount(arguments, AdminService.BASE_VERSION) + 1
+            : 0;
+
+    isSetEverywhere = version > 0;
+    remainingCount = rule == null ? 1 : partitionCount;
+    for (int partitionId = remainingCount - 1; partitionId >= 0; partitionId--) {
       request.ask(
           partitionId,
           DataMessages.RETENTION,
           output -> {
-            Wire.writeVarint(output, rule == null ? 0 : 1);
+            Wire.writeVarint(output, version);
             if (rule != null) {
-              rule.write(output, 0);
+              rule.write(output);
             }
           },
-          result -> {
-            if (--remainingCount[0] == 0) {
-              request.succeedWithJson(formatRules(result));
-            }
-          });
+          this::onRules);
     }
   }
 
-  private static @Nullable RetentionRule parseRule(String argumentsJson)
-      throws InvalidRequestException {
+  private void onRules(ByteBuf result) {
+    highestVersion = Math.max(highestVersion, Wire.readVarint(result));
+    Map<String, RetentionRule> rules = new LinkedHashMap<>();
+    for (int remaining = Wire.readLength(result); remaining > 0; remaining--) {
+      RetentionRule next = RetentionRule.read(result);
+      rules.put(next.prefix(), next);
+    }
+    if (rule != null) {
+      isSetEverywhere &=
+          rule.isRemoval()
+              ? !rules.containsKey(rule.prefix())
+              : rule.equals(rules.get(rule.prefix()));
+    }
+    if (--remainingCount > 0) {
+      return;
+    }
+    if (rule == null || isSetEverywhere) {
+      request.answerCommand(formatRules(rules.values()), /* mustRepeat= */ false);
+    } else {
+      request.answerCommand(
+          ((ObjectNode) arguments).put(AdminService.BASE_VERSION, highestVersion).toString(),
+          /* mustRepeat= */ true);
+    }
+  }
+
+  private static JsonNode parseArguments(String argumentsJson) throws InvalidRequestException {
     JsonNode arguments;
     try {
       arguments = JsonMapper.shared().readTree(argumentsJson);
@@ -63,6 +117,11 @@ final class RetentionCommand {
         throw new InvalidRequestException("retention has no argument \"" + field + "\"");
       }
     }
+    return arguments;
+  }
+
+  private static @Nullable RetentionRule parseRule(JsonNode arguments)
+      throws InvalidRequestException {
     if (arguments.isEmpty()) {
       return null;
     }
@@ -79,12 +138,12 @@ final class RetentionCommand {
     }
     return new RetentionRule(
         prefix,
-        TimeUnit.SECONDS.toMicros(readLimit(arguments, "max_age_s")),
-        readLimit(arguments, "max_bytes"),
-        readLimit(arguments, "max_stream_bytes"));
+        TimeUnit.SECONDS.toMicros(readCount(arguments, "max_age_s")),
+        readCount(arguments, "max_bytes"),
+        readCount(arguments, "max_stream_bytes"));
   }
 
-  private static long readLimit(JsonNode arguments, String field) throws InvalidRequestException {
+  private static long readCount(JsonNode arguments, String field) throws InvalidRequestException {
     JsonNode value = arguments.path(field);
     if (value.isMissingNode() || value.isNull()) {
       return 0;
@@ -95,12 +154,11 @@ final class RetentionCommand {
     return value.asLong();
   }
 
-  private static String formatRules(ByteBuf result) {
+  private static String formatRules(Collection<RetentionRule> rules) {
     ObjectNode json = JsonNodeFactory.instance.objectNode();
-    ArrayNode rules = json.putArray("rules");
-    for (int remaining = Wire.readLength(result); remaining > 0; remaining--) {
-      RetentionRule rule = RetentionRule.read(result);
-      rules
+    ArrayNode elements = json.putArray("rules");
+    for (RetentionRule rule : rules) {
+      elements
           .addObject()
           .put("prefix", rule.prefix())
           .put("max_age_s", TimeUnit.MICROSECONDS.toSeconds(rule.maxAgeMicros()))

@@ -6,6 +6,7 @@ import io.tandemlog.server.core.CacheWarmer;
 import io.tandemlog.server.core.DataMessages;
 import io.tandemlog.server.core.Lane;
 import io.tandemlog.server.core.LoopContext;
+import io.tandemlog.server.operation.Operation;
 import io.tandemlog.server.operation.RetentionRule;
 import io.tandemlog.server.operation.TransactionId;
 import io.tandemlog.server.partition.PartitionObserver;
@@ -163,8 +164,11 @@ public final class PartitionLeader implements PartitionObserver {
   }
 
   private void onRetention(Responder responder, ByteBuf body) {
-    for (int remaining = Wire.readLength(body); remaining > 0; remaining--) {
-      entries.append(RetentionRule.read(body));
+    long version = Wire.readVarint(body);
+    // Versions rise by one per command, so a huge one is not from a command and would block them
+    // all.
+    if (version > 0 && version - state.getRetentionVersion() <= Integer.MAX_VALUE) {
+      entries.append(new Operation.SetRetention(version, RetentionRule.read(body)));
     }
     entries.whenApplied(
         () ->
@@ -172,8 +176,9 @@ public final class PartitionLeader implements PartitionObserver {
                 Lane.DELIVERY,
                 output -> {
                   List<RetentionRule> rules = state.getRetentionRules();
+                  Wire.writeVarint(output, state.getRetentionVersion());
                   Wire.writeVarint(output, rules.size());
-                  rules.forEach(rule -> rule.write(output, 0));
+                  rules.forEach(rule -> rule.write(output));
                 }));
   }
 }

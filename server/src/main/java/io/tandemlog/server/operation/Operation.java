@@ -12,7 +12,6 @@ import io.tandemlog.server.stream.StreamName;
 @SuppressWarnings("ArrayRecordComponent")
 public sealed interface Operation
     permits Prepare,
-        RetentionRule,
         Operation.Fence,
         Operation.Decide,
         Operation.Release,
@@ -20,7 +19,8 @@ public sealed interface Operation
         Operation.Finish,
         Operation.AdvanceHorizon,
         Operation.Trim,
-        Operation.Delete {
+        Operation.Delete,
+        Operation.SetRetention {
   int PREPARE_WITHOUT_DIGEST = 1;
   int FENCE = 2;
   int DECIDE = 3;
@@ -30,8 +30,9 @@ public sealed interface Operation
   int ADVANCE_HORIZON = 7;
   int TRIM = 8;
   int DELETE = 9;
-  int RETENTION_RULE = 10;
+  int SET_RETENTION_WITHOUT_VERSION = 10;
   int PREPARE = 11;
+  int SET_RETENTION = 12;
 
   /** The vote or outcome that stands for an abort. Every timestamp is above it. */
   long ABORT = -1;
@@ -53,7 +54,8 @@ public sealed interface Operation
       case ADVANCE_HORIZON -> new AdvanceHorizon(input.readLong());
       case TRIM -> new Trim(StreamName.read(input), Wire.readVarint(input));
       case DELETE -> new Delete(StreamName.read(input));
-      case RETENTION_RULE -> RetentionRule.read(input);
+      case SET_RETENTION_WITHOUT_VERSION -> new SetRetention(0, RetentionRule.read(input));
+      case SET_RETENTION -> new SetRetention(Wire.readVarint(input), RetentionRule.read(input));
       default -> throw new IllegalStateException("unknown operation type " + type);
     };
   }
@@ -171,6 +173,23 @@ public sealed interface Operation
     @Override
     public void write(ByteBuf output, long baseMicros) {
       name.writeName(output);
+    }
+  }
+
+  /**
+   * Sets or removes a rule, unless the partition's rules have reached {@code version}. Version 0,
+   * from data format 1, always applies.
+   */
+  record SetRetention(long version, RetentionRule rule) implements Operation {
+    @Override
+    public int getType() {
+      return SET_RETENTION;
+    }
+
+    @Override
+    public void write(ByteBuf output, long baseMicros) {
+      Wire.writeVarint(output, version);
+      rule.write(output);
     }
   }
 }

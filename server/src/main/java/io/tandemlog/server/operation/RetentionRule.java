@@ -9,9 +9,8 @@ import io.tandemlog.protocol.Wire;
  * @param maxBytes the limit for all those streams together, over all partitions, for one replica
  * @param maxStreamBytes the limit for each of those streams
  */
-public record RetentionRule(String prefix, long maxAgeMicros, long maxBytes, long maxStreamBytes)
-    implements Operation {
-  /** Returns the operation that removes the rule for {@code prefix}. */
+public record RetentionRule(String prefix, long maxAgeMicros, long maxBytes, long maxStreamBytes) {
+  /** Returns the change that removes the rule for {@code prefix}. */
   public static RetentionRule createRemoval(String prefix) {
     return new RetentionRule(prefix, -1, 0, 0);
   }
@@ -21,13 +20,7 @@ public record RetentionRule(String prefix, long maxAgeMicros, long maxBytes, lon
         Wire.readString(input), input.readLong(), input.readLong(), input.readLong());
   }
 
-  @Override
-  public int getType() {
-    return RETENTION_RULE;
-  }
-
-  @Override
-  public void write(ByteBuf output, long baseMicros) {
+  public void write(ByteBuf output) {
     Wire.writeString(output, prefix);
     output.writeLong(maxAgeMicros).writeLong(maxBytes).writeLong(maxStreamBytes);
   }

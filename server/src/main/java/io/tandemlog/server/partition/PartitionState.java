@@ -49,6 +49,7 @@ public final class PartitionState {
   /** A sum over all published records, by which replicas can be compared. */
   long historyHash;
 
+  long retentionVersion;
   boolean hasUnstoredTrims;
   long checkpointCount;
 
@@ -85,6 +86,10 @@ public final class PartitionState {
 
   public long getPublishedCount() {
     return publishedCount;
+  }
+
+  public long getRetentionVersion() {
+    return retentionVersion;
   }
 
   public List<RetentionRule> getRetentionRules() {
@@ -132,8 +137,7 @@ public final class PartitionState {
             transactions.advanceHorizon(advance.horizonMicros());
         case Operation.Trim trim -> trimStream(resolved.next(), trim.firstOffset());
         case Operation.Delete _ -> sealStream(resolved.next());
-        case RetentionRule rule when rule.isRemoval() -> retentionRules.remove(rule.prefix());
-        case RetentionRule rule -> retentionRules.put(rule.prefix(), rule);
+        case Operation.SetRetention change -> applySetRetention(change);
       }
     }
   }
@@ -397,6 +401,14 @@ public final class PartitionState {
     transaction.settledOffsets = offsets;
     transactions.finish(transaction);
     observer.onProgress(transaction);
+  }
+
+  private void applySetRetention(Operation.SetRetention change) {
+    if (change.version() > retentionVersion || change.version() == 0) {
+      retentionVersion = change.version();
+      RetentionRule rule = change.rule();
+      retentionRules.compute(rule.prefix(), (_, _) -> rule.isRemoval() ? null : rule);
+    }
   }
 
   private void trimStream(Stream stream, long firstOffset) {

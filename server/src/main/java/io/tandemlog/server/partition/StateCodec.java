@@ -24,7 +24,7 @@ import java.util.Map;
  */
 public final class StateCodec {
   private static final int FORMAT_VERSION = 2;
-  private static final int VERSION_WITHOUT_DIGESTS = 1;
+  private static final int FIRST_VERSION = 1;
 
   private StateCodec() {}
 
@@ -34,7 +34,8 @@ public final class StateCodec {
     output.writeLong(state.clock).writeLong(state.historyHash);
     output.writeLong(table.horizonMicros).writeLong(table.nextOrdinal);
     Wire.writeVarint(output, state.retentionRules.size());
-    state.retentionRules.values().forEach(rule -> rule.write(output, 0));
+    state.retentionRules.values().forEach(rule -> rule.write(output));
+    Wire.writeVarint(output, state.retentionVersion);
     Wire.writeVarint(output, state.conditions.intents.size());
     state.conditions.intents.forEach(
         (key, micros) -> {
@@ -62,7 +63,7 @@ public final class StateCodec {
     }
     ByteBuf input = Unpooled.wrappedBuffer(encoded);
     int version = input.readByte();
-    if (version != FORMAT_VERSION && version != VERSION_WITHOUT_DIGESTS) {
+    if (version != FORMAT_VERSION && version != FIRST_VERSION) {
       throw new IllegalStateException(
           "partition "
               + state.partitionId
@@ -81,6 +82,7 @@ public final class StateCodec {
       RetentionRule rule = RetentionRule.read(input);
       state.retentionRules.put(rule.prefix(), rule);
     }
+    state.retentionVersion = version == FIRST_VERSION ? 0 : Wire.readVarint(input);
     for (int remaining = Wire.readLength(input); remaining > 0; remaining--) {
       state.conditions.intents.put(Wire.readString(input), input.readLong());
     }
@@ -90,9 +92,7 @@ public final class StateCodec {
     Map<TransactionId, Transaction> restored = new HashMap<>();
     for (int remaining = Wire.readLength(input); remaining > 0; remaining--) {
       Prepare prepare =
-          version == VERSION_WITHOUT_DIGESTS
-              ? Prepare.readWithoutDigest(input, 0)
-              : Prepare.read(input, 0);
+          version == FIRST_VERSION ? Prepare.readWithoutDigest(input, 0) : Prepare.read(input, 0);
       readUnfinished(prepare, input, state, store, restored);
     }
     for (PayloadLocation location : PayloadLocation.load(store, state.partitionId)) {

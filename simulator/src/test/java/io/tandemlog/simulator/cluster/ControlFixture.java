@@ -50,6 +50,11 @@ final class ControlFixture {
           }
 
           @Override
+          public void requestRepeat(String newArguments) {
+            var _ = startCommand(node, command, newArguments).thenAccept(result::complete);
+          }
+
+          @Override
           public void fail(ErrorCode code, String message) {
             result.complete(
                 JsonMapper.shared()

@@ -73,7 +73,7 @@ class MisbehavingClientTest {
     Commit commit = Commit.of(1, "first", selectStreams("01"));
     rawClient.shiftSubmitTime(Duration.ofDays(2));
     rawClient.sendCommit(commit);
-    assertThat(rawClient.awaitResult(commit).status()).isEqualTo(CommitStatus.REFUSED);
+    assertThat(rawClient.awaitResult(commit).status()).isEqualTo(CommitStatus.EXPIRED);
 
     rawClient.shiftSubmitTime(Duration.ofDays(-2));
     assertThat(rawClient.commit(commit)).isEqualTo(Result.ofCommitted(0L, 0L));

@@ -6,6 +6,7 @@ import static io.tandemlog.simulator.scenarios.Scenario.STEP_NANOS;
 import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tandemlog.client.CommitResult;
 import io.tandemlog.client.Position;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
@@ -18,6 +19,7 @@ import io.tandemlog.simulator.scenarios.RawClient.Commit;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -244,5 +246,24 @@ class NodeFaultTest {
       maxLatencyNanos = Math.max(maxLatencyNanos, commitExchange(writer));
     }
     return maxLatencyNanos;
+  }
+
+  @Test
+  void clientOutlivesTheTimeOfAnIsolatedGatewayWithAFutureClock() {
+    Scenario scenario = Scenario.startCluster(3, 3);
+    SimulatedNode node = scenario.cluster.getNode(0);
+    scenario.cluster.partition(List.of(node));
+    node.getHost().setClockOffsetMicros(TimeUnit.DAYS.toMicros(30));
+    scenario.restartNode(node);
+    scenario.cluster.waitUntil("the node to serve", node::isServing);
+    TandemClient client = scenario.connectClient(node);
+    CompletableFuture<CommitResult> first = client.commit(appendToAll("first", "a").build());
+    scenario.runFor(SECOND);
+    scenario.network.heal();
+    scenario.cluster.waitFor(first.handle((result, _) -> result));
+
+    scenario.commit(client, appendToAll("second", "a"));
+    assertThat(scenario.readTexts("a")).endsWith("second");
+    assertThat(scenario.getCount("commit.submit_time_ahead")).isPositive();
   }
 }

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.ClientIds;
 import io.tandemlog.protocol.CommitStatus;
+import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.Hello;
 import io.tandemlog.protocol.Limits;
@@ -27,6 +28,8 @@ final class RawClient {
   private long submitMicros;
   private final Map<Long, Result> results = new HashMap<>();
   private Connection connection;
+  private boolean isAdminAwaited;
+  private String adminJson;
 
   /** A COMMIT_RESULT. Only the statuses that have offsets have any here. */
   record Result(int status, List<Long> offsets) {
@@ -113,6 +116,24 @@ final class RawClient {
         });
   }
 
+  void sendAdmin(String command, String argumentsJson) {
+    adminJson = null;
+    isAdminAwaited = true;
+    sendFrame(
+        FrameType.ADMIN,
+        output -> {
+          Wire.writeString(output.writeByte(1), command);
+          Wire.writeString(output, argumentsJson);
+        });
+  }
+
+  /** Returns the JSON of a command's response, or its error's message. */
+  String callAdmin(String command, String argumentsJson) {
+    sendAdmin(command, argumentsJson);
+    scenario.cluster.waitUntil("a response to " + command, () -> adminJson != null);
+    return adminJson;
+  }
+
   void sendFrame(int frameType, Consumer<ByteBuf> bodyWriter) {
     ByteBuf output = Unpooled.buffer();
     int startIndex = Wire.beginFrame(output, frameType);
@@ -178,6 +199,9 @@ final class RawClient {
     public void onFrame(int frameType, ByteBuf body) {
       if (frameType == FrameType.WELCOME) {
         connection = opened;
+      } else if (frameType == FrameType.RESPONSE && isAdminAwaited) {
+        Wire.readVarint(body);
+        adminJson = body.readBoolean() ? ErrorDetail.read(body).message() : Wire.readString(body);
       } else if (frameType == FrameType.COMMIT_RESULT && opened.equals(connection)) {
         long sequence = Wire.readVarint(body);
         int status = body.readByte();

@@ -31,6 +31,7 @@ public final class DataDirectory implements NodeStorage {
   private static final String CURRENT = "tandem";
   private static final String INCOMPLETE = "tandem.new";
   private static final String QUARANTINED = "tandem.quarantined";
+  private static final int MAX_QUARANTINED_COUNT = 8;
   private static final String LOG = "log";
   private static final String STORE = "store";
   private static final String METADATA = "metadata";
@@ -118,10 +119,9 @@ public final class DataDirectory implements NodeStorage {
     closeContents();
     try {
       if (!FileTrees.isMissing(path.resolve(CURRENT))) {
-        FileTrees.deleteTree(path.resolve(QUARANTINED));
-        FileTrees.renameDurably(path.resolve(CURRENT), QUARANTINED);
-        LOGGER.warn(
-            "Moved the node's data to {}; delete it to free its space", path.resolve(QUARANTINED));
+        String name = findFreeQuarantineName();
+        FileTrees.renameDurably(path.resolve(CURRENT), name);
+        LOGGER.warn("Moved the node's data to {}; delete it to free its space", path.resolve(name));
       }
     } catch (IOException e) {
       throw new UncheckedIOException("cannot quarantine the data in " + path + ": " + e, e);
@@ -152,6 +152,22 @@ public final class DataDirectory implements NodeStorage {
     }
   }
 
+  /** An earlier copy is never deleted, because it may hold the only replica of some records. */
+  private String findFreeQuarantineName() throws IOException {
+    for (int number = 1; number <= MAX_QUARANTINED_COUNT; number++) {
+      String name = number == 1 ? QUARANTINED : QUARANTINED + "." + number;
+      if (FileTrees.isMissing(path.resolve(name))) {
+        return name;
+      }
+    }
+    throw new IOException(
+        "it has "
+            + MAX_QUARANTINED_COUNT
+            + " copies named "
+            + QUARANTINED
+            + "*; delete some, or replace the disk");
+  }
+
   private static int readFormatVersion(Path directory) throws IOException {
     try {
       return FormatFile.readVersion(directory.resolve(CURRENT));
@@ -160,7 +176,7 @@ public final class DataDirectory implements NodeStorage {
     }
   }
 
-  /** Without this, an unrelated directory of that name would be quarantined, and later deleted. */
+  /** Without this, an unrelated directory of that name would be quarantined. */
   private static void checkNoForeignFiles(Path root) throws IOException {
     if (FileTrees.isMissing(root)) {
       return;

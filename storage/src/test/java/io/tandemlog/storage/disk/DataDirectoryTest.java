@@ -114,6 +114,21 @@ class DataDirectoryTest extends StorageContract {
     assertThat(path.resolve("tandem.quarantined")).isNotEmptyDirectory();
   }
 
+  @Test
+  void quarantineKeepsEarlierCopiesUpToALimit() throws IOException {
+    for (int number = 1; number <= 8; number++) {
+      storage.writeMetadata(new byte[] {1});
+      Files.writeString(path.resolve("tandem/store/marker"), "copy " + number);
+      storage.quarantine();
+    }
+    storage.writeMetadata(new byte[] {1});
+
+    assertThatThrownBy(storage::quarantine).hasMessageContaining("8 copies");
+    assertThat(path.resolve("tandem.quarantined/store/marker")).hasContent("copy 1");
+    assertThat(path.resolve("tandem.quarantined.8/store/marker")).hasContent("copy 8");
+    assertThat(path.resolve("tandem")).isNotEmptyDirectory();
+  }
+
   /** A cycle of links makes every access fail, as a wrong owner does, but for root too. */
   @ParameterizedTest
   @ValueSource(
@@ -178,6 +193,7 @@ class DataDirectoryTest extends StorageContract {
         messages.add(e.getMessage());
       }
       storage.quarantine();
+      FileTrees.deleteTree(path.resolve("tandem.quarantined"));
     }
     assertThat(messages).anyMatch(message -> message.contains("had been flushed"));
   }
