@@ -112,6 +112,11 @@ final class ClientCore implements GatewayConnection.Listener {
   }
 
   @Override
+  public boolean isPipelining() {
+    return commits.isPipelining();
+  }
+
+  @Override
   public boolean hasAdminRequests() {
     return requests.hasAdminRequests();
   }

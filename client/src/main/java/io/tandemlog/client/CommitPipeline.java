@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Sends transactions, interprets their results and enforces deadlines. Runs on the loop. */
 final class CommitPipeline {
   private static final int COMMITS_PER_TURN = 32;
+  private static final int PIPELINING_SENDER_COUNT = 16;
 
   /** The actual value of a refusal that concerns no particular partition. */
   private static final long WHOLE_GATEWAY = -1;
@@ -302,6 +303,10 @@ final class CommitPipeline {
 
   private boolean hasQueuedChains() {
     return !sendQueue.isEmpty() || !retryQueue.isEmpty();
+  }
+
+  boolean isPipelining() {
+    return chains.size() >= PIPELINING_SENDER_COUNT;
   }
 
   private boolean canSend() {

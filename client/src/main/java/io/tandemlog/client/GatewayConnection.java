@@ -38,6 +38,9 @@ final class GatewayConnection {
   private static final int FAILURES_WITHOUT_BACKOFF = 2;
   private static final int OUTPUT_CHUNK_BYTES = 60 << 10;
 
+  /** A packet costs both ends more than a transaction does. See journal/coalescing.md. */
+  private static final long PIPELINED_FLUSH_INTERVAL_NANOS = 2_000_000;
+
   /** Receives the events of the connection that is in use, on the loop. */
   interface Listener {
     void onConnected(Welcome welcome);
@@ -52,6 +55,9 @@ final class GatewayConnection {
     void onRejected(ErrorDetail error);
 
     boolean hasAdminRequests();
+
+    /** Returns whether so many senders have transactions in flight that more will follow soon. */
+    boolean isPipelining();
   }
 
   private final ClientContext context;
@@ -63,6 +69,7 @@ final class GatewayConnection {
   private final byte[] identity;
   private final long tickNanos;
   private final ClusterClock clock;
+  private final Runnable deferredFlushTask = this::runDeferredFlush;
 
   private @Nullable Attempt attempt;
   private @Nullable ByteBuf output;
@@ -74,6 +81,7 @@ final class GatewayConnection {
 
   private long nextMoveNanos;
   private long clusterId;
+  private long lastFlushNanos;
   private int failureCount;
   private int timeoutCount;
   private boolean isReady;
@@ -87,6 +95,7 @@ final class GatewayConnection {
     this.loop = context.loop;
     this.listener = listener;
     this.clock = new ClusterClock(loop);
+    this.lastFlushNanos = loop.getNanos();
     this.addresses = new GatewayAddresses(settings.servers, settings.isGatewayPinned);
     this.connector = settings.createConnector(loop);
     this.secret = settings.secret;
@@ -136,7 +145,7 @@ final class GatewayConnection {
     sendVarints(FrameType.PING);
   }
 
-  /** Returns the buffer for the next frame, which leaves at the end of the loop iteration. */
+  /** Returns the buffer for the next frame, which leaves after this iteration or a short hold. */
   ByteBuf getOutput() {
     if (output != null && output.readableBytes() >= OUTPUT_CHUNK_BYTES) {
       flush();
@@ -146,11 +155,12 @@ final class GatewayConnection {
     }
     if (!isFlushDeferred) {
       isFlushDeferred = true;
-      loop.deferFlush(
-          () -> {
-            isFlushDeferred = false;
-            flush();
-          });
+      long holdNanos = lastFlushNanos + PIPELINED_FLUSH_INTERVAL_NANOS - loop.getNanos();
+      if (holdNanos > 0 && listener.isPipelining()) {
+        loop.schedule(holdNanos, deferredFlushTask);
+      } else {
+        loop.deferFlush(deferredFlushTask);
+      }
     }
     return output;
   }
@@ -200,6 +210,12 @@ final class GatewayConnection {
 
   private Connection getTransport() {
     return requireNonNull(requireNonNull(attempt).transport);
+  }
+
+  private void runDeferredFlush() {
+    isFlushDeferred = false;
+    lastFlushNanos = loop.getNanos();
+    flush();
   }
 
   private void flush() {

@@ -12,6 +12,9 @@ import picocli.CommandLine.Option;
 
 /** The server's options for connections and node-pair sessions. */
 final class SessionOptions {
+  /** About a tenth of a small virtual machine's CPU. */
+  private static final int PACKETS_PER_SECOND_PER_PROCESSOR = 1000;
+
   private static final int MIN_WINDOW_BYTES = 256 << 10;
 
   /** A lower hard limit would reset a session for sending the largest message. */
@@ -47,13 +50,14 @@ final class SessionOptions {
   @Option(
       names = "--max-hold-micros",
       paramLabel = "N",
-      description = "How long a busy loop may hold messages to coalesce them. Default: 4000.")
+      description = "How long a busy loop may hold messages to coalesce them. Default: 12000.")
   @Nullable Long maxHoldMicros;
 
   @Option(
       names = "--packets-per-second",
       paramLabel = "N",
-      description = "The rate of writes to peers above which a loop holds messages. Default: 3000.")
+      description =
+          "The rate of writes to peers above which the node holds messages. Default: 1000 per processor.")
   @Nullable Long packetsPerSecond;
 
   @Option(
@@ -90,7 +94,11 @@ final class SessionOptions {
         maxHoldMicros == null
             ? defaults.maxHold()
             : Ranges.checkMicros("--max-hold-micros", maxHoldMicros),
-        Ranges.selectInt("--packets-per-second", packetsPerSecond, defaults.packetsPerSecond(), 1),
+        Ranges.selectInt(
+            "--packets-per-second",
+            packetsPerSecond,
+            PACKETS_PER_SECOND_PER_PROCESSOR * Runtime.getRuntime().availableProcessors(),
+            1),
         Ranges.selectInt("--lane-window", laneWindowBytes, windowBytes, MIN_WINDOW_BYTES),
         Ranges.selectInt("--lane-soft-limit", softLimitBytes, windowBytes / 2, 64 << 10),
         Ranges.selectLong(

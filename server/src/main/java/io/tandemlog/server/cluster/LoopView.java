@@ -53,6 +53,11 @@ final class LoopView implements ClusterView {
   }
 
   @Override
+  public int getNodeCount() {
+    return metadata.nodes().size();
+  }
+
+  @Override
   public int getPartitionCount() {
     return leaders.length - 1;
   }

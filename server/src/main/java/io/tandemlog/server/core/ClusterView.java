@@ -13,6 +13,11 @@ public interface ClusterView {
 
   int getPartitionCount();
 
+  /** Returns the number of members, whatever their state. */
+  default int getNodeCount() {
+    return 1;
+  }
+
   /** Returns the median of this node's clock and its replica peers' clocks. */
   long getClusterMicros();
 

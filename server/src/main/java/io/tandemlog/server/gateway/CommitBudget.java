@@ -6,9 +6,9 @@ import java.util.concurrent.TimeUnit;
 /**
  * One loop's budget for transactions in flight, shared equally among the connections that commit.
  *
- * <p>The budget shrinks while most commits are slow, to what the cluster completes within the
- * target latency. A backlog then waits in the clients, where it costs nothing, and not in the
- * partitions, where it would trip recovery timers. See {@code journal/overload.md}.
+ * <p>The budget shrinks while most commits are slow, or some stay very slow, to what the cluster
+ * completes within the target latency. A backlog then waits in the clients, where it costs nothing,
+ * and not in the partitions, where it would trip recovery timers. See {@code journal/overload.md}.
  */
 final class CommitBudget {
   private static final long TARGET_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
@@ -21,6 +21,12 @@ final class CommitBudget {
    */
   private static final double PEAK_DECAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** One overloaded leader delays a minority of the commits, which only the mean latency shows. */
+  private static final int MEAN_LATENCY_FACTOR = 2;
+
+  /** A failover also raises the mean, but not for this long. */
+  private static final long MAX_HIGH_MEAN_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
   final LatencyHistogram latencies = new LatencyHistogram();
   private final long maxBudgetBytes;
   private final long minWindowBytes;
@@ -32,12 +38,14 @@ final class CommitBudget {
   private long lowestLatencyNanos = Long.MAX_VALUE;
   private long previousLowestLatencyNanos = Long.MAX_VALUE;
   private long basePeriodStartNanos;
+  private long highMeanNanos;
   private double peakBytesPerNano;
 
   // Since the last adjustment.
   private long sampleStartNanos;
   private long completedBytes;
   private int slowCountExcess;
+  private long excessLatencyNanos;
 
   CommitBudget(long maxBudgetBytes, long nowNanos) {
     this.maxBudgetBytes = maxBudgetBytes;
@@ -74,30 +82,42 @@ final class CommitBudget {
   void recordCommit(int bytes, long latencyNanos) {
     completedBytes += bytes;
     latencies.record(latencyNanos);
+    excessLatencyNanos += latencyNanos - MEAN_LATENCY_FACTOR * targetLatencyNanos;
     slowCountExcess += latencyNanos > targetLatencyNanos ? 1 : -1;
     lowestLatencyNanos = Math.min(lowestLatencyNanos, latencyNanos);
   }
 
   /** Adapts the budget to the commits since the last call, and shares it anew. */
-  void adjust(long nowNanos, int activeConnectionCount) {
+  void adjust(long nowNanos, int nodeCount, int activeConnectionCount) {
     long sampleNanos = Math.max(1, nowNanos - sampleStartNanos);
     peakBytesPerNano =
         Math.max(
             (double) completedBytes / sampleNanos,
             peakBytesPerNano * PEAK_DECAY_NANOS / (PEAK_DECAY_NANOS + sampleNanos));
     long sustainableBytes = (long) (peakBytesPerNano * targetLatencyNanos);
-    if (slowCountExcess > 0) {
+    boolean isMeanHigh = excessLatencyNanos > 0;
+    if (!isMeanHigh && completedBytes > 0) {
+      highMeanNanos = 0;
+    } else if (isMeanHigh) {
+      highMeanNanos += Math.min(sampleNanos, MAX_HIGH_MEAN_NANOS / 4);
+    }
+    if (slowCountExcess > 0 || (isMeanHigh && highMeanNanos > MAX_HIGH_MEAN_NANOS)) {
       budgetBytes = Math.clamp(sustainableBytes, budgetBytes / 2, budgetBytes);
     } else if (completedBytes > 0) {
       budgetBytes = Math.max(sustainableBytes, budgetBytes + budgetBytes / 8);
     }
-    budgetBytes =
-        Math.clamp(budgetBytes, Math.max(minWindowBytes, maxBudgetBytes / 8), maxBudgetBytes);
+    budgetBytes = Math.clamp(budgetBytes, computeMinBudgetBytes(nodeCount), maxBudgetBytes);
     windowBytes = Math.max(minWindowBytes, budgetBytes / Math.max(1, activeConnectionCount));
     sampleStartNanos = nowNanos;
     completedBytes = 0;
     slowCountExcess = 0;
+    excessLatencyNanos = 0;
     updateTargetLatency(nowNanos);
+  }
+
+  /** All gateways' minimums can wait at one leader, so their sum does not grow with the cluster. */
+  private long computeMinBudgetBytes(int nodeCount) {
+    return Math.max(minWindowBytes, 3 * maxBudgetBytes / 8 / Math.max(3, nodeCount));
   }
 
   /** Slow disks or long links raise the target, or the budget would shrink without need. */

@@ -23,7 +23,6 @@ import io.tandemlog.server.relay.OutputBudget;
 import io.tandemlog.server.relay.UpstreamRequests;
 import io.tandemlog.server.security.Access;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -40,11 +39,6 @@ public final class Gateway {
   private static final String CUT_OFF_REASON =
       "the node is cut off from most of the cluster, or is stopping";
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
-  /** Above this rate a loop holds its clients' output, to send fewer and larger packets. */
-  private static final int CLIENT_PACKETS_PER_SECOND = 2000;
-
-  private static final Duration MAX_CLIENT_HOLD = Duration.ofMillis(4);
 
   final NodeLoop loop;
   final AdminService admin;
@@ -65,7 +59,7 @@ public final class Gateway {
     requestBudget = new RequestBudget(bufferBytes);
     this.loop = loop;
     this.admin = admin;
-    coalescer = new Coalescer(loop, CLIENT_PACKETS_PER_SECOND, MAX_CLIENT_HOLD);
+    coalescer = new Coalescer(loop);
     budget = new CommitBudget(budgetBytes, loop.getNanos());
   }
 
@@ -181,6 +175,7 @@ public final class Gateway {
     List<ClientConnection> current = List.copyOf(clients.values());
     budget.adjust(
         nowNanos,
+        services == null ? 1 : services.context().cluster().getNodeCount(),
         (int)
             current.stream()
                 .filter(client -> client.commits != null && client.commits.isActive(nowNanos))

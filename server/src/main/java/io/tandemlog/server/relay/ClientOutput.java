@@ -19,7 +19,7 @@ public final class ClientOutput {
   private static final int MAX_UNWRITABLE_BYTES = 1 << 20;
 
   /** A batch of this size gains little from waiting for more. */
-  private static final int MAX_HELD_BYTES = 48 << 10;
+  private static final int MAX_HELD_BYTES = 192 << 10;
 
   /** About the most that the kernels of both sides accept for a client that never reads. */
   private static final int KERNEL_BUFFER_BYTES = 1 << 20;

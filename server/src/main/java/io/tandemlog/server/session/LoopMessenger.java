@@ -63,7 +63,9 @@ final class LoopMessenger implements Messenger {
       startedIndex = startedBuffer.writerIndex();
       return startedBuffer;
     }
-    startedBuffer = prepareBatch(outbox).messages;
+    Batch batch = prepareBatch(outbox);
+    batch.urgency = batch.urgency.selectMoreUrgent(Urgency.classifyMessage(lane, messageType));
+    startedBuffer = batch.messages;
     startedIndex = startedBuffer.writerIndex();
     return startedBuffer.writeInt(0).writeByte(messageType).writeInt(target);
   }

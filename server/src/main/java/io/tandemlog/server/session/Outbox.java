@@ -49,6 +49,9 @@ final class Outbox {
     final Outbox outbox;
     final ByteBuf messages;
 
+    /** That of the most urgent message. */
+    Urgency urgency = Urgency.DEFERRABLE;
+
     Batch(Outbox outbox, ByteBuf messages) {
       this.outbox = outbox;
       this.messages = messages;

@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.ConnectionHandler;
-import io.tandemlog.server.core.Lane;
 import io.tandemlog.server.session.LinkListener.Cause;
 import java.util.Arrays;
 
@@ -16,6 +15,8 @@ final class PeerLink implements ConnectionHandler {
   /** From this size on, a write's cost is in its bytes, so holding it back gains nothing. */
   private static final int MAX_HELD_BYTES = 32 << 10;
 
+  private static final long NOT_HELD = Long.MAX_VALUE;
+
   private final SessionShard shard;
   private final PeerSession session;
   private final OutboundLanes outbound;
@@ -26,7 +27,8 @@ final class PeerLink implements ConnectionHandler {
   private final Runnable flushTask = this::flush;
   private final Runnable endHoldTask = this::endHold;
   private boolean isFlushDeferred;
-  private boolean isHeld;
+  private long holdEndNanos = NOT_HELD;
+  private long lastWriteNanos = Long.MIN_VALUE / 2;
   private boolean isPingDue;
   private boolean isPongDue;
   private boolean isClosed;
@@ -70,23 +72,26 @@ final class PeerLink implements ConnectionHandler {
     return silenceDetector;
   }
 
-  void onEnqueued(Lane lane) {
-    silenceDetector.recordSend();
+  void onEnqueued(Urgency urgency) {
+    silenceDetector.recordSend(shard.estimateNodeSessionCount());
     if (isFlushDeferred) {
       return;
     }
-    if (lane != Lane.CONTROL && outbound.getQueuedBytes() < MAX_HELD_BYTES) {
-      isHeld = isHeld || shard.coalescer.tryHold(endHoldTask);
-      if (isHeld) {
-        return;
-      }
+    long nowNanos = shard.loop.getNanos();
+    long writeNanos = shard.holdPolicy.computeWriteNanos(urgency, lastWriteNanos);
+    if (writeNanos <= nowNanos || outbound.getQueuedBytes() >= MAX_HELD_BYTES) {
+      requestFlush();
+    } else if (writeNanos < holdEndNanos) {
+      holdEndNanos = writeNanos;
+      shard.loop.schedule(writeNanos - nowNanos, endHoldTask);
     }
-    requestFlush();
   }
 
+  /** Timers cannot be cancelled, so this one may belong to a hold that a write has ended. */
   private void endHold() {
-    isHeld = false;
-    requestFlush();
+    if (holdEndNanos <= shard.loop.getNanos()) {
+      requestFlush();
+    }
   }
 
   void close() {
@@ -165,12 +170,14 @@ final class PeerLink implements ConnectionHandler {
 
   private void flush() {
     isFlushDeferred = false;
+    holdEndNanos = NOT_HELD;
     if (isClosed || !connection.isWritable()) {
       return;
     }
     writeControlFrames();
     if (outbound.writeNextFrame(output)) {
-      shard.coalescer.recordWrite();
+      lastWriteNanos = shard.loop.getNanos();
+      shard.holdPolicy.recordWrite();
       boolean hasWritten = true;
       while (hasWritten && connection.isWritable()) {
         hasWritten = outbound.writeNextFrame(output);

@@ -63,7 +63,7 @@ final class PeerSession implements Dial.Outcome {
           Cause.RESET_LOCALLY,
           "lane " + lane + " exceeds " + shard.layer.settings.hardLimitBytes() + " unsent bytes");
     } else if (link != null) {
-      link.onEnqueued(lane);
+      link.onEnqueued(batch.urgency);
     } else {
       scheduleDial();
     }

@@ -1,7 +1,6 @@
 package io.tandemlog.server.session;
 
 import io.tandemlog.protocol.transport.Connection;
-import io.tandemlog.server.core.Coalescer;
 import io.tandemlog.server.core.Counters;
 import io.tandemlog.server.core.NodeLoop;
 import io.tandemlog.server.session.Outbox.Batch;
@@ -17,7 +16,7 @@ final class SessionShard {
   final int loopCount;
   final Counters counters;
   final Mailboxes mailboxes;
-  final Coalescer coalescer;
+  final HoldPolicy holdPolicy;
   final LoopMessenger messenger;
   final Relay relay;
   final MessageHandlers handlers;
@@ -35,8 +34,8 @@ final class SessionShard {
     this.loopCount = loops.size();
     this.counters = counters;
     this.mailboxes = new Mailboxes(loops, loopIndex);
-    this.coalescer =
-        new Coalescer(loop, layer.settings.packetsPerSecond(), layer.settings.maxHold());
+    this.holdPolicy =
+        new HoldPolicy(loop, loopCount, layer.settings, this::estimateNodeSessionCount);
     this.handlers = new MessageHandlers(counters);
     this.sorter = new InboundSorter(this);
     this.messenger = new LoopMessenger(this);
@@ -45,6 +44,11 @@ final class SessionShard {
 
   @Nullable PeerSession findSession(int nodeId) {
     return sessions.get(nodeId);
+  }
+
+  /** Extrapolates from this loop's sessions to those of all loops. */
+  int estimateNodeSessionCount() {
+    return sessions.size() * loopCount;
   }
 
   @Nullable String findAddress(int nodeId) {

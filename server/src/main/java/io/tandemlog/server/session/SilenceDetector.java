@@ -12,6 +12,9 @@ final class SilenceDetector {
   /** A link in use is probed after it has left messages unanswered for this part of the timeout. */
   private static final int PROBE_DELAY_DIVISOR = 8;
 
+  /** In a large cluster a link rarely carries an answer, and each PONG is a packet of its own. */
+  private static final long PROBE_DELAY_NANOS_PER_SESSION = 5_000_000;
+
   private final EventLoop loop;
   private final SessionSettings settings;
   private final Runnable sendPing;
@@ -50,11 +53,14 @@ final class SilenceDetector {
     unansweredPingNanos = NEVER;
   }
 
-  void recordSend() {
+  /** {@code sessionCount} is the node's, and may be an estimate. */
+  void recordSend(int sessionCount) {
     if (firstUnansweredSendNanos == NEVER) {
       firstUnansweredSendNanos = loop.getNanos();
     } else if (loop.getNanos() - firstUnansweredSendNanos
-        > settings.silenceTimeout().toNanos() / PROBE_DELAY_DIVISOR) {
+        > Math.max(
+            settings.silenceTimeout().toNanos() / PROBE_DELAY_DIVISOR,
+            PROBE_DELAY_NANOS_PER_SESSION * sessionCount)) {
       probe();
     }
   }

@@ -33,7 +33,7 @@ import java.util.function.Consumer;
 /** Simulated nodes that run only the session layer, and record what it delivers. */
 final class SessionCluster {
   static final long CLUSTER_ID = 77;
-  static final int MESSAGE_TYPE = 7;
+  static final int MESSAGE_TYPE = 100;
 
   final Scheduler scheduler;
   final SimulatedNetwork network;

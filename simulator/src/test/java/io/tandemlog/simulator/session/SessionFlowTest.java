@@ -165,7 +165,7 @@ class SessionFlowTest {
     assertThat(messages).hasSize(20_000);
     assertThat(arrivals.size()).isLessThan(4000);
     assertThat(getMedianLatencyNanos(messages, CONTROL)).isLessThan(500 * MICROSECOND);
-    assertThat(getMedianLatencyNanos(messages, COMMIT)).isBetween(MILLISECOND, 3 * MILLISECOND);
+    assertThat(getMedianLatencyNanos(messages, COMMIT)).isBetween(MILLISECOND, 4 * MILLISECOND);
 
     messages.clear();
     for (int i = 0; i < 50; i++) {

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.Set;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -41,6 +42,11 @@ public final class DataDirectory implements NodeStorage {
   private final Consumer<Throwable> failureHandler;
   private final DirectoryLock lock;
 
+  /** Has the priority of the thread that opened the directory; first use may have a lower one. */
+  private final ScheduledThreadPoolExecutor threadStarter =
+      new ScheduledThreadPoolExecutor(
+          1, Thread.ofPlatform().name("log-starter").daemon().factory());
+
   /** Null until first use, and again after a quarantine. */
   private volatile @Nullable Contents contents;
 
@@ -55,6 +61,7 @@ public final class DataDirectory implements NodeStorage {
     this.settings = settings;
     this.failureHandler = failureHandler;
     this.lock = lock;
+    threadStarter.prestartCoreThread();
   }
 
   /**
@@ -145,6 +152,7 @@ public final class DataDirectory implements NodeStorage {
   @Override
   public synchronized void close() {
     isClosed = true;
+    threadStarter.shutdown();
     try (lock) {
       closeContents();
     } catch (IOException e) {
@@ -231,7 +239,9 @@ public final class DataDirectory implements NodeStorage {
       LongSupplier sampleStore = () -> storeBytes = store.getFileBytes();
       opened =
           new Contents(
-              metadata, store, new LogDriver(logDirectory, settings, sampleStore, failureHandler));
+              metadata,
+              store,
+              new LogDriver(logDirectory, settings, sampleStore, threadStarter, failureHandler));
     } catch (RuntimeException e) {
       store.close();
       throw e;

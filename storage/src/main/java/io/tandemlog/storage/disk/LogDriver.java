@@ -6,6 +6,8 @@ import io.tandemlog.storage.log.SegmentedLog;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -47,12 +49,14 @@ public final class LogDriver implements AutoCloseable {
    *
    * @param foreignReserve polled about once a second for {@link
    *     SegmentedLog#setForeignReserveBytes}
+   * @param threadStarter starts the threads, which inherit the scheduling priority of its thread
    * @param failureHandler gets the error after which the log syncs nothing more
    */
   public LogDriver(
       BlockDirectory directory,
       StorageSettings settings,
       LongSupplier foreignReserve,
+      Executor threadStarter,
       Consumer<Throwable> failureHandler) {
     ByteBuffer ringMemory = directory.allocateBuffer(settings.ringBytes());
     this.log =
@@ -66,7 +70,7 @@ public final class LogDriver implements AutoCloseable {
       addThread("ring-populator", () -> Libc.populateMemory(ringMemory));
     }
     addThread("log-writer", this::runWriter);
-    threads.forEach(Thread::start);
+    CompletableFuture.runAsync(() -> threads.forEach(Thread::start), threadStarter).join();
   }
 
   public SegmentedLog getLog() {

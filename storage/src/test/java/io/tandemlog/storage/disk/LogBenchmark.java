@@ -75,7 +75,8 @@ public final class LogBenchmark {
       BlockDirectory directory =
           createDirectory(Files.createDirectory(root.resolve("log-" + index)));
       SegmentedLog.create(directory, settings, index);
-      drivers.add(new LogDriver(directory, settings, () -> 0, LogBenchmark::reportFailure));
+      drivers.add(
+          new LogDriver(directory, settings, () -> 0, Runnable::run, LogBenchmark::reportFailure));
       drivers.getLast().getLog().recover(0, (_, _) -> {});
     }
     for (LogDriver driver : drivers) {

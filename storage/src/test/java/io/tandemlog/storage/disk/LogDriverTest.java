@@ -76,7 +76,8 @@ class LogDriverTest {
     }
     assertThat(failure).isNotDone();
     assertThat(records.size()).isEqualTo(APPENDER_COUNT * RECORDS_PER_APPENDER);
-    try (LogDriver driver = new LogDriver(directory, SETTINGS, () -> 0, failure::complete)) {
+    try (LogDriver driver =
+        new LogDriver(directory, SETTINGS, () -> 0, Runnable::run, failure::complete)) {
       SharedLog log = driver.getLog();
       assertThat(TestRecords.recover(log, 0).equals(records.tailMap(log.getStartPosition())))
           .isTrue();
@@ -136,7 +137,8 @@ class LogDriverTest {
 
   private LogDriver startLog(BlockDirectory directory) {
     SegmentedLog.create(directory, SETTINGS, 1);
-    LogDriver driver = new LogDriver(directory, SETTINGS, () -> 0, failure::complete);
+    LogDriver driver =
+        new LogDriver(directory, SETTINGS, () -> 0, Runnable::run, failure::complete);
     driver.getLog().recover(0, (_, _) -> {});
     return driver;
   }
