@@ -4,6 +4,8 @@ import io.tandemlog.comparison.kafka.BrokerCommand;
 import io.tandemlog.comparison.kafka.KafkaCommand;
 import io.tandemlog.comparison.roofline.DiskCommand;
 import io.tandemlog.comparison.roofline.RooflineCommand;
+import io.tandemlog.comparison.table.ChartCommand;
+import io.tandemlog.comparison.table.TableCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -18,7 +20,9 @@ import picocli.CommandLine.ScopeType;
       KafkaCommand.class,
       BrokerCommand.class,
       RooflineCommand.class,
-      DiskCommand.class
+      DiskCommand.class,
+      TableCommand.class,
+      ChartCommand.class
     })
 public final class CompareCommand {
   private CompareCommand() {}

@@ -1,5 +1,6 @@
 package io.tandemlog.bench.report;
 
+import io.tandemlog.bench.resources.MachineTotals;
 import io.tandemlog.bench.resources.ResourceLog;
 import java.util.List;
 import java.util.Map;
@@ -57,7 +58,34 @@ final class ServerFigures {
           .put("server_rss_bytes_max", getMax(windows, ResourceLog.Sample::rssBytesMax))
           .put("server_descriptors_max", getMax(windows, ResourceLog.Sample::descriptorCountMax))
           .put("server_data_bytes_max", getMax(windows, ResourceLog.Sample::dataBytesMax));
+      putMachineFigures(row, window);
     }
+  }
+
+  private void putMachineFigures(ObjectNode row, Window window) {
+    ToDoubleFunction<ToDoubleFunction<MachineTotals>> increase =
+        total -> getIncrease(List.of(window), sample -> total.applyAsDouble(sample.machine()));
+    double seconds = window.getDurationSeconds();
+    double writeCount = increase.applyAsDouble(MachineTotals::writeCount);
+    double flushCount = increase.applyAsDouble(MachineTotals::flushCount);
+    row.put(
+            "disk_write_mb_per_s",
+            divide(increase.applyAsDouble(MachineTotals::writtenBytes) / 1e6, seconds))
+        .put(
+            "disk_read_mb_per_s",
+            divide(increase.applyAsDouble(MachineTotals::readBytes) / 1e6, seconds))
+        .put("disk_writes_per_s", divide(writeCount, seconds))
+        .put(
+            "disk_write_us",
+            divide(increase.applyAsDouble(MachineTotals::writeMillis) * 1000, writeCount))
+        .put("disk_flushes_per_s", divide(flushCount, seconds))
+        .put(
+            "disk_flush_us",
+            divide(increase.applyAsDouble(MachineTotals::flushMillis) * 1000, flushCount))
+        .put(
+            "disk_busy_percent",
+            divide(increase.applyAsDouble(MachineTotals::busyMillis) / 10, seconds * logs.size()))
+        .put("cpu_steal_s", Report.round(increase.applyAsDouble(MachineTotals::stealSeconds)));
   }
 
   double getCpuSeconds(List<Window> windows) {

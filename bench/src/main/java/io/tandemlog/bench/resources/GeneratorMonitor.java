@@ -30,7 +30,14 @@ public final class GeneratorMonitor {
     ProcessFiles.Descriptors descriptors = ProcessFiles.readDescriptors(pid);
     samples.add(
         new ResourceLog.Sample(
-            epochMillis, cpuSeconds, 0, 0, ProcessFiles.readRssBytes(pid), descriptors.count(), 0));
+            epochMillis,
+            cpuSeconds,
+            0,
+            0,
+            ProcessFiles.readRssBytes(pid),
+            descriptors.count(),
+            0,
+            MachineTotals.ZERO));
     int clientCount = clientCountSource.getAsInt();
     Set<Long> inodes =
         TcpSocket.selectDialed(TcpSocket.readTable(), descriptors.socketInodes()).stream()

@@ -10,7 +10,7 @@ import java.util.Set;
 
 /** Reads a process's files in /proc. An {@link IOException} usually means that it has ended. */
 public final class ProcessFiles {
-  private static final double CLOCK_TICKS_PER_SECOND = 100;
+  static final double CLOCK_TICKS_PER_SECOND = 100;
   private static final int USER_TIME_FIELD = 11;
   private static final int SYSTEM_TIME_FIELD = 12;
   private static final String SOCKET_PREFIX = "socket:[";

@@ -20,7 +20,8 @@ public record ResourceLog(boolean hasSocketBytes, List<Sample> samples, List<Ses
       long networkBytes,
       long rssBytesMax,
       long descriptorCountMax,
-      long dataBytesMax) {}
+      long dataBytesMax,
+      MachineTotals machine) {}
 
   /** A connection that one node dialed to another, and the first and last sample that saw it. */
   public record Session(String nodePair, long firstMillis, long lastMillis) {

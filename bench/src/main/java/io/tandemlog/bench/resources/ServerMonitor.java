@@ -40,6 +40,7 @@ public final class ServerMonitor {
     List<ServerProcess> servers = serverSource.get();
     // The totals are read first and without delay, so that they belong to this time.
     long epochMillis = System.currentTimeMillis();
+    MachineTotals machine = MachineTotals.readTotals();
     servers.forEach(server -> updateTotals(server.pid()));
     long rssBytesMax = 0;
     long descriptorCountMax = 0;
@@ -74,7 +75,8 @@ public final class ServerMonitor {
             networkBytes,
             rssBytesMax,
             descriptorCountMax,
-            servers.stream().mapToLong(ServerMonitor::measureDataBytes).max().orElse(0)));
+            servers.stream().mapToLong(ServerMonitor::measureDataBytes).max().orElse(0),
+            machine));
   }
 
   /** Call this just before a kill: what a process has used cannot be read after its death. */

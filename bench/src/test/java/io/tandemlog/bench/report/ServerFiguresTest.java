@@ -2,6 +2,7 @@ package io.tandemlog.bench.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tandemlog.bench.resources.MachineTotals;
 import io.tandemlog.bench.resources.ResourceLog;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,19 @@ class ServerFiguresTest {
     assertThat(json.get("exchanges_per_cpu_s").asLong()).isEqualTo(5);
     assertThat(json.get("disk_bytes_per_exchange").asLong()).isEqualTo(100);
     assertThat(json.get("network_bytes_per_exchange").asLong()).isEqualTo(300);
+  }
+
+  @Test
+  void sumsDiskRatesAndAveragesDiskTimes() {
+    ObjectNode row = Json.MAPPER.createObjectNode();
+    new ServerFigures(List.of(createLog(0, List.of()), createLog(-400, List.of())), START_MILLIS)
+        .putWindow(row, new Window(2_000_000, 7_000_000, false));
+    assertThat(row.get("disk_write_mb_per_s").asLong()).isEqualTo(14);
+    assertThat(row.get("disk_writes_per_s").asLong()).isEqualTo(200);
+    assertThat(row.get("disk_write_us").asLong()).isEqualTo(300);
+    assertThat(row.get("disk_flush_us").asLong()).isEqualTo(2000);
+    assertThat(row.get("disk_busy_percent").asLong()).isEqualTo(40);
+    assertThat(row.get("cpu_steal_s").asDouble()).isEqualTo(5);
   }
 
   @Test
@@ -44,7 +58,22 @@ class ServerFiguresTest {
       long epochMillis = START_MILLIS + shiftMillis + second * 1000;
       samples.add(
           new ResourceLog.Sample(
-              epochMillis, 2 * (double) second, 1000 * second, 3000 * second, 1, 1, 1));
+              epochMillis,
+              2 * (double) second,
+              1000 * second,
+              3000 * second,
+              1,
+              1,
+              1,
+              new MachineTotals(
+                  0,
+                  7_000_000 * second,
+                  100 * second,
+                  30 * second,
+                  10 * second,
+                  20 * second,
+                  400 * second,
+                  0.5 * (double) second)));
     }
     return new ResourceLog(true, samples, sessions);
   }

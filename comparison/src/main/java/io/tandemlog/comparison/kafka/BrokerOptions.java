@@ -72,6 +72,9 @@ final class BrokerOptions {
             "-Xms" + heapSize,
             "-Xmx" + heapSize,
             "-XX:+UseParallelGC",
+            // A broker handles few, large requests, which reach the default thresholds after
+            // minutes.
+            "-XX:CompileThresholdScaling=0.1",
             "-XX:+AlwaysPreTouch",
             "-XX:+UseTransparentHugePages",
             "-XX:+PerfDisableSharedMem",
@@ -109,7 +112,7 @@ final class BrokerOptions {
     settings.put("replica.socket.receive.buffer.bytes", "-1");
     settings.put("transaction.partition.verification.enable", "false");
     settings.put("transaction.state.log.num.partitions", isSyncing ? "1" : "3");
-    settings.put("num.replica.fetchers", isSyncing ? "4" : "2");
+    settings.put("num.replica.fetchers", isSyncing ? "16" : "2");
     if (isSyncing) {
       settings.put("log.flush.interval.messages", "1");
     }

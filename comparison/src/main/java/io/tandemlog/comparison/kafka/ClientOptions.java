@@ -17,12 +17,12 @@ final class ClientOptions {
   @Option(
       names = "--rotation",
       description = "Producers per group. One fills a transaction while the others commit.")
-  int rotationSize = 3;
+  int rotationSize = 5;
 
   @Option(
       names = "--commit-interval-ms",
       description = "The minimum time for which a transaction takes exchanges.")
-  int commitIntervalMillis = 20;
+  int commitIntervalMillis = 6;
 
   @Option(names = "--batch-bytes", description = "The producers' batch.size.")
   int batchBytes = 8 << 20;
@@ -37,5 +37,15 @@ final class ClientOptions {
       names = "--topic-setting",
       paramLabel = "KEY=VALUE",
       description = "Overrides a topic setting.")
-  Map<String, String> topicOverrides = new HashMap<>();
+  private Map<String, String> topicOverrides = new HashMap<>();
+
+  Map<String, String> getTopicSettings() {
+    Map<String, String> settings = new HashMap<>();
+    // Each changed index file, and each change of a file's size, makes a sync slower.
+    settings.put("index.interval.bytes", "4000000");
+    settings.put("preallocate", "true");
+    settings.put("segment.bytes", "2000000000");
+    settings.putAll(topicOverrides);
+    return settings;
+  }
 }

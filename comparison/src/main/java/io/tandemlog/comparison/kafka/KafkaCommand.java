@@ -38,12 +38,18 @@ import picocli.CommandLine.Option;
 public final class KafkaCommand implements Callable<Integer> {
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(60);
   private static final short REPLICA_COUNT = 3;
+  private static final double MAX_WARMUP_RATE = 50_000;
 
   @Option(names = "--workload", required = true, description = "The workload file.")
   private Path workloadFile = Path.of("");
 
   @Option(names = "--rate", description = "Exchanges per second in the scored phases.")
   private @Nullable Double rate;
+
+  @Option(
+      names = "--warmup-seconds",
+      description = "The minimum warmup. It replaces a shorter one in the workload.")
+  private int warmupSeconds = 30;
 
   @Option(
       names = "--servers",
@@ -75,7 +81,8 @@ public final class KafkaCommand implements Callable<Integer> {
     try (processes) {
       ServerMonitor monitor = addresses.isEmpty() ? startBrokers() : findLocalBrokers();
       processes.pinLoad();
-      part = runLoad(rate == null ? workload : workload.withScoredRate(rate), monitor);
+      part =
+          runLoad(replaceWarmup(rate == null ? workload : workload.withScoredRate(rate)), monitor);
     }
     if (partialReportFile != null) {
       Files.writeString(partialReportFile, Json.MAPPER.writeValueAsString(part) + "\n");
@@ -84,6 +91,26 @@ public final class KafkaCommand implements Callable<Integer> {
     System.out.println(report.formatJson());
     report.getProblems().forEach(System.err::println);
     return report.getProblems().isEmpty() ? 0 : 1;
+  }
+
+  private Workload replaceWarmup(Workload workload) {
+    List<Workload.Phase> phases =
+        new ArrayList<>(workload.phases().stream().filter(phase -> !phase.isWarmup()).toList());
+    long warmupMicros = warmupSeconds * Workload.MICROS_PER_SECOND;
+    long scoredMicros = phases.stream().mapToLong(Workload.Phase::durationMicros).sum();
+    if (workload.getDurationMicros() - scoredMicros >= warmupMicros) {
+      return workload;
+    }
+    double warmupRate = Math.min(phases.getFirst().ratePerSecond(), MAX_WARMUP_RATE);
+    phases.addFirst(new Workload.Phase(warmupMicros, warmupRate, true, false));
+    return new Workload(
+        workload.name(),
+        workload.seed(),
+        workload.agents(),
+        workload.transactions(),
+        workload.observers(),
+        phases,
+        workload.faults());
   }
 
   private ServerMonitor startBrokers() throws IOException, InterruptedException {
@@ -153,7 +180,7 @@ public final class KafkaCommand implements Callable<Integer> {
         .createTopics(
             List.of(
                 new NewTopic(topic, clientOptions.partitionCount, REPLICA_COUNT)
-                    .configs(clientOptions.topicOverrides)))
+                    .configs(clientOptions.getTopicSettings())))
         .all()
         .get();
   }
