@@ -39,7 +39,9 @@ public final class FollowService {
     this.upstream = upstream;
     catchUp = new CatchUpScheduler(context, outputBudget);
     Messenger messenger = context.messenger();
-    messenger.register(DataMessages.LIVE_RECORD, (source, _, body) -> onLiveRecord(source, body));
+    messenger.register(DataMessages.LIVE_RECORD, (source, _, body) -> onRecord(source, body, true));
+    messenger.register(
+        DataMessages.EARLY_RECORD, (source, _, body) -> onRecord(source, body, false));
     messenger.registerWarmer(DataMessages.LIVE_RECORD, (_, body, warmer) -> warmPush(body, warmer));
     messenger.register(DataMessages.TAIL, (source, _, body) -> onTail(source, body));
     messenger.register(
@@ -128,7 +130,7 @@ public final class FollowService {
     }
   }
 
-  private void onLiveRecord(int sourceNodeId, ByteBuf body) {
+  private void onRecord(int sourceNodeId, ByteBuf body, boolean isPublished) {
     Subscription subscription = readSubscription(sourceNodeId, body);
     if (subscription == null) {
       return;
@@ -138,7 +140,9 @@ public final class FollowService {
     for (Follow follow = subscription.firstFollow; follow != null; follow = follow.next) {
       follow.owner.offerRecord(follow, offset, timestamp, body, body.readableBytes());
     }
-    subscription.updateTail(offset + 1, false);
+    if (isPublished) {
+      subscription.updateTail(offset + 1, false);
+    }
   }
 
   private void onTail(int sourceNodeId, ByteBuf body) {

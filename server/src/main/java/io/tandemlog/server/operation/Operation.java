@@ -18,6 +18,7 @@ public sealed interface Operation
         Operation.Settle,
         Operation.Finish,
         Operation.AdvanceHorizon,
+        Operation.AdvanceClock,
         Operation.Trim,
         Operation.Delete,
         Operation.SetRetention {
@@ -33,6 +34,7 @@ public sealed interface Operation
   int SET_RETENTION_WITHOUT_VERSION = 10;
   int PREPARE = 11;
   int SET_RETENTION = 12;
+  int ADVANCE_CLOCK = 13;
 
   /** The vote or outcome that stands for an abort. Every timestamp is above it. */
   long ABORT = -1;
@@ -52,6 +54,7 @@ public sealed interface Operation
       case SETTLE -> new Settle(Wire.readVarint(input), Wire.readVarints(input));
       case FINISH -> Finish.read(input.readLong(), input);
       case ADVANCE_HORIZON -> new AdvanceHorizon(input.readLong());
+      case ADVANCE_CLOCK -> new AdvanceClock(Deltas.read(input, baseMicros));
       case TRIM -> new Trim(StreamName.read(input), Wire.readVarint(input));
       case DELETE -> new Delete(StreamName.read(input));
       case SET_RETENTION_WITHOUT_VERSION -> new SetRetention(0, RetentionRule.read(input));
@@ -146,6 +149,19 @@ public sealed interface Operation
     @Override
     public void write(ByteBuf output, long baseMicros) {
       output.writeLong(horizonMicros);
+    }
+  }
+
+  /** Every later proposal is above {@code timestamp}. */
+  record AdvanceClock(long timestamp) implements Operation {
+    @Override
+    public int getType() {
+      return ADVANCE_CLOCK;
+    }
+
+    @Override
+    public void write(ByteBuf output, long baseMicros) {
+      Deltas.write(output, timestamp, baseMicros);
     }
   }
 

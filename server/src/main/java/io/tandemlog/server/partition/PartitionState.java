@@ -135,6 +135,7 @@ public final class PartitionState {
         case Operation.Finish finish -> transactions.applyFinish(finish);
         case Operation.AdvanceHorizon advance ->
             transactions.advanceHorizon(advance.horizonMicros());
+        case Operation.AdvanceClock advance -> clock = Math.max(clock, advance.timestamp());
         case Operation.Trim trim -> trimStream(resolved.next(), trim.firstOffset());
         case Operation.Delete _ -> sealStream(resolved.next());
         case Operation.SetRetention change -> applySetRetention(change);
