@@ -191,7 +191,10 @@ abstract class BufferedFollow implements Follow {
     return !isSubscribed && !isRewound && !isEnded();
   }
 
-  final synchronized void onUpdateStarted() {
+  /** Returns whether it has had many records. Such follows reopen first. */
+final synchronized boolean isBusy() { return window > INITIAL_WINDOW; }
+
+final synchronized void onUpdateStarted() {
     isUpdatePosted = false;
   }
 

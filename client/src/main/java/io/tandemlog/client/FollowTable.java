@@ -148,8 +148,7 @@ final class FollowTable {
   private void queueToOpen(BufferedFollow follow) {
     if (!follow.isQueuedToOpen && follow.needsSubscription()) {
       follow.isQueuedToOpen = true;
-      openQueue.add(follow);
-      deferSend();
+      if (follow.isBusy()) { openQueue.addFirst(follow); } else { openQueue.add(follow); } deferSend();
     }
   }
 

@@ -143,7 +143,7 @@ public final class ControlPlane {
     metadata.addListener(this::onMetadataChanged);
     context.runPeriodically(PeerMonitor.INTERVAL_NANOS, this::onTick);
     new GatewayBalancer(
-            context, services.loops().size(), metadata, probes, replicas, () -> isAcceptingWrites)
+            context, services.loops().size(), probes, replicas, views.views().getFirst())
         .start();
     probes.getContacts().stream().filter(this::isWitness).forEach(probes::probeAtOnce);
     awaitWitnesses(context.getNanos() + WITNESS_TIMEOUT_NANOS, onDiskChecked);

@@ -14,9 +14,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
- * Evens out the numbers of clients at the gateways, after a node has joined or returned.
+ * Evens out the gateways' load, which is the byte rate of their clients.
  *
- * <p>A node offers clients to one random node at a time. That node takes a few if it has fewer and
+ * <p>A node offers clients to one random node at a time. That node takes a few if it has less load and
  * has taken none for an interval, so many nodes cannot flood it. See {@code
  * journal/gateway-balance.md}.
  */
@@ -26,67 +26,65 @@ final class GatewayBalancer {
   /** A node that has just started runs uncompiled code, and one that just woke may pause again. */
   private static final long STABLE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  /** A difference of up to this part of a node's clients, or of one client, moves none. */
-  private static final int TOLERANCE_DIVISOR = 10;
+  /** Moves start above this difference, as a share of the offering node's load. */
+private static final double START_SHARE = 0.25;
 
-  /** One offer moves this part of the difference, and at least one client. */
-  private static final int STEP_DIVISOR = 32;
+/** Once they have started, they go on down to this one. */
+private static final double STOP_SHARE = 0.1;
+
+  /** A client moves only if it weighs at most this share of the difference, so it does not come back. */ private static final double MAX_WEIGHT_SHARE = 0.6;
 
   private final ControlContext context;
-  private final MetadataService metadata;
+  
   private final ProbeService probes;
   private final LocalReplicas replicas;
-  private final BooleanSupplier isAcceptingWrites;
+  private final LoopView view;
 
-  // By loop.
-  private final int[] clientCounts;
-  private final int[] movableCounts;
+  // By loop, in bytes per second.
+private final long[] loads; private final long[] lightestMovableWeights;
 
   private long lastTickNanos;
-  private long nextAcceptNanos;
+  private long nextAcceptNanos; private long fillingUntilNanos;
 
   GatewayBalancer(
       ControlContext context,
       int loopCount,
-      MetadataService metadata,
+      
       ProbeService probes,
       LocalReplicas replicas,
-      BooleanSupplier isAcceptingWrites) {
+      LoopView view) {
     this.context = context;
-    this.metadata = metadata;
+    
     this.probes = probes;
     this.replicas = replicas;
-    this.isAcceptingWrites = isAcceptingWrites;
-    clientCounts = new int[loopCount];
-    movableCounts = new int[loopCount];
+    this.view = view;
+    loads = new long[loopCount]; lightestMovableWeights = new long[loopCount]; Arrays.fill(lightestMovableWeights, Long.MAX_VALUE);
   }
 
   void start() {
     lastTickNanos = context.getNanos();
-    nextAcceptNanos = lastTickNanos + STABLE_NANOS;
+    nextAcceptNanos = lastTickNanos + STABLE_NANOS; fillingUntilNanos = lastTickNanos;
     Messenger messenger = context.messenger();
-    messenger.register(DataMessages.CLIENT_COUNT, (_, _, body) -> onClientCount(body));
+    messenger.register(DataMessages.CLIENT_LOAD, (_, _, body) -> onLoad(body));
     messenger.register(
-        MessageTypes.CLIENT_OFFER, (source, _, body) -> onOffer(source, body.readInt()));
+        MessageTypes.CLIENT_OFFER, (source, _, body) -> onOffer(source, body.readLong()));
     messenger.register(
-        MessageTypes.CLIENT_REQUEST, (source, _, body) -> moveClients(source, body.readInt()));
+        MessageTypes.CLIENT_REQUEST, (source, _, body) -> moveClients(source, body.readLong()));
     context.runPeriodically(INTERVAL_NANOS, this::onTick);
   }
 
-  private void onClientCount(ByteBuf body) {
+  private void onLoad(ByteBuf body) {
     int loopIndex = body.readByte();
-    clientCounts[loopIndex] = body.readInt();
-    movableCounts[loopIndex] = body.readInt();
+    loads[loopIndex] = body.readLong(); lightestMovableWeights[loopIndex] = body.readLong();
   }
 
   private void onTick() {
     long nowNanos = context.getNanos();
-    if (!isAcceptingWrites.getAsBoolean() || wasPaused()) {
+    if (!view.isAcceptingWrites() || wasPaused()) {
       nextAcceptNanos = nowNanos + STABLE_NANOS;
     }
     lastTickNanos = nowNanos;
-    int clientCount = getClientCount();
-    if (clientCount < 2 || findBusiestLoop() < 0) {
+    long load = getLoad(); if (findBusiestLoop((long) (MAX_WEIGHT_SHARE * load)) < 0 || view.isRecoveringFromFault()) {
       return;
     }
     List<Contact> contacts = List.copyOf(probes.getContacts());
@@ -94,7 +92,7 @@ final class GatewayBalancer {
       Contact contact = contacts.get(context.loop().getRandom().nextInt(contacts.size()));
       if (!contact.isDown) {
         context.sendMessage(
-            contact.nodeId, MessageTypes.CLIENT_OFFER, body -> body.writeInt(clientCount));
+            contact.nodeId, MessageTypes.CLIENT_OFFER, body -> body.writeLong(load));
       }
     }
   }
@@ -103,58 +101,41 @@ final class GatewayBalancer {
     return context.getNanos() - lastTickNanos > INTERVAL_NANOS + PeerMonitor.PAUSE_NANOS;
   }
 
-  private void onOffer(int sourceId, int sourceClientCount) {
-    int difference = sourceClientCount - getClientCount();
-    if (difference <= Math.max(1, sourceClientCount / TOLERANCE_DIVISOR)
+  private void onOffer(int sourceId, long sourceLoad) { long difference = sourceLoad - getLoad(); boolean isFilling = context.getNanos() - fillingUntilNanos < 0;
+if (difference <= sourceLoad * (isFilling ? STOP_SHARE : START_SHARE)
         || context.getNanos() - nextAcceptNanos < 0
-        || wasPaused()
-        || !isAcceptingWrites.getAsBoolean()
-        || !metadata.getMetadata().hasState(context.nodeId(), NodeState.ACTIVE)) {
+        || wasPaused() || view.isRecoveringFromFault() || !view.isAcceptingWrites()
+        || !view.getMetadata().hasState(context.nodeId(), NodeState.ACTIVE)) {
       return;
     }
-    nextAcceptNanos = context.getNanos() + INTERVAL_NANOS;
+    nextAcceptNanos = context.getNanos() + INTERVAL_NANOS; fillingUntilNanos = context.getNanos() + STABLE_NANOS;
     replicas.collectReport(
         report -> {
           // Catching up keeps the loops busy, and a new client would wait for them.
           if (report.replicas().stream()
               .allMatch(replica -> replica.isLeader() || replica.isCaughtUp())) {
-            int moveCount = Math.max(1, difference / STEP_DIVISOR);
+            long maxWeight = (long) (MAX_WEIGHT_SHARE * difference);
             context.sendMessage(
-                sourceId, MessageTypes.CLIENT_REQUEST, body -> body.writeInt(moveCount));
+                sourceId, MessageTypes.CLIENT_REQUEST, body -> body.writeLong(maxWeight));
           }
         });
   }
 
-  private void moveClients(int destinationId, int moveCount) {
-    NodeRecord destination = metadata.getMetadata().nodes().get(destinationId);
-    for (int i = 0; destination != null && i < moveCount; i++) {
-      int loopIndex = findBusiestLoop();
-      if (loopIndex < 0) {
-        return;
-      }
-      clientCounts[loopIndex]--;
-      movableCounts[loopIndex]--;
-      Messenger messenger = context.messenger();
-      Wire.writeString(
-          messenger.begin(
-              context.nodeId(), Lane.CONTROL, DataMessages.MOVE_CLIENT, Targets.ofLoop(loopIndex)),
-          destination.getAddress());
-      messenger.end();
-    }
-  }
+private void moveClients(int destinationId, long maxWeight) {
+NodeRecord destination = view.getMetadata().nodes().get(destinationId);
+int loopIndex = findBusiestLoop(maxWeight);
+if (destination != null && loopIndex >= 0) {
+Messenger messenger = context.messenger();
+ByteBuf body = messenger.begin(context.nodeId(), Lane.CONTROL, DataMessages.MOVE_CLIENTS, Targets.ofLoop(loopIndex));
+Wire.writeString(body, destination.getAddress());
+body.writeLong(maxWeight);
+messenger.end(); } }
 
-  private int getClientCount() {
-    return Arrays.stream(clientCounts).sum();
-  }
+private long getLoad() { return Arrays.stream(loads).sum(); }
 
-  /** Returns the loop with the most clients among those that can move one, or -1. */
-  private int findBusiestLoop() {
-    int busiest = -1;
-    for (int i = 0; i < clientCounts.length; i++) {
-      if (movableCounts[i] > 0 && (busiest < 0 || clientCounts[i] > clientCounts[busiest])) {
-        busiest = i;
-      }
-    }
-    return busiest;
-  }
-}
+/** Returns the busiest loop that can move a client of at most {@code maxWeight}, or -1. */
+private int findBusiestLoop(long maxWeight) {
+int busiest = -1;
+for (int i = 0; i < loads.length; i++) {
+if (lightestMovableWeights[i] <= maxWeight && (busiest < 0 || loads[i] > loads[busiest])) { busiest = i; } }
+return busiest; } }

@@ -44,6 +44,9 @@ final class ReplicaManager {
   private static final long BUSY_TRANSFER_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
   private static final long BUSY_RECORDS_PER_TICK = 1000;
 
+/** A cluster that a fault has stalled is not idle. */
+private static final long BUSY_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private final LoopView view;
   private final int loopCount;
   private final ReplicationHost host;
@@ -54,7 +57,7 @@ final class ReplicaManager {
   private long reconciledVersion;
   private long publishedCount;
   private long nextReturnNanos;
-  private boolean isBusy;
+  private long busyUntilNanos;
   private boolean isStopping;
 
   /** {@code moveReporter} tells the controller whether a group has reached its placement. */
@@ -72,7 +75,7 @@ final class ReplicaManager {
     this.counters = counters;
     this.moveReporter = moveReporter;
     nodeId = view.getLocalNodeId();
-    nextReturnNanos = view.getLoop().getNanos();
+    nextReturnNanos = view.getLoop().getNanos(); busyUntilNanos = nextReturnNanos;
   }
 
   void start() {
@@ -182,7 +185,7 @@ final class ReplicaManager {
     long previousCount = publishedCount;
     publishedCount =
         statuses.stream().mapToLong(status -> dataPlane.getPublishedCount(status.groupId())).sum();
-    isBusy = publishedCount - previousCount >= BUSY_RECORDS_PER_TICK;
+    if (publishedCount - previousCount >= BUSY_RECORDS_PER_TICK) { busyUntilNanos = view.getLoop().getNanos() + BUSY_MEMORY_NANOS; }
     for (ReplicaStatus status : statuses) {
       if (!status.isActiveLeader()) {
         continue;
@@ -254,11 +257,10 @@ final class ReplicaManager {
       return isWilling(successorId) ? successorId : ClusterView.NO_NODE;
     }
     int preferredId = placement.target().getInt(0);
-    boolean isReady =
-        isWilling(preferredId)
+    long nowNanos = view.getLoop().getNanos(); boolean isBusy = nowNanos - busyUntilNanos < 0;
+boolean isReady = isWilling(preferredId)
             && view.canLead(preferredId, isBusy ? BUSY_STABLE_NANOS : STABLE_NANOS)
-            && isCaughtUp(status, preferredId);
-    long nowNanos = view.getLoop().getNanos();
+            && isCaughtUp(status, preferredId) && !(isBusy && view.isRecoveringFromFault());
     if (!isReady || (isBusy && nowNanos - nextReturnNanos < 0)) {
       return ClusterView.NO_NODE;
     }

@@ -95,11 +95,11 @@ public final class DataMessages {
   /** To this node's cleaner; the body is empty. */
   public static final int GARBAGE_NOTICE = 98;
 
-  /** To this node's balancer: {@code loop:u8 client_count:u32 movable_count:u32}. */
-  public static final int CLIENT_COUNT = 99;
+  /** To this node's balancer: {@code loop:u8 load:i64 lightest_movable_weight:i64}. */
+  public static final int CLIENT_LOAD = 99;
 
-  /** To a gateway of this node, which moves one client: {@code address:string}. */
-  public static final int MOVE_CLIENT = 100;
+  /** To a gateway of this node, which moves a few clients: {@code address:string max_weight:i64}. */
+  public static final int MOVE_CLIENTS  = 100;
 
   private DataMessages() {}
 }

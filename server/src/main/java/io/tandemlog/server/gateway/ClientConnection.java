@@ -27,7 +27,7 @@ final class ClientConnection implements ConnectionHandler {
   private static final long MIN_MOVABLE_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   final long clientId;
-  final ClientOutput output;
+  final ClientOutput output; final TrafficMeter traffic;
   private final Gateway gateway;
   private final Access access;
   private final Connection connection;
@@ -41,8 +41,10 @@ final class ClientConnection implements ConnectionHandler {
   /** Whether the client takes a MOVE frame. It gets at most one. */
   boolean acceptsMove;
 
-  private final long startNanos;
-  private long lastHeardNanos;
+  @Nullable Welcome unsentWelcome;
+
+private final long startNanos;
+  private long receivedBytes; private long lastHeardNanos;
   private long moveNanos;
   private boolean usesStreams;
   private boolean isClosed;
@@ -68,7 +70,7 @@ final class ClientConnection implements ConnectionHandler {
             : new ConnectionCommits(services, output, gateway.budget, clientId, access);
     follows = services == null ? null : services.follows().createConnectionFollows(output, access);
     lastHeardNanos = gateway.loop.getNanos();
-    startNanos = lastHeardNanos;
+    startNanos = lastHeardNanos; traffic = new TrafficMeter(startNanos);
     moveNanos = lastHeardNanos + MOVE_DELAY_NANOS;
   }
 
@@ -78,8 +80,7 @@ final class ClientConnection implements ConnectionHandler {
   @Override
   public void onFrame(int frameType, ByteBuf body) {
     lastHeardNanos = gateway.loop.getNanos();
-    input.releaseFrame();
-    usesStreams |= frameType == FrameType.FOLLOW_OPEN || frameType == FrameType.STAT;
+    receivedBytes += body.readableBytes(); sendWelcome(); input.releaseFrame(); usesStreams |= frameType == FrameType.FOLLOW_OPEN || frameType == FrameType.STAT;
     if (access.isRevoked()) {
       closeWithError(Access.REVOKED);
     } else if (output.isHardLimitExceeded()) {
@@ -133,7 +134,7 @@ final class ClientConnection implements ConnectionHandler {
       close();
       return;
     }
-    requests.onTick(nowNanos);
+    traffic.recordTotal(receivedBytes + output.getWrittenBytes(), nowNanos); requests.onTick(nowNanos);
     if (commits != null) {
       commits.onTick(nowNanos);
     }
@@ -153,7 +154,9 @@ final class ClientConnection implements ConnectionHandler {
     return acceptsMove && isLoad() && gateway.loop.getNanos() - startNanos >= MIN_MOVABLE_AGE_NANOS;
   }
 
-  void sendMove(String address) {
+  void sendWelcome() { if (unsentWelcome != null && !isClosed) { unsentWelcome.writeFrame(output.getBuffer()); unsentWelcome = null; } }
+
+void sendMove(String address) {
     acceptsMove = false;
     Wire.writeString(output.beginFrame(FrameType.MOVE), address);
     output.endFrame();

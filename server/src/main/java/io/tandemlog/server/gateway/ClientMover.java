@@ -1,7 +1,6 @@
 package io.tandemlog.server.gateway;
 
 import static java.util.Objects.requireNonNull;
-
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.core.DataMessages;
 import io.tandemlog.server.core.Lane;
@@ -10,55 +9,72 @@ import io.tandemlog.server.core.Messenger;
 import io.tandemlog.server.core.Targets;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.List;
 
-/** Tells the node's balancer how many clients this loop has, and moves those that it gives away. */
+/** Tells the node's balancer this loop's client load, and moves the clients that it gives away. */
 final class ClientMover {
+  /** The weight of an idle client, so that idle clients spread too. */
+  private static final long BASE_BYTES_PER_SECOND = 16 << 10;
+
+  /** One request moves this part of the difference in load, and at least one client. */
+  private static final int STEP_DIVISOR = 32;
+
+  private static final int MAX_MOVES_PER_REQUEST = 32;
+
   private final LoopContext context;
   private final Collection<ClientConnection> clients;
-  private int reportedCount;
-  private int reportedMovableCount;
+  private long reportedLoad;
+  private long reportedLightestWeight = Long.MAX_VALUE;
 
   /** {@code clients} is a live view of the loop's connections. */
   ClientMover(LoopContext context, Collection<ClientConnection> clients) {
     this.context = context;
     this.clients = clients;
-    context
-        .messenger()
-        .register(DataMessages.MOVE_CLIENT, (_, _, body) -> moveClient(Wire.readString(body)));
+    context.messenger().register(DataMessages.MOVE_CLIENTS, (_, _, body) -> moveClients(Wire.readString(body), body.readLong()));
   }
 
   void reportChanges() {
-    int count = 0;
-    int movableCount = 0;
+    long load = 0;
+    long lightestWeight = Long.MAX_VALUE;
     for (ClientConnection client : clients) {
-      count += client.isLoad() ? 1 : 0;
-      movableCount += client.isMovable() ? 1 : 0;
+      load += client.isLoad() ? getWeight(client) : 0;
+      if (client.isMovable()) {
+        lightestWeight = Math.min(lightestWeight, getWeight(client));
+      }
     }
-    if (count != reportedCount || movableCount != reportedMovableCount) {
-      reportedCount = count;
-      reportedMovableCount = movableCount;
+    if (load != reportedLoad || lightestWeight != reportedLightestWeight) {
+      reportedLoad = load;
+      reportedLightestWeight = lightestWeight;
       Messenger messenger = context.messenger();
       int nodeId = context.cluster().getLocalNodeId();
       messenger
-          .begin(nodeId, Lane.CONTROL, DataMessages.CLIENT_COUNT, Targets.CONTROL_LOOP)
+          .begin(nodeId, Lane.CONTROL, DataMessages.CLIENT_LOAD, Targets.CONTROL_LOOP)
           .writeByte(context.loop().getIndex())
-          .writeInt(count)
-          .writeInt(movableCount);
+          .writeLong(load)
+          .writeLong(lightestWeight);
       messenger.end();
     }
   }
 
-  /** A move delays a client in proportion to its follows, so the one with the fewest goes. */
-  private void moveClient(String address) {
-    // The balancer has lowered its counts, whether or not a client moves.
-    reportedCount = -1;
-    clients.stream()
-        .filter(ClientConnection::isMovable)
-        .min(Comparator.comparingInt(client -> requireNonNull(client.follows).getFollowCount()))
-        .ifPresent(
-            client -> {
-              context.counters().increment("connection.moved");
-              client.sendMove(address);
-            });
+  private static long getWeight(ClientConnection client) {
+    return BASE_BYTES_PER_SECOND + client.traffic.getBytesPerSecond();
+  }
+
+  /** A move delays a client in proportion to its follows, so those with the fewest go first. */
+  private void moveClients(String address, long maxWeight) {
+    List<ClientConnection> candidates =
+        clients.stream()
+            .filter(client -> client.isMovable() && getWeight(client) <= maxWeight)
+            .sorted(Comparator.comparingInt(client -> requireNonNull(client.follows).getFollowCount()))
+            .limit(MAX_MOVES_PER_REQUEST)
+            .toList();
+    long movedWeight = 0;
+    for (ClientConnection client : candidates) {
+      if (movedWeight == 0 || movedWeight + getWeight(client) <= maxWeight / STEP_DIVISOR) {
+        movedWeight += getWeight(client);
+        context.counters().increment("connection.moved");
+        client.sendMove(address);
+      }
+    }
   }
 }

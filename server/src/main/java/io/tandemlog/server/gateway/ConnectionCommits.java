@@ -153,14 +153,19 @@ final class ConnectionCommits {
       }
     }
     affected.forEach(transaction -> requestResend(transaction, "commit.resend_after_route_reset"));
-    if (awaitedPartitions.get(partitionId)) {
-      awaitedPartitions.clear(partitionId);
-      ByteBuf frame = output.beginFrame(FrameType.COMMIT_WINDOW);
-      Wire.writeVarint(frame, grantedWindowBytes);
-      Wire.writeVarint(frame, partitionId);
-      output.endFrame();
-    }
-  }
+announceAvailablePartitions();
+}
+
+/** Tells the client of each partition that it waits for and that now has a leader. */
+void announceAvailablePartitions() {
+for (int partitionId = awaitedPartitions.nextSetBit(0); partitionId >= 0; partitionId = awaitedPartitions.nextSetBit(partitionId + 1)) {
+if (hasLeader(partitionId)) {
+awaitedPartitions.clear(partitionId);
+ByteBuf frame = output.beginFrame(FrameType.COMMIT_WINDOW);
+Wire.writeVarint(frame, grantedWindowBytes);
+Wire.writeVarint(frame, partitionId);
+output.endFrame();
+} } }
 
   boolean hasCommitted() {
     return highestSequence > 0;
@@ -208,8 +213,7 @@ final class ConnectionCommits {
       return new ErrorDetail(ErrorCode.UNAVAILABLE, message, "", "", -1);
     }
     for (int partitionId : partitions) {
-      if (cluster.getLeader(partitionId) == ClusterView.NO_NODE) {
-        awaitedPartitions.set(partitionId);
+      if (!hasLeader(partitionId)) { awaitedPartitions.set(partitionId);
         String message = "partition " + partitionId + " has no reachable leader";
         return new ErrorDetail(ErrorCode.UNAVAILABLE, message, "", "", partitionId);
       }
@@ -230,7 +234,15 @@ final class ConnectionCommits {
     return submitMicros > context.cluster().getClusterMicros() + Limits.MAX_SUBMIT_LEAD_MICROS;
   }
 
-  private void scatter(CommitFrame frame, int[] partitions) {
+  /**
+ * A suspect leader does not count. A transaction that is sent to a dead one blocks its other
+ * streams, and then costs a fence, an abort and two more transmissions; a refusal costs one.
+ */
+private boolean hasLeader(int partitionId) {
+int nodeId = context.cluster().getLeader(partitionId);
+return nodeId != ClusterView.NO_NODE && !context.cluster().isPeerSuspect(nodeId); }
+
+private void scatter(CommitFrame frame, int[] partitions) {
     Messenger messenger = context.messenger();
     for (int partitionId : partitions) {
       int nodeId = context.cluster().getLeader(partitionId);

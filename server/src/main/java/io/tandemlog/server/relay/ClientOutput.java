@@ -171,7 +171,9 @@ public final class ClientOutput {
     isClosed = true;
   }
 
-  long getHeldBytes() {
+  public long getWrittenBytes() { return writtenBytes; }
+
+long getHeldBytes() {
     return heldBytes;
   }
 

@@ -20,9 +20,9 @@ public final class ThreadNiceness {
   private ThreadNiceness() {}
 
   /**
-   * Makes the JIT compiler's threads yield to the loops, if there are more cores than loops. A
+   * Makes the optimizing compiler's threads yield to the loops, if there are more cores than loops. A
    * failover deoptimizes hundreds of methods, and compiling them would take half of the processors.
-   * Later compiler threads inherit the value. See {@code journal/failover.md}.
+   * The first tier keeps its priority, because it ends interpretation. See {@code journal/failover.md}.
    */
   public static void raiseForCompiler(int loopCount) {
     if (loopCount >= Runtime.getRuntime().availableProcessors()) {
@@ -54,7 +54,7 @@ public final class ThreadNiceness {
 
   private static boolean isCompilerThread(Path task) {
     try {
-      return Files.readString(task.resolve("comm")).matches("(?s)C[12] Compiler.*");
+      return Files.readString(task.resolve("comm")).startsWith("C2 Compiler");
     } catch (IOException threadHasEnded) {
       return false;
     }
