@@ -192,9 +192,11 @@ abstract class BufferedFollow implements Follow {
   }
 
   /** Returns whether it has had many records. Such follows reopen first. */
-final synchronized boolean isBusy() { return window > INITIAL_WINDOW; }
+  final synchronized boolean isBusy() {
+    return window > INITIAL_WINDOW;
+  }
 
-final synchronized void onUpdateStarted() {
+  final synchronized void onUpdateStarted() {
     isUpdatePosted = false;
   }
 

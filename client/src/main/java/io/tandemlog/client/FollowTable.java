@@ -148,7 +148,12 @@ final class FollowTable {
   private void queueToOpen(BufferedFollow follow) {
     if (!follow.isQueuedToOpen && follow.needsSubscription()) {
       follow.isQueuedToOpen = true;
-      if (follow.isBusy()) { openQueue.addFirst(follow); } else { openQueue.add(follow); } deferSend();
+      if (follow.isBusy()) {
+        openQueue.addFirst(follow);
+      } else {
+        openQueue.add(follow);
+      }
+      deferSend();
     }
   }
 

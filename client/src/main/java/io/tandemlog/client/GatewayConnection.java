@@ -29,11 +29,11 @@ final class GatewayConnection {
 
   private static final int SILENT_TICKS_BEFORE_PING = 2;
 
-/** The limit for a gateway that has been punctual: it has not been silent for LATE_TICKS. */
-private static final int PUNCTUAL_TICKS_PER_TIMEOUT = 6;
+  /** The limit for a gateway that has been punctual: it has not been silent for LATE_TICKS. */
+  private static final int PUNCTUAL_TICKS_PER_TIMEOUT = 6;
 
-private static final int LATE_TICKS = 4;
-private static final long LATE_MEMORY_NANOS = 30_000_000_000L;
+  private static final int LATE_TICKS = 4;
+  private static final long LATE_MEMORY_NANOS = 30_000_000_000L;
 
   private static final long KEEPALIVE_NANOS = 5_000_000_000L;
   private static final long STABLE_NANOS = 5_000_000_000L;
@@ -266,7 +266,8 @@ private static final long LATE_MEMORY_NANOS = 30_000_000_000L;
     private @Nullable Connection transport;
     private @Nullable Runnable afterClose;
     private long lastPingNanos = startNanos;
-    private long lenientUntilNanos = startNanos + 2 * TICKS_PER_TIMEOUT * tickNanos; private int silentTickCount;
+    private long lenientUntilNanos = startNanos + 2 * TICKS_PER_TIMEOUT * tickNanos;
+    private int silentTickCount;
 
     Attempt(String address) {
       this.address = address;
@@ -291,8 +292,11 @@ private static final long LATE_MEMORY_NANOS = 30_000_000_000L;
       if (attempt != this) {
         return;
       }
-      if (silentTickCount >= LATE_TICKS) { lenientUntilNanos = loop.getNanos() + LATE_MEMORY_NANOS; }
-silentTickCount = 0; if (frameType == FrameType.CONNECTION_ERROR) {
+      if (silentTickCount >= LATE_TICKS) {
+        lenientUntilNanos = loop.getNanos() + LATE_MEMORY_NANOS;
+      }
+      silentTickCount = 0;
+      if (frameType == FrameType.CONNECTION_ERROR) {
         onConnectionError(ErrorDetail.read(body));
       } else if (frameType == FrameType.GOAWAY) {
         String reason = Wire.readString(body);
@@ -404,7 +408,10 @@ silentTickCount = 0; if (frameType == FrameType.CONNECTION_ERROR) {
       long now = loop.getNanos();
       silentTickCount = isConnected() && !isReading ? 0 : silentTickCount + 1;
       // When node after node times out, the cause is more likely a slow network or a slow client.
-      int tickLimit = timeoutCount == 0 && now - lenientUntilNanos >= 0 ? PUNCTUAL_TICKS_PER_TIMEOUT : TICKS_PER_TIMEOUT << Math.min(timeoutCount / 2, 3);
+      int tickLimit =
+          timeoutCount == 0 && now - lenientUntilNanos >= 0
+              ? PUNCTUAL_TICKS_PER_TIMEOUT
+              : TICKS_PER_TIMEOUT << Math.min(timeoutCount / 2, 3);
       if (silentTickCount >= tickLimit) {
         timeoutCount++;
         fail(ErrorCode.UNAVAILABLE, "no answer for " + tickLimit * tickNanos / 1_000_000 + " ms");

@@ -11,13 +11,12 @@ import io.tandemlog.server.core.Targets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 
 /**
  * Evens out the gateways' load, which is the byte rate of their clients.
  *
- * <p>A node offers clients to one random node at a time. That node takes a few if it has less load and
- * has taken none for an interval, so many nodes cannot flood it. See {@code
+ * <p>A node offers clients to one random node at a time. That node takes a few if it has less load
+ * and has taken none for an interval, so many nodes cannot flood it. See {@code
  * journal/gateway-balance.md}.
  */
 final class GatewayBalancer {
@@ -27,43 +26,51 @@ final class GatewayBalancer {
   private static final long STABLE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** Moves start above this difference, as a share of the offering node's load. */
-private static final double START_SHARE = 0.25;
+  private static final double START_SHARE = 0.25;
 
-/** Once they have started, they go on down to this one. */
-private static final double STOP_SHARE = 0.1;
+  /** Once they have started, they go on down to this one. */
+  private static final double STOP_SHARE = 0.1;
 
-  /** A client moves only if it weighs at most this share of the difference, so it does not come back. */ private static final double MAX_WEIGHT_SHARE = 0.6;
+  /**
+   * A client moves only if it weighs at most this share of the difference, so it does not come
+   * back.
+   */
+  private static final double MAX_WEIGHT_SHARE = 0.6;
 
   private final ControlContext context;
-  
+
   private final ProbeService probes;
   private final LocalReplicas replicas;
   private final LoopView view;
 
   // By loop, in bytes per second.
-private final long[] loads; private final long[] lightestMovableWeights;
+  private final long[] loads;
+  private final long[] lightestMovableWeights;
 
   private long lastTickNanos;
-  private long nextAcceptNanos; private long fillingUntilNanos;
+  private long nextAcceptNanos;
+  private long fillingUntilNanos;
 
   GatewayBalancer(
       ControlContext context,
       int loopCount,
-      
       ProbeService probes,
       LocalReplicas replicas,
       LoopView view) {
     this.context = context;
-    
+
     this.probes = probes;
     this.replicas = replicas;
     this.view = view;
-    loads = new long[loopCount]; lightestMovableWeights = new long[loopCount]; Arrays.fill(lightestMovableWeights, Long.MAX_VALUE);
+    loads = new long[loopCount];
+    lightestMovableWeights = new long[loopCount];
+    Arrays.fill(lightestMovableWeights, Long.MAX_VALUE);
   }
 
   void start() {
     lastTickNanos = context.getNanos();
-    nextAcceptNanos = lastTickNanos + STABLE_NANOS; fillingUntilNanos = lastTickNanos;
+    nextAcceptNanos = lastTickNanos + STABLE_NANOS;
+    fillingUntilNanos = lastTickNanos;
     Messenger messenger = context.messenger();
     messenger.register(DataMessages.CLIENT_LOAD, (_, _, body) -> onLoad(body));
     messenger.register(
@@ -75,7 +82,8 @@ private final long[] loads; private final long[] lightestMovableWeights;
 
   private void onLoad(ByteBuf body) {
     int loopIndex = body.readByte();
-    loads[loopIndex] = body.readLong(); lightestMovableWeights[loopIndex] = body.readLong();
+    loads[loopIndex] = body.readLong();
+    lightestMovableWeights[loopIndex] = body.readLong();
   }
 
   private void onTick() {
@@ -84,7 +92,8 @@ private final long[] loads; private final long[] lightestMovableWeights;
       nextAcceptNanos = nowNanos + STABLE_NANOS;
     }
     lastTickNanos = nowNanos;
-    long load = getLoad(); if (findBusiestLoop((long) (MAX_WEIGHT_SHARE * load)) < 0 || view.isRecoveringFromFault()) {
+    long load = getLoad();
+    if (findBusiestLoop((long) (MAX_WEIGHT_SHARE * load)) < 0 || view.isRecoveringFromFault()) {
       return;
     }
     List<Contact> contacts = List.copyOf(probes.getContacts());
@@ -101,14 +110,19 @@ private final long[] loads; private final long[] lightestMovableWeights;
     return context.getNanos() - lastTickNanos > INTERVAL_NANOS + PeerMonitor.PAUSE_NANOS;
   }
 
-  private void onOffer(int sourceId, long sourceLoad) { long difference = sourceLoad - getLoad(); boolean isFilling = context.getNanos() - fillingUntilNanos < 0;
-if (difference <= sourceLoad * (isFilling ? STOP_SHARE : START_SHARE)
+  private void onOffer(int sourceId, long sourceLoad) {
+    long difference = sourceLoad - getLoad();
+    boolean isFilling = context.getNanos() - fillingUntilNanos < 0;
+    if (difference <= sourceLoad * (isFilling ? STOP_SHARE : START_SHARE)
         || context.getNanos() - nextAcceptNanos < 0
-        || wasPaused() || view.isRecoveringFromFault() || !view.isAcceptingWrites()
+        || wasPaused()
+        || view.isRecoveringFromFault()
+        || !view.isAcceptingWrites()
         || !view.getMetadata().hasState(context.nodeId(), NodeState.ACTIVE)) {
       return;
     }
-    nextAcceptNanos = context.getNanos() + INTERVAL_NANOS; fillingUntilNanos = context.getNanos() + STABLE_NANOS;
+    nextAcceptNanos = context.getNanos() + INTERVAL_NANOS;
+    fillingUntilNanos = context.getNanos() + STABLE_NANOS;
     replicas.collectReport(
         report -> {
           // Catching up keeps the loops busy, and a new client would wait for them.
@@ -121,21 +135,32 @@ if (difference <= sourceLoad * (isFilling ? STOP_SHARE : START_SHARE)
         });
   }
 
-private void moveClients(int destinationId, long maxWeight) {
-NodeRecord destination = view.getMetadata().nodes().get(destinationId);
-int loopIndex = findBusiestLoop(maxWeight);
-if (destination != null && loopIndex >= 0) {
-Messenger messenger = context.messenger();
-ByteBuf body = messenger.begin(context.nodeId(), Lane.CONTROL, DataMessages.MOVE_CLIENTS, Targets.ofLoop(loopIndex));
-Wire.writeString(body, destination.getAddress());
-body.writeLong(maxWeight);
-messenger.end(); } }
+  private void moveClients(int destinationId, long maxWeight) {
+    NodeRecord destination = view.getMetadata().nodes().get(destinationId);
+    int loopIndex = findBusiestLoop(maxWeight);
+    if (destination != null && loopIndex >= 0) {
+      Messenger messenger = context.messenger();
+      ByteBuf body =
+          messenger.begin(
+              context.nodeId(), Lane.CONTROL, DataMessages.MOVE_CLIENTS, Targets.ofLoop(loopIndex));
+      Wire.writeString(body, destination.getAddress());
+      body.writeLong(maxWeight);
+      messenger.end();
+    }
+  }
 
-private long getLoad() { return Arrays.stream(loads).sum(); }
+  private long getLoad() {
+    return Arrays.stream(loads).sum();
+  }
 
-/** Returns the busiest loop that can move a client of at most {@code maxWeight}, or -1. */
-private int findBusiestLoop(long maxWeight) {
-int busiest = -1;
-for (int i = 0; i < loads.length; i++) {
-if (lightestMovableWeights[i] <= maxWeight && (busiest < 0 || loads[i] > loads[busiest])) { busiest = i; } }
-return busiest; } }
+  /** Returns the busiest loop that can move a client of at most {@code maxWeight}, or -1. */
+  private int findBusiestLoop(long maxWeight) {
+    int busiest = -1;
+    for (int i = 0; i < loads.length; i++) {
+      if (lightestMovableWeights[i] <= maxWeight && (busiest < 0 || loads[i] > loads[busiest])) {
+        busiest = i;
+      }
+    }
+    return busiest;
+  }
+}

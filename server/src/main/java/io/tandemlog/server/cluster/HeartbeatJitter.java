@@ -32,8 +32,11 @@ final class HeartbeatJitter {
   /** {@code isFirstOfSession} excludes the gap, which was then an outage. */
   void recordArrival(long nowNanos, boolean isFirstOfSession) {
     long latenessNanos =
-        isFirstOfSession ? INITIAL_NANOS : Math.min(MAX_NANOS, nowNanos - lastArrivalNanos - PeerMonitor.INTERVAL_NANOS);
-    peakLatenessNanos = Math.max(latenessNanos, peakLatenessNanos - peakLatenessNanos / DECAY_DIVISOR);
+        isFirstOfSession
+            ? INITIAL_NANOS
+            : Math.min(MAX_NANOS, nowNanos - lastArrivalNanos - PeerMonitor.INTERVAL_NANOS);
+    peakLatenessNanos =
+        Math.max(latenessNanos, peakLatenessNanos - peakLatenessNanos / DECAY_DIVISOR);
     lastArrivalNanos = nowNanos;
   }
 
@@ -46,6 +49,8 @@ final class HeartbeatJitter {
   /** Returns the age of an echo above which the peer is not alive. */
   long getTimeoutNanos(long maxTimeoutNanos) {
     return Math.clamp(
-        ECHO_ALLOWANCE_NANOS + 4 * peakLatenessNanos, (long) (MIN_TIMEOUT_SHARE * maxTimeoutNanos), maxTimeoutNanos);
+        ECHO_ALLOWANCE_NANOS + 4 * peakLatenessNanos,
+        (long) (MIN_TIMEOUT_SHARE * maxTimeoutNanos),
+        maxTimeoutNanos);
   }
 }

@@ -1,5 +1,4 @@
 package io.tandemlog.server.cluster;
-import java.util.concurrent.TimeUnit;
 
 import io.tandemlog.server.controller.ClusterMetadata;
 import io.tandemlog.server.core.ClusterView;
@@ -9,28 +8,34 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
 /** One loop's copy of what the control plane knows. Every method is called on that loop. */
 final class LoopView implements ClusterView {
-  private static final long ELECTION_NANOS = TimeUnit.MILLISECONDS.toNanos(120); private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long ELECTION_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
+  private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-private final NodeLoop loop;
+  private final NodeLoop loop;
   private final int localNodeId;
   private final IntConsumer misrouteHandler;
   private final List<Listener> listeners = new ArrayList<>();
   private final int[] leaders;
   private final int[] historyEpochs;
   private final BitSet alivePeers = new BitSet();
-  private final BitSet suspectPeers = new BitSet(); private final BitSet lostRoutes = new BitSet(); private final BitSet retiredIds = new BitSet();
+  private final BitSet suspectPeers = new BitSet();
+  private final BitSet lostRoutes = new BitSet();
+  private final BitSet retiredIds = new BitSet();
   private final BitSet nearlyFullPeers = new BitSet();
   private final BitSet misrouteSenders = new BitSet();
   private final Int2LongOpenHashMap leadableSinceNanos = new Int2LongOpenHashMap();
   private ClusterMetadata metadata;
   private List<String> gatewayAddresses = List.of();
   private int assignmentCount;
-  private long clockOffsetMicros; private long recoveryEndNanos; private long electionEndNanos;
+  private long clockOffsetMicros;
+  private long recoveryEndNanos;
+  private long electionEndNanos;
   private boolean isAcceptingWrites;
 
   /** {@code misrouteHandler} is called on this loop, at most once per node and iteration. */
@@ -41,7 +46,8 @@ private final NodeLoop loop;
     this.misrouteHandler = misrouteHandler;
     leaders = new int[metadata.placements().size()];
     historyEpochs = new int[leaders.length];
-    alivePeers.set(localNodeId); recoveryEndNanos = loop.getNanos();
+    alivePeers.set(localNodeId);
+    recoveryEndNanos = loop.getNanos();
     setMetadata(metadata);
   }
 
@@ -109,11 +115,18 @@ private final NodeLoop loop;
     return alivePeers.get(nodeId);
   }
 
-  @Override public boolean isElectionInProgress() { return !lostRoutes.isEmpty() && loop.getNanos() - electionEndNanos < 0; }
+  @Override
+  public boolean isElectionInProgress() {
+    return !lostRoutes.isEmpty() && loop.getNanos() - electionEndNanos < 0;
+  }
 
-@Override public boolean isPeerSuspect(int nodeId) { return suspectPeers.get(nodeId); }
+  @Override
+  public boolean isPeerSuspect(int nodeId) {
+    return suspectPeers.get(nodeId);
+  }
 
-@Override public boolean isPeerDiskNearlyFull(int nodeId) {
+  @Override
+  public boolean isPeerDiskNearlyFull(int nodeId) {
     return nearlyFullPeers.get(nodeId);
   }
 
@@ -143,9 +156,11 @@ private final NodeLoop loop;
   }
 
   /** Returns whether a peer is suspect or has just failed, so that optional work should wait. */
-boolean isRecoveringFromFault() { return !suspectPeers.isEmpty() || loop.getNanos() - recoveryEndNanos < 0; }
+  boolean isRecoveringFromFault() {
+    return !suspectPeers.isEmpty() || loop.getNanos() - recoveryEndNanos < 0;
+  }
 
-/** Returns whether the peer has been alive and not stopping for {@code durationNanos}. */
+  /** Returns whether the peer has been alive and not stopping for {@code durationNanos}. */
   boolean canLead(int nodeId, long durationNanos) {
     return leadableSinceNanos.containsKey(nodeId)
         && loop.getNanos() - leadableSinceNanos.get(nodeId) >= durationNanos;
@@ -163,8 +178,13 @@ boolean isRecoveringFromFault() { return !suspectPeers.isEmpty() || loop.getNano
    */
   void setRoutes(int[] routes) {
     for (int i = 0; i < routes.length; i += 3) {
-      if (routes[i + 1] == NO_NODE) { lostRoutes.set(routes[i]); electionEndNanos = loop.getNanos() + ELECTION_NANOS; } else { lostRoutes.clear(routes[i]); }
-leaders[routes[i]] = routes[i + 1];
+      if (routes[i + 1] == NO_NODE) {
+        lostRoutes.set(routes[i]);
+        electionEndNanos = loop.getNanos() + ELECTION_NANOS;
+      } else {
+        lostRoutes.clear(routes[i]);
+      }
+      leaders[routes[i]] = routes[i + 1];
       historyEpochs[routes[i]] = routes[i + 2];
     }
     for (int i = 0; i < routes.length; i += 3) {
@@ -184,14 +204,22 @@ leaders[routes[i]] = routes[i + 1];
       leadableSinceNanos.remove(nodeId);
     }
     if (alivePeers.get(nodeId) != isAlive) {
-      alivePeers.set(nodeId, isAlive); if (!isAlive) { recoveryEndNanos = loop.getNanos() + RECOVERY_NANOS; }
+      alivePeers.set(nodeId, isAlive);
+      if (!isAlive) {
+        recoveryEndNanos = loop.getNanos() + RECOVERY_NANOS;
+      }
       notifyListeners(listener -> listener.onPeerLivenessChanged(nodeId));
     }
   }
 
-  void setSuspect(int nodeId, boolean isSuspect) { suspectPeers.set(nodeId, isSuspect); if (!isSuspect) { notifyListeners(Listener::onSuspicionEnded); } }
+  void setSuspect(int nodeId, boolean isSuspect) {
+    suspectPeers.set(nodeId, isSuspect);
+    if (!isSuspect) {
+      notifyListeners(Listener::onSuspicionEnded);
+    }
+  }
 
-void setAcceptingWrites(boolean isAccepting) {
+  void setAcceptingWrites(boolean isAccepting) {
     boolean isNewlyRefusing = isAcceptingWrites && !isAccepting;
     isAcceptingWrites = isAccepting;
     if (isNewlyRefusing) {

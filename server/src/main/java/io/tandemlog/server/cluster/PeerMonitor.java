@@ -42,22 +42,26 @@ final class PeerMonitor {
   private NodeCondition ownCondition = NodeCondition.DOWN;
 
   private static final class Peer {
-    final int nodeId; final HeartbeatJitter jitter;
+    final int nodeId;
+    final HeartbeatJitter jitter;
 
-/** The peer's clock in its last heartbeat of this session. */
+    /** The peer's clock in its last heartbeat of this session. */
     OptionalLong receivedNanos = OptionalLong.empty();
 
     /** This node's clock when it sent the latest heartbeat that the peer has echoed. */
     long confirmedNanos;
 
     long requestedNanos;
-    boolean isResponsive; boolean isSuspect;
+    boolean isResponsive;
+    boolean isSuspect;
     NodeCondition reported = NodeCondition.DOWN;
     NodeCondition published = NodeCondition.DOWN;
 
     Peer(int nodeId, long nowNanos) {
       this.nodeId = nodeId;
-      jitter = new HeartbeatJitter(nowNanos); confirmedNanos = nowNanos; requestedNanos = nowNanos - GUEST_NANOS;
+      jitter = new HeartbeatJitter(nowNanos);
+      confirmedNanos = nowNanos;
+      requestedNanos = nowNanos - GUEST_NANOS;
     }
   }
 
@@ -99,7 +103,11 @@ final class PeerMonitor {
     Peer peer = peers.get(nodeId);
     if (peer != null) {
       peer.receivedNanos = OptionalLong.empty();
-      peer.isResponsive = false; publishState(peer); setSuspect(peer, false); } }
+      peer.isResponsive = false;
+      publishState(peer);
+      setSuspect(peer, false);
+    }
+  }
 
   /** Called every {@link #INTERVAL_NANOS}. */
   void onTick() {
@@ -119,12 +127,14 @@ final class PeerMonitor {
       if (peer.isResponsive && wasPaused) {
         // The peer had nothing to echo, so its timeout starts again.
         peer.confirmedNanos = nowNanos;
-      } else if (peer.isResponsive && nowNanos - peer.confirmedNanos > peer.jitter.getTimeoutNanos(timeoutNanos)) {
+      } else if (peer.isResponsive
+          && nowNanos - peer.confirmedNanos > peer.jitter.getTimeoutNanos(timeoutNanos)) {
         context.counters().increment("cluster.peer_timed_out");
         peer.isResponsive = false;
         publishState(peer);
-        silenceHandler.accept(peer.nodeId); }
-setSuspect(peer, peer.isResponsive && !wasPaused && peer.jitter.isOverdue(nowNanos));
+        silenceHandler.accept(peer.nodeId);
+      }
+      setSuspect(peer, peer.isResponsive && !wasPaused && peer.jitter.isOverdue(nowNanos));
       sendHeartbeat(peer);
     }
     clock.updateMedian();
@@ -163,7 +173,9 @@ setSuspect(peer, peer.isResponsive && !wasPaused && peer.jitter.isOverdue(nowNan
     Peer peer = getOrCreatePeer(sourceId);
     boolean isFirstOfSession = peer.receivedNanos.isEmpty();
     peer.receivedNanos = OptionalLong.of(sentNanos);
-    peer.reported = condition; peer.jitter.recordArrival(nowNanos, isFirstOfSession); setSuspect(peer, false);
+    peer.reported = condition;
+    peer.jitter.recordArrival(nowNanos, isFirstOfSession);
+    setSuspect(peer, false);
     if (isRequest) {
       peer.requestedNanos = nowNanos;
     }
@@ -172,7 +184,8 @@ setSuspect(peer, peer.isResponsive && !wasPaused && peer.jitter.isOverdue(nowNan
       peer.confirmedNanos = echoNanos;
     }
     // The margin keeps a peer whose round trip is near the timeout from flapping.
-    if (echoAgeNanos >= 0 && echoAgeNanos < peer.jitter.getTimeoutNanos(timeoutNanos) - 2 * INTERVAL_NANOS) {
+    if (echoAgeNanos >= 0
+        && echoAgeNanos < peer.jitter.getTimeoutNanos(timeoutNanos) - 2 * INTERVAL_NANOS) {
       peer.isResponsive = true;
       clock.recordPeerSample(sourceId, wallMicros);
     }
@@ -187,12 +200,16 @@ setSuspect(peer, peer.isResponsive && !wasPaused && peer.jitter.isOverdue(nowNan
   }
 
   private void setSuspect(Peer peer, boolean isSuspect) {
-if (peer.isSuspect != isSuspect) {
-peer.isSuspect = isSuspect;
-if (isSuspect) { context.counters().increment("cluster.peer_suspected"); }
-views.publishUpdate(view -> view.setSuspect(peer.nodeId, isSuspect)); } }
+    if (peer.isSuspect != isSuspect) {
+      peer.isSuspect = isSuspect;
+      if (isSuspect) {
+        context.counters().increment("cluster.peer_suspected");
+      }
+      views.publishUpdate(view -> view.setSuspect(peer.nodeId, isSuspect));
+    }
+  }
 
-private void publishState(Peer peer) {
+  private void publishState(Peer peer) {
     NodeCondition condition = peer.isResponsive ? peer.reported : NodeCondition.DOWN;
     if (!condition.equals(peer.published)) {
       peer.published = condition;

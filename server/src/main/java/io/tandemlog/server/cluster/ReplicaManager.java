@@ -44,8 +44,8 @@ final class ReplicaManager {
   private static final long BUSY_TRANSFER_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
   private static final long BUSY_RECORDS_PER_TICK = 1000;
 
-/** A cluster that a fault has stalled is not idle. */
-private static final long BUSY_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(5);
+  /** A cluster that a fault has stalled is not idle. */
+  private static final long BUSY_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final LoopView view;
   private final int loopCount;
@@ -75,7 +75,8 @@ private static final long BUSY_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(5);
     this.counters = counters;
     this.moveReporter = moveReporter;
     nodeId = view.getLocalNodeId();
-    nextReturnNanos = view.getLoop().getNanos(); busyUntilNanos = nextReturnNanos;
+    nextReturnNanos = view.getLoop().getNanos();
+    busyUntilNanos = nextReturnNanos;
   }
 
   void start() {
@@ -185,7 +186,9 @@ private static final long BUSY_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(5);
     long previousCount = publishedCount;
     publishedCount =
         statuses.stream().mapToLong(status -> dataPlane.getPublishedCount(status.groupId())).sum();
-    if (publishedCount - previousCount >= BUSY_RECORDS_PER_TICK) { busyUntilNanos = view.getLoop().getNanos() + BUSY_MEMORY_NANOS; }
+    if (publishedCount - previousCount >= BUSY_RECORDS_PER_TICK) {
+      busyUntilNanos = view.getLoop().getNanos() + BUSY_MEMORY_NANOS;
+    }
     for (ReplicaStatus status : statuses) {
       if (!status.isActiveLeader()) {
         continue;
@@ -257,10 +260,13 @@ private static final long BUSY_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(5);
       return isWilling(successorId) ? successorId : ClusterView.NO_NODE;
     }
     int preferredId = placement.target().getInt(0);
-    long nowNanos = view.getLoop().getNanos(); boolean isBusy = nowNanos - busyUntilNanos < 0;
-boolean isReady = isWilling(preferredId)
+    long nowNanos = view.getLoop().getNanos();
+    boolean isBusy = nowNanos - busyUntilNanos < 0;
+    boolean isReady =
+        isWilling(preferredId)
             && view.canLead(preferredId, isBusy ? BUSY_STABLE_NANOS : STABLE_NANOS)
-            && isCaughtUp(status, preferredId) && !(isBusy && view.isRecoveringFromFault());
+            && isCaughtUp(status, preferredId)
+            && !(isBusy && view.isRecoveringFromFault());
     if (!isReady || (isBusy && nowNanos - nextReturnNanos < 0)) {
       return ClusterView.NO_NODE;
     }

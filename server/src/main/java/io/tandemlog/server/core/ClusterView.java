@@ -55,12 +55,16 @@ public interface ClusterView {
   boolean isPeerAlive(int nodeId);
 
   /** Returns whether a partition has just lost its leader, and has no new one yet. */
-default boolean isElectionInProgress() { return false; }
+  default boolean isElectionInProgress() {
+    return false;
+  }
 
-/** Returns whether the node, a replica peer, has fallen silent but has not timed out yet. */
-default boolean isPeerSuspect(int nodeId) { return false; }
+  /** Returns whether the node, a replica peer, has fallen silent but has not timed out yet. */
+  default boolean isPeerSuspect(int nodeId) {
+    return false;
+  }
 
-/** Returns whether the node, a live replica peer, reports that its disk is nearly full. */
+  /** Returns whether the node, a live replica peer, reports that its disk is nearly full. */
   boolean isPeerDiskNearlyFull(int nodeId);
 
   /** Tells {@code nodeId}, which sent a message for a partition not led here, what is known. */
@@ -81,9 +85,9 @@ default boolean isPeerSuspect(int nodeId) { return false; }
     default void onPeerLivenessChanged(int nodeId) {}
 
     /** {@link #isPeerSuspect} became false for some node. */
-default void onSuspicionEnded() {}
+    default void onSuspicionEnded() {}
 
-/** {@link #isAcceptingWrites} became false, so clients should move to another node. */
+    /** {@link #isAcceptingWrites} became false, so clients should move to another node. */
     default void onWritesRefused() {}
   }
 }

@@ -27,7 +27,8 @@ final class ClientConnection implements ConnectionHandler {
   private static final long MIN_MOVABLE_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   final long clientId;
-  final ClientOutput output; final TrafficMeter traffic;
+  final ClientOutput output;
+  final TrafficMeter traffic;
   private final Gateway gateway;
   private final Access access;
   private final Connection connection;
@@ -43,8 +44,9 @@ final class ClientConnection implements ConnectionHandler {
 
   @Nullable Welcome unsentWelcome;
 
-private final long startNanos;
-  private long receivedBytes; private long lastHeardNanos;
+  private final long startNanos;
+  private long receivedBytes;
+  private long lastHeardNanos;
   private long moveNanos;
   private boolean usesStreams;
   private boolean isClosed;
@@ -70,7 +72,8 @@ private final long startNanos;
             : new ConnectionCommits(services, output, gateway.budget, clientId, access);
     follows = services == null ? null : services.follows().createConnectionFollows(output, access);
     lastHeardNanos = gateway.loop.getNanos();
-    startNanos = lastHeardNanos; traffic = new TrafficMeter(startNanos);
+    startNanos = lastHeardNanos;
+    traffic = new TrafficMeter(startNanos);
     moveNanos = lastHeardNanos + MOVE_DELAY_NANOS;
   }
 
@@ -80,7 +83,10 @@ private final long startNanos;
   @Override
   public void onFrame(int frameType, ByteBuf body) {
     lastHeardNanos = gateway.loop.getNanos();
-    receivedBytes += body.readableBytes(); sendWelcome(); input.releaseFrame(); usesStreams |= frameType == FrameType.FOLLOW_OPEN || frameType == FrameType.STAT;
+    receivedBytes += body.readableBytes();
+    sendWelcome();
+    input.releaseFrame();
+    usesStreams |= frameType == FrameType.FOLLOW_OPEN || frameType == FrameType.STAT;
     if (access.isRevoked()) {
       closeWithError(Access.REVOKED);
     } else if (output.isHardLimitExceeded()) {
@@ -134,7 +140,8 @@ private final long startNanos;
       close();
       return;
     }
-    traffic.recordTotal(receivedBytes + output.getWrittenBytes(), nowNanos); requests.onTick(nowNanos);
+    traffic.recordTotal(receivedBytes + output.getWrittenBytes(), nowNanos);
+    requests.onTick(nowNanos);
     if (commits != null) {
       commits.onTick(nowNanos);
     }
@@ -154,9 +161,14 @@ private final long startNanos;
     return acceptsMove && isLoad() && gateway.loop.getNanos() - startNanos >= MIN_MOVABLE_AGE_NANOS;
   }
 
-  void sendWelcome() { if (unsentWelcome != null && !isClosed) { unsentWelcome.writeFrame(output.getBuffer()); unsentWelcome = null; } }
+  void sendWelcome() {
+    if (unsentWelcome != null && !isClosed) {
+      unsentWelcome.writeFrame(output.getBuffer());
+      unsentWelcome = null;
+    }
+  }
 
-void sendMove(String address) {
+  void sendMove(String address) {
     acceptsMove = false;
     Wire.writeString(output.beginFrame(FrameType.MOVE), address);
     output.endFrame();

@@ -1,6 +1,7 @@
 package io.tandemlog.server.gateway;
 
 import static java.util.Objects.requireNonNull;
+
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.core.DataMessages;
 import io.tandemlog.server.core.Lane;
@@ -30,7 +31,11 @@ final class ClientMover {
   ClientMover(LoopContext context, Collection<ClientConnection> clients) {
     this.context = context;
     this.clients = clients;
-    context.messenger().register(DataMessages.MOVE_CLIENTS, (_, _, body) -> moveClients(Wire.readString(body), body.readLong()));
+    context
+        .messenger()
+        .register(
+            DataMessages.MOVE_CLIENTS,
+            (_, _, body) -> moveClients(Wire.readString(body), body.readLong()));
   }
 
   void reportChanges() {
@@ -65,7 +70,8 @@ final class ClientMover {
     List<ClientConnection> candidates =
         clients.stream()
             .filter(client -> client.isMovable() && getWeight(client) <= maxWeight)
-            .sorted(Comparator.comparingInt(client -> requireNonNull(client.follows).getFollowCount()))
+            .sorted(
+                Comparator.comparingInt(client -> requireNonNull(client.follows).getFollowCount()))
             .limit(MAX_MOVES_PER_REQUEST)
             .toList();
     long movedWeight = 0;

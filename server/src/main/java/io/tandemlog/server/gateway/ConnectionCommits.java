@@ -153,19 +153,23 @@ final class ConnectionCommits {
       }
     }
     affected.forEach(transaction -> requestResend(transaction, "commit.resend_after_route_reset"));
-announceAvailablePartitions();
-}
+    announceAvailablePartitions();
+  }
 
-/** Tells the client of each partition that it waits for and that now has a leader. */
-void announceAvailablePartitions() {
-for (int partitionId = awaitedPartitions.nextSetBit(0); partitionId >= 0; partitionId = awaitedPartitions.nextSetBit(partitionId + 1)) {
-if (hasLeader(partitionId)) {
-awaitedPartitions.clear(partitionId);
-ByteBuf frame = output.beginFrame(FrameType.COMMIT_WINDOW);
-Wire.writeVarint(frame, grantedWindowBytes);
-Wire.writeVarint(frame, partitionId);
-output.endFrame();
-} } }
+  /** Tells the client of each partition that it waits for and that now has a leader. */
+  void announceAvailablePartitions() {
+    for (int partitionId = awaitedPartitions.nextSetBit(0);
+        partitionId >= 0;
+        partitionId = awaitedPartitions.nextSetBit(partitionId + 1)) {
+      if (hasLeader(partitionId)) {
+        awaitedPartitions.clear(partitionId);
+        ByteBuf frame = output.beginFrame(FrameType.COMMIT_WINDOW);
+        Wire.writeVarint(frame, grantedWindowBytes);
+        Wire.writeVarint(frame, partitionId);
+        output.endFrame();
+      }
+    }
+  }
 
   boolean hasCommitted() {
     return highestSequence > 0;
@@ -213,7 +217,8 @@ output.endFrame();
       return new ErrorDetail(ErrorCode.UNAVAILABLE, message, "", "", -1);
     }
     for (int partitionId : partitions) {
-      if (!hasLeader(partitionId)) { awaitedPartitions.set(partitionId);
+      if (!hasLeader(partitionId)) {
+        awaitedPartitions.set(partitionId);
         String message = "partition " + partitionId + " has no reachable leader";
         return new ErrorDetail(ErrorCode.UNAVAILABLE, message, "", "", partitionId);
       }
@@ -235,14 +240,15 @@ output.endFrame();
   }
 
   /**
- * A suspect leader does not count. A transaction that is sent to a dead one blocks its other
- * streams, and then costs a fence, an abort and two more transmissions; a refusal costs one.
- */
-private boolean hasLeader(int partitionId) {
-int nodeId = context.cluster().getLeader(partitionId);
-return nodeId != ClusterView.NO_NODE && !context.cluster().isPeerSuspect(nodeId); }
+   * A suspect leader does not count. A transaction that is sent to a dead one blocks its other
+   * streams, and then costs a fence, an abort and two more transmissions; a refusal costs one.
+   */
+  private boolean hasLeader(int partitionId) {
+    int nodeId = context.cluster().getLeader(partitionId);
+    return nodeId != ClusterView.NO_NODE && !context.cluster().isPeerSuspect(nodeId);
+  }
 
-private void scatter(CommitFrame frame, int[] partitions) {
+  private void scatter(CommitFrame frame, int[] partitions) {
     Messenger messenger = context.messenger();
     for (int partitionId : partitions) {
       int nodeId = context.cluster().getLeader(partitionId);

@@ -38,7 +38,9 @@ public final class Gateway {
 
   private static final String CUT_OFF_REASON =
       "the node is cut off from most of the cluster, or is stopping";
-  private static final long WELCOME_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(4); private static final int MAX_WELCOME_POLLS = 25; private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long WELCOME_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+  private static final int MAX_WELCOME_POLLS = 25;
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   final NodeLoop loop;
   final AdminService admin;
@@ -88,10 +90,17 @@ public final class Gateway {
                 }
               }
 
-              @Override public void onSuspicionEnded() {
-for (ClientConnection client : clients.values()) { if (client.commits != null) { client.commits.announceAvailablePartitions(); } } }
+              @Override
+              public void onSuspicionEnded() {
+                for (ClientConnection client : clients.values()) {
+                  if (client.commits != null) {
+                    client.commits.announceAvailablePartitions();
+                  }
+                }
+              }
 
-@Override public void onWritesRefused() {
+              @Override
+              public void onWritesRefused() {
                 dismissClients(CUT_OFF_REASON);
               }
             });
@@ -114,14 +123,16 @@ for (ClientConnection client : clients.values()) { if (client.commits != null) {
     ClusterView cluster = services == null ? null : services.context().cluster();
     // A client that knows the cluster id has been assigned before, and must not take a turn.
     boolean assignsGateway = cluster != null && hello.clusterId() == 0;
-    client.unsentWelcome = new Welcome(Hello.VERSION,
+    client.unsentWelcome =
+        new Welcome(
+            Hello.VERSION,
             assignsGateway ? Welcome.ASSIGNS_GATEWAY : 0,
             cluster == null ? 0 : cluster.getClusterId(),
             cluster == null ? 0 : cluster.getLocalNodeId(),
             getClusterMicros(),
             Math.toIntExact(budget.getWindowBytes()),
             assignsGateway ? requireNonNull(cluster).assignGateway() : getGatewayAddresses());
-sendWelcomeAfterElections(client, MAX_WELCOME_POLLS);
+    sendWelcomeAfterElections(client, MAX_WELCOME_POLLS);
     scheduleTick();
   }
 
@@ -153,15 +164,21 @@ sendWelcomeAfterElections(client, MAX_WELCOME_POLLS);
   }
 
   /**
- * The clients of a dead node arrive just when its partitions elect leaders, and reopen all their
- * follows. That would triple the time of the elections, which every client waits for.
- */
-private void sendWelcomeAfterElections(ClientConnection client, int remainingPolls) {
-if (remainingPolls > 0 && services != null && services.context().cluster().isElectionInProgress()) {
-loop.schedule(WELCOME_POLL_NANOS, () -> sendWelcomeAfterElections(client, remainingPolls - 1));
-} else { client.sendWelcome(); } }
+   * The clients of a dead node arrive just when its partitions elect leaders, and reopen all their
+   * follows. That would triple the time of the elections, which every client waits for.
+   */
+  private void sendWelcomeAfterElections(ClientConnection client, int remainingPolls) {
+    if (remainingPolls > 0
+        && services != null
+        && services.context().cluster().isElectionInProgress()) {
+      loop.schedule(
+          WELCOME_POLL_NANOS, () -> sendWelcomeAfterElections(client, remainingPolls - 1));
+    } else {
+      client.sendWelcome();
+    }
+  }
 
-private List<String> getGatewayAddresses() {
+  private List<String> getGatewayAddresses() {
     return services == null ? List.of() : services.context().cluster().getGatewayAddresses();
   }
 

@@ -171,9 +171,11 @@ public final class ClientOutput {
     isClosed = true;
   }
 
-  public long getWrittenBytes() { return writtenBytes; }
+  public long getWrittenBytes() {
+    return writtenBytes;
+  }
 
-long getHeldBytes() {
+  long getHeldBytes() {
     return heldBytes;
   }
 

@@ -20,9 +20,10 @@ public final class ThreadNiceness {
   private ThreadNiceness() {}
 
   /**
-   * Makes the optimizing compiler's threads yield to the loops, if there are more cores than loops. A
-   * failover deoptimizes hundreds of methods, and compiling them would take half of the processors.
-   * The first tier keeps its priority, because it ends interpretation. See {@code journal/failover.md}.
+   * Makes the optimizing compiler's threads yield to the loops, if there are more cores than loops.
+   * A failover deoptimizes hundreds of methods, and compiling them would take half of the
+   * processors. The first tier keeps its priority, because it ends interpretation. See {@code
+   * journal/failover.md}.
    */
   public static void raiseForCompiler(int loopCount) {
     if (loopCount >= Runtime.getRuntime().availableProcessors()) {

@@ -95,25 +95,30 @@ class ClientConnectionTest extends ScriptedClientFixture {
   }
 
   @Test
-void leavesAPunctualGatewaySoonerThanOneThatWasLate() {
-TandemClient client = connectToThreeNodes();
-scheduler.runFor(6 * SECOND);
-String firstAddress = client.getGatewayAddress(); nodes.get(firstAddress).pause(); assertMovesWithin(client, 650 * MILLISECOND); nodes.get(firstAddress).resume();
+  void leavesAPunctualGatewaySoonerThanOneThatWasLate() {
+    TandemClient client = connectToThreeNodes();
+    scheduler.runFor(6 * SECOND);
+    String firstAddress = client.getGatewayAddress();
+    nodes.get(firstAddress).pause();
+    assertMovesWithin(client, 650 * MILLISECOND);
+    nodes.get(firstAddress).resume();
 
-scheduler.runFor(6 * SECOND);
-String address = client.getGatewayAddress();
-// The first stall ends just before the short limit, and the second exceeds that limit.
-for (long stallMillis : new long[] {450, 750}) {
-cluster.getGateway().send(FrameType.PONG, body -> body.writeLong(0));
-scheduler.runFor(5 * MILLISECOND);
-nodes.get(address).pause();
-scheduler.runFor(stallMillis * MILLISECOND);
-nodes.get(address).resume();
-scheduler.runFor(SECOND); }
-assertThat(client.getGatewayAddress()).isEqualTo(address);
-}
+    scheduler.runFor(6 * SECOND);
+    String address = client.getGatewayAddress();
+    // The first stall ends just before the short limit, and the second exceeds that limit.
+    for (long stallMillis : new long[] {450, 750}) {
+      cluster.getGateway().send(FrameType.PONG, body -> body.writeLong(0));
+      scheduler.runFor(5 * MILLISECOND);
+      nodes.get(address).pause();
+      scheduler.runFor(stallMillis * MILLISECOND);
+      nodes.get(address).resume();
+      scheduler.runFor(SECOND);
+    }
+    assertThat(client.getGatewayAddress()).isEqualTo(address);
+  }
 
-@Test void leavesASilentGatewayAfterAboutASecond() {
+  @Test
+  void leavesASilentGatewayAfterAboutASecond() {
     TandemClient client = connectToThreeNodes();
     nodes.get(client.getGatewayAddress()).pause();
     scheduler.runFor(700 * MILLISECOND);

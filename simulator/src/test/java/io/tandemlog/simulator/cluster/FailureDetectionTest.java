@@ -84,24 +84,26 @@ class FailureDetectionTest {
   }
 
   @ParameterizedTest
-@CsvSource({"0, 350, 700", "250, 700, 950"})
-void timeoutFollowsThePeersPunctuality(long stallMillis, long minMillis, long maxMillis) {
-ControlFixture fixture = startCluster(9, 3, 6);
-SimulatedNode paused = fixture.cluster.getNode(2);
-for (int round = 0; round < 30; round++) {
-fixture.runFor(1030 * MILLISECOND);
-paused.getProcess().pause();
-fixture.runFor(stallMillis * MILLISECOND);
-paused.getProcess().resume(); }
-fixture.runFor(SECOND);
-assertThat(fixture.getCount("cluster.peer_timed_out")).isZero();
+  @CsvSource({"0, 350, 700", "250, 700, 950"})
+  void timeoutFollowsThePeersPunctuality(long stallMillis, long minMillis, long maxMillis) {
+    ControlFixture fixture = startCluster(9, 3, 6);
+    SimulatedNode paused = fixture.cluster.getNode(2);
+    for (int round = 0; round < 30; round++) {
+      fixture.runFor(1030 * MILLISECOND);
+      paused.getProcess().pause();
+      fixture.runFor(stallMillis * MILLISECOND);
+      paused.getProcess().resume();
+    }
+    fixture.runFor(SECOND);
+    assertThat(fixture.getCount("cluster.peer_timed_out")).isZero();
 
-paused.getProcess().pause();
-long nanos = fixture.measureUntil(() -> fixture.getCount("cluster.peer_timed_out") > 0);
-assertThat(nanos).isBetween(minMillis * MILLISECOND, maxMillis * MILLISECOND);
-}
+    paused.getProcess().pause();
+    long nanos = fixture.measureUntil(() -> fixture.getCount("cluster.peer_timed_out") > 0);
+    assertThat(nanos).isBetween(minMillis * MILLISECOND, maxMillis * MILLISECOND);
+  }
 
-@Test void nodeWithAHungDiskLosesItsLeadersAndGetsThemBack() {
+  @Test
+  void nodeWithAHungDiskLosesItsLeadersAndGetsThemBack() {
     ControlFixture fixture = startCluster(4, 3, 6);
     fixture.cluster.getNode(1).getDisk().setHung(true);
     fixture.commitRecords();

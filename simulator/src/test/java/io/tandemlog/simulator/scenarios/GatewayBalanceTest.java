@@ -54,20 +54,23 @@ class GatewayBalanceTest {
   }
 
   @Test
-void lightClientsLeaveTheGatewayOfAHeavyOne() {
-SimulatedNode crowded = scenario.cluster.getNode(0);
-TandemClient heavy = scenario.connectClient(crowded);
-List<TandemClient> others = IntStream.range(0, 9).mapToObj(_ -> scenario.connectClient()).toList();
-others.forEach(client -> scenario.commit(client, appendToAll("b", "inbox")));
-assertThat(countClients(others, crowded)).isPositive();
+  void lightClientsLeaveTheGatewayOfAHeavyOne() {
+    SimulatedNode crowded = scenario.cluster.getNode(0);
+    TandemClient heavy = scenario.connectClient(crowded);
+    List<TandemClient> others =
+        IntStream.range(0, 9).mapToObj(_ -> scenario.connectClient()).toList();
+    others.forEach(client -> scenario.commit(client, appendToAll("b", "inbox")));
+    assertThat(countClients(others, crowded)).isPositive();
 
-for (int step = 0; step < 80; step++) {
-scenario.commit(heavy, appendToAll("x".repeat(50_000), "inbox"));
-scenario.runFor(SECOND / 4); }
-assertThat(countClients(others, crowded)).isZero();
-}
+    for (int step = 0; step < 80; step++) {
+      scenario.commit(heavy, appendToAll("x".repeat(50_000), "inbox"));
+      scenario.runFor(SECOND / 4);
+    }
+    assertThat(countClients(others, crowded)).isZero();
+  }
 
-@Test void pinnedClientsCountButStay() {
+  @Test
+  void pinnedClientsCountButStay() {
     SimulatedNode crowded = scenario.cluster.getNode(0);
     List<TandemClient> pinned =
         IntStream.range(0, 8).mapToObj(_ -> scenario.connectClient(crowded)).toList();

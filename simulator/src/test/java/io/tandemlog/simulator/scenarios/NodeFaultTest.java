@@ -65,20 +65,21 @@ class NodeFaultTest {
   }
 
   @Test
-void transactionForASuspectLeaderWaitsInItsClientAndNeedsNoAbort() {
-TandemClient writer = scenario.connectClient(follower);
-scenario.runFor(TimeUnit.SECONDS.toNanos(30));
-leader.getProcess().pause();
-cluster.waitUntil("the suspicion", () -> scenario.getCount("cluster.peer_suspected") == 2);
-scenario.runFor(Scenario.STEP_NANOS / 10);
-commitExchange(writer);
-leader.getProcess().resume();
+  void transactionForASuspectLeaderWaitsInItsClientAndNeedsNoAbort() {
+    TandemClient writer = scenario.connectClient(follower);
+    scenario.runFor(TimeUnit.SECONDS.toNanos(30));
+    leader.getProcess().pause();
+    cluster.waitUntil("the suspicion", () -> scenario.getCount("cluster.peer_suspected") == 2);
+    scenario.runFor(Scenario.STEP_NANOS / 10);
+    commitExchange(writer);
+    leader.getProcess().resume();
 
-assertThat(scenario.getCount("commit.refused_by_gateway.UNAVAILABLE")).isPositive();
-assertThat(scenario.getCount("commit.aborted")).isZero();
-}
+    assertThat(scenario.getCount("commit.refused_by_gateway.UNAVAILABLE")).isPositive();
+    assertThat(scenario.getCount("commit.aborted")).isZero();
+  }
 
-@Test void leaderWithAFutureClockExpiresNoTransaction() {
+  @Test
+  void leaderWithAFutureClockExpiresNoTransaction() {
     // This client goes idle, so the horizon has something to pass.
     commitExchange(scenario.connectClient());
     leader.getHost().setClockOffsetMicros(TimeUnit.DAYS.toMicros(365));
