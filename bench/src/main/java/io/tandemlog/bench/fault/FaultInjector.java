@@ -19,10 +19,14 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 
 /** Applies and undoes a workload's node faults at their times. Thread-safe. */
 public final class FaultInjector implements AutoCloseable {
+  private static final long HEALTH_POLL_MILLIS = 1000;
+
   private interface NodeAction {
     void apply(int node) throws IOException, InterruptedException;
   }
@@ -37,6 +41,11 @@ public final class FaultInjector implements AutoCloseable {
       Executors.newCachedThreadPool(Thread.ofPlatform().name("bench-fault").daemon().factory());
   private final List<Future<?>> runningFaults = new ArrayList<>();
   private final List<PartialReport.FaultEvent> events = new CopyOnWriteArrayList<>();
+
+  /**
+   * Keeps the faults on each node apart. It is fair, so that they run in the order of their times.
+   */
+  private final Lock roundLock = new ReentrantLock(true);
 
   public FaultInjector(
       DisposableCluster cluster,
@@ -60,18 +69,42 @@ public final class FaultInjector implements AutoCloseable {
         runningFaults.add(
             executor.submit(
                 () -> {
-                  runFault(fault, clock, random);
+                  clock.sleepUntil(fault.startMicros());
+                  if (fault.target() == Fault.Target.EACH) {
+                    runFaultOnEachNode(fault, clock, random, workload.getDurationMicros());
+                  } else {
+                    List<String> notes = new CopyOnWriteArrayList<>();
+                    runFault(
+                        fault, selector.reserveTargets(fault, random, notes), clock, random, notes);
+                  }
                   return true;
                 }));
       }
     }
   }
 
-  private void runFault(Fault fault, RunClock clock, Random random)
+  private void runFaultOnEachNode(Fault fault, RunClock clock, Random random, long endMicros)
       throws IOException, InterruptedException {
-    clock.sleepUntil(fault.startMicros());
-    List<String> notes = new CopyOnWriteArrayList<>();
-    List<Integer> targets = selector.reserveTargets(fault, random, notes);
+    roundLock.lockInterruptibly();
+    try {
+      for (int node = 0; node < nodes.getNodeCount(); node++) {
+        do {
+          Thread.sleep(HEALTH_POLL_MILLIS);
+          if (clock.getMicros() > endMicros) {
+            throw new IOException(
+                "the load ended before " + fault.action() + " reached node " + node);
+          }
+        } while (!selector.tryReserveIfHealthy(node));
+        runFault(fault, List.of(node), clock, random, new CopyOnWriteArrayList<>());
+      }
+    } finally {
+      roundLock.unlock();
+    }
+  }
+
+  private void runFault(
+      Fault fault, List<Integer> targets, RunClock clock, Random random, List<String> notes)
+      throws IOException, InterruptedException {
     if (fault.action().beginsWithKill()) {
       monitor.recordFinalTotals();
     }
@@ -119,11 +152,7 @@ public final class FaultInjector implements AutoCloseable {
 
   private void endFault(Fault.Action action, int node) throws IOException, InterruptedException {
     switch (action) {
-      case KILL, WIPE, CORRUPT -> {
-        // A node never deletes quarantined data, and a long run would fill the disk with it.
-        LocalCluster.deleteRecursively(nodes.getDataDirectory(node).resolve("tandem.quarantined"));
-        nodes.restartNode(node);
-      }
+      case KILL, WIPE, CORRUPT -> nodes.restartNode(node);
       case PAUSE -> nodes.resumeNode(node);
       case ISOLATE -> cluster.getProxy().setIsolated(node, false);
       case ROLLBACK -> {
@@ -159,6 +188,21 @@ public final class FaultInjector implements AutoCloseable {
         future.get();
       } catch (ExecutionException e) {
         metrics.addError("cannot apply a fault: " + e.getCause());
+      }
+    }
+  }
+
+  /** A node never deletes quarantined data, and a long run would fill the disk with it. */
+  public void deleteQuarantinedData() throws IOException {
+    for (int node = 0; node < nodes.getNodeCount(); node++) {
+      Path directory = nodes.getDataDirectory(node).resolve("tandem.quarantined");
+      if (Files.exists(directory) && selector.tryReserve(node)) {
+        try {
+          progress.accept("node " + node + " has quarantined its data");
+          LocalCluster.deleteRecursively(directory);
+        } finally {
+          selector.releaseTargets(List.of(node));
+        }
       }
     }
   }

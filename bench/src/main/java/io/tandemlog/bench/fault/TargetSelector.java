@@ -63,6 +63,18 @@ final class TargetSelector {
     return targets;
   }
 
+  boolean tryReserveIfHealthy(int node) throws InterruptedException {
+    try {
+      return admin.isHealthy(STATUS_TIMEOUT) && tryReserve(node);
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  boolean tryReserve(int node) {
+    return !reserveFirst(List.of(node), 1).isEmpty();
+  }
+
   private synchronized List<Integer> reserveFirst(List<Integer> candidates, int count) {
     List<Integer> targets =
         candidates.stream().filter(node -> !reservedNodes.get(node)).limit(count).toList();

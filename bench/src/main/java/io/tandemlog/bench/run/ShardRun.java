@@ -141,6 +141,7 @@ public final class ShardRun {
     try (RunMonitor monitor = new RunMonitor(workload, clock, metrics, driver, progress)) {
       if (injector != null) {
         samplers.add(injector::reportExitedNodes);
+        samplers.add(injector::deleteQuarantinedData);
         injector.start(workload, clock);
       }
       monitor.start(samplers, load::getViolationCount);

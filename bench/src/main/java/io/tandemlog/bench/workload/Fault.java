@@ -38,7 +38,9 @@ public record Fault(
   public enum Target {
     RANDOM,
     BUSIEST,
-    CONTROLLER
+    CONTROLLER,
+    /** Every node in turn, each once the cluster is healthy. */
+    EACH
   }
 
   public long getEndMicros() {

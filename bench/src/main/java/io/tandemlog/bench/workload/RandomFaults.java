@@ -27,7 +27,8 @@ public final class RandomFaults {
           Fault.Action.ROLLBACK,
           Fault.Action.CORRUPT);
 
-  private static final List<Fault.Target> TARGETS = List.of(Fault.Target.values());
+  private static final List<Fault.Target> TARGETS =
+      List.of(Fault.Target.RANDOM, Fault.Target.BUSIEST, Fault.Target.CONTROLLER);
 
   private RandomFaults() {}
 

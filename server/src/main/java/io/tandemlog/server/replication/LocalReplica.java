@@ -23,6 +23,13 @@ final class LocalReplica implements Replica {
 
   private static final int RELOAD_CHUNK_COUNT = 4;
 
+  /**
+   * A follower's backlog limit: this many entries, or this multiple of a leader's unapplied bytes.
+   */
+  private static final int MAX_BACKLOG_ENTRY_COUNT = 4096;
+
+  private static final int MAX_BACKLOG_WINDOW_COUNT = 4;
+
   private final HostServices host;
   private final GroupMember member;
   private final Raft raft;
@@ -37,6 +44,7 @@ final class LocalReplica implements Replica {
   private boolean isApplyPaused;
   private boolean isReloading;
   private boolean isProposerWaiting;
+  private boolean isLeaderWaiting;
   private boolean isCheckpointRequested;
 
   private record PendingRead(long round, long commitIndex, Runnable callback) {}
@@ -126,6 +134,19 @@ final class LocalReplica implements Replica {
         .toArray();
   }
 
+  /**
+   * Returns whether a follower may store another entry. One that cannot apply as fast as it stores
+   * thus falls behind in the log, where it slows the leader only if a quorum needs it. Otherwise it
+   * could win an election and stall its partition for as long as its backlog takes.
+   */
+  boolean admitEntry() {
+    if (isBacklogAbove(1)) {
+      host.counters.increment("replication.apply_backlog_full");
+      isLeaderWaiting = true;
+    }
+    return !isLeaderWaiting;
+  }
+
   boolean isLoaded() {
     return machine != null;
   }
@@ -165,6 +186,10 @@ final class LocalReplica implements Replica {
     }
     while (isActiveLeader() && !reads.isEmpty() && isConfirmed(reads.getFirst())) {
       reads.removeFirst().callback().run();
+    }
+    if (isLeaderWaiting && !member.isClosed() && !isBacklogAbove(2)) {
+      isLeaderWaiting = false;
+      raft.onStorageReady();
     }
     if (isProposerWaiting && hasProposalCapacity()) {
       isProposerWaiting = false;
@@ -222,6 +247,18 @@ final class LocalReplica implements Replica {
             + host.loop.getRandom().nextLong(BURST_INTERVAL_NANOS / 2);
     burstEndIndex = state.commitIndex;
     return true;
+  }
+
+  /**
+   * Returns whether the committed, unapplied entries exceed 1/{@code divisor} of a follower's
+   * limit.
+   */
+  private boolean isBacklogAbove(int divisor) {
+    long entryCount = state.commitIndex - state.appliedIndex;
+    return entryCount > MAX_BACKLOG_ENTRY_COUNT / divisor
+        || (entryCount > 0
+            && state.entries.locations.sumLengths(state.appliedIndex + 1, state.commitIndex + 1)
+                > MAX_BACKLOG_WINDOW_COUNT * host.settings.unappliedBytes() / divisor);
   }
 
   private boolean hasProposalCapacity() {

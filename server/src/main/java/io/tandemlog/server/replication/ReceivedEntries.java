@@ -54,6 +54,7 @@ final class ReceivedEntries implements EntryBatch {
 
   @Override
   public boolean store() {
-    return group.writer.appendEntry(record, requireNonNull(entry));
+    return requireNonNull(group.getMember()).replica.admitEntry()
+        && group.writer.appendEntry(record, requireNonNull(entry));
   }
 }

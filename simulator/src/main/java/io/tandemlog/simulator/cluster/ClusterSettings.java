@@ -38,9 +38,6 @@ public record ClusterSettings(
   /** Log entries grow with the heap, and this size keeps them within the simulated log buffer. */
   private static final long HEAP_BYTES = 32 << 20;
 
-  /** Holds what refused transactions log, a block per sync, between two runs of the cleaner. */
-  private static final long RESERVE_BYTES = 8 << 20;
-
   /** Returns production settings, apart from a small log buffer and small segments. */
   public static ClusterSettings createDefault(int nodeCount, int partitionCount) {
     return new ClusterSettings(
@@ -60,7 +57,8 @@ public record ClusterSettings(
   }
 
   /** Returns settings in which each limit is, independently, either normal or easy to reach. */
-  public static ClusterSettings createRandom(RandomGenerator random, int nodeCount) {
+  public static ClusterSettings createRandom(
+      RandomGenerator random, int nodeCount, int maxDataBytes) {
     boolean isReplicationTiny = random.nextInt(4) != 0;
     return new ClusterSettings(
         nodeCount,
@@ -72,9 +70,8 @@ public record ClusterSettings(
         (10 * MICROSECOND) << random.nextInt(7),
         NetworkSettings.createRandom(random),
         StorageSettings.forSimulation()
-            .withSizes(isReplicationTiny ? 256 << 10 : 1 << 20, 16 << 10 << random.nextInt(4))
-            .withDiskLimits(RESERVE_BYTES, StorageSettings.UNLIMITED),
-        createRandomSessionSettings(random),
+            .withSizes(isReplicationTiny ? 256 << 10 : 1 << 20, 16 << 10 << random.nextInt(4)),
+        createRandomSessionSettings(random, isReplicationTiny && maxDataBytes <= 4 << 10),
         isReplicationTiny
             ? ReplicationSettings.createTiny()
             : ReplicationSettings.createDefault(HEAP_BYTES),
@@ -116,7 +113,9 @@ public record ClusterSettings(
         control);
   }
 
-  private static SessionSettings createRandomSessionSettings(RandomGenerator random) {
+  /** A message above the hard limit could never be sent, so a low limit needs small messages. */
+  private static SessionSettings createRandomSessionSettings(
+      RandomGenerator random, boolean areMessagesSmall) {
     SessionSettings defaults = SessionSettings.createDefault();
     boolean isTiny = random.nextBoolean();
     return new SessionSettings(
@@ -127,7 +126,7 @@ public record ClusterSettings(
         random.nextBoolean() ? defaults.packetsPerSecond() : 300,
         isTiny ? 256 << 10 : defaults.laneWindowBytes(),
         isTiny ? 2 << 10 << random.nextInt(5) : defaults.softLimitBytes(),
-        isTiny ? 4 << 20 : defaults.hardLimitBytes(),
+        isTiny ? (areMessagesSmall ? 96 << 10 : 4 << 20) : defaults.hardLimitBytes(),
         defaults.maxConnectionCount(),
         defaults.isRelayEnabled());
   }

@@ -1,5 +1,6 @@
 package io.tandemlog.simulator.run;
 
+import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static java.util.Objects.requireNonNull;
 
@@ -18,6 +19,8 @@ import java.util.random.RandomGenerator;
  * an unreachable replica.
  */
 final class DiskLossFaults {
+  private static final long SNAPSHOT_OUTAGE_NANOS = 11 * SECOND;
+
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
   private final RandomGenerator random;
@@ -47,6 +50,22 @@ final class DiskLossFaults {
     node.wipe();
     isRebuildPending = true;
     transientFaults.scheduleRepair("wipe of " + node, node::start);
+  }
+
+  /** Wipes a node. If it then needs a snapshot, it is down for longer than the sender waits. */
+  void wipeAndInterruptRebuild(SimulatedNode node) {
+    wipe(node);
+    node.start();
+    long earlierCount = countSnapshots();
+    for (int i = 0; i < 1000; i++) {
+      scheduler.runFor(2 * MILLISECOND);
+      if (countSnapshots() > earlierCount) {
+        node.powerOff();
+        scheduler.runFor(SNAPSHOT_OUTAGE_NANOS);
+        node.start();
+        return;
+      }
+    }
   }
 
   /** Ends the node for good. The caller removes it from the cluster. */
@@ -98,5 +117,9 @@ final class DiskLossFaults {
     if (random.nextBoolean()) {
       transientFaults.crash(node, random.nextBoolean());
     }
+  }
+
+  private long countSnapshots() {
+    return cluster.getCounts().getOrDefault("replication.snapshot_started", 0L);
   }
 }

@@ -119,16 +119,18 @@ final class FaultInjector {
         boolean isOutgoing = random.nextBoolean();
         transientFaults.cut(isOutgoing ? nodeHost : others, isOutgoing ? others : nodeHost, true);
       }
+      case RELAY_RESETS -> resetRelayedSession(node);
       case CLIENT_CUT -> cutClient();
       case MINORITY -> isolateMinority();
       case SLOW_DISK -> transientFaults.slowDisk(node);
       case SLOW_DISKS -> transientFaults.slowAllDisks();
+      case SLOW_READS -> transientFaults.slowReads(node);
       case HUNG_DISK -> transientFaults.hangDisk(node);
       case FULL_DISK -> transientFaults.fillDisk(node);
       case SYNC_FAILURE -> node.failNextSync();
       case CLOCK_SKEW -> transientFaults.skewClocks();
       case CLOCK_JUMP -> transientFaults.jumpClock();
-      case WIPE, ROLLBACK, BIT_FLIP, NODE_LOSS -> loseDisk(fault, node);
+      case WIPE, INTERRUPTED_REBUILD, ROLLBACK, BIT_FLIP, NODE_LOSS -> loseDisk(fault, node);
       case NODE_ADDITION -> membershipChanges.addNode();
       case NODE_DRAIN -> membershipChanges.drainNode();
       case NODE_REMOVAL -> membershipChanges.removeNode(_ -> {});
@@ -141,6 +143,8 @@ final class FaultInjector {
     }
     if (fault == Fault.ROLLBACK) {
       diskLossFaults.backUpOrRestore(node);
+    } else if (fault == Fault.INTERRUPTED_REBUILD) {
+      diskLossFaults.wipeAndInterruptRebuild(node);
     } else if (fault == Fault.BIT_FLIP) {
       diskLossFaults.corrupt(node);
     } else if (fault == Fault.NODE_LOSS) {
@@ -203,6 +207,28 @@ final class FaultInjector {
     pausedProcesses.forEach(SimulatedProcess::resume);
     scheduler.runFor(SECOND);
     cluster.getNodes().forEach(SimulatedNode::start);
+  }
+
+  /** Cuts one link until its session is relayed, and then resets the sessions that can carry it. */
+  private void resetRelayedSession(SimulatedNode node) {
+    List<SimulatedHost> others =
+        new ArrayList<>(cluster.getNodes().stream().map(SimulatedNode::getHost).toList());
+    others.remove(node.getHost());
+    SimulatedHost peer = others.remove(random.nextInt(others.size()));
+    scheduler.trace(() -> "FAULT resets around the cut link of " + node + " and " + peer);
+    cluster.getNetwork().cutLink(node.getHost(), peer);
+    cluster.getNetwork().resetConnections(node.getHost(), peer);
+    scheduler.runFor(2 * SECOND);
+    for (int i = 0; i < 8 && !others.isEmpty(); i++) {
+      runIntoBurst();
+      cluster
+          .getNetwork()
+          .resetConnections(
+              random.nextBoolean() ? node.getHost() : peer,
+              others.get(random.nextInt(others.size())));
+      scheduler.runFor(random.nextLong(100 * MILLISECOND));
+    }
+    cluster.getNetwork().heal();
   }
 
   private void cutClient() {

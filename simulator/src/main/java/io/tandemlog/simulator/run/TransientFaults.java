@@ -113,6 +113,16 @@ final class TransientFaults {
         () -> nodes.forEach(node -> node.getDisk().setExtraSyncDelayNanos(0)));
   }
 
+  /** Delays a node's blocking jobs, so that it stores entries faster than it can apply them. */
+  void slowReads(SimulatedNode node) {
+    long delayNanos = (10 * MILLISECOND) << random.nextInt(6);
+    SimulatedProcess process = node.getProcess();
+    process.setWorkDelayNanos(delayNanos);
+    scheduleRepair(
+        "read delay of " + delayNanos + " ns at " + node,
+        () -> process.setWorkDelayNanos(cluster.getSettings().syncDelayNanos()));
+  }
+
   void hangDisk(SimulatedNode node) {
     node.getDisk().setHung(true);
     scheduleRepair("hung disk of " + node, () -> node.getDisk().setHung(false));

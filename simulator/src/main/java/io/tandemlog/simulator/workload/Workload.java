@@ -281,6 +281,11 @@ public final class Workload {
   }
 
   private void commit(RecordingClient client, Content content, Transaction transaction) {
+    commitWithRetries(client, content, transaction, scheduler.getNanos());
+  }
+
+  private void commitWithRetries(
+      RecordingClient client, Content content, Transaction transaction, long firstCallNanos) {
     Duration timeout =
         !isStopped && generator.isChosen(Feature.SHORT_TIMEOUTS, 2)
             ? Duration.ofNanos(MILLISECOND << random.nextInt(12))
@@ -294,12 +299,29 @@ public final class Workload {
             scheduler.schedule(
                 random.nextLong(500 * MILLISECOND),
                 () -> {
-                  if (!isStopped && clients.contains(client)) {
-                    commit(client, content, transaction);
+                  if (!isStopped
+                      && clients.contains(client)
+                      && !mayOutliveKey(content, firstCallNanos)) {
+                    commitWithRetries(client, content, transaction, firstCallNanos);
                   }
                 });
           }
         });
+  }
+
+  /**
+   * Once its id has expired, a keyed retry takes a new one, and rightly commits again if it arrives
+   * after the key window.
+   */
+  private boolean mayOutliveKey(Content content, long firstCallNanos) {
+    long ageNanos = scheduler.getNanos() - firstCallNanos;
+    return content.key() != null
+        && isKeyWindowShort()
+        && ageNanos > cluster.getSettings().data().retryWindow().toNanos() / 2;
+  }
+
+  private boolean isKeyWindowShort() {
+    return cluster.getSettings().data().keyWindow().compareTo(LONG_TIMEOUT) < 0;
   }
 
   private void issueProbe(RecordingClient client, Content content) {
@@ -337,8 +359,7 @@ public final class Workload {
   private void repeatKey(RecordingClient client) {
     int age = random.nextInt(Math.min(keyedContents.size(), random.nextBoolean() ? 3 : 100));
     Content original = keyedContents.get(keyedContents.size() - 1 - age);
-    boolean isKeyWindowShort = cluster.getSettings().data().keyWindow().compareTo(LONG_TIMEOUT) < 0;
-    if (isKeyWindowShort || random.nextInt(5) == 0) {
+    if (isKeyWindowShort() || random.nextInt(5) == 0) {
       Content content = generator.createContent(original.sender(), original.key());
       // Only records carry a content's id, so the cluster rightly takes this for a duplicate.
       if (keyedContents.stream().noneMatch(other -> hasSameKeyAndBody(other, content))) {

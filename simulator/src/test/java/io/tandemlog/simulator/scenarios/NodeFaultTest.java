@@ -264,19 +264,17 @@ class NodeFaultTest {
 
   @Test
   void clientOutlivesTheTimeOfAnIsolatedGatewayWithAFutureClock() {
-    Scenario scenario = Scenario.startCluster(3, 3);
-    SimulatedNode node = scenario.cluster.getNode(0);
-    scenario.cluster.partition(List.of(node));
-    node.getHost().setClockOffsetMicros(TimeUnit.DAYS.toMicros(30));
-    scenario.restartNode(node);
-    scenario.cluster.waitUntil("the node to serve", node::isServing);
-    TandemClient client = scenario.connectClient(node);
-    CompletableFuture<CommitResult> first = client.commit(appendToAll("first", "a").build());
+    cluster.partition(List.of(follower));
+    follower.getHost().setClockOffsetMicros(TimeUnit.DAYS.toMicros(30));
+    scenario.restartNode(follower);
+    cluster.waitUntil("the node to serve", follower::isServing);
+    TandemClient pinnedClient = scenario.connectClient(follower);
+    CompletableFuture<CommitResult> first = pinnedClient.commit(appendToAll("first", "a").build());
     scenario.runFor(SECOND);
     scenario.network.heal();
-    scenario.cluster.waitFor(first.handle((result, _) -> result));
+    cluster.waitFor(first.handle((result, _) -> result));
 
-    scenario.commit(client, appendToAll("second", "a"));
+    scenario.commit(pinnedClient, appendToAll("second", "a"));
     assertThat(scenario.readTexts("a")).endsWith("second");
     assertThat(scenario.getCount("commit.submit_time_ahead")).isPositive();
   }
