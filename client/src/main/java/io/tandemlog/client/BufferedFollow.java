@@ -376,14 +376,17 @@ abstract class BufferedFollow implements Follow {
     return Math.max(0, table.budget.getFollowWindowBytes() - queuedBytes - byteCredit);
   }
 
-  /** Credit goes out when half of a window is free, or when it covers all remaining demand. */
+  /**
+   * Credit goes out when half of the record window or a quarter of the byte window is free, or when
+   * it covers all remaining demand.
+   */
   private boolean needsCredit() {
     if (!isSubscribed || isEnded()) {
       return false;
     }
     int recordGrant = getRecordGrant();
     return (recordGrant > 0 && (2 * recordGrant >= window || demand <= window))
-        || getByteGrant() >= table.budget.getFollowWindowBytes() / 2;
+        || getByteGrant() >= table.budget.getFollowWindowBytes() / 4;
   }
 
   /** Makes the loop reconcile the subscription. Returns false if the client is closed. */

@@ -22,8 +22,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class CatchUpScheduler {
   private static final int MAX_LOOP_BUDGET_BYTES = 8 << 20;
-  private static final int CONNECTION_BUDGET_BYTES = 2 << 20;
-  private static final int MAX_FETCH_BYTES = 512 << 10;
+  private static final int CONNECTION_BUDGET_BYTES = 3 << 20;
+
+  /**
+   * A follow has one fetch in flight, so this over the round trip must exceed the busiest stream's
+   * rate.
+   */
+  private static final int MAX_FETCH_BYTES = 2 << 20;
+
   private static final int MAX_FETCH_RECORDS = 4096;
   private static final int MIN_FETCH_BYTES = 4096;
   private static final int MARGIN_RECORDS = 8;

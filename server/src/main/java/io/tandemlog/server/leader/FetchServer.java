@@ -12,9 +12,9 @@ import io.tandemlog.server.core.NodeLoop;
 import io.tandemlog.server.partition.PartitionState;
 import io.tandemlog.server.partition.Stream;
 import io.tandemlog.server.partition.StreamCache;
+import io.tandemlog.server.stream.ChunkReader;
 import io.tandemlog.server.stream.IndexChunk;
 import io.tandemlog.server.stream.PartitionKeys;
-import io.tandemlog.server.stream.StoredRecord;
 import io.tandemlog.server.stream.StreamName;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -243,6 +243,8 @@ public final class FetchServer {
   /** Reads the chunk's records from the fetch's next offset on. Returns whether more are needed. */
   private boolean readChunk(Fetch fetch, IndexChunk chunk) {
     ByteBuf records = fetch.records;
+    ChunkReader reader =
+        new ChunkReader(context.log(), chunk, fetch.getEndOffset(), fetch.maxBytes);
     for (; fetch.nextOffset < fetch.getEndOffset(); fetch.nextOffset++) {
       long offset = fetch.nextOffset;
       if (offset >= chunk.getEndOffset()) {
@@ -259,7 +261,7 @@ public final class FetchServer {
         return false;
       }
       Wire.reserveBytes(records, length);
-      if (!StoredRecord.read(context.log(), chunk.getPosition(offset), length, records)) {
+      if (!reader.readRecord(offset, records)) {
         fetch.isDamaged = true;
         records.writerIndex(startIndex);
         return false;
