@@ -10,7 +10,4 @@ public record KeyResult(long timestamp, long contentDigest, long[] offsets) {
     return new KeyResult(input.readLong(), input.readLong(), Wire.readVarints(input));
   }
 
-  void write(ByteBuf output) {
-    Wire.writeVarints(output.writeLong(timestamp).writeLong(contentDigest), offsets);
-  }
 }

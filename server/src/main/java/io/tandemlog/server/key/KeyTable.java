@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class KeyTable {
   private final BlockPool pool;
   private final StoredKeys stored;
-  private final ByteBuf scratch = Unpooled.buffer(0);
+  
   private RecentKeys recent;
 
   /** The keys of the running checkpoint. */
@@ -52,8 +52,7 @@ public final class KeyTable {
   }
 
   public void add(byte[] scopedName, KeyResult result) {
-    KeyEntries.write(scratch.clear(), scopedName, result);
-    recent.add(hashKey(scopedName), result.timestamp(), scratch);
+    recent.add(scopedName, hashKey(scopedName), result);
   }
 
   /** Returns the latest result for the key among those that may be missing from the store. */

@@ -37,8 +37,7 @@ final class RecentKeys {
     this.pool = pool;
   }
 
-  void add(long hash, long timestamp, ByteBuf entry) {
-    int bytes = Long.BYTES + entry.readableBytes();
+  void add(byte[] scopedName, long hash, KeyResult result) { int bytes = Long.BYTES + KeyEntries.getMaxBytes(scopedName, result);
     if (blocks.isEmpty() || blockEnd + bytes > BlockPool.BLOCK_BYTES) {
       blocks.add(
           bytes <= BlockPool.BLOCK_BYTES
@@ -47,10 +46,10 @@ final class RecentKeys {
       blockEnd = 0;
     }
     ByteBuffer block = blocks.getLast().putLong(blockEnd, hash);
-    entry.readBytes(block.array(), block.arrayOffset() + blockEnd + Long.BYTES, bytes - Long.BYTES);
+    
     addresses.add(Math.multiplyExact(blocks.size() - 1, BlockPool.BLOCK_BYTES) + blockEnd);
-    blockEnd += bytes;
-    lastTimestamp = Math.max(lastTimestamp, timestamp);
+    blockEnd = KeyEntries.write(block, blockEnd + Long.BYTES, scopedName, result);
+    lastTimestamp = Math.max(lastTimestamp, result.timestamp());
   }
 
   int getKeyCount() {

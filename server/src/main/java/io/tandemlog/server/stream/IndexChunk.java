@@ -11,7 +11,7 @@ public final class IndexChunk {
   /** The most records in one stored chunk. */
   public static final int MAX_STORED_RECORDS = 512;
 
-  private static final int MAX_VARINT_BYTES = 10;
+  
 
   private final long firstOffset;
   private final long[] fields;
@@ -86,28 +86,20 @@ public final class IndexChunk {
     return 3 * Math.toIntExact(offset - firstOffset);
   }
 
-  /** Writes to a plain array, which takes a fraction of the time of a buffer's accessors. */
+  
   private byte[] encodeRange(long start, long end) {
-    byte[] output = new byte[MAX_VARINT_BYTES * (1 + 3 * (int) (end - start))];
-    int size = putVarint(output, 0, end - start);
+    byte[] output = new byte[Varints.MAX_BYTES * (1 + 3 * (int) (end - start))];
+    int size = Varints.put(output, 0, end - start);
     long position = 0;
     long timestamp = 0;
     for (long offset = start; offset < end; offset++) {
-      size = putVarint(output, size, Deltas.encode(getPosition(offset), position));
-      size = putVarint(output, size, getTimestamp(offset) - timestamp);
-      size = putVarint(output, size, getLength(offset));
+      size = Varints.put(output, size, Deltas.encode(getPosition(offset), position));
+      size = Varints.put(output, size, getTimestamp(offset) - timestamp);
+      size = Varints.put(output, size, getLength(offset));
       position = getPosition(offset);
       timestamp = getTimestamp(offset);
     }
     return Arrays.copyOf(output, size);
   }
 
-  /** Returns the index after the value. */
-  private static int putVarint(byte[] output, int index, long value) {
-    for (; (value & ~0x7FL) != 0; value >>>= 7) {
-      output[index++] = (byte) (value | 0x80);
-    }
-    output[index] = (byte) value;
-    return index + 1;
-  }
 }

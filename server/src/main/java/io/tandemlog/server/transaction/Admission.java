@@ -1,4 +1,5 @@
 package io.tandemlog.server.transaction;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 
 import static java.util.Objects.requireNonNull;
 
@@ -47,7 +48,10 @@ final class Admission {
   private final PartitionState state;
   private final EntryWriter entries;
   private final LeaderSettings settings;
-  private final Map<ByteBuffer, Attempt> claims = new HashMap<>();
+  
+/** By hash of the key. A collision only causes a retryable refusal while the holder is unfinished. */
+private final Long2ObjectOpenHashMap<Attempt> claims = new Long2ObjectOpenHashMap<>();
+
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private List<Waiter> nextLookup = new ArrayList<>();
   private long waitingBytes;
@@ -109,13 +113,13 @@ final class Admission {
   }
 
   void claimKey(Attempt attempt, IdempotencyKey key) {
-    attempt.claimedKey = ByteBuffer.wrap(key.scopedName());
-    claims.put(attempt.claimedKey, attempt);
+    claimKey(attempt, KeyTable.hashKey(key.scopedName())); }
+
+private void claimKey(Attempt attempt, long keyHash) { attempt.hasClaimedKey = true; attempt.claimedKeyHash = keyHash; claims.put(keyHash, attempt);
   }
 
   void releaseKey(Attempt attempt) {
-    if (attempt.claimedKey != null) {
-      claims.remove(attempt.claimedKey);
+    if (attempt.hasClaimedKey) { claims.remove(attempt.claimedKeyHash);
     }
   }
 
@@ -238,7 +242,7 @@ final class Admission {
 
   /** Claims the key or records why that fails. Returns false if only the store can tell. */
   private boolean tryCheckKey(Waiter waiter, IdempotencyKey key) {
-    Attempt holder = claims.get(ByteBuffer.wrap(key.scopedName()));
+    Attempt holder = claims.get(waiter.keyHash);
     if (holder != null) {
       refuseKey(waiter.attempt, key, findUnsettledResult(holder));
       return true;
@@ -261,8 +265,7 @@ final class Admission {
             >= context.cluster().getClusterMicros() - settings.keyWindowMicros()) {
       refuseKey(waiter.attempt, key, result);
     } else {
-      claimKey(waiter.attempt, key);
-      waiter.isKeyClaimed = true;
+      claimKey(waiter.attempt, waiter.keyHash); waiter.isKeyClaimed = true;
     }
     return true;
   }

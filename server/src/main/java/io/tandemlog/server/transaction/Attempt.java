@@ -63,7 +63,7 @@ final class Attempt extends TransactionId implements CacheWarmer.Source {
 
   @Nullable KeyResult original;
   boolean isKeyMismatch;
-  @Nullable ByteBuffer claimedKey;
+  boolean hasClaimedKey; long claimedKeyHash;
 
   Attempt(TransactionId id, long nowNanos) {
     super(id);

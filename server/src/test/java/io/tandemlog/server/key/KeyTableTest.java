@@ -1,4 +1,7 @@
 package io.tandemlog.server.key;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import io.tandemlog.protocol.Wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -89,8 +92,7 @@ class KeyTableTest {
 
   @Test
   void readsKeysOfFormatVersion1AndDeletesAllExpiredKeys() {
-    ByteBuf value = Unpooled.buffer();
-    new KeyResult(5, 1, new long[] {7}).write(value);
+    ByteBuf value = Unpooled.buffer().writeLong(5).writeLong(1); Wire.writeVarints(value, new long[] {7});
     store.write(
         batch ->
             batch.put(
@@ -117,12 +119,10 @@ class KeyTableTest {
 
   @Test
   void doesNotTakeALongerNameForItsPrefix() {
-    ByteBuf page = Unpooled.buffer();
-    KeyEntries.write(page, "key-12".getBytes(UTF_8), new KeyResult(1, 1, new long[0]));
-    byte[] entries = ByteBufUtil.getBytes(page);
+    byte[] entries = new byte[100]; ByteBuffer page = ByteBuffer.wrap(entries).order(ByteOrder.LITTLE_ENDIAN); int end = KeyEntries.write(page, 0, "key-12".getBytes(UTF_8), new KeyResult(1, 1, new long[0]));
 
-    assertThat(KeyEntries.findLast(entries, 0, entries.length, "key-1".getBytes(UTF_8))).isNull();
-    assertThat(KeyEntries.findLast(entries, 0, entries.length, "key-12".getBytes(UTF_8)))
+    assertThat(KeyEntries.findLast(entries, 0, end, "key-1".getBytes(UTF_8))).isNull();
+    assertThat(KeyEntries.findLast(entries, 0, end, "key-12".getBytes(UTF_8)))
         .isNotNull();
   }
 

@@ -22,8 +22,8 @@ class SyncPacerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1000000, 1000000", "8192000, 2000000", "500000000, 4000000"})
-  void steadyIntervalGrowsWithTheByteRate(long bytesPerSecond, long expectedNanos) {
+  @CsvSource({"1000000, 1000000", "8192000, 2000000", "25000000, 4000000", "500000000, 2000000"})
+  void steadyIntervalDependsOnTheByteRate(long bytesPerSecond, long expectedNanos) {
     long nowNanos = 0;
     long gapNanos = 0;
     for (int count = 0; count < 100; count++) {
