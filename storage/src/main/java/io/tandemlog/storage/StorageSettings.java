@@ -11,8 +11,8 @@ import java.util.concurrent.TimeUnit;
  *     its own.
  * @param reserveBytes the free space below which {@link SharedLog#isNearlyFull} is true
  * @param maxLogBytes a quota that the log treats as the size of its disk
- * @param syncIntervalNanos the longest time between group commits. Light and very heavy loads wait less,
- *     an idle log does not wait, and 0 never delays a commit.
+ * @param syncIntervalNanos the longest time between group commits. Light and very heavy loads wait
+ *     less, an idle log does not wait, and 0 never delays a commit.
  * @param storeMemoryBytes the budget for the store's write buffers, filters and block cache
  */
 public record StorageSettings(

@@ -9,5 +9,4 @@ public record KeyResult(long timestamp, long contentDigest, long[] offsets) {
   public static KeyResult read(ByteBuf input) {
     return new KeyResult(input.readLong(), input.readLong(), Wire.readVarints(input));
   }
-
 }

@@ -2,8 +2,6 @@ package io.tandemlog.server.key;
 
 import static java.util.Objects.requireNonNull;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.Names;
 import io.tandemlog.server.stream.BlockPool;
 import io.tandemlog.storage.KeyValueStore;
@@ -17,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class KeyTable {
   private final BlockPool pool;
   private final StoredKeys stored;
-  
+
   private RecentKeys recent;
 
   /** The keys of the running checkpoint. */

@@ -37,7 +37,8 @@ final class RecentKeys {
     this.pool = pool;
   }
 
-  void add(byte[] scopedName, long hash, KeyResult result) { int bytes = Long.BYTES + KeyEntries.getMaxBytes(scopedName, result);
+  void add(byte[] scopedName, long hash, KeyResult result) {
+    int bytes = Long.BYTES + KeyEntries.getMaxBytes(scopedName, result);
     if (blocks.isEmpty() || blockEnd + bytes > BlockPool.BLOCK_BYTES) {
       blocks.add(
           bytes <= BlockPool.BLOCK_BYTES
@@ -46,7 +47,7 @@ final class RecentKeys {
       blockEnd = 0;
     }
     ByteBuffer block = blocks.getLast().putLong(blockEnd, hash);
-    
+
     addresses.add(Math.multiplyExact(blocks.size() - 1, BlockPool.BLOCK_BYTES) + blockEnd);
     blockEnd = KeyEntries.write(block, blockEnd + Long.BYTES, scopedName, result);
     lastTimestamp = Math.max(lastTimestamp, result.timestamp());

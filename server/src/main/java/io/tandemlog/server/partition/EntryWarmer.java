@@ -34,7 +34,8 @@ final class EntryWarmer {
     for (int i = 0; isLeader && i < operations.size(); i++) {
       Transaction transaction = findTransaction(operations.get(i), state);
       if (transaction != null) {
-        observer.warmProgress(transaction, warmer); warmer.addLeaf(transaction.prepare == null ? null : transaction.prepare.key());
+        observer.warmProgress(transaction, warmer);
+        warmer.addLeaf(transaction.prepare == null ? null : transaction.prepare.key());
       }
     }
     warmer.loadObjects();

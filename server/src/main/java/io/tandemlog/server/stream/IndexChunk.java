@@ -11,8 +11,6 @@ public final class IndexChunk {
   /** The most records in one stored chunk. */
   public static final int MAX_STORED_RECORDS = 512;
 
-  
-
   private final long firstOffset;
   private final long[] fields;
 
@@ -86,7 +84,6 @@ public final class IndexChunk {
     return 3 * Math.toIntExact(offset - firstOffset);
   }
 
-  
   private byte[] encodeRange(long start, long end) {
     byte[] output = new byte[Varints.MAX_BYTES * (1 + 3 * (int) (end - start))];
     int size = Varints.put(output, 0, end - start);
@@ -101,5 +98,4 @@ public final class IndexChunk {
     }
     return Arrays.copyOf(output, size);
   }
-
 }

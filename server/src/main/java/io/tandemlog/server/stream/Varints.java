@@ -1,6 +1,6 @@
 package io.tandemlog.server.stream;
-import io.tandemlog.protocol.Wire;
 
+import io.tandemlog.protocol.Wire;
 
 /** Writes the varints of {@link Wire} to plain arrays, at a fraction of a buffer's cost. */
 public final class Varints {

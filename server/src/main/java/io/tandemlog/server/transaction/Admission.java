@@ -1,5 +1,4 @@
 package io.tandemlog.server.transaction;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 
 import static java.util.Objects.requireNonNull;
 
@@ -19,13 +18,11 @@ import io.tandemlog.server.operation.Prepare;
 import io.tandemlog.server.partition.PartitionState;
 import io.tandemlog.server.partition.Transaction;
 import io.tandemlog.server.replication.Replica;
-import java.nio.ByteBuffer;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -48,9 +45,11 @@ final class Admission {
   private final PartitionState state;
   private final EntryWriter entries;
   private final LeaderSettings settings;
-  
-/** By hash of the key. A collision only causes a retryable refusal while the holder is unfinished. */
-private final Long2ObjectOpenHashMap<Attempt> claims = new Long2ObjectOpenHashMap<>();
+
+  /**
+   * By hash of the key. A collision only causes a retryable refusal while the holder is unfinished.
+   */
+  private final Long2ObjectOpenHashMap<Attempt> claims = new Long2ObjectOpenHashMap<>();
 
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private List<Waiter> nextLookup = new ArrayList<>();
@@ -113,13 +112,18 @@ private final Long2ObjectOpenHashMap<Attempt> claims = new Long2ObjectOpenHashMa
   }
 
   void claimKey(Attempt attempt, IdempotencyKey key) {
-    claimKey(attempt, KeyTable.hashKey(key.scopedName())); }
+    claimKey(attempt, KeyTable.hashKey(key.scopedName()));
+  }
 
-private void claimKey(Attempt attempt, long keyHash) { attempt.hasClaimedKey = true; attempt.claimedKeyHash = keyHash; claims.put(keyHash, attempt);
+  private void claimKey(Attempt attempt, long keyHash) {
+    attempt.hasClaimedKey = true;
+    attempt.claimedKeyHash = keyHash;
+    claims.put(keyHash, attempt);
   }
 
   void releaseKey(Attempt attempt) {
-    if (attempt.hasClaimedKey) { claims.remove(attempt.claimedKeyHash);
+    if (attempt.hasClaimedKey) {
+      claims.remove(attempt.claimedKeyHash);
     }
   }
 
@@ -265,7 +269,8 @@ private void claimKey(Attempt attempt, long keyHash) { attempt.hasClaimedKey = t
             >= context.cluster().getClusterMicros() - settings.keyWindowMicros()) {
       refuseKey(waiter.attempt, key, result);
     } else {
-      claimKey(waiter.attempt, waiter.keyHash); waiter.isKeyClaimed = true;
+      claimKey(waiter.attempt, waiter.keyHash);
+      waiter.isKeyClaimed = true;
     }
     return true;
   }

@@ -10,7 +10,6 @@ import io.tandemlog.server.operation.Prepare;
 import io.tandemlog.server.operation.TransactionId;
 import io.tandemlog.server.partition.PendingWrite;
 import io.tandemlog.server.partition.Transaction;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -63,7 +62,8 @@ final class Attempt extends TransactionId implements CacheWarmer.Source {
 
   @Nullable KeyResult original;
   boolean isKeyMismatch;
-  boolean hasClaimedKey; long claimedKeyHash;
+  boolean hasClaimedKey;
+  long claimedKeyHash;
 
   Attempt(TransactionId id, long nowNanos) {
     super(id);

@@ -1,7 +1,4 @@
 package io.tandemlog.server.key;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import io.tandemlog.protocol.Wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -10,9 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.stream.BlockPool;
 import io.tandemlog.server.stream.PartitionKeys;
 import io.tandemlog.storage.memory.MemoryStore;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -92,7 +92,8 @@ class KeyTableTest {
 
   @Test
   void readsKeysOfFormatVersion1AndDeletesAllExpiredKeys() {
-    ByteBuf value = Unpooled.buffer().writeLong(5).writeLong(1); Wire.writeVarints(value, new long[] {7});
+    ByteBuf value = Unpooled.buffer().writeLong(5).writeLong(1);
+    Wire.writeVarints(value, new long[] {7});
     store.write(
         batch ->
             batch.put(
@@ -119,11 +120,12 @@ class KeyTableTest {
 
   @Test
   void doesNotTakeALongerNameForItsPrefix() {
-    byte[] entries = new byte[100]; ByteBuffer page = ByteBuffer.wrap(entries).order(ByteOrder.LITTLE_ENDIAN); int end = KeyEntries.write(page, 0, "key-12".getBytes(UTF_8), new KeyResult(1, 1, new long[0]));
+    byte[] entries = new byte[100];
+    ByteBuffer page = ByteBuffer.wrap(entries).order(ByteOrder.LITTLE_ENDIAN);
+    int end = KeyEntries.write(page, 0, "key-12".getBytes(UTF_8), new KeyResult(1, 1, new long[0]));
 
     assertThat(KeyEntries.findLast(entries, 0, end, "key-1".getBytes(UTF_8))).isNull();
-    assertThat(KeyEntries.findLast(entries, 0, end, "key-12".getBytes(UTF_8)))
-        .isNotNull();
+    assertThat(KeyEntries.findLast(entries, 0, end, "key-12".getBytes(UTF_8))).isNotNull();
   }
 
   private long countPassingKeys(int startId, int endId) {
