@@ -66,11 +66,10 @@ def check_results(history: History, model: LogModel) -> Iterator[Violation]:
                 or is_same != (submission.status == DUPLICATE)
             ):
                 yield "P5.key_result", f"{submission} has the original {original}"
-        elif submission.status == FAILED:
-            if transaction is not None:
-                yield "P2.uncommitted", f"{transaction}"
-            if submission.error not in {*RETRYABLE_ERRORS, "CONDITION_FAILED", "EXPIRED"}:
-                yield "P8.not_retryable", f"{submission}"
+        elif submission.status == FAILED and transaction is not None:
+            yield "P2.uncommitted", f"{transaction}"
+        if submission.error not in {"", *RETRYABLE_ERRORS, "CONDITION_FAILED", "EXPIRED"}:
+            yield "P8.not_retryable", f"{submission}"
 
 
 def has_result(transaction: Transaction | None, submission: Submission) -> bool:
@@ -226,7 +225,9 @@ def check_connections(history: History, model: LogModel) -> Iterator[Violation]:
     first_times: dict[tuple[int, int], float] = {}
     reported = set()
     overlap_times: dict[str, float] = {}
-    for sample in history.connection_samples:
+    # Before the cluster is formed, its nodes register over connections of their own.
+    start_time = min((each.submit_time for each in history.submissions), default=0)
+    for sample in (each for each in history.connection_samples if each.time >= start_time):
         # The controller calls a member that is down over a connection of its own.
         is_in_fault = any(each.start_time < sample.time < each.end_time for each in history.faults)
         if len(sample.inodes) < 2 or is_in_fault:

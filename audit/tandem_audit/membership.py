@@ -38,6 +38,9 @@ class MembershipObserver:
                     ):
                         self._record_node_ids(status, request_time)
                         return addresses
+                    if status.get("node_id") not in (node["id"] for node in status["nodes"]):
+                        # A removed node knows nothing of the cluster's health.
+                        connection.reconnect()
                     await asyncio.sleep(0.3)
         except TimeoutError:
             raise TimeoutError(f"the cluster did not become healthy: {status}") from None

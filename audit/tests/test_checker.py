@@ -178,6 +178,12 @@ PLANTED_FAULTS: list[tuple[str, Callable[[History], object]]] = [
     ("P8.minority", lambda history: set_fields(history.faults[0], addresses=["node"])),
     ("P8.refusal", lambda history: set_fields(history.faults[0], addresses=["node", "other"])),
     ("P8.not_retryable", lambda history: set_fields(history.submissions[REFUSED], error="UNKNOWN")),
+    (
+        "P8.not_retryable",
+        lambda history: set_fields(
+            history.submissions[REFUSED], status="unknown", error="CLIENT_CLOSED"
+        ),
+    ),
     ("condition.offset", lambda history: set_fields(history.submissions[2], expected_offset=1)),
     ("condition.cursor", lambda history: set_fields(history.submissions[2], expected_cursor=1)),
     ("condition.untrue", lambda history: set_fields(history.submissions[REFUSED], actual_value=3)),

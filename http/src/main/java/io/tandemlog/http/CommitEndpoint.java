@@ -40,6 +40,17 @@ final class CommitEndpoint {
             HttpResponseStatus.OK, json -> CommitResultFormat.writeCommitted(json, result));
       }
       TandemException error = TandemException.unwrap(failure);
+      if (error.getCode() == ErrorCode.CLIENT_CLOSED) {
+        HttpError closed = HttpError.fromClientFailure(error);
+        return new Outcome(
+            closed.getStatus(),
+            json ->
+                CommitResultFormat.writeError(
+                    json,
+                    error.isOutcomeKnown(),
+                    closed.getCode(),
+                    String.valueOf(closed.getMessage())));
+      }
       return new Outcome(
           HttpError.mapToStatus(error.getCode()),
           json -> CommitResultFormat.writeFailure(json, error));

@@ -34,7 +34,10 @@ final class HttpError extends RuntimeException {
 
   static HttpError fromClientFailure(Throwable failure) {
     TandemException error = TandemException.unwrap(failure);
-    return new HttpError(error.getCode(), error.getMessage());
+    // The caller has no client: this node closed its own, and another node can serve the request.
+    return error.getCode() == ErrorCode.CLIENT_CLOSED
+        ? new HttpError(ErrorCode.UNAVAILABLE, "the node has stopped serving this request")
+        : new HttpError(error.getCode(), error.getMessage());
   }
 
   static HttpResponseStatus mapToStatus(ErrorCode code) {
@@ -48,7 +51,7 @@ final class HttpError extends RuntimeException {
       case KEY_MISMATCH -> HttpResponseStatus.UNPROCESSABLE_ENTITY;
       case TIMEOUT, EXPIRED -> HttpResponseStatus.GATEWAY_TIMEOUT;
       default ->
-          code.isRetryable() || code == ErrorCode.CLIENT_CLOSED
+          code.isRetryable()
               ? HttpResponseStatus.SERVICE_UNAVAILABLE
               : HttpResponseStatus.INTERNAL_SERVER_ERROR;
     };

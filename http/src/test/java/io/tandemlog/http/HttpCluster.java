@@ -152,6 +152,10 @@ final class HttpCluster implements AutoCloseable {
     return text.lines().map(JSON::readTree).toList();
   }
 
+  void stopHttpServer(int nodeIndex) {
+    httpServers.remove(nodeIndex).close();
+  }
+
   int getPort(int nodeIndex) {
     return httpServers.get(nodeIndex).getPort();
   }

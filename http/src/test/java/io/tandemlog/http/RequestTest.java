@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -44,6 +45,29 @@ class RequestTest {
   static void checkReleaseAndStopCluster() throws Exception {
     waitUntil(() -> cluster.getMetric("tandem_http_used{resource=\"request_bytes\"}") == 0);
     cluster.close();
+  }
+
+  @Test
+  void requestsThatAStopInterruptsAreRetryable(@TempDir Path directory) throws Exception {
+    try (HttpCluster two = new HttpCluster(directory, 2, false, 24 << 20).initialize()) {
+      two.servers.getLast().kill();
+      var responses =
+          Stream.of(
+                  two.createRequest("/v1/commit", formatAppend("s", "x"), "Idempotency-Key", "k"),
+                  two.createRequest("/v1/stat", "{\"streams\":[\"s\"]}"))
+              .map(request -> two.http.sendAsync(request, HttpResponse.BodyHandlers.ofString()))
+              .toList();
+      waitUntil(() -> two.getMetric("tandem_http_used{resource=\"request_bytes\"}") > 0);
+      Thread.sleep(500);
+      two.stopHttpServer(0);
+
+      for (var response : responses) {
+        assertThat(response.join().statusCode()).isEqualTo(503);
+        assertThat(response.join().body())
+            .contains("\"error\":\"UNAVAILABLE\"", "\"retryable\":true");
+      }
+      assertThat(responses.getFirst().join().body()).contains("\"status\":\"unknown\"");
+    }
   }
 
   @Test

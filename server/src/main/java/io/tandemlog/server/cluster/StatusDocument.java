@@ -50,7 +50,14 @@ final class StatusDocument {
               replicaCounts[node.id()]);
       nodes.add(addReport(description, report, includesCounters));
     }
-    List<String> problems = status.findProblems();
+    // A removed node has no sessions, so it would report the whole cluster as down.
+    List<String> problems =
+        metadata.isRetired(localNodeId)
+            ? List.of(
+                "node "
+                    + localNodeId
+                    + ", which answered, was removed and reaches no member; ask another node")
+            : status.findProblems();
     return new JsonObject()
         .put("cluster_id", metadata.formatClusterId())
         .put("node_id", localNodeId)

@@ -58,6 +58,18 @@ class MembershipChangeTest {
   }
 
   @Test
+  void removedNodeSaysSoInItsStatus() {
+    ControlFixture fixture = startCluster(4, 4, 4);
+    SimulatedNode node = fixture.cluster.getNode(0);
+    fixture.pollCommand(fixture.cluster.getNode(1), "remove", nameNode(node), "done");
+    fixture.runFor(SECOND);
+
+    assertThat(fixture.runCommand(node, "status", "{}").path("problems").toString())
+        .contains("was removed")
+        .doesNotContain("no leader");
+  }
+
+  @Test
   void removalThatLeavesTooFewNodesIsRefused() {
     ControlFixture fixture = startCluster(3, 3, 3);
     SimulatedNode node = fixture.cluster.getNode(0);
