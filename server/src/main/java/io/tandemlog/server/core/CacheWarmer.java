@@ -13,6 +13,9 @@ public final class CacheWarmer {
 
   private final @Nullable Object[] sources;
   private final @Nullable Object[] leaves;
+  private final Object[] tables;
+  private final int[] slotIndexes;
+  private int slotCount;
   private int sourceCount;
   private int leafCount;
 
@@ -29,21 +32,31 @@ public final class CacheWarmer {
 
   /** Creates a warmer for one batch of {@code itemCount} messages or operations. */
   public CacheWarmer(int itemCount) {
-    int capacity = Math.min(6 * itemCount, MAX_OBJECT_COUNT);
+    int capacity = Math.min(5 * itemCount, MAX_OBJECT_COUNT);
     sources = new Object[capacity];
     leaves = new Object[capacity];
+    tables = new Object[capacity / 2];
+    slotIndexes = new int[capacity / 2];
   }
 
   /** Adds an object, and what it refers to if it is a {@link Source}. Does not read it yet. */
   public void add(@Nullable Object source) {
-    if (sourceCount < sources.length) {
+    if (source != null && sourceCount < sources.length) {
       sources[sourceCount++] = source;
+    }
+  }
+
+  /** Adds the element of an open hash table, and the next one, which a collision examines. */
+  public void addSlot(Object[] table, int index) {
+    if (slotCount < tables.length) {
+      tables[slotCount] = table;
+      slotIndexes[slotCount++] = index;
     }
   }
 
   /** Adds an object without what it refers to. */
   public void addLeaf(@Nullable Object leaf) {
-    if (leafCount < leaves.length) {
+    if (leaf != null && leafCount < leaves.length) {
       leaves[leafCount++] = leaf;
     }
   }
@@ -55,7 +68,7 @@ public final class CacheWarmer {
 
   /** Loads everything that was added, and forgets it. */
   public void loadObjects() {
-    long sum = checksum;
+    long sum = checksum + loadSlots();
     int sourceStart = 0;
     int leafStart = 0;
     while (sourceStart < sourceCount || leafStart < leafCount) {
@@ -75,6 +88,23 @@ public final class CacheWarmer {
     if (sum == Long.MIN_VALUE) {
       sink = sum;
     }
+  }
+
+  private int loadSlots() {
+    int sum = 0;
+    for (int i = 0; i < slotCount; i++) {
+      sum += ((Object[]) tables[i])[slotIndexes[i]] == null ? 0 : 1;
+    }
+    for (int i = 0; i < slotCount; i++) {
+      Object[] table = (Object[]) tables[i];
+      int index = slotIndexes[i];
+      if (table[index] != null) {
+        add(table[index]);
+        addLeaf(table[Math.min(index + 1, table.length - 1)]);
+      }
+    }
+    slotCount = 0;
+    return sum;
   }
 
   /** No branch here depends on a loaded object, so all the misses overlap. */

@@ -10,11 +10,8 @@ public final class WarmableSet<K> extends ObjectOpenHashSet<K> {
     super(expectedSize, loadFactor);
   }
 
-  /** Adds the element that a lookup of {@code probe} examines first, and the one after it. */
-  public void warmLookup(Object probe, CacheWarmer warmer) {
-    Object[] slots = key;
-    int index = HashCommon.mix(probe.hashCode()) & mask;
-    warmer.add(slots[index]);
-    warmer.addLeaf(slots[(index + 1) & mask]);
+  /** Adds the element that a lookup of an object with {@code hashCode} examines first. */
+  public void warmLookup(int hashCode, CacheWarmer warmer) {
+    warmer.addSlot(key, HashCommon.mix(hashCode) & mask);
   }
 }

@@ -51,7 +51,7 @@ final class PartitionSubscriptions {
   }
 
   void warmLookup(StreamName name, CacheWarmer warmer) {
-    subscriptions.warmLookup(name, warmer);
+    subscriptions.warmLookup(name.hashCode(), warmer);
   }
 
   /** Adds a subscription. The caller links a follow to it in the same task. */

@@ -71,7 +71,8 @@ final class CommitFrame {
     int contentIndex = body.readerIndex();
     sender = readStreamName(body, access, Right.SENDER);
     coordinator = sender.getPartition(partitionCount);
-    recordPrefix = StoredRecord.encodePrefix(id.getClientId(), id.getSequence(), sender);
+    recordPrefix =
+        StoredRecord.encodePrefix(body.alloc(), id.getClientId(), id.getSequence(), sender);
     addToDigest(submitMicros);
     addToDigest(Arrays.hashCode(keyName));
     addToDigest(sender.hashCode());

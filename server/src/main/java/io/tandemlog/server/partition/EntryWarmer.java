@@ -33,7 +33,7 @@ final class EntryWarmer {
     warmer.loadObjects();
     for (int i = 0; isLeader && i < operations.size(); i++) {
       Transaction transaction = findTransaction(operations.get(i), state);
-      if (transaction != null) {
+      if (transaction != null && operations.get(i) instanceof Operation.Settle) {
         observer.warmProgress(transaction, warmer);
         warmer.addLeaf(transaction.prepare == null ? null : transaction.prepare.key());
       }

@@ -211,8 +211,11 @@ public final class PartitionState {
 
   static void enqueueWrite(PendingWrite write) {
     Stream stream = write.stream;
-    stream.pending = stream.pending != null ? stream.pending : new PendingWrites();
-    stream.pending.add(write);
+    if (stream.pending == null) {
+      stream.pending = new PendingWrites(write);
+    } else {
+      stream.pending.add(write);
+    }
     write.transaction.unpublishedCount++;
   }
 
@@ -318,7 +321,7 @@ public final class PartitionState {
 
   private static void reorderWrites(Transaction transaction) {
     for (PendingWrite write : transaction.writes) {
-      requireNonNull(write.stream.pending).siftDown(write);
+      requireNonNull(write.stream.pending).reorder(write);
     }
   }
 

@@ -33,14 +33,6 @@ public final class PendingWrite implements CacheWarmer.Source {
     return offset;
   }
 
-  boolean isBefore(PendingWrite other) {
-    long timestamp = transaction.getOrderTimestamp();
-    long otherTimestamp = other.transaction.getOrderTimestamp();
-    return timestamp != otherTimestamp
-        ? timestamp < otherTimestamp
-        : transaction.compareTo(other.transaction) < 0;
-  }
-
   @Override
   public void addReferences(CacheWarmer warmer) {
     warmer.addLeaf(write);

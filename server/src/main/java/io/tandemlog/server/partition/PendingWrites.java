@@ -13,7 +13,17 @@ import org.jspecify.annotations.Nullable;
  * with the counts that conditions clash with.
  */
 final class PendingWrites {
-  private PendingWrite[] heap = new PendingWrite[2];
+  private static final PendingWrite[] NO_WRITES = {};
+  private static final long[] NO_TIMESTAMPS = {};
+
+  /** Most streams never have a second write, and so no heap. */
+  private final PendingWrite firstWrite;
+
+  private PendingWrite[] heap = NO_WRITES;
+
+  /** The heap's keys, so that a comparison reads no write. */
+  private long[] timestamps = NO_TIMESTAMPS;
+
   private int size;
   private int appendCount;
   private int reservationCount;
@@ -24,12 +34,18 @@ final class PendingWrites {
     int setCount;
   }
 
+  PendingWrites(PendingWrite firstWrite) {
+    this.firstWrite = firstWrite;
+    size = 1;
+    countUses(firstWrite.write, 1);
+  }
+
   int size() {
     return size;
   }
 
   PendingWrite peek() {
-    return heap[0];
+    return heap.length == 0 ? firstWrite : heap[0];
   }
 
   boolean hasAppends() {
@@ -55,50 +71,77 @@ final class PendingWrites {
   }
 
   void add(PendingWrite write) {
-    if (size == heap.length) {
-      heap = Arrays.copyOf(heap, 2 * size);
+    if (heap.length == 0) {
+      growHeap(4);
+      place(firstWrite, firstWrite.transaction.getOrderTimestamp(), 0);
+    } else if (size == heap.length) {
+      growHeap(2 * size);
     }
-    siftUp(write, size++);
+    siftUp(write, write.transaction.getOrderTimestamp(), size++);
     countUses(write.write, 1);
   }
 
+  /** Removes a write. After the last one, the caller discards this object. */
   @SuppressWarnings("NullAway") // Slots at and above size are never read.
   void remove(PendingWrite write) {
-    PendingWrite last = heap[--size];
+    if (--size == 0) {
+      return;
+    }
+    PendingWrite last = heap[size];
+    long timestamp = timestamps[size];
     heap[size] = null;
     if (write.heapIndex < size) {
-      siftUp(last, write.heapIndex);
-      siftDown(last);
+      siftUp(last, timestamp, write.heapIndex);
+      siftDown(last, timestamp);
     }
     countUses(write.write, -1);
   }
 
-  /** Restores the order after the timestamp of {@code write} has increased. */
-  void siftDown(PendingWrite write) {
+  /** Restores the order. Called whenever the timestamp of {@code write} has increased. */
+  void reorder(PendingWrite write) {
+    if (heap.length > 0) {
+      siftDown(write, write.transaction.getOrderTimestamp());
+    }
+  }
+
+  private void growHeap(int capacity) {
+    heap = Arrays.copyOf(heap, capacity);
+    timestamps = Arrays.copyOf(timestamps, capacity);
+  }
+
+  private void siftDown(PendingWrite write, long timestamp) {
     int index = write.heapIndex;
     for (int child = 2 * index + 1; child < size; child = 2 * index + 1) {
-      if (child + 1 < size && heap[child + 1].isBefore(heap[child])) {
+      if (child + 1 < size && isBefore(child + 1, heap[child], timestamps[child])) {
         child++;
       }
-      if (!heap[child].isBefore(write)) {
+      if (!isBefore(child, write, timestamp)) {
         break;
       }
-      place(heap[child], index);
+      place(heap[child], timestamps[child], index);
       index = child;
     }
-    place(write, index);
+    place(write, timestamp, index);
   }
 
-  private void siftUp(PendingWrite write, int index) {
-    while (index > 0 && write.isBefore(heap[(index - 1) / 2])) {
-      place(heap[(index - 1) / 2], index);
-      index = (index - 1) / 2;
+  private void siftUp(PendingWrite write, long timestamp, int index) {
+    while (index > 0 && !isBefore((index - 1) / 2, write, timestamp)) {
+      int parent = (index - 1) / 2;
+      place(heap[parent], timestamps[parent], index);
+      index = parent;
     }
-    place(write, index);
+    place(write, timestamp, index);
   }
 
-  private void place(PendingWrite write, int index) {
+  private boolean isBefore(int index, PendingWrite other, long otherTimestamp) {
+    return timestamps[index] != otherTimestamp
+        ? timestamps[index] < otherTimestamp
+        : heap[index].transaction.compareTo(other.transaction) < 0;
+  }
+
+  private void place(PendingWrite write, long timestamp, int index) {
     heap[index] = write;
+    timestamps[index] = timestamp;
     write.heapIndex = index;
   }
 

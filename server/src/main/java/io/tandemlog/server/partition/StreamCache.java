@@ -73,7 +73,7 @@ public final class StreamCache {
   }
 
   void warmLookup(StreamName name, CacheWarmer warmer) {
-    streams.warmLookup(name, warmer);
+    streams.warmLookup(name.hashCode(), warmer);
   }
 
   /** Returns the stream, which may not be loaded yet, and keeps it until {@link #unpin}. */

@@ -43,6 +43,7 @@ public final class Transaction extends TransactionId implements CacheWarmer.Sour
   // The remaining fields are local to this replica.
   long payloadPosition;
   private @Nullable ErrorDetail abortReason;
+  private @Nullable Object leaderState;
 
   Transaction(TransactionId id, long ordinal, long submitMicros) {
     super(id);
@@ -112,6 +113,15 @@ public final class Transaction extends TransactionId implements CacheWarmer.Sour
     this.abortReason = abortReason;
   }
 
+  /** Returns what this replica has attached while it leads, which saves it a lookup by id. */
+  public @Nullable Object getLeaderState() {
+    return leaderState;
+  }
+
+  public void setLeaderState(@Nullable Object leaderState) {
+    this.leaderState = leaderState;
+  }
+
   void waitFor(Transaction predecessor) {
     isWaiting = true;
     nextSibling = predecessor.firstSuccessor;
@@ -121,6 +131,7 @@ public final class Transaction extends TransactionId implements CacheWarmer.Sour
   @Override
   public void addReferences(CacheWarmer warmer) {
     warmer.addLeaf(prepare);
+    warmer.add(leaderState);
     if (unpublishedCount > 0) {
       warmer.add(writes[0]);
     }

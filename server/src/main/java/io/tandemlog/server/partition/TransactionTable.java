@@ -35,10 +35,10 @@ public final class TransactionTable {
     }
 
     void warmLookup(long clientId, CacheWarmer warmer) {
-      Object[] values = value;
+
       int index = (int) HashCommon.mix(clientId) & mask;
       warmer.consume(key[index]);
-      warmer.add(values[index]);
+      warmer.addSlot(value, index);
     }
   }
 

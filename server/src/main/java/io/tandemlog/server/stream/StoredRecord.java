@@ -1,7 +1,8 @@
 package io.tandemlog.server.stream;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
 import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.storage.SharedLog;
@@ -20,17 +21,14 @@ public final class StoredRecord {
   /**
    * Returns the bytes between the checksum and the headers, which a transaction's records share.
    */
-  public static byte[] encodePrefix(long clientId, long sequence, StreamName sender) {
-    int senderLength = sender.getBytes().length;
-    byte[] prefix =
-        new byte
-            [Long.BYTES
-                + Wire.getVarintSize(sequence)
-                + Wire.getVarintSize(senderLength)
-                + senderLength];
-    ByteBuf output = Unpooled.wrappedBuffer(prefix).clear();
+  public static byte[] encodePrefix(
+      ByteBufAllocator allocator, long clientId, long sequence, StreamName sender) {
+    // A heap buffer here would make the accessors polymorphic on the hot path.
+    ByteBuf output = allocator.buffer();
     Wire.writeVarint(output.writeLong(clientId), sequence);
     sender.writeName(output);
+    byte[] prefix = ByteBufUtil.getBytes(output);
+    output.release();
     return prefix;
   }
 

@@ -92,6 +92,7 @@ final class Attempt extends TransactionId implements CacheWarmer.Source {
    */
   void attach(Transaction prepared) {
     transaction = prepared;
+    prepared.setLeaderState(this);
     Prepare prepare = prepared.getPrepare();
     peers = prepare.peers();
     isCoordinator = prepare.isCoordinator();
@@ -110,6 +111,12 @@ final class Attempt extends TransactionId implements CacheWarmer.Source {
    */
   boolean isForeignPartition(int partitionId) {
     return transaction != null && Arrays.binarySearch(peers, partitionId) < 0;
+  }
+
+  void detach() {
+    if (transaction != null) {
+      transaction.setLeaderState(null);
+    }
   }
 
   void addYesVote(int partitionId, long vote, int contentDigest) {
@@ -180,7 +187,7 @@ final class Attempt extends TransactionId implements CacheWarmer.Source {
   @Override
   public void addReferences(CacheWarmer warmer) {
     warmer.addLeaf(transaction);
-    warmer.addLeaf(peers);
+
     warmer.addLeaf(voters);
     warmer.addLeaf(offsets);
   }

@@ -84,6 +84,7 @@ public final class CommitDriver {
   }
 
   public void close() {
+    attempts.forEach(Attempt::detach);
     admission.close();
     recovery.close();
   }
@@ -103,7 +104,7 @@ public final class CommitDriver {
   }
 
   public void warmAttempt(TransactionId id, CacheWarmer warmer) {
-    attempts.warmLookup(id, warmer);
+    attempts.warmLookup(id.hashCode(), warmer);
   }
 
   public void onPrepare(int gatewayNodeId, ByteBuf body) {
@@ -239,7 +240,10 @@ public final class CommitDriver {
   }
 
   public void onProgress(Transaction transaction) {
-    Attempt attempt = requireNonNull(attempts.get(transaction));
+    Attempt attempt =
+        transaction.getLeaderState() instanceof Attempt attached
+            ? attached
+            : requireNonNull(attempts.get(transaction));
     if (transaction.isFinished()) {
       finish(attempt, transaction);
       return;
@@ -449,6 +453,7 @@ public final class CommitDriver {
 
   private void removeAttempt(Attempt attempt) {
     attempts.remove(attempt);
+    attempt.detach();
     admission.releaseKey(attempt);
   }
 

@@ -30,6 +30,10 @@ public final class Recovery {
   private final EntryWriter entries;
   private final CommitMessages messages;
   private final long retryWindowMicros;
+
+  /** No attempt is due before this, so a scan until then visits none. */
+  private long earliestDueNanos;
+
   private boolean isScanScheduled;
   private boolean isClosed;
 
@@ -45,6 +49,7 @@ public final class Recovery {
     this.attempts = attempts;
     this.entries = entries;
     this.messages = messages;
+    earliestDueNanos = context.loop().getNanos();
     this.retryWindowMicros = settings.retryWindowMicros();
   }
 
@@ -92,8 +97,10 @@ public final class Recovery {
     Transaction transaction = attempt.transaction;
     if (transaction == null) {
       // Its PREPARE is not applied yet. The next scan after that asks.
-      attempt.recoveryNanos =
-          attempt.isAdmitted ? context.loop().getNanos() : attempt.recoveryNanos;
+      if (attempt.isAdmitted) {
+        attempt.recoveryNanos = context.loop().getNanos();
+        earliestDueNanos = attempt.recoveryNanos;
+      }
       return;
     }
     for (int peer : attempt.peers) {
@@ -123,6 +130,18 @@ public final class Recovery {
   private void scanAttempts() {
     isScanScheduled = false;
     long nowNanos = context.loop().getNanos();
+    if (nowNanos - earliestDueNanos >= 0) {
+      recoverDueAttempts(nowNanos);
+    }
+    if (!attempts.isEmpty()) {
+      isScanScheduled = true;
+      context.loop().schedule(SCAN_INTERVAL_NANOS, this::scanAttempts);
+    }
+  }
+
+  private void recoverDueAttempts(long nowNanos) {
+    // An attempt that starts later is due after this.
+    long minRemainingNanos = TIMEOUT_NANOS;
     attempts.removeIf(attempt -> !attempt.isAdmitted && nowNanos - attempt.recoveryNanos >= 0);
     for (Attempt attempt : attempts) {
       Transaction transaction = attempt.transaction;
@@ -136,11 +155,9 @@ public final class Recovery {
           queryPeers(attempt);
         }
       }
+      minRemainingNanos = Math.min(minRemainingNanos, attempt.recoveryNanos - nowNanos);
     }
-    if (!attempts.isEmpty()) {
-      isScanScheduled = true;
-      context.loop().schedule(SCAN_INTERVAL_NANOS, this::scanAttempts);
-    }
+    earliestDueNanos = nowNanos + minRemainingNanos;
   }
 
   /** A successor of a stuck transaction would otherwise hold up its receivers' streams. */
