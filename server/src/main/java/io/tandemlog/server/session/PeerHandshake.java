@@ -26,6 +26,9 @@ record PeerHandshake(
 
   static final long PROBE = 0;
 
+  /** The version of the message bodies. A node stops at a body that it cannot decode. */
+  private static final int MESSAGE_VERSION = 2;
+
   static PeerHandshake read(ByteBuf input) {
     PeerHandshake handshake =
         new PeerHandshake(
@@ -36,6 +39,16 @@ record PeerHandshake(
             input.readBoolean(),
             Wire.readVarintAsInt(input),
             Wire.readString(input));
+    long messageVersion = input.isReadable() ? Wire.readVarint(input) : 1;
+    if (messageVersion != MESSAGE_VERSION) {
+      throw new MalformedFrameException(
+          "node "
+              + handshake.sourceNodeId
+              + " has message version "
+              + messageVersion
+              + ", expected "
+              + MESSAGE_VERSION);
+    }
     if (handshake.sourceNodeId == 0 || handshake.sourceNodeId == handshake.targetNodeId) {
       throw new MalformedFrameException(
           "peer handshake has the invalid source node id "
@@ -58,6 +71,7 @@ record PeerHandshake(
     output.writeBoolean(hasLostMessages);
     Wire.writeVarint(output, laneWindowBytes);
     Wire.writeString(output, advertisedAddress);
+    Wire.writeVarint(output, MESSAGE_VERSION);
   }
 
   Hello toHello(long clusterId, String credential) {

@@ -217,6 +217,13 @@ class SocketSessionTest {
   /**
    * Returns the handshake of a node 9, whose address does not parse, so that it is never dialed.
    */
+  @Test
+  void peerWithoutAMessageVersionIsRefused() throws Exception {
+    byte[] identity = createPeerHandshake(2).toHello(CLUSTER_ID, SECRET).identity();
+    Hello hello = Hello.ofPeer(CLUSTER_ID, SECRET, Arrays.copyOf(identity, identity.length - 1));
+    assertRefused(sendHello(hello), ErrorCode.MALFORMED_FRAME, "message version 1, expected 2");
+  }
+
   private PeerHandshake createPeerHandshake(int targetNodeId) {
     return new PeerHandshake(9, targetNodeId, 1, 1 + sockets.size(), false, 1 << 20, "none");
   }
