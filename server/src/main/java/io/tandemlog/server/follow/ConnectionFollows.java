@@ -26,6 +26,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectArrayFIFOQueue;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.Iterator;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The follows of one client connection, and the frames that concern them. */
@@ -35,6 +36,9 @@ public final class ConnectionFollows {
 
   /** Bounds the queue of a client that opens and closes faster than the loop attaches. */
   private static final int MAX_CLOSED_OPENINGS = 1024;
+
+  /** Less than a busy loop's cadence, so that a throttled job runs once in every iteration. */
+  private static final long OPEN_PAUSE_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
 
   private final FollowService service;
   final ClientOutput output;
@@ -91,7 +95,7 @@ public final class ConnectionFollows {
     openings.enqueue(new Opening(follow, name, startKind, startValue, cursor));
     if (!isOpenJobSubmitted) {
       isOpenJobSubmitted = true;
-      service.context.bulkWork().submit(() -> isOpenJobSubmitted = attachFollows());
+      service.context.bulkWork().submit(this::runOpenStep);
     } else if (openings.size() > follows.size() + MAX_CLOSED_OPENINGS) {
       attachFollows();
     }
@@ -262,6 +266,26 @@ public final class ConnectionFollows {
     return error == null && startKind == StartKind.CURSOR
         ? Names.checkName("cursor name", cursorName)
         : error;
+  }
+
+  /**
+   * Each new follow causes several more messages on this loop, so whole slices of them would delay
+   * every commit. Resumed follows never yield, because their records are late already.
+   */
+  private boolean runOpenStep() {
+    isOpenJobSubmitted = attachFollows();
+    if (isOpenJobSubmitted
+        && openings.first().follow.nextOffset == Follow.UNRESOLVED
+        && service.throttle.shouldYield()) {
+      service.context.counters().increment("follow.open_throttled");
+      attachFollows();
+      service
+          .context
+          .loop()
+          .schedule(OPEN_PAUSE_NANOS, () -> service.context.bulkWork().submit(this::runOpenStep));
+      return false;
+    }
+    return isOpenJobSubmitted;
   }
 
   /** Starts one step's follows, and returns whether more are waiting. */

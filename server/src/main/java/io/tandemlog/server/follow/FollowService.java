@@ -10,6 +10,7 @@ import io.tandemlog.server.core.DataMessages;
 import io.tandemlog.server.core.Lane;
 import io.tandemlog.server.core.LoopContext;
 import io.tandemlog.server.core.Messenger;
+import io.tandemlog.server.core.ReplayThrottle;
 import io.tandemlog.server.core.Targets;
 import io.tandemlog.server.relay.ClientOutput;
 import io.tandemlog.server.relay.OutputBudget;
@@ -28,6 +29,7 @@ public final class FollowService {
   final LoopContext context;
   final UpstreamRequests upstream;
   final CatchUpScheduler catchUp;
+  final ReplayThrottle throttle;
   private final Int2ObjectOpenHashMap<PartitionSubscriptions> subscriptionsByPartition =
       new Int2ObjectOpenHashMap<>();
 
@@ -37,6 +39,7 @@ public final class FollowService {
   public FollowService(LoopContext context, UpstreamRequests upstream, OutputBudget outputBudget) {
     this.context = context;
     this.upstream = upstream;
+    throttle = new ReplayThrottle(context);
     catchUp = new CatchUpScheduler(context, outputBudget);
     Messenger messenger = context.messenger();
     messenger.register(DataMessages.LIVE_RECORD, (source, _, body) -> onRecord(source, body, true));

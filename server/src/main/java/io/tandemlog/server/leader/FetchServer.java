@@ -9,6 +9,7 @@ import io.tandemlog.server.core.Lane;
 import io.tandemlog.server.core.LoopContext;
 import io.tandemlog.server.core.Messenger;
 import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.server.core.ReplayThrottle;
 import io.tandemlog.server.partition.PartitionState;
 import io.tandemlog.server.partition.Stream;
 import io.tandemlog.server.partition.StreamCache;

@@ -1,13 +1,13 @@
-package io.tandemlog.server.leader;
+package io.tandemlog.server.core;
 
-import io.tandemlog.server.core.LoopContext;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Decides when catch-up reads from disk yield: while the loop is busy and the node logs commits. A
- * replay that has the node to itself is not slowed. See {@code journal/cold-reads.md}.
+ * Decides when catch-up reads from disk and bursts of new follows yield: while the loop is busy and
+ * the node logs commits. A replay that has the node to itself is not slowed. See {@code
+ * journal/cold-reads.md}.
  */
-final class ReplayThrottle {
+public final class ReplayThrottle {
   private static final double MIN_BUSY_UTILIZATION = 0.25;
   private static final long MIN_LOG_BYTES_PER_SECOND = 2 << 20;
   private static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -17,13 +17,13 @@ final class ReplayThrottle {
   private long sampleStartPosition;
   private boolean isLogGrowing;
 
-  ReplayThrottle(LoopContext context) {
+  public ReplayThrottle(LoopContext context) {
     this.context = context;
     sampleStartNanos = context.loop().getNanos();
     sampleStartPosition = context.log().getEndPosition();
   }
 
-  boolean shouldYield() {
+  public boolean shouldYield() {
     long elapsedNanos = context.loop().getNanos() - sampleStartNanos;
     if (elapsedNanos >= SAMPLE_NANOS) {
       long loggedBytes = context.log().getEndPosition() - sampleStartPosition;
