@@ -45,7 +45,7 @@ public record StorageSettings(
         segmentBytes,
         4L * ringBytes,
         UNLIMITED,
-        TimeUnit.MILLISECONDS.toNanos(2),
+        TimeUnit.MILLISECONDS.toNanos(4),
         Math.clamp(memoryBytes / 12, 16L << 20, 512L << 20));
   }
 

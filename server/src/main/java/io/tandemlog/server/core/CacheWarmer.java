@@ -1,5 +1,8 @@
 package io.tandemlog.server.core;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,35 +11,24 @@ import org.jspecify.annotations.Nullable;
  * hint, and changes no state. See {@code journal/speed.md}.
  */
 public final class CacheWarmer {
-  /** Bounds the scratch arrays. More objects than this would not stay in the cache anyway. */
-  private static final int MAX_OBJECT_COUNT = 4096;
+  /** More objects than this would not stay in the cache. Further ones are ignored. */
+  private static final int CAPACITY = 2048;
 
-  private final @Nullable Object[] sources;
-  private final @Nullable Object[] leaves;
-  private final Object[] tables;
-  private final int[] slotIndexes;
+  private final @Nullable Object[] sources = new Object[CAPACITY];
+  private final @Nullable Object[] leaves = new Object[CAPACITY];
+  private final Object[] @Nullable [] tables = new Object[CAPACITY / 2][];
+  private final int[] slotIndexes = new int[CAPACITY / 2];
   private int slotCount;
   private int sourceCount;
   private int leafCount;
 
-  /** Java has no prefetch instruction. Loads that end in a static field cannot be optimized out. */
+  /** Java has no prefetch instruction. A load whose value ends in a field is not optimized out. */
   @SuppressWarnings("UnusedVariable")
-  private static long sink;
-
   private long checksum;
 
   /** An object that refers to others that its users need. */
   public interface Source {
     void addReferences(CacheWarmer warmer);
-  }
-
-  /** Creates a warmer for one batch of {@code itemCount} messages or operations. */
-  public CacheWarmer(int itemCount) {
-    int capacity = Math.min(5 * itemCount, MAX_OBJECT_COUNT);
-    sources = new Object[capacity];
-    leaves = new Object[capacity];
-    tables = new Object[capacity / 2];
-    slotIndexes = new int[capacity / 2];
   }
 
   /** Adds an object, and what it refers to if it is a {@link Source}. Does not read it yet. */
@@ -82,21 +74,21 @@ public final class CacheWarmer {
         }
       }
     }
+    checksum = sum;
+    Arrays.fill(sources, 0, sourceCount, null);
+    Arrays.fill(leaves, 0, leafCount, null);
     sourceCount = 0;
     leafCount = 0;
-    // The store is practically never made, so the loops do not contend for its cache line.
-    if (sum == Long.MIN_VALUE) {
-      sink = sum;
-    }
   }
 
   private int loadSlots() {
     int sum = 0;
     for (int i = 0; i < slotCount; i++) {
-      sum += ((Object[]) tables[i])[slotIndexes[i]] == null ? 0 : 1;
+      sum += requireNonNull(tables[i])[slotIndexes[i]] == null ? 0 : 1;
     }
     for (int i = 0; i < slotCount; i++) {
-      Object[] table = (Object[]) tables[i];
+      Object[] table = requireNonNull(tables[i]);
+      tables[i] = null;
       int index = slotIndexes[i];
       if (table[index] != null) {
         add(table[index]);

@@ -59,6 +59,7 @@ final class PartitionHost
   private static final long MAX_FIRST_KEY_EXPIRY_NANOS = TimeUnit.MINUTES.toNanos(30);
 
   final LoopContext context;
+  final CacheWarmer cacheWarmer = new CacheWarmer();
   final LeaderSettings leaderSettings;
   private final DataSettings settings;
   private final int loopCount;

@@ -27,7 +27,9 @@ final class PartitionMachine implements StateMachine {
     this.host = host;
     this.replica = replica;
     this.state = state;
-    applier = new EntryApplier(state, host.context.loop().getAllocator(), replica::resumeApply);
+    applier =
+        new EntryApplier(
+            state, host.context.loop().getAllocator(), host.cacheWarmer, replica::resumeApply);
   }
 
   /** Builds the missing filters of the stored keys, one per job, so checkpoints run in between. */

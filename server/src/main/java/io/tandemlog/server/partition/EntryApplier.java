@@ -1,6 +1,7 @@
 package io.tandemlog.server.partition;
 
 import io.netty.buffer.ByteBufAllocator;
+import io.tandemlog.server.core.CacheWarmer;
 import io.tandemlog.server.operation.Entry;
 import io.tandemlog.server.operation.Operation;
 import io.tandemlog.server.operation.Prepare;
@@ -20,6 +21,7 @@ public final class EntryApplier {
   private final PartitionState state;
   private final Runnable resumeApply;
   private final ByteBufAllocator allocator;
+  private final CacheWarmer warmer;
   private final ArrayDeque<byte[]> upcomingEntries = new ArrayDeque<>();
   private final List<Stream> resolved = new ArrayList<>();
   private final Set<StreamName> loadingNames = new HashSet<>();
@@ -31,7 +33,9 @@ public final class EntryApplier {
 
   private int evictionSteps;
 
-  public EntryApplier(PartitionState state, ByteBufAllocator allocator, Runnable resumeApply) {
+  public EntryApplier(
+      PartitionState state, ByteBufAllocator allocator, CacheWarmer warmer, Runnable resumeApply) {
+    this.warmer = warmer;
     this.allocator = allocator;
     this.state = state;
     this.resumeApply = resumeApply;
@@ -48,7 +52,7 @@ public final class EntryApplier {
     }
     dropAnnouncements(operations);
     Entry entry = Entry.decode(operations, allocator);
-    EntryWarmer.warmEntry(entry, state);
+    EntryWarmer.warmEntry(entry, state, warmer);
     resolveStreams(entry);
     if (!loadingNames.isEmpty()) {
       // A stream that is evicted before its entry applies would cost a disk read for each entry.

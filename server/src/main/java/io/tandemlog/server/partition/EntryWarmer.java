@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 final class EntryWarmer {
   private EntryWarmer() {}
 
-  static void warmEntry(Entry entry, PartitionState state) {
+  static void warmEntry(Entry entry, PartitionState state, CacheWarmer warmer) {
     List<Operation> operations = entry.operations();
-    CacheWarmer warmer = new CacheWarmer(operations.size());
+
     PartitionObserver observer = state.getObserver();
     // A follower applies a transaction's operations in one burst, so it has them in the cache.
     boolean isLeader = !observer.equals(PartitionObserver.NONE);

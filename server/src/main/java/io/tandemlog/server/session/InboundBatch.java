@@ -60,7 +60,7 @@ final class InboundBatch implements Runnable {
   }
 
   private void warmCache() {
-    CacheWarmer warmer = new CacheWarmer(fieldCount / FIELD_COUNT);
+    CacheWarmer warmer = handlers.cacheWarmer;
     for (int i = 0; i < fieldCount; i += FIELD_COUNT) {
       if (fields[i + START] < fields[i + END]) {
         warmer.consume(bodies.getByte(fields[i + START]));

@@ -1,6 +1,7 @@
 package io.tandemlog.server.session;
 
 import io.netty.buffer.ByteBuf;
+import io.tandemlog.server.core.CacheWarmer;
 import io.tandemlog.server.core.Counters;
 import io.tandemlog.server.core.Messenger;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ final class MessageHandlers {
   private final Messenger.@Nullable Handler[] handlers = new Messenger.Handler[MESSAGE_TYPE_COUNT];
   private final Messenger.@Nullable Warmer[] warmers = new Messenger.Warmer[MESSAGE_TYPE_COUNT];
   private final Counters counters;
+  final CacheWarmer cacheWarmer = new CacheWarmer();
 
   MessageHandlers(Counters counters) {
     this.counters = counters;

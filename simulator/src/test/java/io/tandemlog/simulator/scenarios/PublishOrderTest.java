@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import io.tandemlog.server.core.CacheWarmer;
 import io.tandemlog.server.operation.Entry;
 import io.tandemlog.server.operation.Operation;
 import io.tandemlog.server.operation.Prepare;
@@ -43,7 +44,7 @@ class PublishOrderTest {
       new PartitionState(
           0, new StreamCache(0, process.getLoop(0), new MemoryStore(), () -> 100), new BlockPool());
   private final EntryApplier applier =
-      new EntryApplier(state, UnpooledByteBufAllocator.DEFAULT, () -> {});
+      new EntryApplier(state, UnpooledByteBufAllocator.DEFAULT, new CacheWarmer(), () -> {});
   private final List<Long> publishedClientIds = new ArrayList<>();
 
   @ParameterizedTest

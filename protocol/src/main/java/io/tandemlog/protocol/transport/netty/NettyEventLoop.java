@@ -211,7 +211,12 @@ public class NettyEventLoop implements EventLoop, AutoCloseable {
     isClockCached = false;
     ioLoop.run(waitNanos);
     long startNanos = getNanos();
-    collectReadyTasks(startNanos);
+    collectSubmittedTasks();
+    collectDueTimers(startNanos);
+    runAll(readyTasks);
+    runAll(deferredWork);
+    // What other loops have posted meanwhile joins this flush, instead of waiting out the pause.
+    collectSubmittedTasks();
     runAll(readyTasks);
     runAll(deferredWork);
     runAll(deferredFlushes);
@@ -230,11 +235,14 @@ public class NettyEventLoop implements EventLoop, AutoCloseable {
     return remainingNanos > 0 ? remainingNanos : NO_WAIT;
   }
 
-  private void collectReadyTasks(long nowNanos) {
+  private void collectSubmittedTasks() {
     Runnable task;
     while (readyTasks.size() < MAX_TASKS_PER_ITERATION && (task = submittedTasks.poll()) != null) {
       readyTasks.add(task);
     }
+  }
+
+  private void collectDueTimers(long nowNanos) {
     while (!timers.isEmpty() && timers.element().deadlineNanos - nowNanos <= 0) {
       readyTasks.add(timers.remove().task);
     }
