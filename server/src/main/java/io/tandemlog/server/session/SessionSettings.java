@@ -41,4 +41,18 @@ public record SessionSettings(
         10_000,
         true);
   }
+
+  public SessionSettings withHardLimitBytes(long newHardLimitBytes) {
+    return new SessionSettings(
+        handshakeTimeout,
+        keepaliveInterval,
+        silenceTimeout,
+        maxHold,
+        packetsPerSecond,
+        laneWindowBytes,
+        softLimitBytes,
+        newHardLimitBytes,
+        maxConnectionCount,
+        isRelayEnabled);
+  }
 }

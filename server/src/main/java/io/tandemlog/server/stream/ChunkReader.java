@@ -61,7 +61,9 @@ public final class ChunkReader {
       long newStart = Math.min(start, chunk.getPosition(offset));
       long newEnd = Math.max(end, chunk.getPosition(offset) + chunk.getLength(offset));
       allowedBytes += chunk.getLength(offset) + MAX_UNNEEDED_BYTES_PER_RECORD;
-      if (newEnd - newStart > Math.min(allowedBytes, maxSpanBytes)) {
+      // A span that starts on disk cannot end in bytes that are only in memory.
+      if (newEnd - newStart > Math.min(allowedBytes, maxSpanBytes)
+          || newEnd > log.getSyncedPosition()) {
         break;
       }
       start = newStart;

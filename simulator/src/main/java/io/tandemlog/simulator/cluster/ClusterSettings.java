@@ -57,8 +57,7 @@ public record ClusterSettings(
   }
 
   /** Returns settings in which each limit is, independently, either normal or easy to reach. */
-  public static ClusterSettings createRandom(
-      RandomGenerator random, int nodeCount, int maxDataBytes) {
+  public static ClusterSettings createRandom(RandomGenerator random, int nodeCount) {
     boolean isReplicationTiny = random.nextInt(4) != 0;
     return new ClusterSettings(
         nodeCount,
@@ -71,7 +70,7 @@ public record ClusterSettings(
         NetworkSettings.createRandom(random),
         StorageSettings.forSimulation()
             .withSizes(isReplicationTiny ? 256 << 10 : 1 << 20, 16 << 10 << random.nextInt(4)),
-        createRandomSessionSettings(random, isReplicationTiny && maxDataBytes <= 4 << 10),
+        createRandomSessionSettings(random),
         isReplicationTiny
             ? ReplicationSettings.createTiny()
             : ReplicationSettings.createDefault(HEAP_BYTES),
@@ -113,9 +112,7 @@ public record ClusterSettings(
         control);
   }
 
-  /** A message above the hard limit could never be sent, so a low limit needs small messages. */
-  private static SessionSettings createRandomSessionSettings(
-      RandomGenerator random, boolean areMessagesSmall) {
+  private static SessionSettings createRandomSessionSettings(RandomGenerator random) {
     SessionSettings defaults = SessionSettings.createDefault();
     boolean isTiny = random.nextBoolean();
     return new SessionSettings(
@@ -126,7 +123,7 @@ public record ClusterSettings(
         random.nextBoolean() ? defaults.packetsPerSecond() : 300,
         isTiny ? 256 << 10 : defaults.laneWindowBytes(),
         isTiny ? 2 << 10 << random.nextInt(5) : defaults.softLimitBytes(),
-        isTiny ? (areMessagesSmall ? 96 << 10 : 4 << 20) : defaults.hardLimitBytes(),
+        isTiny ? 4 << 20 : defaults.hardLimitBytes(),
         defaults.maxConnectionCount(),
         defaults.isRelayEnabled());
   }

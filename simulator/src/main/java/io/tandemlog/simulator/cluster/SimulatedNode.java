@@ -7,6 +7,7 @@ import io.tandemlog.server.data.DataPlane;
 import io.tandemlog.server.node.Node;
 import io.tandemlog.server.node.NodeSettings;
 import io.tandemlog.server.replication.ReplicaStatus;
+import io.tandemlog.server.session.SessionSettings;
 import io.tandemlog.simulator.runtime.Scheduler;
 import io.tandemlog.simulator.runtime.SimulatedHost;
 import io.tandemlog.simulator.runtime.SimulatedProcess;
@@ -228,5 +229,22 @@ public final class SimulatedNode {
             old.data(),
             old.replication(),
             old.control().withMaxFormatLevel(level));
+  }
+
+  /** Kills the node, and starts it with another {@link SessionSettings#hardLimitBytes}. */
+  public void restartWithSessionLimit(long hardLimitBytes) {
+    NodeSettings old = nodeSettings;
+    nodeSettings =
+        new NodeSettings(
+            old.advertisedAddress(),
+            old.joinAddresses(),
+            old.zone(),
+            old.authenticator(),
+            old.sessions().withHardLimitBytes(hardLimitBytes),
+            old.data(),
+            old.replication(),
+            old.control());
+    kill();
+    start();
   }
 }

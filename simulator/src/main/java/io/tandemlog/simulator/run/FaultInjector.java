@@ -120,6 +120,7 @@ final class FaultInjector {
         transientFaults.cut(isOutgoing ? nodeHost : others, isOutgoing ? others : nodeHost, true);
       }
       case RELAY_RESETS -> resetRelayedSession(node);
+      case LOW_SESSION_LIMIT -> transientFaults.lowerSessionLimit(node);
       case CLIENT_CUT -> cutClient();
       case MINORITY -> isolateMinority();
       case SLOW_DISK -> transientFaults.slowDisk(node);

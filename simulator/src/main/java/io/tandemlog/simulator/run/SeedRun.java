@@ -37,18 +37,15 @@ public final class SeedRun {
   private final Scheduler scheduler;
   private final SimulatedCluster cluster;
   private final Administrator administrator;
-  private final WorkloadSettings workloadSettings;
+
   private final Map<String, Long> counts = new TreeMap<>();
 
   private SeedRun(Scheduler scheduler, OptionalInt nodeCount) {
     this.scheduler = scheduler;
     RandomGenerator random = scheduler.getRandom();
-    workloadSettings = WorkloadSettings.createRandom(random);
+
     ClusterSettings settings =
-        ClusterSettings.createRandom(
-            random,
-            nodeCount.orElseGet(() -> drawNodeCount(random)),
-            workloadSettings.maxDataBytes());
+        ClusterSettings.createRandom(random, nodeCount.orElseGet(() -> drawNodeCount(random)));
     scheduler.setMaxEventCount(MAX_EVENTS_PER_NODE * settings.nodeCount());
     cluster = new SimulatedCluster(scheduler, settings);
     administrator = new Administrator(cluster);
@@ -91,6 +88,7 @@ public final class SeedRun {
   private void runPhases(Set<Fault> allowedFaults) {
     RandomGenerator random = scheduler.getRandom();
 
+    WorkloadSettings workloadSettings = WorkloadSettings.createRandom(random);
     scheduler.trace(() -> cluster.getSettings() + "\n" + workloadSettings);
     cluster.initialize();
     cluster.waitUntilReplicated();

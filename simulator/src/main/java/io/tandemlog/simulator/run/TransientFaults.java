@@ -95,6 +95,17 @@ final class TransientFaults {
         "cut of " + sources + (isOneWay ? " to " : " and ") + destinations, network::heal);
   }
 
+  /**
+   * Restarts a node with a hard limit that resets its sessions under the simulator's small load.
+   */
+  void lowerSessionLimit(SimulatedNode node) {
+    long limitBytes = 4 << 10 << random.nextInt(4);
+    node.restartWithSessionLimit(limitBytes);
+    scheduleRepair(
+        "session limit of " + limitBytes + " bytes at " + node,
+        () -> node.restartWithSessionLimit(cluster.getSettings().sessions().hardLimitBytes()));
+  }
+
   void slowDisk(SimulatedNode node) {
     long delayNanos = (5 * MILLISECOND) << random.nextInt(8);
     node.getDisk().setExtraSyncDelayNanos(delayNanos);
