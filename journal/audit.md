@@ -9,12 +9,16 @@ The author is a model, like the authors of the code.
 
 - **Two kinds of client.** The recorder speaks `docs/protocol.md` itself, and never retries an aborted
   sequence, so each sequence has one outcome and each record names the transmission's sequence. It also
-  drives `tandem commit` and `tandem follow`, because several promises depend on the shipped client.
+  drives what users get, because several promises depend on it: `tandem commit` and `tandem follow`, the Python
+  client, and HTTP with keyed retries and resumed event streams.
 - **Network namespaces, not proxies.** A proxy cannot tell which node dialed it under TLS, and acknowledges
   bytes that a real cut would not. Each node has a namespace and is routed through the recorder's, where a
   `blackhole` rule drops one direction of one link. A PID namespace ends all nodes when the recorder ends.
 - **The log is what follows observed.** Two follows must agree on each offset. Permanent follows and a final
   read cover every stream to its final offset. All times come from one monotonic clock.
+- **On separate machines the faults come from outside**, and are logged in a file. An injector inside the audit
+  would need a remote shell and a way to cut power, both specific to one environment. The recorder does not know
+  when a partition comes, so it sends 20 commits a second to every node throughout.
 - **Small limits** (3 s checkpoints, 8 cached streams, 4 MiB segments, 1 MiB admission) bring checkpoints,
   cache misses and overload into three minutes at 250 transactions a second.
 
@@ -27,40 +31,43 @@ crash and reconnect at random. The cluster must be healthy within 90 s after eac
 
 | Promise | Check |
 |---|---|
-| P1: acknowledged records survive a minority of crashes and lost disks, and a kill of all nodes | `P1.lost`: each acknowledgement's offsets and timestamp are in the log. `P1.divergent`, `P1.final_state`: nothing that was seen changes or disappears. |
+| P1: acknowledged records survive a minority of crashes and lost disks, and power loss on all nodes | `P1.lost`: each acknowledgement's offsets and timestamp are in the log. `P1.divergent`, `P1.final_state`: nothing that was seen changes or disappears. |
 | A damaged record is never served | `P1.corrupt`: each delivery has the stream, sender and checksum that a client sent |
 | P2: all streams or none; no uncommitted data; "failed" means never written | `P2.partial`, `P2.uncommitted` |
 | P2: once anyone has seen a record, a read of any of its streams includes it | `P2.stale_read`, `P2.cursor_read`: acknowledgements, deliveries and earlier reads bound each `STAT` |
-| P2: a read of several streams is one snapshot | `P2.snapshot`: each end is the stream's end at the snapshot's timestamp |
+| P2: a read of several streams is one snapshot | `P2.snapshot`: each end is the stream's end at the snapshot's timestamp. For the Python client and HTTP, that of the newest record read. |
 | P3: one timestamp; streams sorted by (timestamp, id) | `P3.timestamp`, `P3.sorted` |
 | P3: a sender's order, pipelined; an abort aborts its chain | `P3.sender_order`, `P3.chain` |
 | P3: after what the client had seen, and after earlier acknowledgements | `P3.causal`, `P3.real_time` |
 | P4: no gap or duplicate, across reconnects | `P4.contiguous`; `P4.start` for offset, earliest, tail and last |
+| A follow from a cursor; the caught-up event of a first open | `P4.start`, `P4.caught_up` |
 | P4: a trimmed offset is an error, never a skip | `P4.start`, `P4.ended`, `P4.trim` |
 | P5: a retry never duplicates; keys hold across client restarts; `KEY_MISMATCH` carries the original | `P5.duplicate`, `P5.key`, `P5.key_result` |
 | P6: one connection per client and per node pair | `P6.connections`, from `/proc` twice a second: no two sockets coexist for 3 s, and without a fault there are never several for 3 s |
 | P6: a follow gets no more than its credit | `P6.credit` |
 | P7: a stalled follow or client holds up no other | `P7.progress`: with 27 follows out of credit and a client that does not read, every commit ends and every other follow reaches the tail. The stalled client then catches up. |
 | P8: a minority never commits, and refuses within 2 s | `P8.minority`, `P8.refusal`: a client ignores `GOAWAY` and sends 20 commits a second to each cut-off node |
-| Refusals under faults and overload are retryable | `P8.not_retryable`; a burst beyond the window is retried until each key commits |
+| The rest of the cluster goes on while one node or link is faulty, or one clock is wrong | `availability`: no commit of the Java or Python client waits for 5 s. The documents give timeouts, not a bound; 5 s is several of the longest. |
+| Errors under faults and overload are retryable | `P8.not_retryable`; a burst beyond the window is retried until each key commits |
 | Expected offsets and cursors | `condition.offset`, `condition.cursor`; `condition.untrue` for a refusal's actual value |
-| A lost or old disk rejoins as a new member, and an intact one does not | Node ids before and after each fault |
+| A lost or old disk rejoins as a new member, and an intact one does not | `identity.kept`, `identity.changed`, from every healthy `status` |
 | No fault stops a node; SIGTERM gives exit code 0; one result per `COMMIT` | The recorder |
 | TLS and tokens | `access.py`, on every node after the faults: no, a wrong and a revoked token, no TLS, a stream out of scope |
 | The README's size limits; a bad request leaves the connection usable; keys survive trim and delete; delete is permanent | `contract.py`, on both sides of each limit |
 
 ## Not checked
 
-- **Separate machines.** None were available for this audit. `--servers` was run only against three nodes on
-  loopback, without faults. [separate-machines.md](separate-machines.md) has runs with the product's checker.
-- **Power loss, and so the fsync in P1.** A kill loses no written data.
-- Wrong clocks; hung, failing and full disks; retention; expiry of the key and retry windows.
-- Memory per follow, bounds on queues, and P7 as a latency. The machine was overloaded, and the run is small.
-- The Python client, HTTP, follows that start at a cursor, and the caught-up event.
+- **That the log's direct writes are synced.** The test machines' power loss drops the page cache, but keeps
+  direct writes. Half of the clusters therefore ran with a preloaded library that refuses `O_DIRECT`. The code
+  that calls `fdatasync` is the same in both modes. No disk's own cache was lost.
+- A failing fsync; retention; expiry of the key and retry windows. The simulator and the storage tests cover them.
+- Memory per follow, bounds on queues, and P7 as a latency. The run is small; `tandem bench` measures these.
+- WebSockets, record headers, `ordered: false`, five replicas, and zones.
+- On separate machines, a node's exit is noticed only as ill health.
 
 ## Does it detect anything?
 
-`audit/tests` plants 45 faults, one at a time, in a correct history; each rule has at least one. Six
+`audit/tests` plants 52 faults, one at a time, in a correct history; each rule has at least one. Six
 `SafetyRule`s were also removed from real nodes, for one run of about 10 s of load each
 (`TANDEM_JAVA_OPTS=-Dtandem.unsafe.removedRule=RULE audit/run --rate 200 --duration 1 --faults pause wipe`):
 
@@ -73,6 +80,9 @@ crash and reconnect at random. The cluster must be healthy within 90 s after eac
 | `EXPECTED_OFFSET_RESERVES_STREAM` | **Missed twice**, first with only conditional writers on the stream, then with random plain appends. With an append sent right after the conditional one: 2 `condition.offset`. |
 | `DECIDE_ADVANCES_CLOCK` | **Missed.** Probably all nodes' sharing one clock hides it. |
 
+The control for power loss was a cluster with buffered I/O whose `fdatasync` did nothing. It failed: after the first
+power loss of all nodes each found its data damaged, and the cluster never returned.
+
 ## Findings
 
 | Finding | Action |
@@ -81,11 +91,19 @@ crash and reconnect at random. The cluster must be healthy within 90 s after eac
 | The first connection rule passed that case, probably because the other socket, a dial, is replaced every 2 s | Added the rule about several sockets without a fault |
 | `docs/protocol.md` referred to a Java class for the error codes | It names the table in `wire.json` |
 | No document said how transaction ids compare, so P3's order could be checked only as "some total order" | Read from the code and documented; `P3.sorted` is now exact |
+| The first list of promises had no check for the Python client, HTTP, the records of a read, cursor starts, the caught-up event, or progress during a fault | Added |
+| An HTTP commit that a graceful stop interrupted got `CLIENT_CLOSED` and `"retryable":false`, in 3 of 6 runs. The checker passed it, because it looked only at the errors of definite failures; the count of outcomes showed it. | Every interrupted request gets `UNAVAILABLE` (`RequestTest`). The rule covers unknown outcomes too. |
+| `status` at a removed node that still ran reported every member as down, and no leader anywhere. One run **failed** on it, because the recorder kept asking that node. | The node says that it was removed (`MembershipChangeTest`), and the recorder asks another. The limit of 90 s is unchanged. |
+| One node pair had two sockets for over 3 s before `cluster init`, a **failure** of `P6.connections` | That is the documented registration of a joining node. The rule starts with the first commit, as it always did on one machine. |
+| One cut link stalled commits for 2.2 to 4.2 s, and a silent node for at most 1.7 s | Reported; see the last runs |
+| With TLS, a clock outside a certificate's validity has an effect, although the documents said that a wrong clock has none | Documented. From reading; the runs stayed within the validity. |
 | Netty logs the warning "Last write attempt timed out" when a TLS connection closes with unsent bytes | Not fixed; harmless |
 
 ## Runs
 
-Every run had 0 violations. All were on one overloaded machine. Seed 3 was a short run of the long pause alone.
+### One machine
+
+Every run had 0 violations. Seeds 1 to 10 ran on an overloaded machine, and later ones on an idle one with 8 cores. Seed 3 was a short run of the long pause alone.
 
 | Seed | Product | Nodes | Faults | Committed | Deliveries |
 |---|---|---|---|---|---|
@@ -98,6 +116,30 @@ Every run had 0 violations. All were on one overloaded machine. Seed 3 was a sho
 | 8 | e708a86 | 3 | All | 26,983 | 448,486 |
 | 9 | da423cf | 3 | All, and the exact order of ties | 16,746 | 290,602 |
 | 10 | aceefa1 | 3 | All | 26,170 | 429,936 |
+| 11 | 81d41bf | 3 | All, with the Python client and HTTP | 31,669 | 612,011 |
+| 12 | 81d41bf | 5 | All | 31,800 | 611,600 |
 
 In the ten minority faults of seeds 1, 2 and 4, the cut-off side's first refusal came within 0.9 s, and each fault
 had 33 to 148 commits in the interval that `P8.refusal` checks.
+
+### Separate machines
+
+Each node had a virtual machine with 2 cores, and each recorder one with 3. TLS and tokens were on. Four clusters
+got the same faults at the same time, over 450 s:
+
+- power loss on one node: noticed at once, silent, and during a drain
+- power loss on all nodes, six times: four with slow disks and 1% packet loss, one of them during the recovery
+- a minority of one node and of two, a node that cannot send, one that cannot receive, and one cut link
+- a pause of 12 s, a disk at 10 operations a second, a disk filled to its last byte, a wiped and a rolled-back disk
+- one clock 3 days ahead and then 50 minutes behind, with a restart each time
+- a join, a drain and a removal
+
+| Product | Nodes | Log | Committed | Deliveries | Result |
+|---|---|---|---|---|---|
+| 81d41bf | 5 | Direct | 137,632 | 2,612,781 | The sockets before `init`; otherwise passed |
+| 81d41bf | 5 | Buffered | 138,269 | 2,625,746 | Passed |
+| 81d41bf | 3 | Direct | 125,169 | 2,394,985 | Passed |
+| 81d41bf | 3 | Buffered | 115,235 | 2,210,711 | Failed on the removed node's `status`; no other violation, but the access and limit checks did not run |
+
+After power loss on all nodes, commits waited for 7 to 8 s, and up to 14 s with the slow disks. That includes
+about a second until the restart and the start of the JVM. The full disk stopped its node, as documented.

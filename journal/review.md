@@ -5,7 +5,7 @@
 The simulator replaces Netty, RocksDB and real files, so it cannot find a wrong assumption about them. It also
 never makes an operator's mistakes. This review read the code for both, followed one exchange from the
 gateway's `COMMIT` frame to the leader's live record, and ran the README's commands from a clean clone.
-It did not read the Raft core, the sessions, the controller or the clients.
+A [second review](#second-review) read the Raft core, the sessions, the controller, the follows and the clients.
 
 ## Faults found and fixed
 
@@ -71,3 +71,49 @@ From a clean clone, with Maven's dependencies already downloaded. `bin/test` bui
 | `.ci/run` | 12 | 4 min 29 s | 8 min 23 s |
 | `bin/test` | 2 | 5 min 44 s | 10 min 20 s |
 | `bin/tandem demo`, with its build | 2 | 48 s | 50 s |
+
+## Second review
+
+It read `raft`, `server.session`, `server.controller`, `server.follow` and both clients, and then every change to the
+product after 4414fe2. It looked for lost wake-ups, stale terms, leaks, unbounded queues and wrong results, and
+found none in Raft, the sessions, the controller or the gateway's follows. The simulator runs those. The faults
+were where it does not look: heap retention, real addresses, file modes and other builds.
+
+| Finding | Effect | Fix | Test |
+|---|---|---|---|
+| A read's timer, which cannot be cancelled, referred to the read | Every finished read stayed in the Java client's heap for 30 s, with all the records of a `readAll` | The timer has a reference that the end of the read clears | `ClientFollowTest.keepsNoReferenceToAFinishedRead` |
+| The Java client checked only the given servers before it sent a credential without TLS | Through a tunnel on loopback it learned the nodes' real addresses, and sent the token there in plaintext. The Python client checked every address. | Each dial is checked | `ClientBuilderTest` |
+| Both clients repeated `EXPIRED` for a keyed transaction that was committed again | The documented answer to an unknown outcome never ended | It is submitted again, and its key decides. The price: after the key window, that can write a second copy. | `resolvesAnExpiredTransactionThroughItsKey`, in both |
+| The data directory had the umask's mode | Any local user could read all records without a token, unless systemd had created the directory | Mode 700, for new data | `DataDirectoryTest.onlyTheOwnerCanReachTheRecords` |
+| Messages between nodes changed, and the handshake had no version for them | A rolling upgrade from data format 1 would have stopped nodes at the first vote | The handshake refuses; that upgrade needs a stop of all nodes | `SocketSessionTest.peerWithoutAMessageVersionIsRefused` |
+
+Not fixed:
+
+- A first connection ends for good if the last server tried refuses it and the others are merely down.
+- A gateway whose cluster time is over a day behind answers `EXPIRED`. For a repeated transmission that is final,
+  with an unknown outcome. It needs a node that restarts with such a clock and hears only one peer.
+- Without any network interface but loopback, Netty warns once per command that it has no hardware address.
+
+**Libraries.** RocksDB promises that a crash keeps a prefix of the writes without its log only with atomic flush
+(its pull request 9338), which is set. `EncodedBatch` matches the layout in its `write_batch.cc`, and never sorts a
+change across a range deletion. A failed Netty write reports through `exceptionCaught`, possibly inside the write;
+`NettyConnection` posts the close, so no handler is entered twice. That one is from reading `NettyConnection`, not
+Netty's documents.
+
+**Duplicates.** Of the 159 strongest of 334 textual matches, nearly all are fields, options and constructors of one shape.
+The set-up of `read` and `follow` was logic, and is now shared. Three options are declared in both `bench` and
+`bench follows`. The audit repeats the frame types on purpose. No method is without a caller; `ClientBuilder.secret`,
+an alias, is gone.
+
+### Checks that had been relaxed
+
+| Change | Verdict |
+|---|---|
+| The simulator stopped checking the caught-up event | **Too wide.** Only a resumed follow is exempt. The check is back for follows without a reconnect or rewind. |
+| A retry is dated from the transaction's first call | As strict: the documents say that a retry joins the pending attempt |
+| A snapshot may end inside a transaction after a trim | As strict: the exemption applies only if the stream has no record left |
+| Two commits without records and with one timestamp have either order | As strict as a client can observe: it never sees their ids |
+| The workload skips equal content under one key, and waits for buffer space | As strict: the first is a duplicate by definition, and a probe that never finds space fails |
+| `EXPIRED` for an id's only transmission is retried | As strict: the coordinator never logs that id, and a test keeps the old expectation for a repeated transmission |
+| `endsFollowsOnTrimAndDelete` no longer expects a trimmed follow to open | Stricter |
+| With a 6 s key window, the workload does not retry an old keyed transaction | As strict: P5 ends with the key window, and the default window is still tested |

@@ -12,6 +12,7 @@ public final class FollowLog {
   final List<SeenRecord> records = new ArrayList<>();
   long openedTime = History.NEVER;
   long openedOffset = -1;
+  long caughtUpOffset = Long.MAX_VALUE;
   long demand;
   boolean isDemandExceeded;
   boolean isClosed;
@@ -32,6 +33,11 @@ public final class FollowLog {
   public void markOpened(long offset) {
     openedOffset = offset;
     openedTime = history.advanceTime();
+  }
+
+  /** Records the caught-up event of a follow that has never been resumed. */
+  public void markCaughtUp() {
+    caughtUpOffset = getNextOffset();
   }
 
   public void addRecord(SeenRecord record) {

@@ -159,6 +159,9 @@ final class ReadChecks {
       checkFollowStart(follow, stream);
     }
     checkRecords(follow, stream, follow.startTime, follow.openedOffset, follow.records);
+    if (follow.caughtUpOffset < stream.getMinNextOffset(follow.startTime)) {
+      model.report(Kind.STALE_READ, "%s caught up at offset %d", follow, follow.caughtUpOffset);
+    }
     if (follow.isDemandExceeded) {
       model.report(Kind.DEMAND_EXCEEDED, "%s got records that it had not requested", follow);
     }

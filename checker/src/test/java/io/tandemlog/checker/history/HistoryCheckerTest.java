@@ -207,6 +207,20 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void followMustNotCatchUpBeforeAnAcknowledgedRecord() {
+    commit(CLIENT, createContent("a"), 10);
+    FollowLog follow = openFollow(new Start.Offset(0), 0);
+    follow.addRecord(streams.get("a").getFirst());
+    follow.markCaughtUp();
+    assertThat(findKinds()).isEmpty();
+
+    FollowLog early = openFollow(new Start.Offset(0), 0);
+    early.markCaughtUp();
+    early.addRecord(streams.get("a").getFirst());
+    assertThat(findKinds()).containsExactly(Kind.STALE_READ);
+  }
+
+  @Test
   void followMustNotExceedDemand() {
     commit(CLIENT, createContent("a"), 10);
     FollowLog follow = history.startFollow(READER, "a", new Start.Offset(0), 0);

@@ -11,6 +11,7 @@ import io.tandemlog.checker.history.SeenRecord;
 import io.tandemlog.checker.history.SeenState;
 import io.tandemlog.checker.history.Start;
 import io.tandemlog.checker.history.Submission;
+import io.tandemlog.client.ClientStatistics;
 import io.tandemlog.client.CommitResult;
 import io.tandemlog.client.Follow;
 import io.tandemlog.client.FollowHandler;
@@ -300,12 +301,19 @@ public final class RecordingClient {
     };
   }
 
+  private long countResumes() {
+    ClientStatistics statistics = client.getStatistics();
+    return statistics.getCount(ClientStatistics.Counter.RECONNECTS)
+        + statistics.getCount(ClientStatistics.Counter.REWINDS);
+  }
+
   record OpenFollow(Follow follow, FollowLog log, boolean isDemandManual) {}
 
   private final class RecordingHandler implements FollowHandler {
     private final FollowLog log;
     private final boolean isHeadersOnly;
     private final Runnable onTrimmed;
+    private final long initialResumeCount = countResumes();
 
     RecordingHandler(FollowLog log, boolean isHeadersOnly, Runnable onTrimmed) {
       this.log = log;
@@ -323,6 +331,14 @@ public final class RecordingClient {
     public void onOpened(String stream, long offset) {
       log.markOpened(offset);
       trace(() -> "opened " + log);
+    }
+
+    @Override
+    public void onCaughtUp(String stream) {
+      // A resumed follow may take its tail from a deposed leader; see docs/guarantees.md.
+      if (countResumes() == initialResumeCount) {
+        log.markCaughtUp();
+      }
     }
 
     @Override
