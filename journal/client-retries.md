@@ -70,9 +70,9 @@ more refusals per success.
 transmissions a second, that a sender on another partition finishes within 100 ms of that partition's
 return, and that all 100,000 finish within 200 ms of theirs.
 
-Not solved: transactions that a gateway has forwarded to a silent leader occupy the connection's
-commit window until the gateway gives up on them, and waiting transactions occupy the submission
-buffer. Enough of either holds up healthy senders of the same client.
+Under load the probes were too slow, and retries waited behind the backlog: [failover.md](failover.md) has the
+changes. Not solved: waiting transactions occupy the submission buffer, and enough of them hold up healthy
+senders of the same client.
 
 ## On a real cluster
 

@@ -50,7 +50,7 @@ rolling restart does the same. One machine never shows it, because there a gatew
 | Return to the first gateway after a delay | Not built. It delays every follow a second time after each fault, also when nothing is overloaded. |
 | A gateway sends clients away when it has more than its share | Not built. It needs every gateway's load. |
 | Any client with a backlog draws again | Not built. A bulk load always has one. |
-| A client that a failure moved draws again, once, after 3 to 6 s of backlog | Chosen. It costs nothing while the cluster keeps up. |
+| A client that a failure moved draws again, once, after 3 to 6 s of backlog | Chosen then, and since replaced: see [gateway-balance.md](gateway-balance.md). |
 
 The gain is not proven on real machines. In the rerun, clients were on three or four nodes at the two
 times that were sampled. The rate was at first lower than before, while one server had 37% steal time. The

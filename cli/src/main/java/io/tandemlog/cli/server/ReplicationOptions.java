@@ -18,7 +18,7 @@ final class ReplicationOptions {
       names = "--peer-timeout",
       paramLabel = "DURATION",
       converter = DurationConverter.class,
-      description = "How long a replica peer may be silent before a failover. Default: 850ms.")
+      description = "The longest silence of a replica peer before a failover. Default: 850ms.")
   @Nullable Duration peerTimeout;
 
   @Option(
