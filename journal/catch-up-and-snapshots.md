@@ -13,7 +13,7 @@ their checksums, for the bulk lane. Lanes overtake each other, so a sender chang
 nothing in flight.
 
 A fixed rate limit is either too high when idle or never catches up at peak. The limit (128 MiB/s
-per node) therefore applies on top of the rate of new writes. It does not apply when a quorum needs
+per node) therefore applied on top of the rate of new writes; now half of it does ([failover.md](failover.md)). It does not apply when a quorum needs
 the follower: see [raft-liveness.md](raft-liveness.md).
 
 A group's entries are scattered over the shared log, so each costs one direct read. The first

@@ -20,9 +20,13 @@ A close or a refusal is reported before any relay is tried, and after a close th
 first. So the relay does not delay a failover.
 
 In the simulator, with a message every 100 ms, the relay is up within 3 s of a silent cut, one way or
-both, in each of 40 seeds. That time is mostly `silence-timeout`. Opening the tunnel while the direct
-link is only suspect would shorten it, and is not built. On real sockets it has been tested only
-with a direct dial that fails at once.
+both, in each of 40 seeds. That time is mostly `silence-timeout`. On separate machines one cut link stalled
+commits for 2.2 to 4.2 s, longer than a dead node did.
+
+Ending the session at every heartbeat timeout would shorten that, but would add two resets each time a node is
+merely slow. So at that timeout a replica peer sends a probe through a relay, and ends the session only if the
+answer comes while the direct link is still silent. In the simulator commits then go on within 1.2 s. That has not
+been measured on separate machines, and pairs without heartbeats still wait for `silence-timeout`.
 
 ## Detecting silence
 

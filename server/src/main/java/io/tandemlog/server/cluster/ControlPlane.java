@@ -109,7 +109,7 @@ public final class ControlPlane {
             sessions::isConnected,
             this::onReachabilityChanged);
     peers =
-        new PeerMonitor(context, settings, views, metadata, witness, clock, probes::onContactLost);
+        new PeerMonitor(context, settings, views, metadata, witness, clock, this::onPeerSilent);
     minority = new MinorityDetector(context, probes);
     controller = new ControllerService(context, services, settings, metadata, routes, probes);
     replicas = new LocalReplicas(services, probes, this::updatePeers);
@@ -260,7 +260,9 @@ public final class ControlPlane {
     onReachabilityChanged();
   }
 
-  private void updatePeers() {
+  private void onPeerSilent(int nodeId) { probes.onContactLost(nodeId); sessions.checkDirectLink(nodeId); }
+
+private void updatePeers() {
     ClusterMetadata current = metadata.getMetadata();
     BitSet memberIds = new BitSet();
     replicas.addMembers(current, context.nodeId(), memberIds);

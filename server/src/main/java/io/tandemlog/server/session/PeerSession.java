@@ -24,8 +24,10 @@ final class PeerSession implements Dial.Outcome {
   /** A link that ends sooner counts as a failed dial, so that a flapping peer causes no storm. */
   private static final long STABLE_LINK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  final int nodeId;
-  final OutboundLanes outbound;
+  /** More than one TCP retransmission takes. */
+private static final long MIN_CUT_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+final int nodeId; final OutboundLanes outbound;
 
   private final SessionShard shard;
   private final RedialTimer redialTimer;
@@ -116,7 +118,20 @@ final class PeerSession implements Dial.Outcome {
     scheduleDial();
   }
 
-  void dispose() {
+  /** Moves to a relay if the direct link is cut, without waiting for the silence timeout. */
+void checkDirectLink() {
+PeerLink probedLink = link;
+if (probedLink == null || probedLink.isRelayed() || !shard.layer.settings.isRelayEnabled()
+ || shard.loop.getNanos() - probedLink.getSilenceDetector().getLastHeardNanos() < MIN_CUT_SILENCE_NANOS) { return; }
+Runnable onLinkCut = () -> {
+if (probedLink.equals(link)) {
+shard.counters.increment("session.link_cut");
+reset(Cause.TIMED_OUT, "the direct link is silent, and the node answers through a relay"); } };
+RelayProbe probe = new RelayProbe(probedLink.getSilenceDetector(), onLinkCut);
+shard.relay.connect(nodeId, new Dial(shard, createHandshake(PeerHandshake.PROBE), probe));
+}
+
+void dispose() {
     reset(Cause.RESET_LOCALLY, "the node was removed, or this node is stopping");
     redialTimer.cancel();
   }

@@ -1,4 +1,5 @@
 package io.tandemlog.server.session;
+import java.util.function.Consumer;
 
 import io.tandemlog.server.core.Counters;
 import io.tandemlog.server.core.Messenger;
@@ -67,15 +68,13 @@ public final class SessionLayer {
 
   /** Resets the session, which then opens again by itself. */
   public void closeSession(int nodeId, String reason) {
-    SessionShard shard = getOwningShard(nodeId);
-    shard.loop.execute(
-        () -> {
-          PeerSession session = shard.findSession(nodeId);
-          if (session != null) {
-            session.reset(LinkListener.Cause.RESET_LOCALLY, reason);
-          }
-        });
-  }
+    visitSession(nodeId, session -> session.reset(LinkListener.Cause.RESET_LOCALLY, reason)); }
+
+/** Moves the session to a relay if the node answers there, but not on the direct link. */
+public void checkDirectLink(int nodeId) { visitSession(nodeId, PeerSession::checkDirectLink); }
+
+private void visitSession(int nodeId, Consumer<PeerSession> visitor) {
+SessionShard shard = getOwningShard(nodeId); shard.loop.execute( () -> { PeerSession session = shard.findSession(nodeId); if (session != null) { visitor.accept(session); } }); }
 
   /** Closes the session with a removed node, stops dialing it, and frees its state. */
   public void forgetNode(int nodeId) {

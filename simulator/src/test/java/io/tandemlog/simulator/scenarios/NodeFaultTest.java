@@ -1,4 +1,6 @@
 package io.tandemlog.simulator.scenarios;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
@@ -64,8 +66,22 @@ class NodeFaultTest {
     assertThat(scenario.readTexts(receiver)).isEqualTo(committedTexts);
   }
 
-  @Test
-  void transactionForASuspectLeaderWaitsInItsClientAndNeedsNoAbort() {
+  @ParameterizedTest
+@CsvSource({"0, 1, true", "0, 1, false", "1, 0, false", "1, 2, true", "0, 2, true", "2, 0, false"})
+void commitsGoOnSoonAfterOneLinkIsCut(int sourceIndex, int destinationIndex, boolean isBothWays) {
+List<TandemClient> writers = cluster.getNodes().stream().map(scenario::connectClient).toList();
+scenario.runFor(TimeUnit.SECONDS.toNanos(2));
+scenario.holdMessages(cluster.getNode(sourceIndex), cluster.getNode(destinationIndex));
+if (isBothWays) { scenario.holdMessages(cluster.getNode(destinationIndex), cluster.getNode(sourceIndex)); }
+long startNanos = scenario.getNanos();
+writers.forEach(this::commitExchange);
+
+assertThat(scenario.getNanos() - startNanos).isLessThan(TimeUnit.MILLISECONDS.toNanos(1200));
+assertThat(scenario.getCount("session.link_cut")).isPositive();
+scenario.network.heal();
+}
+
+@Test void transactionForASuspectLeaderWaitsInItsClientAndNeedsNoAbort() {
     TandemClient writer = scenario.connectClient(follower);
     scenario.runFor(TimeUnit.SECONDS.toNanos(30));
     leader.getProcess().pause();
