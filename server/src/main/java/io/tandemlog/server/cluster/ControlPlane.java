@@ -108,8 +108,7 @@ public final class ControlPlane {
             clock,
             sessions::isConnected,
             this::onReachabilityChanged);
-    peers =
-        new PeerMonitor(context, settings, views, metadata, witness, clock, this::onPeerSilent);
+    peers = new PeerMonitor(context, settings, views, metadata, witness, clock, this::onPeerSilent);
     minority = new MinorityDetector(context, probes);
     controller = new ControllerService(context, services, settings, metadata, routes, probes);
     replicas = new LocalReplicas(services, probes, this::updatePeers);
@@ -260,9 +259,12 @@ public final class ControlPlane {
     onReachabilityChanged();
   }
 
-  private void onPeerSilent(int nodeId) { probes.onContactLost(nodeId); sessions.checkDirectLink(nodeId); }
+  private void onPeerSilent(int nodeId) {
+    probes.onContactLost(nodeId);
+    sessions.checkDirectLink(nodeId);
+  }
 
-private void updatePeers() {
+  private void updatePeers() {
     ClusterMetadata current = metadata.getMetadata();
     BitSet memberIds = new BitSet();
     replicas.addMembers(current, context.nodeId(), memberIds);

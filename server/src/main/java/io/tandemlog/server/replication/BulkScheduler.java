@@ -20,11 +20,11 @@ final class BulkScheduler {
   private final ArrayDeque<Runnable> queue = new ArrayDeque<>();
   private final ArrayDeque<Runnable> urgentQueue = new ArrayDeque<>();
   private double availableBytes;
-  
-/** What is left of the half of the rate that new writes use first. */
-private double sharedBytes;
 
-private long refillNanos;
+  /** What is left of the half of the rate that new writes use first. */
+  private double sharedBytes;
+
+  private long refillNanos;
   private int runningCount;
   private boolean isTimerScheduled;
 
@@ -56,16 +56,21 @@ private long refillNanos;
     startJobs();
   }
 
-  /** Accounts for bytes that are new for a lagging follower, so that it gains at least half the rate. */
-void addAllowance(long bytes) {
-double coveredBytes = Math.min(sharedBytes, bytes);
-sharedBytes -= coveredBytes;
-availableBytes = Math.min(burstBytes, availableBytes + bytes - coveredBytes); }
+  /**
+   * Accounts for bytes that are new for a lagging follower, so that it gains at least half the
+   * rate.
+   */
+  void addAllowance(long bytes) {
+    double coveredBytes = Math.min(sharedBytes, (double) bytes);
+    sharedBytes -= coveredBytes;
+    availableBytes = Math.min(burstBytes, availableBytes + bytes - coveredBytes);
+  }
 
   private void startJobs() {
     long nowNanos = loop.getNanos();
     availableBytes = Math.min(burstBytes, availableBytes + (nowNanos - refillNanos) * bytesPerNano);
-    sharedBytes = Math.min(burstBytes, sharedBytes + (nowNanos - refillNanos) * bytesPerNano / 2); refillNanos = nowNanos;
+    sharedBytes = Math.min(burstBytes, sharedBytes + (nowNanos - refillNanos) * bytesPerNano / 2);
+    refillNanos = nowNanos;
     while (runningCount < MAX_RUNNING_COUNT
         && (!urgentQueue.isEmpty() || (!queue.isEmpty() && availableBytes >= 0))) {
       runningCount++;

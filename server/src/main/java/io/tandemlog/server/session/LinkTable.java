@@ -46,8 +46,9 @@ final class LinkTable {
     }
     int index = random.nextInt(directNodeIds.size());
     int nodeId = directNodeIds.getInt(index);
-nodeId = nodeId == targetNodeId ? directNodeIds.getInt((index + 1) % directNodeIds.size()) : nodeId;
-return nodeId == targetNodeId ? ClusterView.NO_NODE : nodeId;
+    nodeId =
+        nodeId == targetNodeId ? directNodeIds.getInt((index + 1) % directNodeIds.size()) : nodeId;
+    return nodeId == targetNodeId ? ClusterView.NO_NODE : nodeId;
   }
 
   void markConnected(int nodeId, String address, boolean isRelayed, SilenceDetector detector) {

@@ -25,9 +25,10 @@ final class PeerSession implements Dial.Outcome {
   private static final long STABLE_LINK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** More than one TCP retransmission takes. */
-private static final long MIN_CUT_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+  private static final long MIN_CUT_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
-final int nodeId; final OutboundLanes outbound;
+  final int nodeId;
+  final OutboundLanes outbound;
 
   private final SessionShard shard;
   private final RedialTimer redialTimer;
@@ -119,19 +120,28 @@ final int nodeId; final OutboundLanes outbound;
   }
 
   /** Moves to a relay if the direct link is cut, without waiting for the silence timeout. */
-void checkDirectLink() {
-PeerLink probedLink = link;
-if (probedLink == null || probedLink.isRelayed() || !shard.layer.settings.isRelayEnabled()
- || shard.loop.getNanos() - probedLink.getSilenceDetector().getLastHeardNanos() < MIN_CUT_SILENCE_NANOS) { return; }
-Runnable onLinkCut = () -> {
-if (probedLink.equals(link)) {
-shard.counters.increment("session.link_cut");
-reset(Cause.TIMED_OUT, "the direct link is silent, and the node answers through a relay"); } };
-RelayProbe probe = new RelayProbe(probedLink.getSilenceDetector(), onLinkCut);
-shard.relay.connect(nodeId, new Dial(shard, createHandshake(PeerHandshake.PROBE), probe));
-}
+  void checkDirectLink() {
+    PeerLink probedLink = link;
+    if (probedLink == null
+        || probedLink.isRelayed()
+        || !shard.layer.settings.isRelayEnabled()
+        || shard.loop.getNanos() - probedLink.getSilenceDetector().getLastHeardNanos()
+            < MIN_CUT_SILENCE_NANOS) {
+      return;
+    }
+    Runnable onLinkCut =
+        () -> {
+          if (probedLink.equals(link)) {
+            shard.counters.increment("session.link_cut");
+            reset(
+                Cause.TIMED_OUT, "the direct link is silent, and the node answers through a relay");
+          }
+        };
+    RelayProbe probe = new RelayProbe(probedLink.getSilenceDetector(), onLinkCut);
+    shard.relay.connect(nodeId, new Dial(shard, createHandshake(PeerHandshake.PROBE), probe));
+  }
 
-void dispose() {
+  void dispose() {
     reset(Cause.RESET_LOCALLY, "the node was removed, or this node is stopping");
     redialTimer.cancel();
   }

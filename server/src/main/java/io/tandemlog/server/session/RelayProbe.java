@@ -1,7 +1,6 @@
 package io.tandemlog.server.session;
 
 import io.tandemlog.protocol.transport.Connection;
-
 import io.tandemlog.server.session.LinkListener.Cause;
 
 /**

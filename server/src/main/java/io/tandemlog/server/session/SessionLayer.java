@@ -1,5 +1,4 @@
 package io.tandemlog.server.session;
-import java.util.function.Consumer;
 
 import io.tandemlog.server.core.Counters;
 import io.tandemlog.server.core.Messenger;
@@ -8,6 +7,7 @@ import io.tandemlog.server.core.Targets;
 import io.tandemlog.server.security.Authenticator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The node-pair sessions of one node. Each session belongs to one loop, chosen by the peer's id.
@@ -68,13 +68,24 @@ public final class SessionLayer {
 
   /** Resets the session, which then opens again by itself. */
   public void closeSession(int nodeId, String reason) {
-    visitSession(nodeId, session -> session.reset(LinkListener.Cause.RESET_LOCALLY, reason)); }
+    visitSession(nodeId, session -> session.reset(LinkListener.Cause.RESET_LOCALLY, reason));
+  }
 
-/** Moves the session to a relay if the node answers there, but not on the direct link. */
-public void checkDirectLink(int nodeId) { visitSession(nodeId, PeerSession::checkDirectLink); }
+  /** Moves the session to a relay if the node answers there, but not on the direct link. */
+  public void checkDirectLink(int nodeId) {
+    visitSession(nodeId, PeerSession::checkDirectLink);
+  }
 
-private void visitSession(int nodeId, Consumer<PeerSession> visitor) {
-SessionShard shard = getOwningShard(nodeId); shard.loop.execute( () -> { PeerSession session = shard.findSession(nodeId); if (session != null) { visitor.accept(session); } }); }
+  private void visitSession(int nodeId, Consumer<PeerSession> visitor) {
+    SessionShard shard = getOwningShard(nodeId);
+    shard.loop.execute(
+        () -> {
+          PeerSession session = shard.findSession(nodeId);
+          if (session != null) {
+            visitor.accept(session);
+          }
+        });
+  }
 
   /** Closes the session with a removed node, stops dialing it, and frees its state. */
   public void forgetNode(int nodeId) {

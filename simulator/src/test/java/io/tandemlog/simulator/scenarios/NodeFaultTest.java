@@ -1,6 +1,4 @@
 package io.tandemlog.simulator.scenarios;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
@@ -27,6 +25,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults of replicated nodes that have lost or misreported data in other systems. */
@@ -67,21 +66,31 @@ class NodeFaultTest {
   }
 
   @ParameterizedTest
-@CsvSource({"0, 1, true", "0, 1, false", "1, 0, false", "1, 2, true", "0, 2, true", "2, 0, false"})
-void commitsGoOnSoonAfterOneLinkIsCut(int sourceIndex, int destinationIndex, boolean isBothWays) {
-List<TandemClient> writers = cluster.getNodes().stream().map(scenario::connectClient).toList();
-scenario.runFor(TimeUnit.SECONDS.toNanos(2));
-scenario.holdMessages(cluster.getNode(sourceIndex), cluster.getNode(destinationIndex));
-if (isBothWays) { scenario.holdMessages(cluster.getNode(destinationIndex), cluster.getNode(sourceIndex)); }
-long startNanos = scenario.getNanos();
-writers.forEach(this::commitExchange);
+  @CsvSource({
+    "0, 1, true",
+    "0, 1, false",
+    "1, 0, false",
+    "1, 2, true",
+    "0, 2, true",
+    "2, 0, false"
+  })
+  void commitsGoOnSoonAfterOneLinkIsCut(int sourceIndex, int destinationIndex, boolean isBothWays) {
+    List<TandemClient> writers = cluster.getNodes().stream().map(scenario::connectClient).toList();
+    scenario.runFor(TimeUnit.SECONDS.toNanos(2));
+    scenario.holdMessages(cluster.getNode(sourceIndex), cluster.getNode(destinationIndex));
+    if (isBothWays) {
+      scenario.holdMessages(cluster.getNode(destinationIndex), cluster.getNode(sourceIndex));
+    }
+    long startNanos = scenario.getNanos();
+    writers.forEach(this::commitExchange);
 
-assertThat(scenario.getNanos() - startNanos).isLessThan(TimeUnit.MILLISECONDS.toNanos(1200));
-assertThat(scenario.getCount("session.link_cut")).isPositive();
-scenario.network.heal();
-}
+    assertThat(scenario.getNanos() - startNanos).isLessThan(TimeUnit.MILLISECONDS.toNanos(1200));
+    assertThat(scenario.getCount("session.link_cut")).isPositive();
+    scenario.network.heal();
+  }
 
-@Test void transactionForASuspectLeaderWaitsInItsClientAndNeedsNoAbort() {
+  @Test
+  void transactionForASuspectLeaderWaitsInItsClientAndNeedsNoAbort() {
     TandemClient writer = scenario.connectClient(follower);
     scenario.runFor(TimeUnit.SECONDS.toNanos(30));
     leader.getProcess().pause();
