@@ -50,6 +50,29 @@ final class GatewayBalancer {
   private long lastTickNanos;
   private long nextAcceptNanos;
   private long fillingUntilNanos;
+  private final Streak lightStreak = new Streak();
+  private final Streak heavyStreak = new Streak();
+
+  /**
+   * A series of observed imbalances. A short one, such as a burst of opens, is not worth a move.
+   */
+  private static final class Streak {
+    private static final long DURATION_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private boolean hasStarted;
+    private long startNanos;
+    private long lastNanos;
+
+    /** Records an observation, and returns whether the series has lasted. */
+    boolean recordImbalance(long nowNanos) {
+      if (!hasStarted || nowNanos - lastNanos > DURATION_NANOS) {
+        hasStarted = true;
+        startNanos = nowNanos;
+      }
+      lastNanos = nowNanos;
+      return nowNanos - startNanos >= DURATION_NANOS;
+    }
+  }
 
   GatewayBalancer(
       ControlContext context,
@@ -76,7 +99,8 @@ final class GatewayBalancer {
     messenger.register(
         MessageTypes.CLIENT_OFFER, (source, _, body) -> onOffer(source, body.readLong()));
     messenger.register(
-        MessageTypes.CLIENT_REQUEST, (source, _, body) -> moveClients(source, body.readLong()));
+        MessageTypes.CLIENT_REQUEST,
+        (source, _, body) -> onRequest(source, body.readLong(), body.readBoolean()));
     context.runPeriodically(INTERVAL_NANOS, this::onTick);
   }
 
@@ -122,7 +146,10 @@ final class GatewayBalancer {
       return;
     }
     nextAcceptNanos = context.getNanos() + INTERVAL_NANOS;
-    fillingUntilNanos = context.getNanos() + STABLE_NANOS;
+    boolean hasLasted = lightStreak.recordImbalance(context.getNanos());
+    if (hasLasted) {
+      fillingUntilNanos = context.getNanos() + STABLE_NANOS;
+    }
     replicas.collectReport(
         report -> {
           // Catching up keeps the loops busy, and a new client would wait for them.
@@ -130,9 +157,18 @@ final class GatewayBalancer {
               .allMatch(replica -> replica.isLeader() || replica.isCaughtUp())) {
             long maxWeight = (long) (MAX_WEIGHT_SHARE * difference);
             context.sendMessage(
-                sourceId, MessageTypes.CLIENT_REQUEST, body -> body.writeLong(maxWeight));
+                sourceId,
+                MessageTypes.CLIENT_REQUEST,
+                body -> body.writeLong(maxWeight).writeBoolean(hasLasted));
           }
         });
+  }
+
+  /** In a large cluster only the one node that stands out sees a series, whichever side it is. */
+  private void onRequest(int sourceId, long maxWeight, boolean hasLasted) {
+    if (heavyStreak.recordImbalance(context.getNanos()) || hasLasted) {
+      moveClients(sourceId, maxWeight);
+    }
   }
 
   private void moveClients(int destinationId, long maxWeight) {

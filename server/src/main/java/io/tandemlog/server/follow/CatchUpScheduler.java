@@ -264,6 +264,7 @@ final class CatchUpScheduler {
         totalBytes += length;
         if (result.isReadable()) {
           follow.owner.offerRecord(follow, offset + recordCount, timestamp, result, length);
+          follow.owner.fetchedBytes += length;
           result.skipBytes(length);
         }
       }

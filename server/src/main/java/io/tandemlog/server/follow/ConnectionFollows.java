@@ -53,6 +53,7 @@ public final class ConnectionFollows {
   /** The accepted follows that have no subscription yet. Some may have been closed since. */
   private final ObjectArrayFIFOQueue<Opening> openings = new ObjectArrayFIFOQueue<>();
 
+  long fetchedBytes;
   private int deliveryCredit;
   private boolean isOpenJobSubmitted;
   private boolean isClosed;
@@ -144,6 +145,11 @@ public final class ConnectionFollows {
               }
               return remaining.hasNext();
             });
+  }
+
+  /** Returns the bytes of the records that were fetched for follows that were behind. */
+  public long getFetchedBytes() {
+    return fetchedBytes;
   }
 
   public int getFollowCount() {

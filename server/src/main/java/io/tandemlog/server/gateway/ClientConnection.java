@@ -140,7 +140,9 @@ final class ClientConnection implements ConnectionHandler {
       close();
       return;
     }
-    traffic.recordTotal(receivedBytes + output.getWrittenBytes(), nowNanos);
+    // A replay ends soon, so it does not count as load.
+    long fetchedBytes = follows == null ? 0 : follows.getFetchedBytes();
+    traffic.recordTotal(receivedBytes + output.getWrittenBytes() - fetchedBytes, nowNanos);
     requests.onTick(nowNanos);
     if (commits != null) {
       commits.onTick(nowNanos);

@@ -24,6 +24,7 @@ final class TrafficMeter {
   }
 
   long getBytesPerSecond() {
-    return (long) (weightedBytes * 1e9 / Math.max(1, weightedNanos));
+    // The total can fall, if the caller subtracts bytes that were never written.
+    return (long) (Math.max(0, weightedBytes) * 1e9 / Math.max(1, weightedNanos));
   }
 }

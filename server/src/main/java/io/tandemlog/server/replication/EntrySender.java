@@ -24,7 +24,7 @@ final class EntrySender {
   private final GroupMember member;
   private final GroupState state;
 
-  /** For each unacknowledged message, its last index and then its size. */
+  /** For each unacknowledged message, its last index, its size and its first entry's position. */
   private final LongArrayFIFOQueue inFlight = new LongArrayFIFOQueue();
 
   private long inFlightBytes;
@@ -59,6 +59,8 @@ final class EntrySender {
     while (!inFlight.isEmpty() && inFlight.firstLong() <= follower.getMatchIndex()) {
       inFlight.dequeueLong();
       inFlightBytes -= inFlight.dequeueLong();
+      // Not at the send: a follower may drop entries and ask for them again.
+      advancePin(inFlight.dequeueLong());
     }
     boolean isProgressing = true;
     while (isProgressing && canSend()) {
@@ -182,7 +184,10 @@ final class EntrySender {
         return false;
       }
     }
-    endAppend((int) (endIndex - startIndex), locations.sumLengths(startIndex, endIndex));
+    endAppend(
+        (int) (endIndex - startIndex),
+        locations.sumLengths(startIndex, endIndex),
+        locations.getPosition(startIndex));
     return true;
   }
 
@@ -206,11 +211,11 @@ final class EntrySender {
       return false;
     }
     host.counters.increment("replication.catch_up_batch");
-    advancePin(batch.locations.getPosition(follower.getNextIndex()));
+    long position = batch.locations.getPosition(follower.getNextIndex());
     int entryCount = EntryReader.countEntries(entries);
     int byteCount = entries.readableBytes();
     beginAppend().writeBytes(entries);
-    endAppend(entryCount, byteCount);
+    endAppend(entryCount, byteCount, position);
 
     return true;
   }
@@ -245,11 +250,12 @@ final class EntrySender {
     return output;
   }
 
-  private void endAppend(int entryCount, long byteCount) {
+  private void endAppend(int entryCount, long byteCount, long position) {
     host.messenger.end();
     member.raft.onAppendSent(follower, entryCount);
     inFlight.enqueue(follower.getNextIndex() - 1);
     inFlight.enqueue(byteCount);
+    inFlight.enqueue(position);
     inFlightBytes += byteCount;
   }
 }
