@@ -2,7 +2,7 @@ package io.tandemlog.server.key;
 
 /**
  * A Bloom filter of 64-bit hashes in which a hash has one bit in each word of one 64-byte block. At
- * 16 bits per key, about one absent hash in 1,000 passes.
+ * 20 bits per key, about one absent hash in 4,000 passes.
  *
  * <p>One thread adds while another tests. Bits are only set, so a test that happens after an add
  * always passes.

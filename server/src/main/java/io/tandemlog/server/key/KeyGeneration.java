@@ -39,7 +39,7 @@ record KeyGeneration(
   /** A lookup that passes the filter reads a whole bucket. Smaller ones mean more values. */
   private static final int BUCKET_KEYS = 384;
 
-  private static final int FILTER_BITS_PER_KEY = 16;
+  private static final int FILTER_BITS_PER_KEY = 20;
   private static final int TARGET_VALUE_BYTES = 32 << 10;
 
   static KeyGeneration read(int partitionId, ByteBuf input) {

@@ -78,8 +78,8 @@ class KeyTableTest {
       }
     }
     long passCount = countPassingKeys(200_000, 300_000);
-    assertThat(passCount).isLessThan(1000);
-    assertThat(table.getStored().getFilterBytes()).isLessThanOrEqualTo(3 * 200_000);
+    assertThat(passCount).isLessThan(300);
+    assertThat(table.getStored().getFilterBytes()).isLessThanOrEqualTo(4 * 200_000);
 
     restart(1);
     while (table.getStored().needsFilter(policy)) {
