@@ -12,8 +12,10 @@ import picocli.CommandLine.Option;
 
 /** The server's options for connections and node-pair sessions. */
 final class SessionOptions {
-  /** About a tenth of a small virtual machine's CPU. */
-  private static final int PACKETS_PER_SECOND_PER_PROCESSOR = 1000;
+  /** A node's fixed work leaves less of its first processor for packets. */
+  private static final int FIRST_PROCESSOR_PACKETS_PER_SECOND = 400;
+
+  private static final int FURTHER_PROCESSOR_PACKETS_PER_SECOND = 1200;
 
   private static final int MIN_WINDOW_BYTES = 256 << 10;
 
@@ -57,7 +59,7 @@ final class SessionOptions {
       names = "--packets-per-second",
       paramLabel = "N",
       description =
-          "The rate of writes to peers above which the node holds messages. Default: 1000 per processor.")
+          "The rate of writes to peers above which the node holds messages. Default: 400, plus 1200 for each processor after the first.")
   @Nullable Long packetsPerSecond;
 
   @Option(
@@ -97,7 +99,9 @@ final class SessionOptions {
         Ranges.selectInt(
             "--packets-per-second",
             packetsPerSecond,
-            PACKETS_PER_SECOND_PER_PROCESSOR * Runtime.getRuntime().availableProcessors(),
+            FIRST_PROCESSOR_PACKETS_PER_SECOND
+                + FURTHER_PROCESSOR_PACKETS_PER_SECOND
+                    * (Runtime.getRuntime().availableProcessors() - 1),
             1),
         Ranges.selectInt("--lane-window", laneWindowBytes, windowBytes, MIN_WINDOW_BYTES),
         Ranges.selectInt("--lane-soft-limit", softLimitBytes, windowBytes / 2, 64 << 10),

@@ -51,6 +51,7 @@ public final class ControlPlane {
   private final ProbeService probes;
   private final PeerMonitor peers;
   private final MinorityDetector minority;
+  private final DelayMonitor delays;
   private final ControllerService controller;
   private final LocalReplicas replicas;
   private final StatusCollector collector;
@@ -110,6 +111,8 @@ public final class ControlPlane {
             this::onReachabilityChanged);
     peers = new PeerMonitor(context, settings, views, metadata, witness, clock, this::onPeerSilent);
     minority = new MinorityDetector(context, probes);
+delays = new DelayMonitor(context, views);
+probes.setRoundTripListener(delays::recordRoundTrip);
     controller = new ControllerService(context, services, settings, metadata, routes, probes);
     replicas = new LocalReplicas(services, probes, this::updatePeers);
     collector = new StatusCollector(context, metadata, probes, this::collectReport);
@@ -287,6 +290,7 @@ public final class ControlPlane {
           view -> view.setPeerState(context.nodeId(), new NodeCondition(isWorking, false, false)));
     }
     peers.onTick();
+    delays.onTick(peerIds, sessions::isConnected);
     int timedOutCount = probes.checkTimeouts();
     minority.onTick(metadata.getMetadata(), timedOutCount);
     if (timedOutCount > 0) {

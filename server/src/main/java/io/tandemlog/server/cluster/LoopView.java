@@ -30,6 +30,7 @@ final class LoopView implements ClusterView {
   private final BitSet nearlyFullPeers = new BitSet();
   private final BitSet misrouteSenders = new BitSet();
   private final Int2LongOpenHashMap leadableSinceNanos = new Int2LongOpenHashMap();
+  private final NodeDelays delays;
   private ClusterMetadata metadata;
   private List<String> gatewayAddresses = List.of();
   private int assignmentCount;
@@ -44,6 +45,7 @@ final class LoopView implements ClusterView {
     this.localNodeId = localNodeId;
     this.metadata = metadata;
     this.misrouteHandler = misrouteHandler;
+    delays = new NodeDelays(localNodeId);
     leaders = new int[metadata.placements().size()];
     historyEpochs = new int[leaders.length];
     alivePeers.set(localNodeId);
@@ -145,6 +147,10 @@ final class LoopView implements ClusterView {
   @Override
   public void addListener(Listener listener) {
     listeners.add(listener);
+  }
+
+  NodeDelays getDelays() {
+    return delays;
   }
 
   NodeLoop getLoop() {

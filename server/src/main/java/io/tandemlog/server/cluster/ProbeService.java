@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +57,7 @@ final class ProbeService {
   private final DialWindow dialWindow;
   private final ProbeTimeout timeout = new ProbeTimeout();
   private final Runnable changeListener;
+  private LongConsumer roundTripListener = _ -> {};
   private final Map<Integer, Contact> contacts = new TreeMap<>();
   private final Map<Integer, Long> ownClaims = new TreeMap<>();
   private final ArrayDeque<Contact> sendQueue = new ArrayDeque<>();
@@ -90,6 +92,10 @@ final class ProbeService {
     this.changeListener = changeListener;
     lastTickNanos = context.getNanos();
     context.messenger().register(MessageTypes.PROBE, this::onProbe);
+  }
+
+  void setRoundTripListener(LongConsumer listener) {
+    roundTripListener = listener;
   }
 
   Collection<Contact> getContacts() {
@@ -357,6 +363,7 @@ final class ProbeService {
       contact.attemptCount = 0;
       long roundTripNanos = context.getNanos() - echoNanos;
       timeout.recordRoundTrip(roundTripNanos, contacts.size());
+      roundTripListener.accept(roundTripNanos);
       if (roundTripNanos < ProbeTimeout.MIN_NANOS) {
         clock.recordProbeSample(sourceId, wallMicros);
       }

@@ -47,12 +47,18 @@ final class ReplicaManager {
   /** A cluster that a fault has stalled is not idle. */
   private static final long BUSY_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** A loop weighs the nodes' delays from this rate on. A new leader tells every node of itself. */
+  private static final int MIN_BALANCED_RECORDS_PER_SECOND = 1000;
+
+  private static final int MIN_BALANCED_RECORDS_PER_SECOND_AND_NODE = 20;
+
   private final LoopView view;
   private final int loopCount;
   private final ReplicationHost host;
   private final DataPlane dataPlane;
   private final Counters counters;
   private final BiConsumer<Placement, Boolean> moveReporter;
+  private final PartitionRates rates = new PartitionRates();
   private final int nodeId;
   private long reconciledVersion;
   private long publishedCount;
@@ -184,8 +190,11 @@ final class ReplicaManager {
     boolean hasTransferred = isStopping;
     List<ReplicaStatus> statuses = host.getStatuses();
     long previousCount = publishedCount;
-    publishedCount =
-        statuses.stream().mapToLong(status -> dataPlane.getPublishedCount(status.groupId())).sum();
+    Map<Integer, Long> counts = new TreeMap<>();
+    statuses.forEach(
+        status -> counts.put(status.groupId(), dataPlane.getPublishedCount(status.groupId())));
+    rates.recordCounts(counts, TICK_NANOS);
+    publishedCount = counts.values().stream().mapToLong(Long::longValue).sum();
     if (publishedCount - previousCount >= BUSY_RECORDS_PER_TICK) {
       busyUntilNanos = view.getLoop().getNanos() + BUSY_MEMORY_NANOS;
     }
@@ -259,15 +268,12 @@ final class ReplicaManager {
       int successorId = chooseSuccessor(status);
       return isWilling(successorId) ? successorId : ClusterView.NO_NODE;
     }
-    int preferredId = placement.target().getInt(0);
     long nowNanos = view.getLoop().getNanos();
     boolean isBusy = nowNanos - busyUntilNanos < 0;
-    boolean isReady =
-        isWilling(preferredId)
-            && view.canLead(preferredId, isBusy ? BUSY_STABLE_NANOS : STABLE_NANOS)
-            && isCaughtUp(status, preferredId)
-            && !(isBusy && view.isRecoveringFromFault());
-    if (!isReady || (isBusy && nowNanos - nextReturnNanos < 0)) {
+    int successorId = chooseBetterLeader(status, placement, isBusy);
+    if (successorId == ClusterView.NO_NODE
+        || ((isBusy || isBalancedByDelay())
+            && (nowNanos - nextReturnNanos < 0 || view.isRecoveringFromFault()))) {
       return ClusterView.NO_NODE;
     }
     // The jitter keeps the transfers of different loops and nodes apart.
@@ -276,7 +282,37 @@ final class ReplicaManager {
             + view.getLoop()
                 .getRandom()
                 .nextLong(BUSY_TRANSFER_INTERVAL_NANOS / 2, 2 * BUSY_TRANSFER_INTERVAL_NANOS);
-    return preferredId;
+    return successorId;
+  }
+
+  /** Returns the preferred leader unless it is slow, or else a much faster voter, or no node. */
+  private int chooseBetterLeader(ReplicaStatus status, Placement placement, boolean isBusy) {
+    long nowNanos = view.getLoop().getNanos();
+    int preferredId = placement.target().getInt(0);
+    NodeDelays delays = view.getDelays();
+    if (canTakeOver(status, preferredId, isBusy ? BUSY_STABLE_NANOS : STABLE_NANOS)
+        && !(isBalancedByDelay() && delays.wasRecentlySlow(preferredId, nowNanos))) {
+      return preferredId;
+    }
+    if (!isBalancedByDelay() || status.groupId() == Targets.CONTROLLER_GROUP) {
+      return ClusterView.NO_NODE;
+    }
+    List<Integer> candidates = new ArrayList<>(placement.target());
+    candidates.removeIf(id -> !canTakeOver(status, id, BUSY_STABLE_NANOS));
+    return delays.selectFasterLeader(candidates, rates.getRelativeLoad(status.groupId()), nowNanos);
+  }
+
+  private boolean canTakeOver(ReplicaStatus status, int memberId, long stableNanos) {
+    return isWilling(memberId)
+        && view.canLead(memberId, stableNanos)
+        && isCaughtUp(status, memberId);
+  }
+
+  private boolean isBalancedByDelay() {
+    return rates.getTotalPerSecond()
+        >= Math.max(
+            MIN_BALANCED_RECORDS_PER_SECOND,
+            MIN_BALANCED_RECORDS_PER_SECOND_AND_NODE * view.getNodeCount());
   }
 
   /** Returns a voter that can take over now. Successors rotate by group, to spread the load. */

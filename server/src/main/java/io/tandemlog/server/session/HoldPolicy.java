@@ -56,10 +56,11 @@ final class HoldPolicy {
     if (nextWriteNanos <= nowNanos) {
       return nowNanos;
     }
-    long intervalNanos = Math.min(maxHoldNanos, packetIntervalNanos * sessionCount.getAsInt());
-    if (urgency == Urgency.REPLICATION) {
-      intervalNanos /= REPLICATION_RATE_FACTOR;
-    }
+    long roundNanos = packetIntervalNanos * sessionCount.getAsInt();
+    long intervalNanos =
+        Math.min(
+            maxHoldNanos,
+            urgency == Urgency.REPLICATION ? roundNanos / REPLICATION_RATE_FACTOR : roundNanos);
     long writeNanos = lastWriteNanos + intervalNanos;
     return intervalNanos < 4 * TIMER_STEP_NANOS
         ? writeNanos
