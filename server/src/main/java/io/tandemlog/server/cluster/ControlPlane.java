@@ -111,8 +111,8 @@ public final class ControlPlane {
             this::onReachabilityChanged);
     peers = new PeerMonitor(context, settings, views, metadata, witness, clock, this::onPeerSilent);
     minority = new MinorityDetector(context, probes);
-delays = new DelayMonitor(context, views);
-probes.setRoundTripListener(delays::recordRoundTrip);
+    delays = new DelayMonitor(context, views);
+    probes.setRoundTripListener(delays::recordRoundTrip);
     controller = new ControllerService(context, services, settings, metadata, routes, probes);
     replicas = new LocalReplicas(services, probes, this::updatePeers);
     collector = new StatusCollector(context, metadata, probes, this::collectReport);
