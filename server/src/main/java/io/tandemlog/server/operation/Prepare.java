@@ -36,6 +36,11 @@ public record Prepare(
     return readFields(input, baseMicros, input.readInt());
   }
 
+  /** Reads only as far as the id. */
+  public static TransactionId readId(ByteBuf input) {
+    return TransactionId.read(input.skipBytes(Integer.BYTES));
+  }
+
   /** Reads the encoding of data format 1. */
   public static Prepare readWithoutDigest(ByteBuf input, long baseMicros) {
     return readFields(input, baseMicros, 0);

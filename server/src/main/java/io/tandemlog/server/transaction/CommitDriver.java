@@ -98,7 +98,7 @@ public final class CommitDriver {
   }
 
   public void warmPrepare(ByteBuf body, CacheWarmer warmer) {
-    TransactionId id = TransactionId.read(body.skipBytes(1 + Long.BYTES));
+    TransactionId id = Prepare.readId(body.skipBytes(1 + Long.BYTES));
     warmAttempt(id, warmer);
     transactions.warmClient(id, warmer);
   }

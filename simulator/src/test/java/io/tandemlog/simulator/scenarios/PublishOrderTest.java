@@ -14,6 +14,7 @@ import io.tandemlog.server.operation.Operation;
 import io.tandemlog.server.operation.Prepare;
 import io.tandemlog.server.operation.StreamWrite;
 import io.tandemlog.server.operation.TransactionId;
+import io.tandemlog.server.partition.CertainRecords;
 import io.tandemlog.server.partition.EntryApplier;
 import io.tandemlog.server.partition.PartitionObserver;
 import io.tandemlog.server.partition.PartitionState;
@@ -28,6 +29,7 @@ import io.tandemlog.simulator.runtime.SimulatedProcess;
 import io.tandemlog.storage.memory.MemoryStore;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -66,6 +68,35 @@ class PublishOrderTest {
         .isEqualTo(earlierClientId < laterClientId ? List.of(1L) : List.of());
     applyOperation(new Operation.Decide(1, laterProposal));
     assertThat(publishedClientIds).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void aRecordIsCertainOnlyOnceNoOtherWriteCanPrecedeIt() {
+    applyOperation(createPrepare(1));
+    Transaction transaction = state.getTransactions().getUnfinished().getFirst();
+    long timestamp = state.getClock() + 100;
+    assertThat(listCertainOffsets(transaction, timestamp)).isEmpty();
+
+    applyOperation(new Operation.AdvanceClock(timestamp));
+    assertThat(listCertainOffsets(transaction, timestamp)).containsExactly(0L);
+  }
+
+  @Test
+  void aRecordBehindAnUndecidedWriteIsNotCertain() {
+    applyOperation(createPrepare(1));
+    applyOperation(createPrepare(2));
+    Transaction later = state.getTransactions().getUnfinished().getLast();
+    assertThat(listCertainOffsets(later, state.getClock())).isEmpty();
+
+    applyOperation(new Operation.Decide(0, CLOCK_MICROS));
+    assertThat(listCertainOffsets(later, state.getClock())).containsExactly(1L);
+  }
+
+  private List<Long> listCertainOffsets(Transaction transaction, long timestamp) {
+    List<Long> offsets = new ArrayList<>();
+    CertainRecords.visitRecords(
+        state, transaction, timestamp, (_, offset, _, _, _) -> offsets.add(offset));
+    return offsets;
   }
 
   private static Prepare createPrepare(long clientId) {
