@@ -18,7 +18,9 @@ public interface KeyValueStore extends KeyValueReader {
   /** Returns a view of the current contents, which the caller closes. Does not block. */
   Snapshot openSnapshot();
 
-  /** The changes of one write, applied in order. */
+  /**
+   * The changes of one write, applied in order. Its arrays must not change until the write ends.
+   */
   interface Batch {
     void put(byte[] key, byte[] value);
 

@@ -1,5 +1,9 @@
 package io.tandemlog.server.key;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.LongBuffer;
+
 /**
  * A Bloom filter of 64-bit hashes in which a hash has one bit in each word of one 64-byte block. At
  * 20 bits per key, about one absent hash in 4,000 passes.
@@ -13,10 +17,16 @@ final class KeyFilter {
   private static final int BLOCK_WORDS = BLOCK_BYTES / Long.BYTES;
   private static final int BIT_INDEX_BITS = 6;
 
-  private final long[] words;
+  /** Off the heap, which would otherwise have to grow in a pause. The collector frees it. */
+  private final LongBuffer words;
 
   KeyFilter(int blockCount) {
-    words = new long[blockCount * BLOCK_WORDS];
+    words =
+        ByteBuffer.allocateDirect((blockCount + 1) * BLOCK_BYTES)
+            .alignedSlice(BLOCK_BYTES)
+            .order(ByteOrder.nativeOrder())
+            .asLongBuffer()
+            .limit(blockCount * BLOCK_WORDS);
   }
 
   /** Maps a hash to one of {@code count} equal ranges, in the order of its upper half. */
@@ -25,14 +35,14 @@ final class KeyFilter {
   }
 
   int getBlockCount() {
-    return words.length / BLOCK_WORDS;
+    return words.limit() / BLOCK_WORDS;
   }
 
   void add(long hash) {
     int start = getRange(hash, getBlockCount()) * BLOCK_WORDS;
     long bitIndexes = getBitIndexes(hash);
     for (int i = 0; i < BLOCK_WORDS; i++, bitIndexes >>>= BIT_INDEX_BITS) {
-      words[start + i] |= 1L << bitIndexes;
+      words.put(start + i, words.get(start + i) | 1L << bitIndexes);
     }
   }
 
@@ -42,7 +52,7 @@ final class KeyFilter {
     long bitIndexes = getBitIndexes(hash);
     long match = 1;
     for (int i = 0; i < BLOCK_WORDS; i++, bitIndexes >>>= BIT_INDEX_BITS) {
-      match &= words[start + i] >>> bitIndexes;
+      match &= words.get(start + i) >>> bitIndexes;
     }
     return match != 0;
   }
@@ -51,8 +61,9 @@ final class KeyFilter {
   KeyFilter fold(int blockCount) {
     KeyFilter folded = new KeyFilter(blockCount);
     int ratio = getBlockCount() / blockCount;
-    for (int i = 0; i < words.length; i++) {
-      folded.words[i / BLOCK_WORDS / ratio * BLOCK_WORDS + i % BLOCK_WORDS] |= words[i];
+    for (int i = 0; i < words.limit(); i++) {
+      int target = i / BLOCK_WORDS / ratio * BLOCK_WORDS + i % BLOCK_WORDS;
+      folded.words.put(target, folded.words.get(target) | words.get(i));
     }
     return folded;
   }

@@ -42,13 +42,6 @@ public final class IndexChunk {
     }
   }
 
-  /** Returns a copy of {@code count} entries, renumbered to start at {@code newFirstOffset}. */
-  IndexChunk copyRange(long offset, int count, long newFirstOffset) {
-    IndexChunk copy = new IndexChunk(newFirstOffset, count);
-    System.arraycopy(fields, getIndex(offset), copy.fields, 0, copy.fields.length);
-    return copy;
-  }
-
   public void set(long offset, long position, int length, long timestamp) {
     int index = getIndex(offset);
     fields[index] = position;

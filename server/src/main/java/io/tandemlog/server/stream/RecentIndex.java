@@ -45,9 +45,11 @@ public final class RecentIndex {
 
   /** The entries of a view, grouped by the slot of their stream. */
   public final class SlotGroups {
-    /** All entries, numbered from 0. Those of a slot begin at its element of {@code starts}. */
-    private final IndexChunk entries = new IndexChunk(0, Math.toIntExact(getEntryCount()));
-
+    // The entries of a slot begin at its element of starts. One array of all fields would be
+    // large enough to take whole regions from the collector's reserve.
+    private final long[] positions = new long[Math.toIntExact(getEntryCount())];
+    private final long[] timestamps = new long[positions.length];
+    private final int[] lengths = new int[positions.length];
     private final int[] starts;
 
     /** A counting sort reads the entries sequentially. Following links would miss the cache. */
@@ -60,7 +62,10 @@ public final class RecentIndex {
         starts[slot] += starts[slot - 1];
       }
       for (long entry = endEntry - 1; entry >= firstEntry; entry--) {
-        copyEntry(entry, entries, --starts[getSlot(entry)]);
+        int index = --starts[getSlot(entry)];
+        positions[index] = get(entry, POSITION);
+        timestamps[index] = get(entry, TIMESTAMP);
+        lengths[index] = (int) get(entry, SLOT_AND_LENGTH);
       }
     }
 
@@ -73,7 +78,12 @@ public final class RecentIndex {
      */
     public IndexChunk getChunk(int slot, long fromOffset, long nextOffset) {
       int count = (int) Math.min(getRecordCount(slot), nextOffset - fromOffset);
-      return entries.copyRange(starts[slot + 1] - count, count, nextOffset - count);
+      IndexChunk chunk = new IndexChunk(nextOffset - count, count);
+      for (int i = count; i > 0; i--) {
+        int index = starts[slot + 1] - i;
+        chunk.set(nextOffset - i, positions[index], lengths[index], timestamps[index]);
+      }
+      return chunk;
     }
   }
 
@@ -138,7 +148,11 @@ public final class RecentIndex {
     }
     IndexChunk chunk = new IndexChunk(toOffset - count, count);
     for (int i = 1; i <= count; i++, entry = getPrevious(entry)) {
-      copyEntry(entry, chunk, toOffset - i);
+      chunk.set(
+          toOffset - i,
+          get(entry, POSITION),
+          (int) get(entry, SLOT_AND_LENGTH),
+          get(entry, TIMESTAMP));
     }
     return chunk;
   }
@@ -153,11 +167,6 @@ public final class RecentIndex {
 
   private static long followLink(long entry, int distance) {
     return distance == 0 ? NO_ENTRY : entry - distance;
-  }
-
-  private void copyEntry(long entry, IndexChunk chunk, long offset) {
-    chunk.set(
-        offset, get(entry, POSITION), (int) get(entry, SLOT_AND_LENGTH), get(entry, TIMESTAMP));
   }
 
   private int getSlot(long entry) {

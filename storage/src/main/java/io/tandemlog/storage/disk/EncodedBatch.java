@@ -15,17 +15,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class EncodedBatch implements KeyValueStore.Batch {
   private static final int HEADER_BYTES = 12;
-  private static final int MAX_VARINT_BYTES = 5;
   private static final byte DELETE = 0x0;
   private static final byte PUT = 0x1;
   private static final byte DELETE_RANGE = 0xF;
 
-  /** The indexes of one encoded change and of its key in {@link #bytes}. */
-  private record Change(int start, int keyStart, int keyEnd, int end) {}
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Change(byte type, byte[] key, byte @Nullable [] operand) {}
 
   private final List<Change> changes = new ArrayList<>();
-  private byte[] bytes = new byte[4096];
-  private int size;
+  private int size = HEADER_BYTES;
 
   /** The index of the first change after the last range deletion, which no change may cross. */
   private int sortStart;
@@ -50,12 +48,18 @@ final class EncodedBatch implements KeyValueStore.Batch {
     }
   }
 
+  /**
+   * The only large array of a batch. Each one takes a whole region from the collector's reserve.
+   */
   byte[] toByteArray() {
     sortChanges();
-    ByteBuffer output = ByteBuffer.allocate(HEADER_BYTES + size).order(ByteOrder.LITTLE_ENDIAN);
+    ByteBuffer output = ByteBuffer.allocate(size).order(ByteOrder.LITTLE_ENDIAN);
     output.putLong(0).putInt(changes.size());
     for (Change change : changes) {
-      output.put(bytes, change.start(), change.end() - change.start());
+      putString(output.put(change.type), change.key);
+      if (change.operand != null) {
+        putString(output, change.operand);
+      }
     }
     return output.array();
   }
@@ -64,43 +68,26 @@ final class EncodedBatch implements KeyValueStore.Batch {
   private void sortChanges() {
     changes
         .subList(sortStart, changes.size())
-        .sort(
-            (left, right) ->
-                Arrays.compareUnsigned(
-                    bytes,
-                    left.keyStart(),
-                    left.keyEnd(),
-                    bytes,
-                    right.keyStart(),
-                    right.keyEnd()));
+        .sort((left, right) -> Arrays.compareUnsigned(left.key, right.key));
   }
 
   private void addChange(byte type, byte[] key, byte @Nullable [] operand) {
-    int start = size;
-    ensureRoom(1);
-    bytes[size++] = type;
-    appendString(key);
-    int keyEnd = size;
-    if (operand != null) {
-      appendString(operand);
-    }
-    changes.add(new Change(start, keyEnd - key.length, keyEnd, size));
+    size =
+        Math.addExact(
+            size, 1 + getStringBytes(key) + (operand == null ? 0 : getStringBytes(operand)));
+    changes.add(new Change(type, key, operand));
   }
 
-  private void appendString(byte[] string) {
-    ensureRoom(MAX_VARINT_BYTES + string.length);
+  private static int getStringBytes(byte[] string) {
+    int lengthBits = Integer.SIZE - Integer.numberOfLeadingZeros(string.length | 1);
+    return Math.ceilDiv(lengthBits, 7) + string.length;
+  }
+
+  private static void putString(ByteBuffer output, byte[] string) {
     int remaining = string.length;
     for (; remaining >= 0x80; remaining >>>= 7) {
-      bytes[size++] = (byte) (remaining | 0x80);
+      output.put((byte) (remaining | 0x80));
     }
-    bytes[size++] = (byte) remaining;
-    System.arraycopy(string, 0, bytes, size, string.length);
-    size += string.length;
-  }
-
-  private void ensureRoom(int extraBytes) {
-    if (bytes.length - size < extraBytes) {
-      bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, Math.addExact(size, extraBytes)));
-    }
+    output.put((byte) remaining).put(string);
   }
 }
