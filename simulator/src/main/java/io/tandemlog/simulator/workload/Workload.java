@@ -330,8 +330,7 @@ public final class Workload {
         toTransaction(content),
         LONG_TIMEOUT,
         outcome -> {
-          if (outcome instanceof Outcome.Refused refusal
-              && refusal.description().contains("submission buffer is full")) {
+          if (isRetryable(outcome) && outcome.toString().contains("submission buffer is full")) {
             // Transactions that timed out keep their buffer space until their retries finish.
             waitingProbeCount++;
             scheduler.schedule(
