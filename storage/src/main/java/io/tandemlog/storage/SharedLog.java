@@ -69,6 +69,9 @@ public interface SharedLog {
   /** Returns whether free disk space is below the reserve, so that new payloads must be refused. */
   boolean isNearlyFull();
 
+  /** Returns whether half of the reserve is used, so that payloads from peers must wait too. */
+  boolean isReserveLow();
+
   /** Receives records during recovery. {@code record} is valid until the call returns. */
   interface RecordVisitor {
     void visitRecord(long position, ByteBuf record);

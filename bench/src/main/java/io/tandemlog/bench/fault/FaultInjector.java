@@ -121,7 +121,9 @@ public final class FaultInjector implements AutoCloseable {
         "fault: %s, nodes %s, for %s s %s"
             .formatted(event.action(), targets, event.forS(), String.join("; ", notes))
             .strip());
-    clock.sleepUntil(startMicros + fault.durationMicros());
+    // A slow copy must not use up the time in which the node moves past it.
+    long baseMicros = fault.action() == Fault.Action.ROLLBACK ? clock.getMicros() : startMicros;
+    clock.sleepUntil(baseMicros + fault.durationMicros());
     applyToAll(targets, node -> endFault(fault.action(), node));
     selector.releaseTargets(targets);
     if (!targets.isEmpty()) {

@@ -118,10 +118,14 @@ final class PartitionHost
     return 2 * getShare(settings.recentRecordCount());
   }
 
-  KeyPolicy getKeyPolicy() {
+  /**
+   * Keys outlive the window by the partition's clock too, which never goes back as cluster time
+   * can.
+   */
+  KeyPolicy getKeyPolicy(PartitionState state) {
     return new KeyPolicy(
         context.cluster().getClusterMicros(),
-        keyExpiryMicros,
+        Math.min(keyExpiryMicros, state.getClock()),
         leaderSettings.keyWindowMicros(),
         getShare(settings.keyFilterBytes()));
   }
@@ -189,9 +193,13 @@ final class PartitionHost
             delayNanos,
             () -> {
               keyExpiryMicros = context.cluster().getClusterMicros();
-              KeyPolicy policy = getKeyPolicy();
+
               for (PartitionMachine machine : machines.values()) {
-                if (machine.state.getKeys().getStored().hasExpiredKeys(policy)) {
+                if (machine
+                    .state
+                    .getKeys()
+                    .getStored()
+                    .hasExpiredKeys(getKeyPolicy(machine.state))) {
                   machine.replica.requestCheckpoint();
                 }
               }

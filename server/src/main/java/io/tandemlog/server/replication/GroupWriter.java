@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Appends one group's records to the shared log, in order, and tracks when they are durable. */
 final class GroupWriter {
   private static final int NO_RECORD = 0;
+  private static final long DISK_POLL_NANOS = 1_000_000_000;
 
   private final HostServices host;
   private final GroupState state;
@@ -23,6 +24,7 @@ final class GroupWriter {
 
   private int unwrittenStateType = NO_RECORD;
   private boolean isWaitingForRoom;
+  private boolean isWaitingForDisk;
 
   /**
    * Creates a writer.
@@ -38,6 +40,26 @@ final class GroupWriter {
 
   boolean isWaitingForRoom() {
     return isWaitingForRoom;
+  }
+
+  /**
+   * Returns whether the disk can take records from a leader, and otherwise has {@code
+   * onRoomAvailable} run later. Leaders refuse writes for a replica whose disk is nearly full, but
+   * one that catches up would still fill it.
+   */
+  boolean hasDiskSpace() {
+    boolean isLow = host.log.isReserveLow();
+    if (isLow && !isWaitingForDisk) {
+      isWaitingForDisk = true;
+      host.counters.increment("replication.waited_for_disk_space");
+      host.loop.schedule(
+          DISK_POLL_NANOS,
+          () -> {
+            isWaitingForDisk = false;
+            onRoomAvailable.run();
+          });
+    }
+    return !isLow;
   }
 
   /** Writes the hard state in a record of {@code type}: at once, or before any later record. */

@@ -54,7 +54,12 @@ final class ReceivedEntries implements EntryBatch {
 
   @Override
   public boolean store() {
+    EntryRecord parsed = requireNonNull(entry);
+    // Entries without a payload still go in, because a trim is what frees space.
+    boolean hasPayload =
+        record.readableBytes() > parsed.operationsOffset() + parsed.operationsLength();
     return requireNonNull(group.getMember()).replica.admitEntry()
-        && group.writer.appendEntry(record, requireNonNull(entry));
+        && (!hasPayload || group.writer.hasDiskSpace())
+        && group.writer.appendEntry(record, parsed);
   }
 }

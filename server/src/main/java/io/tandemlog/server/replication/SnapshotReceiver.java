@@ -57,7 +57,7 @@ final class SnapshotReceiver {
   }
 
   void importNextChunk() {
-    if (isBusy || isClosed || chunks.isEmpty()) {
+    if (isBusy || isClosed || chunks.isEmpty() || !group.writer.hasDiskSpace()) {
       return;
     }
     SnapshotChunk chunk = chunks.getFirst();

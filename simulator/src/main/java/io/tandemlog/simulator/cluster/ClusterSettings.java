@@ -38,6 +38,9 @@ public record ClusterSettings(
   /** Log entries grow with the heap, and this size keeps them within the simulated log buffer. */
   private static final long HEAP_BYTES = 32 << 20;
 
+  /** As in production. The disk has to take what the log buffer has already accepted. */
+  private static final long RESERVE_RING_COUNT = 4;
+
   /** Returns production settings, apart from a small log buffer and small segments. */
   public static ClusterSettings createDefault(int nodeCount, int partitionCount) {
     return new ClusterSettings(
@@ -59,6 +62,7 @@ public record ClusterSettings(
   /** Returns settings in which each limit is, independently, either normal or easy to reach. */
   public static ClusterSettings createRandom(RandomGenerator random, int nodeCount) {
     boolean isReplicationTiny = random.nextInt(4) != 0;
+    int ringBytes = isReplicationTiny ? 256 << 10 : 1 << 20;
     return new ClusterSettings(
         nodeCount,
         nodeCount >= 5 && random.nextInt(3) == 0 ? 5 : 3,
@@ -69,7 +73,8 @@ public record ClusterSettings(
         (10 * MICROSECOND) << random.nextInt(7),
         NetworkSettings.createRandom(random),
         StorageSettings.forSimulation()
-            .withSizes(isReplicationTiny ? 256 << 10 : 1 << 20, 16 << 10 << random.nextInt(4)),
+            .withSizes(ringBytes, 16 << 10 << random.nextInt(4))
+            .withDiskLimits(RESERVE_RING_COUNT * ringBytes, StorageSettings.UNLIMITED),
         createRandomSessionSettings(random),
         isReplicationTiny
             ? ReplicationSettings.createTiny()

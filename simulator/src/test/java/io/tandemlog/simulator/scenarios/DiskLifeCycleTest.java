@@ -101,6 +101,26 @@ class DiskLifeCycleTest {
   }
 
   @Test
+  void replicaThatCatchesUpOnAFullDiskWaitsForSpace() {
+    SimulatedNode node = scenario.listOtherNodes(scenario.findLeader("a")).getFirst();
+    node.kill();
+    node.getDisk().getStorage().setCapacityBytes(RESERVE_BYTES);
+    scenario.runFor(5 * SECOND);
+    int recordCount = (int) (1.25 * RESERVE_BYTES / RECORD_BYTES);
+    appendRecords("a", 0, recordCount);
+
+    node.start();
+    scenario.runFor(MAINTENANCE_NANOS);
+    assertThat(node.isServing()).isTrue();
+    assertThat(scenario.getCount("replication.waited_for_disk_space")).isPositive();
+
+    node.getDisk().setNearlyFull(false);
+    cluster.waitUntilReplicated();
+    cluster.waitUntilQuiescent();
+    assertRecords("a", 0, recordCount);
+  }
+
+  @Test
   void cleanerMovesOneLongLivedStreamOutOfTheOldestSegments() {
     for (int round = 0; round < 10; round++) {
       appendRecords("long-lived", round, round + 1);

@@ -289,6 +289,11 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
     return files.getUnallocatedBytes() < settings.reserveBytes();
   }
 
+  @Override
+  public boolean isReserveLow() {
+    return files.getUnallocatedBytes() < settings.reserveBytes() / 2;
+  }
+
   public DiskUsage getDiskUsage() {
     long writtenBytes = Math.max(0, writtenPosition - files.getManifest().generationStart());
     return new DiskUsage(
