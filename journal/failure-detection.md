@@ -51,3 +51,21 @@ checkpoint was written. Small virtual machines, where packets cost more, have no
 
 The median of replica peers failed in the simulator (seed 2667): a node with no replicas gave clients its own
 wrong clock, and their commits expired. Probe answers now fill the sample up to five clocks.
+
+## Timeouts follow the jitter
+
+A fixed 850 ms left too little of the 1.5 s budget, and on hundreds of small machines even that expired falsely. So each
+peer's limits come from the peak lateness of its heartbeats, which halves every 10 s.
+
+| Peak lateness | Suspect after a gap of | Not alive at an echo age of |
+|---|---|---|
+| Up to 50 ms | 200 ms | 552 ms |
+| 100 ms | 300 ms | 650 ms |
+| 150 ms, and any new peer | 400 ms | 850 ms, the configured limit |
+
+A mean and variance were not used: collections and stolen CPU time are rare peaks, which a mean hides. The price is that a
+first stall of 400 to 700 ms on a punctual node now starts elections. Suspicion is cheap to get wrong, because it only makes
+gateways refuse until the next heartbeat; [failover.md](failover.md) says what it saves.
+
+The Java client does the same with its gateway: 6 ticks instead of 10, unless an answer has recently taken 4. The Python
+client keeps 10.
