@@ -1,9 +1,9 @@
 package io.tandemlog.server.replication;
-import java.util.concurrent.TimeUnit;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.server.core.NodeLoop;
 import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -15,13 +15,13 @@ final class BulkScheduler {
   private static final int MAX_RUNNING_COUNT = 12;
   private static final double BURST_SECONDS = 0.02;
 
-/**
- * After an idle period one more job may run at once per interval. The first jobs create threads and
- * touch new memory, which stalls the loops if all do it together.
- */
-private static final long RAMP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+  /**
+   * After an idle period one more job may run at once per interval. The first jobs create threads
+   * and touch new memory, which stalls the loops if all do it together.
+   */
+  private static final long RAMP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
-private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final NodeLoop loop;
   private final double bytesPerNano;
@@ -34,14 +34,17 @@ private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(5);
   private double sharedBytes;
 
   private long refillNanos;
-  private long rampStartNanos; private long idleFromNanos; private int runningCount;
+  private long rampStartNanos;
+  private long idleFromNanos;
+  private int runningCount;
   private boolean isTimerScheduled;
 
   BulkScheduler(NodeLoop loop, long bytesPerSecond) {
     this.loop = loop;
     this.bytesPerNano = bytesPerSecond / 1e9;
     this.burstBytes = bytesPerSecond * BURST_SECONDS;
-    this.refillNanos = loop.getNanos(); this.idleFromNanos = refillNanos;
+    this.refillNanos = loop.getNanos();
+    this.idleFromNanos = refillNanos;
   }
 
   /**
@@ -81,9 +84,11 @@ private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(5);
     sharedBytes = Math.min(burstBytes, sharedBytes + (nowNanos - refillNanos) * bytesPerNano / 2);
     refillNanos = nowNanos;
     rampStartNanos = nowNanos - idleFromNanos >= 0 ? nowNanos : rampStartNanos;
-idleFromNanos = nowNanos + IDLE_NANOS;
-long rampCount = 1 + (nowNanos - rampStartNanos) / RAMP_INTERVAL_NANOS;
-while (runningCount < MAX_RUNNING_COUNT && (!urgentQueue.isEmpty() || (!queue.isEmpty() && availableBytes >= 0 && runningCount < rampCount))) {
+    idleFromNanos = nowNanos + IDLE_NANOS;
+    long rampCount = 1 + (nowNanos - rampStartNanos) / RAMP_INTERVAL_NANOS;
+    while (runningCount < MAX_RUNNING_COUNT
+        && (!urgentQueue.isEmpty()
+            || (!queue.isEmpty() && availableBytes >= 0 && runningCount < rampCount))) {
       runningCount++;
       (urgentQueue.isEmpty() ? queue : urgentQueue).removeFirst().run();
     }
