@@ -62,20 +62,6 @@ for seconds, and p99 went to 760 ms at a rate that it otherwise carried at 26 ms
 
 So about a tenth of the steady CPU buys the tail.
 
-## Not built
-
-- **Delivery after one replication round.** It would save a third of the latency, and none of the CPU.
-- **Follows served by the gateway's own replica.** It would save about a sixth of the network bytes on three nodes
-  and nothing on 48, and it needs followers that apply at once.
-- **io_uring**, and **leaders balanced by load**.
-- **No allocation on the hot path.** An exchange allocates about 8 KB over three nodes, by estimate from the collector's log.
-
-## What is left
-
-Buffer accessors are the largest single item that is not a cache miss: reading one `PREPARE` takes 260 ns in a
-tight loop, because the call sites see several buffer classes. An exchange makes about 470 such calls. Beyond that,
-the leader and the gateway still look up one message at a time, so their misses do not overlap.
-
 ## Before and after
 
 `peak` at 90,000/s, run alternately on a machine with nothing else on it. Its host was busy: the processors waited 49 to
@@ -88,13 +74,13 @@ the leader and the gateway still look up one message at a time, so their misses 
 
 So the gain in CPU is 17%, much less than the single windows above suggested, and neither version held that rate.
 
-## Not explained
+## The second half of a run was worse
 
-**The last three windows of `peak` are worse than the first three**, in nearly every run from 70,000/s up. They start with
-the first checkpoint, which the 30 s timer puts at 25 s, and that alone doubles the p99 of its window at 50,000/s. But in
-several runs the rate then fell to about 80,000/s while the servers' CPU use *fell*, which points at the disk, after 12 to
-25 GB had been written. Against that: three `dd` processes wrote 30 GB of zeros to new space at 1.3 to 1.8 GB/s with no slowdown, and
-the one run that had the disk's statistics sampled held 100,000/s to its end. The next step is to sample them in every run.
+The last three windows of `peak` were worse than the first three in nearly every run from 70,000/s up. There were two causes.
+The first checkpoint came at 25 s and took all partitions at once; [checkpoints.md](checkpoints.md) has its replacement. And the
+host slows its disk after a burst: direct writes ran at 2,850 MB/s for about 14 GB and then at 450 MB/s, which is 68,000
+exchanges a second. Kafka fell at the same point. An earlier test with `dd` had shown no slowdown and had sent the search the
+wrong way. Reports now carry the disk's statistics for each window.
 
 ## The load generator stalled too
 
@@ -102,3 +88,5 @@ In several runs its own lag reached 2 to 8 s, on an idle machine as well. Its co
 7 GB before its third collection, and touching that much new memory stopped the allocating threads. With a young collection every
 second the heap stays at 1 GB, and in the next run the worst lag was 9 ms. The figures above were taken before this change, from runs
 without such a stall, except the first run of 9c68097, whose lag reached 1 s.
+
+The work on CPU time continues in [cpu-per-exchange.md](cpu-per-exchange.md).

@@ -51,7 +51,7 @@ public final class Sockets {
     channel
         .config()
         .setAllocator(ALLOCATOR)
-        .setRecvByteBufAllocator(READ_SIZES)
+        .setRecvByteBufAllocator(new ReadBuffers(channel, READ_SIZES))
         .setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
     if (IS_EPOLL) {
