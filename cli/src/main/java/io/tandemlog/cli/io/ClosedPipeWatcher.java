@@ -13,7 +13,9 @@ import java.lang.invoke.MethodHandle;
 /** Notices a closed standard output without a write, so that an idle "follow | head" ends. */
 public final class ClosedPipeWatcher {
   private static final int STANDARD_OUTPUT = 1;
-  private static final int NO_TIMEOUT = -1;
+  
+/** An exiting JVM waits up to 300 ms for a thread to return from native code. */
+private static final int POLL_TIMEOUT_MILLIS = 50;
 
   private ClosedPipeWatcher() {}
 
@@ -32,7 +34,7 @@ public final class ClosedPipeWatcher {
     }
   }
 
-  /** Calls poll(2) with no requested event, which then returns only for an error or a hang-up. */
+  /** Calls poll(2) with no requested event, which then reports only an error or a hang-up. */
   private static boolean awaitClosedOutput() {
     try (Arena arena = Arena.ofConfined()) {
       Linker linker = Linker.nativeLinker();
@@ -41,7 +43,11 @@ public final class ClosedPipeWatcher {
               linker.defaultLookup().findOrThrow("poll"),
               FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
       MemorySegment pollDescriptor = arena.allocateFrom(JAVA_INT, STANDARD_OUTPUT, 0);
-      return (int) poll.invokeExact(pollDescriptor, 1L, NO_TIMEOUT) > 0;
+      int readyCount = 0;
+      while (readyCount == 0) {
+        readyCount = (int) poll.invokeExact(pollDescriptor, 1L, POLL_TIMEOUT_MILLIS);
+      }
+      return readyCount > 0;
     } catch (Throwable e) {
       // The next write still notices the closed pipe.
       return false;

@@ -1,5 +1,6 @@
 package io.tandemlog.cli.io;
 
+import io.tandemlog.client.TandemClient;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -36,5 +37,14 @@ public final class OutputLoop implements Executor {
       task.run();
     }
     return completion.join();
+  }
+
+  /** Closes {@code client}, which waits until this loop has told its handlers about the close. */
+  public void closeClient(TandemClient client) throws InterruptedException {
+    CompletableFuture<Void> closed = CompletableFuture.runAsync(client::close);
+    var _ = closed.whenComplete((_, _) -> execute(() -> {}));
+    while (!closed.isDone()) {
+      tasks.take().run();
+    }
   }
 }

@@ -40,7 +40,12 @@ final class RecordPrinter {
         loop.runUntilDone(client.whenConnected());
         RecordPrinter printer = new RecordPrinter(recordOptions, writer, maxRecordCount);
         startSource.accept(client, printer);
-        loop.runUntilDone(printer.completion);
+        try {
+          loop.runUntilDone(printer.completion);
+        } finally {
+          printer.finishPrinting(null);
+          loop.closeClient(client);
+        }
       }
     }
   }
