@@ -24,6 +24,9 @@ final class TlsPipeline {
   /** The first byte of a plaintext connection: a frame's length is at most 64 KiB at that time. */
   private static final byte PLAINTEXT_FIRST_BYTE = 0;
 
+  /** Output is encrypted in pieces of this size, each into one buffer, and not record by record. */
+  private static final int WRAP_BYTES = 256 << 10;
+
   private TlsPipeline() {}
 
   /** Starts the handshake on a connected channel, with the host name that was dialed. */
@@ -93,6 +96,7 @@ final class TlsPipeline {
 
   private static SslHandler configureHandler(SslHandler handler) {
     handler.setHandshakeTimeoutMillis(0);
+    handler.setWrapDataSize(WRAP_BYTES);
     // A close is a best-effort flush, also when the remote side does not read.
     handler.setCloseNotifyFlushTimeoutMillis(1);
     return handler;
