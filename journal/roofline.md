@@ -25,6 +25,18 @@ copies each frame once per hop, so it is a practical reference and not a proven 
 | `bin/compare roofline` | 10 s | 464,063 (windows: 430,547 and 497,273) | 13.6 | 3,062 |
 | `bin/compare roofline --rate 100000` | 5 s | 99,991 | 12.2 | 661 |
 
-Earlier probes on a machine of this kind gave 0.8 to 1.4 GB/s. Here each process overwrites 4 GiB, which the
-host of a virtual disk may cache. Before taking this as the limit for a log that keeps growing, repeat it
-with a `--file-mib` above what a run writes, on the same machine as the result that it is compared with.
+## The disk is slower than that for a growing log
+
+In the runs above each process overwrites 4 GiB. A log keeps growing, so the test was repeated on a new machine with
+`--file-mib 24000 --warmup-seconds 0`, once for 70 s and then again for 15 s. MB/s per 5 s:
+
+| Run | Windows | Mean |
+|---|---|---|
+| First | 2,850 458 450 448 444 444 441 1,761 3,120 2,806 2,272 476 486 489 | 1,207 |
+| Second | 2,847 893 3,265 | 2,311 |
+
+So the host takes about 14 GB at full speed, and then 450 MB/s for half a minute or more, which is 68,000 exchanges/s.
+Kafka and Tandem both collapse at such times, while their CPU use falls. The first guess was the cost of a block's first
+write. But the last slow windows above were overwrites, and Kafka still collapsed after the whole disk had been written. A
+write-back cache in the host would explain it; that cannot be seen from inside. Each window of a report now has the disk's
+rate and mean write time, which rises from 0.2 to over 10 ms at such times.

@@ -1,0 +1,46 @@
+# Away from the tuned point
+
+`peak` is one shape of traffic, and the Java client one interface. Each of the others was timed to find the worst gap.
+
+## Workloads
+
+One run each of c62ddae, on an otherwise idle machine, with the scored phase shortened to 10 s and a profiler on one node.
+The rates are each file's own, and are not limits. No run had a violation.
+
+| Workload | Exchanges/s | Payload MB/s | Delivery p50, p99 (ms) | Worst window's p99 | Server cores |
+|---|---|---|---|---|---|
+| `bursts` | 50,000 | 106 | 25, 45 | 49 | 4.1 |
+| `stream-churn` | 50,000 | 106 | 25, 51 | 57 | 4.3 |
+| `heavy-tailed-sizes` | 40,000 | 128 | 24, 36 | 37 | 4.0 |
+| `wide-transactions` (130,000 records/s) | 2,000 | 66 | 26, 37 | 41 | 3.6 |
+| `mebibyte-records` | 120 | 126 | 11, 28 | 30 | 2.0 |
+
+Only churn is above 50 ms, and its profile has no single cause: no method that opens or closes follows has more than 0.5%.
+
+## Interfaces
+
+`bin/time-interfaces`, one run on 3 new nodes, with other jobs on the machine. Times are in ms, and a command's includes
+its start. The clients of the HTTP rows are Python's `http.client`.
+
+| Records | 1 of 100 B | 100,000 of 100 B | The same in 40,000 streams | 30,000 of 2 KiB | 100 of 1 MiB |
+|---|---|---|---|---|---|
+| `commit` | 575 | 1,372 | 1,344 | 1,210 | 1,380 |
+| `read` | 630 | 799 | 1,388 | 1,231 | 938 |
+| `read --json` | 622 | 1,056 | 1,686 | 1,511 | 846 |
+| `follow --max-records`, before the fix | 1,846 | 2,048 | 2,308 | 2,204 | 2,317 |
+| HTTP commit | 334 (the node's first request) | 1,282 | 776 | 656 | 901 |
+| HTTP read | 37 | 435 | 1,257 | 613 | 618 |
+| HTTP follow (events) | 19 | 919 | | | 414 |
+| Python commit | 14 | 2,623 | 2,494 | 1,305 | 385 |
+| Python read | 20 | 870 | 2,463 | 649 | 105 |
+| Python follow | 5 | 884 | 1,066 | 343 | 115 |
+
+**The worst gap was `follow`, by 1.3 s whatever the input.** Timestamps on its output and on the class loading log showed
+two waits after the last record had arrived:
+
+- The client's `close` waited its full second for the handlers to learn of the close. They run on the command's thread,
+  which was the one waiting. That thread now runs them while another closes the client.
+- The JVM waits 300 ms at exit for a thread in native code, here the `poll` that watches for a closed pipe. It now returns every 50 ms.
+
+After the fix `follow` took 0.77 to 0.91 s for one record and `read` 0.84 to 0.97 s, in three alternating runs on a busier machine.
+What remains is a command's start, about 0.55 s ([launcher.md](launcher.md)), and Python's 25 µs per commit. The WebSocket was not timed.
