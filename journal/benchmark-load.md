@@ -38,3 +38,14 @@ Generator threads wake at most every 250 µs. The delay counts as latency: the m
   starved machine the generator's own lag then showed as 3,510 refusals. They are now sent first.
 - With a heap limit of 40% of 125 GB, ZGC warned about the kernel's limit on mappings, and pre-touching made
   `bench --help` take 5 s. The heap is now capped at 24 GB, and touched only for a run.
+
+## Whether the generator is the limit
+
+With three replicas the nodes saturate near 184,000/s on 12 cores, where the generator uses 10 of its 20. To drive it
+harder, a cluster with `--replicas 1` in tmpfs was offered 300,000 to 500,000/s, once. It acknowledged 296,000 to 325,000/s with
+its nine loops saturated, and the generator used 11.2 cores: 36 µs per exchange. So it is not the limit up to 325,000/s.
+500,000/s would need about 18 cores, and has not been shown.
+
+At 170,000/s a quarter of its time is sleeping and waking, which does not grow with the rate, and a fifth is ZGC. A longer
+round than 250 µs would save wake-ups, but it would also batch the arrivals that the nodes see, so it was left alone. Under
+overload its own lag has a p99 of 15 to 390 ms, against 1 to 5 ms otherwise; latencies are then seconds in any case.

@@ -61,13 +61,38 @@ only two runs of 0.8 s, alternated.
 | 8 of 60,000 bytes | 1 | 421 / 335 | 919 / 666 |
 | | 2 | 199 / 176 | 461 / 436 |
 
-For large batches TLS adds 0.2 to 0.5 ns per byte on each side. Nodes send or receive about 19 KB per
-exchange in all, which predicts 4 us or more. Against the 17 us budget that is at the edge of the 80%,
-so only `bench --tls` on a quiet machine can settle it.
+For large batches TLS adds 0.2 to 0.5 ns per byte on each side, and nodes send or receive about 19 KB per
+exchange in all.
 
-A loop writes once per iteration, and Netty's handler merges those writes into 16 KiB records. The
-handler comes from `SslContext.newHandler`, which for BoringSSL decrypts all records of a read into
-one buffer. Kernel TLS would save the copies in and out of BoringSSL; it was not tried.
+A saturated node spends 13% of its samples on TLS: 5.4% in BoringSSL's AES-128-GCM, 3.1% in its copies, about 2% in
+Netty's merging of writes, and 1.3% in allocating a buffer per record. Only the last two can be tuned. In one thread
+without sockets, with 200 KB per flush from uncached memory, the ns per 1,000 bytes were as follows (sender / receiver,
+the range of three alternated runs on a busy machine):
+
+| Provider, bytes per `wrap` | Writes of 2,200 bytes | Writes of 60,000 bytes |
+|---|---|---|
+| BoringSSL, no merging | 1,328-1,975 / 624-850 | 245-373 / 189-312 |
+| BoringSSL, 16 KiB (Netty's default) | 502-834 / 182-310 | 273-393 / 194-290 |
+| BoringSSL, 64 KiB | 493-894 / 210-351 | 276-453 / 199-342 |
+| BoringSSL, 256 KiB (chosen) | 448-883 / 195-361 | 247-462 / 179-358 |
+| JDK, 16 KiB | 587-1,183 / 555-903 | 425-588 / 536-798 |
+
+256 KiB was 9 to 27% cheaper for the sender in two runs, and 5 to 18% dearer in the third. Then `peak` was saturated for
+10 s in tmpfs, on an idle machine, alternately (exchanges/s, and in parentheses per CPU-second):
+
+| Round | Plain | TLS, 16 KiB | TLS, 256 KiB |
+|---|---|---|---|
+| 1; the CPUs waited 42, 36 and 0.4 s for the host | 148,082 (16,345) | 127,900 (14,287) | 155,785 (17,305) |
+| 2 | 183,500 (19,048) | 146,133 (15,872) | 152,549 (16,461) |
+| 3 | 184,442 (19,434) | 148,632 (16,072) | 147,251 (16,249) |
+
+In the two undisturbed rounds TLS kept 79.6 and 80.6% of the rate with 16 KiB, and 83.1 and 79.8% with 256 KiB. So the
+goal is reached with no margin, and the setting gains about 2%, which is within the noise. The rate falls by more than
+the profile's 13% because only the loops are saturated, and perhaps because the copies evict the cache.
+
+TLS 1.3 in BoringSSL has no choice of cipher, and it picks the fastest one. The handler comes from
+`SslContext.newHandler`, which decrypts all records of a read into one buffer. Kernel TLS would save the copies in and
+out of BoringSSL, but Netty does not support it, and it was not tried.
 
 The TLS handshake has no timeout of its own. The acceptor sees a connection before the handshake, so
 its timeout and its bound on pending connections cover both.

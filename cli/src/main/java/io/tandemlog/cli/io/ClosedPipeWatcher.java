@@ -13,9 +13,9 @@ import java.lang.invoke.MethodHandle;
 /** Notices a closed standard output without a write, so that an idle "follow | head" ends. */
 public final class ClosedPipeWatcher {
   private static final int STANDARD_OUTPUT = 1;
-  
-/** An exiting JVM waits up to 300 ms for a thread to return from native code. */
-private static final int POLL_TIMEOUT_MILLIS = 50;
+
+  /** An exiting JVM waits up to 300 ms for a thread to return from native code. */
+  private static final int POLL_TIMEOUT_MILLIS = 50;
 
   private ClosedPipeWatcher() {}
 
