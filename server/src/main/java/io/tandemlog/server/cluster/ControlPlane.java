@@ -263,7 +263,7 @@ public final class ControlPlane {
   }
 
   private void onPeerSilent(int nodeId) {
-    probes.onContactLost(nodeId);
+    probes.onPeerSilent(nodeId);
     sessions.checkDirectLink(nodeId);
   }
 

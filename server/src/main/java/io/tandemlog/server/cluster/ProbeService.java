@@ -72,7 +72,7 @@ final class ProbeService {
 
   /**
    * @param connectionTest whether there is a session to a node
-   * @param changeListener runs when a contact that was down answers
+   * @param changeListener runs when a contact that was down answers, or a peer falls silent
    */
   ProbeService(
       ControlContext context,
@@ -177,6 +177,16 @@ final class ProbeService {
     contact.awaitAnswer(context.getNanos());
     if (contact.attemptCount == 0) {
       requestProbe(contact);
+    }
+  }
+
+  /** A replica peer's heartbeats have timed out, which is sooner than a probe would. */
+  void onPeerSilent(int nodeId) {
+    onContactLost(nodeId);
+    Contact contact = contacts.get(nodeId);
+    if (contact != null && !contact.isDown) {
+      contact.isDown = true;
+      changeListener.run();
     }
   }
 
