@@ -99,7 +99,7 @@ final class TransientFaults {
    * Restarts a node with a hard limit that resets its sessions under the simulator's small load.
    */
   void lowerSessionLimit(SimulatedNode node) {
-    long limitBytes = 4 << 10 << random.nextInt(4);
+    long limitBytes = 4L << 10 << random.nextInt(4);
     node.restartWithSessionLimit(limitBytes);
     scheduleRepair(
         "session limit of " + limitBytes + " bytes at " + node,
