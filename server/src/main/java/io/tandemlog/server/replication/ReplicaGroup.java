@@ -28,6 +28,9 @@ final class ReplicaGroup {
   private @Nullable SnapshotReceiver receiver;
   private int generation;
 
+  /** The other voters when the log was last discarded. Their leader may still count on that log. */
+  private List<Integer> formerPeerIds = List.of();
+
   ReplicaGroup(HostServices host, GroupState state) {
     this.host = host;
     this.state = state;
@@ -70,6 +73,10 @@ final class ReplicaGroup {
   void reset() {
     discardLog(RecordType.RESET);
     open();
+    // An idle leader would not notice that this follower has become empty.
+    for (int peerId : formerPeerIds) {
+      host.send(peerId, state.groupId, new LeaderQuery(state.hardState.term()));
+    }
   }
 
   void remove() {
@@ -80,10 +87,7 @@ final class ReplicaGroup {
 
   /** Resets the replica soon, if another voter can restore it, and returns whether one can. */
   boolean scheduleRebuild() {
-    int localId = host.cluster.getLocalNodeId();
-    List<Integer> peerIds =
-        state.raftLog.getConfiguration().voters().stream().filter(id -> id != localId).toList();
-    if (peerIds.isEmpty()) {
+    if (listPeerVoters().isEmpty()) {
       return false;
     }
     int damagedGeneration = generation;
@@ -92,10 +96,6 @@ final class ReplicaGroup {
           if (generation == damagedGeneration) {
             host.counters.increment("replication.replica_rebuilt");
             reset();
-            // An idle leader would not notice that this follower has become empty.
-            for (int peerId : peerIds) {
-              host.send(peerId, state.groupId, new LeaderQuery(state.hardState.term()));
-            }
           }
         });
     return true;
@@ -148,7 +148,14 @@ final class ReplicaGroup {
     return member;
   }
 
+  private List<Integer> listPeerVoters() {
+    int localId = host.cluster.getLocalNodeId();
+    return state.raftLog.getConfiguration().voters().stream().filter(id -> id != localId).toList();
+  }
+
   private void discardLog(int recordType) {
+    List<Integer> peerIds = listPeerVoters();
+    formerPeerIds = peerIds.isEmpty() ? formerPeerIds : peerIds;
     closeGeneration();
     state.hardState = state.hardState.withDiscardedLog(state.raftLog.getLastEntry());
     state.discardLog(recordType == RecordType.REMOVAL);

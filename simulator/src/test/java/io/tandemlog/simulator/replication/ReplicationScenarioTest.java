@@ -172,6 +172,20 @@ class ReplicationScenarioTest {
     cluster.awaitConvergence();
   }
 
+  /** Late metadata removes a replica that its leader has just added again, and then creates it. */
+  @Test
+  void recreatedFollowerOfAnIdleLeaderIsRestored() {
+    cluster.scheduler.runFor(SECOND);
+    third.runOnHost(GROUP, host -> host.removeReplica(GROUP));
+    cluster.scheduler.runFor(SECOND);
+    third.runOnHost(GROUP, host -> host.createLearner(GROUP));
+    cluster.scheduler.runFor(SECOND);
+
+    assertThat(third.machines.get(GROUP).values.toLongArray())
+        .isNotEmpty()
+        .isEqualTo(first.machines.get(GROUP).values.toLongArray());
+  }
+
   @Test
   void rebuiltFollowerOfAnIdleLeaderIsRestored() {
     third.runOnHost(GROUP, host -> host.rebuildReplica(GROUP));
