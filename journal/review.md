@@ -116,4 +116,6 @@ an alias, is gone.
 | The workload skips equal content under one key, and waits for buffer space | As strict: the first is a duplicate by definition, and a probe that never finds space fails |
 | `EXPIRED` for an id's only transmission is retried | As strict: the coordinator never logs that id, and a test keeps the old expectation for a repeated transmission |
 | `endsFollowsOnTrimAndDelete` no longer expects a trimmed follow to open | Stricter |
+| The simulated disk reserve grew from 512 KiB to 4 log buffers, after 4 of 100,100 seeds filled a disk | As strict as the default settings, and the product was fixed too. But the default did not follow `log-buffer`; it does now. |
+| The final probe also waits for buffer space with a key | As strict: it still fails if it finds none |
 | With a 6 s key window, the workload does not retry an old keyed transaction | As strict: P5 ends with the key window, and the default window is still tested |

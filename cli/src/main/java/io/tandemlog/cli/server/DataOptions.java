@@ -127,11 +127,16 @@ final class DataOptions {
   StorageSettings toStorageSettings(long heapBytes) {
     // The process has direct buffers of up to the heap's size beside the heap.
     StorageSettings defaults = StorageSettings.forMemory(2 * heapBytes);
-    return new StorageSettings(
+    int ringBytes =
         selectPowerOfTwo(
-            "--log-buffer", logBufferBytes, defaults.ringBytes(), MIN_LOG_BUFFER_BYTES),
+            "--log-buffer", logBufferBytes, defaults.ringBytes(), MIN_LOG_BUFFER_BYTES);
+    // The disk has to take what the buffer has accepted, so a larger buffer needs a larger reserve.
+    long defaultReserveBytes =
+        defaults.reserveBytes() * Math.max(1, ringBytes / defaults.ringBytes());
+    return new StorageSettings(
+        ringBytes,
         selectPowerOfTwo("--segment-size", segmentBytes, defaults.segmentBytes(), 1 << 20),
-        requireNonNullElse(reserveBytes, defaults.reserveBytes()),
+        requireNonNullElse(reserveBytes, defaultReserveBytes),
         requireNonNullElse(maxLogBytes, defaults.maxLogBytes()),
         syncIntervalMicros == null
             ? defaults.syncIntervalNanos()

@@ -59,6 +59,13 @@ class ServerOptionsTest {
   }
 
   @Test
+  void diskReserveGrowsWithTheLogBuffer() throws IOException {
+    assertThat(
+            parseSettings(Map.of(), "--data-dir=d", "--log-buffer=1GiB").storage().reserveBytes())
+        .isEqualTo(4L << 30);
+  }
+
+  @Test
   void addressOtherThanLoopbackNeedsASecretAndTlsOrInsecure() throws IOException {
     Map<String, String> environment =
         Map.of("TANDEM_DATA_DIR", "d", "TANDEM_LISTEN", "0.0.0.0:7400");
