@@ -162,7 +162,8 @@ final class ReplicaManager {
     for (ReplicaStatus status : host.getStatuses()) {
       if (status.isActiveLeader()) {
         isWaiting |= status.configuration().voters().stream().anyMatch(id -> view.canLead(id, 0));
-        transferTo(status, chooseSuccessor(status));
+        int successorId = chooseSuccessor(status, getRequiredStableNanos());
+transferTo(status, successorId != ClusterView.NO_NODE ? successorId : chooseSuccessor(status, 0));
       }
     }
     return isWaiting;
@@ -258,21 +259,21 @@ final class ReplicaManager {
       }
       return ChangeResult.NOT_CAUGHT_UP;
     }
-    return surplus.getFirst() == nodeId
-        ? transferTo(status, chooseSuccessor(status))
+    
+return surplus.getFirst() == nodeId ? transferTo(status, chooseSuccessor(status, getRequiredStableNanos()))
         : host.removeMember(groupId, surplus.getFirst());
   }
 
   private int choosePreferredLeader(ReplicaStatus status, Placement placement) {
     if (!isWilling(nodeId)) {
-      int successorId = chooseSuccessor(status);
+      int successorId = chooseSuccessor(status, 0);
       return isWilling(successorId) ? successorId : ClusterView.NO_NODE;
     }
     long nowNanos = view.getLoop().getNanos();
-    boolean isBusy = nowNanos - busyUntilNanos < 0;
-    int successorId = chooseBetterLeader(status, placement, isBusy);
+    
+    int successorId = chooseBetterLeader(status, placement);
     if (successorId == ClusterView.NO_NODE
-        || ((isBusy || isBalancedByDelay())
+        || ((isBusy() || isBalancedByDelay())
             && (nowNanos - nextReturnNanos < 0 || view.isRecoveringFromFault()))) {
       return ClusterView.NO_NODE;
     }
@@ -286,11 +287,11 @@ final class ReplicaManager {
   }
 
   /** Returns the preferred leader unless it is slow, or else a much faster voter, or no node. */
-  private int chooseBetterLeader(ReplicaStatus status, Placement placement, boolean isBusy) {
+  private int chooseBetterLeader(ReplicaStatus status, Placement placement) {
     long nowNanos = view.getLoop().getNanos();
     int preferredId = placement.target().getInt(0);
     NodeDelays delays = view.getDelays();
-    if (canTakeOver(status, preferredId, isBusy ? BUSY_STABLE_NANOS : STABLE_NANOS)
+    if (canTakeOver(status, preferredId, isBusy() ? BUSY_STABLE_NANOS : STABLE_NANOS)
         && !(isBalancedByDelay() && delays.wasRecentlySlow(preferredId, nowNanos))) {
       return preferredId;
     }
@@ -308,7 +309,12 @@ final class ReplicaManager {
         && isCaughtUp(status, memberId);
   }
 
-  private boolean isBalancedByDelay() {
+  /** Under load a node that has just started must first load streams and compile its code. */
+private long getRequiredStableNanos() { return isBusy() ? BUSY_STABLE_NANOS : 0; }
+
+private boolean isBusy() { return view.getLoop().getNanos() - busyUntilNanos < 0; }
+
+private boolean isBalancedByDelay() {
     return rates.getTotalPerSecond()
         >= Math.max(
             MIN_BALANCED_RECORDS_PER_SECOND,
@@ -316,12 +322,12 @@ final class ReplicaManager {
   }
 
   /** Returns a voter that can take over now. Successors rotate by group, to spread the load. */
-  private int chooseSuccessor(ReplicaStatus status) {
+  private int chooseSuccessor(ReplicaStatus status, long stableNanos) {
     List<Integer> candidates =
         new ArrayList<>(view.getMetadata().getPlacement(status.groupId()).target());
     candidates.removeIf(
         id ->
-            !status.configuration().isVoter(id) || !view.canLead(id, 0) || !isCaughtUp(status, id));
+            !status.configuration().isVoter(id) || !view.canLead(id, stableNanos) || !isCaughtUp(status, id));
     if (candidates.stream().anyMatch(this::isWilling)) {
       candidates.removeIf(id -> !isWilling(id));
     }
