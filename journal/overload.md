@@ -43,3 +43,19 @@ about 90,000/s ran at 85,000 to 95,000/s with no abort and no resend.
 A leader logs each refusal as a `FENCE`. The simulator showed that retrying clients used up a 512 KiB reserve
 that way, and a 1 GiB reserve would only have taken longer. After the first `DISK_FULL` a gateway now refuses for
 that partition by itself, and polls the leader, so a full cluster writes nothing.
+
+## Large clusters
+
+The budget's floor was 4 MB per gateway, whatever the cluster's size. On 985 nodes that admits two million transactions, and
+the rate fell from 70,000/s to between 25,000 and 50,000/s. The floor now shrinks with the node count, down to 16 KiB.
+
+| Machines of one core | Offered per node | Committed per node |
+|---|---|---|
+| 985, before | 75, then 150/s | 60 to 75, then 25 to 50/s |
+| 195 | 100, 150, then 250/s | 100, 125, then 135/s, with no abort |
+| 600 | 100, 150, then 250/s | 85, 94, then 86/s |
+
+48 machines showed a second flaw. With one overloaded node, the median latency stayed under 100 ms while the p99 passed 10 s.
+Since *most* commits were fast, no budget shrank, the whole backlog collected at that node, and the rate fell from 250,000 to
+175,000/s for some seconds. The budget now also shrinks when the *mean* latency has been over twice the target for 1.5 s.
+The delay keeps a failover from triggering it. This rule was not measured apart.

@@ -163,7 +163,8 @@ final class ReplicaManager {
       if (status.isActiveLeader()) {
         isWaiting |= status.configuration().voters().stream().anyMatch(id -> view.canLead(id, 0));
         int successorId = chooseSuccessor(status, getRequiredStableNanos());
-transferTo(status, successorId != ClusterView.NO_NODE ? successorId : chooseSuccessor(status, 0));
+        transferTo(
+            status, successorId != ClusterView.NO_NODE ? successorId : chooseSuccessor(status, 0));
       }
     }
     return isWaiting;
@@ -259,8 +260,9 @@ transferTo(status, successorId != ClusterView.NO_NODE ? successorId : chooseSucc
       }
       return ChangeResult.NOT_CAUGHT_UP;
     }
-    
-return surplus.getFirst() == nodeId ? transferTo(status, chooseSuccessor(status, getRequiredStableNanos()))
+
+    return surplus.getFirst() == nodeId
+        ? transferTo(status, chooseSuccessor(status, getRequiredStableNanos()))
         : host.removeMember(groupId, surplus.getFirst());
   }
 
@@ -270,7 +272,7 @@ return surplus.getFirst() == nodeId ? transferTo(status, chooseSuccessor(status,
       return isWilling(successorId) ? successorId : ClusterView.NO_NODE;
     }
     long nowNanos = view.getLoop().getNanos();
-    
+
     int successorId = chooseBetterLeader(status, placement);
     if (successorId == ClusterView.NO_NODE
         || ((isBusy() || isBalancedByDelay())
@@ -310,11 +312,15 @@ return surplus.getFirst() == nodeId ? transferTo(status, chooseSuccessor(status,
   }
 
   /** Under load a node that has just started must first load streams and compile its code. */
-private long getRequiredStableNanos() { return isBusy() ? BUSY_STABLE_NANOS : 0; }
+  private long getRequiredStableNanos() {
+    return isBusy() ? BUSY_STABLE_NANOS : 0;
+  }
 
-private boolean isBusy() { return view.getLoop().getNanos() - busyUntilNanos < 0; }
+  private boolean isBusy() {
+    return view.getLoop().getNanos() - busyUntilNanos < 0;
+  }
 
-private boolean isBalancedByDelay() {
+  private boolean isBalancedByDelay() {
     return rates.getTotalPerSecond()
         >= Math.max(
             MIN_BALANCED_RECORDS_PER_SECOND,
@@ -327,7 +333,9 @@ private boolean isBalancedByDelay() {
         new ArrayList<>(view.getMetadata().getPlacement(status.groupId()).target());
     candidates.removeIf(
         id ->
-            !status.configuration().isVoter(id) || !view.canLead(id, stableNanos) || !isCaughtUp(status, id));
+            !status.configuration().isVoter(id)
+                || !view.canLead(id, stableNanos)
+                || !isCaughtUp(status, id));
     if (candidates.stream().anyMatch(this::isWilling)) {
       candidates.removeIf(id -> !isWilling(id));
     }
