@@ -48,4 +48,4 @@ its nine loops saturated, and the generator used 11.2 cores: 36 µs per exchange
 
 At 170,000/s a quarter of its time is sleeping and waking, which does not grow with the rate, and a fifth is ZGC. A longer
 round than 250 µs would save wake-ups, but it would also batch the arrivals that the nodes see, so it was left alone. Under
-overload its own lag has a p99 of 15 to 390 ms, against 1 to 5 ms otherwise; latencies are then seconds in any case.
+overload its own lag has a p99 of 15 to 390 ms, against a maximum of 6 ms in steady windows at 50,000/s; latencies are then seconds in any case.
