@@ -90,7 +90,7 @@ class TlsClusterTest {
         new RawConnection(
             address,
             own,
-            Hello.ofPeer(0, "", new byte[] {1, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}))) {
+            Hello.ofPeer(0, "", new byte[] {1, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 2}))) {
       assertThat(peer.takeConnectionError().message()).contains("does not accept peers yet");
     }
   }

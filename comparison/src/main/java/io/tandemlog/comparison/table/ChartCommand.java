@@ -30,7 +30,8 @@ public final class ChartCommand implements Callable<Integer> {
       set logscale y
       set ytics (10, 20, 50, 100, 200, 500, 1000, 2000, 5000, 10000, 30000)
       set grid linecolor '#cccccc'
-      set key below
+      set key top left Left reverse opaque
+      set offsets 0, 5, 0, 0
       """;
   private static final List<String> COLORS =
       List.of("#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#000000");
