@@ -3,7 +3,6 @@ package io.tandemlog.comparison.table;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tandemlog.server.operation.Entry;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
