@@ -24,8 +24,7 @@ the cold streams of all queued entries in one batch. Decoding every entry twice 
 idea; it would tax the common case, where nothing is cold, so the queue is scanned only after a miss.
 
 Idempotency keys are the exception. Nearly every key is cold, so only the leader looks, before it logs.
-A key could settle and be checkpointed during one slow lookup, and be missed by both the store read and
-the memory. Generations of recent keys therefore link forward, and a lookup holds the oldest one it started with.
+See `idempotency-keys.md`.
 
 ## The recent index
 

@@ -99,3 +99,33 @@ One thread, three runs each, not alternated, on a machine at a load above 100:
 
 The second row shows the noise rather than a gain. Scattered records still cost one disk read each,
 so their rate depends on the number of reading threads.
+
+## Under the real load
+
+`/proc/diskstats`, sampled every second during `peak` at 120,000/s: 790 MB/s, three requests per sync (the data, the inode, a flush),
+0.3 to 0.8 ms per write and 0.15 to 0.45 ms per flush, unchanged through 28 GB. The writer took 0.07 to 0.13 core per node. On the loops, the
+one copy into the ring and the one checksum pass over it are 1.3% and 0.4% of the samples.
+
+**The fall to 80,000/s after 12 to 25 GB** did not recur in any sampled run. Plain direct writes show it on another machine of this kind: after about
+14 GB of new blocks the host allows 450 MB/s for half a minute, while overwriting stays fast. Kafka slows down in the same way. No cause was found in the log.
+
+A C program, three processes at once, two runs, time from write to synced in µs:
+
+| Write | Blocks | p50 | p99 | CPU |
+|---|---|---|---|---|
+| 4 KiB every 3 ms, direct | `fallocate` | 281, 279 | 598, 425 | 121, 162 |
+| | Written before | 409, 316 | 662, 526 | 132, 160 |
+| The same with `RWF_DSYNC` | `fallocate` | 270, 254 | 420, 447 | 116, 155 |
+| The same, buffered | `fallocate` | 434, 524 | 1,094, 885 | 172, 232 |
+| 544 KiB every 2 ms, direct | `fallocate` | 1,320, 513 | 1,610, 863 | 160, 144 |
+| | Written before | 415, 454 | 1,060, 978 | 104, 120 |
+| The same with `RWF_DSYNC` | `fallocate` | 1,013, 1,156 | 1,652, 1,723 | 192, 179 |
+| The same, buffered | `fallocate` | 764, 1,130 | 1,925, 1,705 | 329, 363 |
+| 272 KiB every 1 ms, direct | `fallocate` | 725, 554 | 1,447, 1,029 | 201, 132 |
+| 1,088 KiB every 4 ms, direct | `fallocate` | 1,417, 2,065 | 2,622, 2,895 | 199, 202 |
+
+Seven of the 14 large-write runs had one sync of 27 to 62 ms. The plan had been to write zeros ahead of an idle log, to save the inode's
+write; the second row shows no gain, so it was not built. `RWF_DSYNC` saves nothing either. An idle sync takes 0.28 ms and waits for nothing.
+
+A sync's CPU hardly depends on its size, so above 128 KiB the pacer's charge falls again, to half at 512 KiB. That gives about 2 ms at
+120,000/s on three nodes, for 4 ms less median delivery at about 1% of CPU, and keeps 4 ms on the nodes of a large cluster, which log 20 MB/s.

@@ -54,9 +54,8 @@ that read a block. One run each at 21 million keys:
 | Universal, 4 | 14, 32 KiB | 7.8-8.6 | 4.9 |
 | Leveled, 4 | 14, 32 KiB | 9.3-9.9 | 4.9 |
 
-The chosen row has **not been measured at 100 million keys**. Even 8 µs is half of an exchange's CPU
-budget. The next things to try are a batched lookup in the store's interface, and one filter in front
-of all runs.
+Even 8 µs is half of an exchange's CPU budget, so idempotency keys no longer have a value each; see
+`idempotency-keys.md`. These settings now serve streams.
 
 Universal compaction can need a second copy of the store, so the log does not count that much of the
 disk as free.
