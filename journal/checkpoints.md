@@ -89,3 +89,10 @@ answered with a step of 1.6 GB.
 A synthetic program with the same live set and no large arrays never grew the heap, which ruled out the first guess, that 60% of young
 generation alone was too much. Now a batch has one large array (13 regions between collections, with keys), filters are in direct memory,
 the reserve is 20%, and a step is 1% of the remaining heap instead of 20%. Without `AlwaysPreTouch` the synthetic program stalled for 11 of 24 s.
+
+## The longest restart
+
+All three nodes were killed at 110,000/s, with 4.2 GB each to replay, which is about the bound. Reading took 4 s at the shared disk's 3.3 GB/s, and
+applying 3 s. The first commits came between 8 and 9 s after the processes started, and the worst delivery was 16 s, with the backlog (one run, d547724).
+A disk of 400 MB/s would need 10 s for the reading alone; `checkpoint-size` trades that against the CPU above. An idle cluster with 13 GB of history and
+400,000 streams restarted in 1.9 s.

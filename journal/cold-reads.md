@@ -49,6 +49,19 @@ Change 3 by itself, alternately, beside a client that offered the same node 80,0
 So a replay on a busy node pays heavily for the commits' latency. At 20,000 offered commits per second the
 replay ran at 96,000 to 121,000 records/s in both versions. The three-node run that showed the 87 ms has not been repeated.
 
+## The first seconds of a replay
+
+In `stalled-followers` at 75,000/s, the window in which 40,000 replays start had a p99 of 69 ms, against 35 ms before it and during the rest of
+the replay. So the reads were innocent. The next guess was deoptimization, but a second replay in the same run was as bad as the first (77 and
+73 ms), and opening at the tail cost 46 ms. Each loop's CPU time, sampled every 25 ms, showed the observer's gateway loop saturated for 300 ms
+by the opens and their answers. Every commit through that loop paid for its long iterations.
+
+While the throttle of change 3 is active, a connection now opens 64 new follows per iteration, which should take 0.6 s or more for 40,000. Resumed follows are
+exempt, for the sake of failover. Three replays in one run then had 44, 37 and 57 ms; that run also had 30 client moves by the gateway balancer.
+
+The goal of 1.2 times is still missed. In the whole workload at d547724, on a host that was about 30% slower, the windows had 65, 45, 44, **66**, 42 and 37 ms.
+In that workload a paused observer with 40,000 follows wakes up in the same second; its share was not separated.
+
 ## Not built
 
 - Most of the remaining CPU is the kernel's, for one blocking read per record. Batched submission, by `io_uring`

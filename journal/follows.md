@@ -51,6 +51,7 @@ the budget is 270 bytes per follow for all nodes together, and 512 for the clien
 | Live | 400,000 | 265 | 0 | 185 | 0 |
 | Stalled | 40,000 | 254 | 3 | 186 | 4 |
 | Stalled | 400,000 | 265 | 0 | 184 | 1 |
+| Stalled, `--backlog 10GB`, at d547724 | 400,000 | 264 | 0 | 187 | 6 |
 | Before the last two changes below, and with the default timeouts: | | | | | |
 | Stalled | 40,000 | 266 | 2 | 184 | 2 |
 | Stalled, `--backlog 10GB` | 40,000 | 266 | 0 | 186 | 1 |
@@ -58,11 +59,11 @@ the budget is 270 bytes per follow for all nodes together, and 512 for the clien
 | Stalled, `--backlog 10GB` | 400,000 | 285 | 52 | 187 | 43 |
 | Cancelled during delivery | 100,000 | | 1 remains | 9 remain | 3 |
 
-The first four rows are within the budget, with 5 bytes to spare at 400,000. Hash tables grow by doubling, so
+The first five rows are within the budget, with 5 bytes to spare at 400,000. Hash tables grow by doubling, so
 other counts may be a little higher. Direct memory moves by whole 4 MiB chunks of the buffer pool, in both
 directions, after a burst of opens or closes: earlier runs had up to 73 bytes per follow at 400,000, which stayed
-after the close. At 40,000 follows the backlog changes nothing. The 285 and 43 at 400,000 are not explained, and the
-backlog was written only once. The likely cause is the failover described below.
+after the close. At 40,000 follows the backlog changes nothing. The 285 and 43 at 400,000 are not explained, and did
+not recur. The likely cause is the failover described below.
 
 | Change | Before | After |
 |---|---|---|
