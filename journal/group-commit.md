@@ -125,7 +125,11 @@ A C program, three processes at once, two runs, time from write to synced in µs
 | 1,088 KiB every 4 ms, direct | `fallocate` | 1,417, 2,065 | 2,622, 2,895 | 199, 202 |
 
 Seven of the 14 large-write runs had one sync of 27 to 62 ms. The plan had been to write zeros ahead of an idle log, to save the inode's
-write; the second row shows no gain, so it was not built. `RWF_DSYNC` saves nothing either. An idle sync takes 0.28 ms and waits for nothing.
+write; the second row shows no gain, so it was not built. `RWF_DSYNC` saves nothing either. An idle sync takes 0.28 ms.
 
 A sync's CPU hardly depends on its size, so above 128 KiB the pacer's charge falls again, to half at 512 KiB. That gives about 2 ms at
 120,000/s on three nodes, for 4 ms less median delivery at about 1% of CPU, and keeps 4 ms on the nodes of a large cluster, which log 20 MB/s.
+
+An idle exchange writes about 14 blocks on three nodes, so up to five syncs on each, which was all of the pacer's credit. One short pair of `idle` runs
+had a median of 7.2 ms with pacing and 4.1 ms without; the compiler was still busy in both, so the difference is not reliable. The credit is now 13 small
+syncs, which leaves the rate under load unchanged.

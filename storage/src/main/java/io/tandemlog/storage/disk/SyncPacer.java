@@ -22,12 +22,15 @@ final class SyncPacer {
   /** The batch size that is charged half the interval. A larger one is charged the same. */
   private static final int MAX_BATCH_BYTES = 4 * LARGE_BATCH_BYTES;
 
+  /** One exchange causes up to five small syncs on a node, so this covers two that overlap. */
+  private static final int CREDIT_INTERVALS = 3;
+
   private final long intervalNanos;
   private long nextSyncNanos;
 
   SyncPacer(long intervalNanos, long nowNanos) {
     this.intervalNanos = intervalNanos;
-    this.nextSyncNanos = nowNanos - intervalNanos;
+    this.nextSyncNanos = nowNanos - CREDIT_INTERVALS * intervalNanos;
   }
 
   long getDelayNanos(long nowNanos) {
@@ -44,7 +47,7 @@ final class SyncPacer {
                 / FULL_BATCH_BYTES
                 * LARGE_BATCH_BYTES
                 / Math.clamp(batchBytes, LARGE_BATCH_BYTES, MAX_BATCH_BYTES));
-    long creditNanos = Math.min(nowNanos - nextSyncNanos, intervalNanos);
+    long creditNanos = Math.min(nowNanos - nextSyncNanos, CREDIT_INTERVALS * intervalNanos);
     nextSyncNanos = nowNanos - creditNanos + (long) (share * intervalNanos);
   }
 }

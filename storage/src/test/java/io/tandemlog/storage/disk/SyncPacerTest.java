@@ -13,7 +13,7 @@ class SyncPacerTest {
   @Test
   void idleLogSyncsOneBurstOfSmallBatchesWithoutDelay() {
     for (long nowNanos : new long[] {0, 1_000_000_000}) {
-      for (int count = 0; count < 5; count++) {
+      for (int count = 0; count < 13; count++) {
         assertThat(pacer.getDelayNanos(nowNanos)).isZero();
         pacer.chargeSync(nowNanos, 2000);
       }
