@@ -11,6 +11,7 @@ import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.Names;
+import io.tandemlog.server.session.SessionSettings;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
@@ -38,14 +39,35 @@ final class Scenario {
     return new Scenario(1, ClusterSettings.createDefault(nodeCount, partitionCount));
   }
 
-  /** With one replica per partition, a fault on a node holds up exactly that node's partitions. */
+  /**
+   * With one replica per partition, a fault on a node holds up exactly that node's partitions.
+   * Without a relay, a held message is not replaced by one on another path.
+   */
   static Scenario startUnreplicated(int nodeCount, int partitionCount) {
     ClusterSettings defaults = ClusterSettings.createDefault(nodeCount, partitionCount);
-    return new Scenario(1, changeSettings(defaults, 1, defaults.storage()));
+    SessionSettings base = defaults.sessions();
+    SessionSettings withoutRelay =
+        new SessionSettings(
+            base.handshakeTimeout(),
+            base.keepaliveInterval(),
+            base.silenceTimeout(),
+            base.maxHold(),
+            base.packetsPerSecond(),
+            base.laneWindowBytes(),
+            base.softLimitBytes(),
+            base.hardLimitBytes(),
+            base.maxConnectionCount(),
+            false);
+    return new Scenario(1, changeSettings(defaults, 1, defaults.storage(), withoutRelay));
   }
 
   static ClusterSettings changeSettings(
       ClusterSettings base, int replicaCount, StorageSettings storage) {
+    return changeSettings(base, replicaCount, storage, base.sessions());
+  }
+
+  private static ClusterSettings changeSettings(
+      ClusterSettings base, int replicaCount, StorageSettings storage, SessionSettings sessions) {
     return new ClusterSettings(
         base.nodeCount(),
         replicaCount,
@@ -56,7 +78,7 @@ final class Scenario {
         base.wakeDelayNanos(),
         base.network(),
         storage,
-        base.sessions(),
+        sessions,
         base.replication(),
         base.data(),
         base.control());
