@@ -67,14 +67,13 @@ No row above failed. Four bugs came from reading the code with two questions tha
 **What if a client sends one sequence twice, with different streams?** The Java client never does, so no
 seed does. A partition then knows the id in a different role than its peer assumes.
 
-| Effect | Fix | Test in `DelayedMessageTest` |
-|---|---|---|
-| Offsets were reported to a participant, whose leader stopped with an index out of bounds. The mutated-frame test hit this in its first run too. | A participant answers that it has settled | `sequenceThatIsReusedWithAnotherCoordinatorStopsNoNode` |
-| Two coordinators each waited for the other's vote, and their streams were blocked for every client, for ever | A query says whether it comes from a coordinator. A second coordinator votes no. | `sequenceWithTwoCoordinatorsBlocksNoStream` |
-| A coordinator waited for ever for offsets from a participant that had settled the earlier use | That participant votes no, and the coordinator settles without its offsets | `settledSequenceThatIsReusedLeavesNoUnfinishedTransaction` |
+| Effect | Fix |
+|---|---|
+| Offsets were reported to a participant, whose leader stopped with an index out of bounds. The mutated-frame test hit this in its first run too. | A participant answers that it has settled |
+| Two coordinators each waited for the other's vote, and their streams were blocked for every client, for ever | A query says whether it comes from a coordinator. A second coordinator votes no. |
+| A coordinator waited for ever for offsets from a participant that had settled the earlier use | That participant votes no, and the coordinator settles without its offsets |
 
-The reused sequence itself can still be half visible. Preventing that would need a digest of the content in
-every vote and in every remembered id, for a client that breaks the protocol and harms only its own records.
+The reused sequence itself could still be half visible; [duplicate-requests.md](duplicate-requests.md) has that fix and the test.
 In the last fix the result waits for the `SETTLE` to be logged: a deposed coordinator gets the same no vote,
 and answering at once would report offsets of 0.
 
@@ -105,4 +104,3 @@ Found by reading, and not reproduced:
   opens and cancels follows faster than the disk answers is not refused.
 - Closing a connection sends one unsubscribe message per stream without waiting for the lane. A million
   255-byte names come close to the session's hard limit, past which the session is reset.
-- A `submit_micros` in the far future keeps that client's entry in a partition for ever.

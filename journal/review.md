@@ -16,6 +16,7 @@ the useful question was: what else can look like corruption?
 |---|---|---|---|
 | `Files.exists` and `Files.isRegularFile` return false after any error, not only for a missing file | After a change of owner or mode, the node took its intact data for corrupt and quarantined it. The same mistake on every node would have emptied a cluster. | Only `NoSuchFileException` means missing. Other errors stop the start. | `DataDirectoryTest.inaccessiblePartIsNotCorruption`; 4 of its 7 cases failed before |
 | Any directory named `tandem` inside `data-dir` counted as the node's data | `--data-dir /opt` would have renamed the installation to `tandem.quarantined`, and the next quarantine deleted it | Without a valid format file, a directory with unknown entries is refused | `DataDirectoryTest.unrelatedDirectoryWithTheSameNameIsRefused` |
+| A second quarantine deleted the first | With one replica, the first may be the only copy of its records | Copies are numbered and never deleted. At 8 the node exits, so that a failing disk is not filled. | `DataDirectoryTest.quarantineKeepsEarlierCopiesUpToALimit` |
 | RocksDB's table format was its default, which rises between releases. An older RocksDB reports a newer table as corruption. | Going back after an upgrade of the library would have quarantined each node in turn | The table format is pinned at 7 | None is possible with one version of the library |
 | A test of a failed fsync failed in one run of five. The injected error had hit the thread that allocates segments ahead, and the writer went on. | Until the failed thread had stopped the log, the writer could repeat the allocation, with its fsync, and confirm records | After one failed change to the segment files or the manifest, all later ones fail. The old test now allocates first, so that the error hits the writer. | `LogDriverTest.writerDoesNotRepeatTheFailedSyncOfASegmentsAllocation` |
 | `cluster init` with fewer nodes than replicas succeeded without comment | A cluster with one copy of each record | A warning. Refusing was rejected: one node is a normal way to start, and replicas are added as nodes join. | `ClusterInitTest` |
@@ -47,8 +48,6 @@ declarations and delegating methods. `Replica.canPropose` and `LocalCluster.stop
 
 ## Not fixed
 
-- **A second quarantine deletes the first.** With one replica, the first may be the only copy of its records.
-  Keeping every copy could fill the disk that the rebuild needs.
 - **A restart after a failed fsync can read unwritten pages from the page cache** ([storage.md](../docs/storage.md)).
   The log avoids that through direct I/O; the store does not.
 - **RocksDB promises no downgrade**, whatever the table format. An upgrade of the library needs a test that
