@@ -24,7 +24,7 @@ moves on a refusal that names no partition.
 A gateway that is paused keeps its socket open, so only silence reveals it. Comparing clock readings
 would also fire when the client itself was paused, and after a long garbage collection every client of
 a host would reconnect and resend. Silence is therefore counted in timer ticks of 100 ms: a pause of any
-length is one tick. The client pings after 2 silent ticks and moves after 10. Ticks do not
+length is one tick. The client pings after 2 silent ticks and moves after 10, or 6 if the gateway has been punctual. Ticks do not
 count while the application has stopped the reading.
 
 The transport reports only whole frames, so on a slow link one large frame looks like silence. Output

@@ -37,4 +37,4 @@ In one run at 50,000/s, 11 clients moved in the 7.5 s after a restarted node had
 ## Limits
 
 The load ignores what a node does as a leader. Pinned clients count, and do not move. A client that is heavier than 60% of the
-difference stays, so one very large client keeps its gateway hot while the others leave.
+difference stays, so one very large client keeps its gateway hot while the others leave: `hot-inbox` had 6 moves in its first 15 s.

@@ -57,7 +57,7 @@ for seconds, and p99 went to 760 ms at a rate that it otherwise carried at 26 ms
 |---|---|---|---|
 | Default | 15.6 s | 17.4 s | |
 | `FreqInlineSize=80`, `InlineSmallCode=1000` | 6.2 s | 19.5 s | |
-| The same, and no uncommon traps | 5.9 s | 21.1 s | One failover run had half the worst latency |
+| The same, and no uncommon traps | 5.9 s | 21.1 s | One failover run had half the worst latency; adopted later, see [failover.md](failover.md) |
 | `FreqInlineSize=120`, `InlineSmallCode=1500` | 7.1 s | not compared | Kept |
 
 So about a tenth of the steady CPU buys the tail.
