@@ -109,7 +109,8 @@ final class Rebalancer {
       boolean isAwaitingSuccessor =
           member.state() == NodeState.REPLACED
               && successor != null
-              && !successor.state().isVacating();
+              && !successor.state().isVacating()
+              && !target.contains(successor.id());
       if (target.size() > 3 && member.state().isVacating() && !isAwaitingSuccessor) {
         IntList newTarget = new IntArrayList(target);
         newTarget.rem(memberId);

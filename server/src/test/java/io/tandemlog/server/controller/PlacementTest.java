@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.server.core.Targets;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;
@@ -168,6 +169,20 @@ class PlacementTest {
     assertThat(countLeaders()).containsOnly(16);
     assertThat(metadata.getPlacement(Targets.CONTROLLER_GROUP).target().toIntArray())
         .containsOnly(10, 11, 12);
+  }
+
+  @Test
+  void replacedMemberLeavesAControllerThatHasItsSuccessorAlready() {
+    formCluster(5, 6, 3, _ -> "");
+    editMetadata(
+        editor -> {
+          addNode(editor, "host-4", "");
+          editor.setNodeState(4, NodeState.REMOVING);
+          editor.setTarget(Targets.CONTROLLER_GROUP, IntList.of(6, 2, 3, 5));
+        });
+    settleCluster();
+
+    assertThat(metadata.nodes()).containsOnlyKeys(1, 2, 3, 6);
   }
 
   @Test
