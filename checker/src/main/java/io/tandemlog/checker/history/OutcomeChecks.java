@@ -9,6 +9,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that results and errors are true, and that keys, conditions and deletes took effect. */
@@ -66,22 +68,30 @@ final class OutcomeChecks {
 
   /** Replays the stream's cursor operations in commit order. */
   private void checkCursors(StreamModel stream) {
-    Map<String, Long> values = new HashMap<>();
+    Map<String, Set<Long>> possibleValues = new HashMap<>();
+    Map<String, Commit> lastSetters = new HashMap<>();
     for (Commit commit : stream.commits) {
       for (Content.CursorOperation cursor : commit.content.cursors()) {
         if (!cursor.stream().equals(stream.name)) {
           continue;
         }
-        long value = values.getOrDefault(cursor.name(), 0L);
+        Set<Long> values =
+            possibleValues.computeIfAbsent(cursor.name(), _ -> new TreeSet<>(List.of(0L)));
         Long expectedValue = cursor.expectedValue();
-        if (expectedValue != null
-            && expectedValue != value
+        if (expectedValue != null && values.contains(expectedValue)) {
+          values.retainAll(List.of(expectedValue));
+        } else if (expectedValue != null
             && !stream.getUndeterminedValues(cursor.name()).contains(expectedValue)) {
           model.report(
-              Kind.CONDITION_IGNORED, "%s has %s, but the value was %d", commit, cursor, value);
+              Kind.CONDITION_IGNORED, "%s has %s, but the value was %s", commit, cursor, values);
         }
         if (cursor.newValue() != null) {
-          values.put(cursor.name(), cursor.newValue());
+          // A commit without records has no known id, so its order at an equal timestamp is open.
+          Commit previous = lastSetters.put(cursor.name(), commit);
+          if (previous == null || expectedValue != null || commit.isAfter(previous)) {
+            values.clear();
+          }
+          values.add(cursor.newValue());
         }
       }
     }

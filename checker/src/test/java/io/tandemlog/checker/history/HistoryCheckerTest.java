@@ -245,6 +245,18 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void setsWithOneTimestampAndUnknownIdsLeaveEitherValueButNotBoth() {
+    commit(CLIENT, createWithCursor(null, 1L), 10);
+    commit(OTHER_CLIENT, createWithCursor(null, 2L), 10);
+    commit(CLIENT, createWithCursor(1L, null), 20);
+    cursorsOfA.put("cursor", 1L);
+    assertThat(findKinds()).isEmpty();
+
+    commit(CLIENT, createWithCursor(2L, null), 30);
+    assertThat(findKinds()).containsExactly(Kind.CONDITION_IGNORED);
+  }
+
+  @Test
   void acknowledgedCursorValueMustRemain() {
     commit(CLIENT, createWithCursor(null, 1L), 10);
     assertThat(findKinds()).containsExactly(Kind.STALE_READ);
