@@ -16,7 +16,7 @@ complete log, and stall the partition while it applied.
 | Stop storing at 4,096 entries or 64 MiB, and resume at half (chosen) | It reuses the path for a full log buffer. The follower falls behind in the log, which slows the leader only when a quorum needs it. |
 
 Each stop discards the entries in flight, up to 8 MiB. It also exposed that a leader moved its pin on the log when it
-sent entries, not when they were acknowledged. `SlowFollowerTest` covers both the cache and the limit.
+sent entries, not when they were acknowledged. `SlowFollowerTest` fails without the fix of the cache, and without the limit.
 
 ## The disk's reserve
 

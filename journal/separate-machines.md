@@ -92,10 +92,10 @@ client's measurements and the packaging decisions". 132 counted paths were reach
 | 67625, 80021 | Two commits set a cursor with one timestamp. The checker assumed an order without knowing their ids. | Checker fixed |
 | 2072, 25538, 38215, 65228, 93699 | The final probe met a client's 8 KiB buffer while background retries still held it. | The probe waits, up to the run's timeout |
 | 30665 | The bit flip's own sync triggered a pending sync failure. | Injector fixed |
-| 8942, 88736 | A follower's applied index falls behind without bound under steady load: 4,509 of 8,401. Both have a cache of at most 7 streams and slow disks. Nothing slows the leader for it. | **Open** |
-| 6518 | A node is still draining after its drain was cancelled, probably by a late copy of the request. | **Open** |
+| 8942, 88736 | A follower's applied index falls behind without bound under steady load: 4,509 of 8,401. Both have a cache of at most 7 streams and slow disks. Nothing slows the leader for it. | Fixed: [follower-limits.md](follower-limits.md) |
+| 6518 | A node is still draining after its drain was cancelled, probably by a late copy of the request. | Fixed: [duplicate-requests.md](duplicate-requests.md) |
 
-The twelve pass on that commit with the fixes. The whole range was not run again.
+The twelve pass on that commit with the fixes. Later runs are in [simulator.md](simulator.md).
 
 ## Up to 991 nodes of one core
 

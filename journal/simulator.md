@@ -57,33 +57,34 @@ follow now resolves its start through the leader, whatever its kind, and only a 
 - **A snapshot can end inside a transaction**, if a concurrent trim ended there. No record of it is
   visible then.
 - **A full disk ran out of its reserve** (1 of 2,000). Refused transactions still log a fence, one block
-  per sync, and the simulated reserve was 512 KiB. It is now 8 MiB. A real reserve must likewise cover
-  the syncs between two runs of the cleaner.
+  per sync, and the simulated reserve was 512 KiB. Raising it to 8 MiB hid that. With the cause fixed
+  ([overload.md](overload.md)), 512 KiB still failed 4 of 100,100 seeds ([follower-limits.md](follower-limits.md)). It is now four
+  log buffers, 1 or 4 MiB, which is the rule in production.
 - The harness itself: it stopped a host that had rejoined under a new id, counted a node that had not
   joined as part of a minority, hashed a replica that was still loading, and called a dead client's
   partial frame a leak before the idle timeout.
 
 ## Removing the rules
 
-At the commit "Check every new follow's start against the leader", seeds 1 to 15,000 pass with all rules
-in force (4.7 million commits), and so does seed 1 with `--nodes 200`. Without each rule:
+At 809b1d5, with `bin/simulate --remove-rule RULE --seeds 1..8000 --max-failures 1`:
 
 | Rule | Failing seed | Failure |
 |---|---|---|
-| `DECIDE_ADVANCES_CLOCK` | 37 | P3, unsorted stream |
-| `PUBLISH_WAITS_FOR_LOWER_PROPOSALS` | 1 | P3, unsorted stream |
+| `DECIDE_ADVANCES_CLOCK` | 5 | P3, unsorted stream |
+| `PUBLISH_WAITS_FOR_LOWER_PROPOSALS` | 1 | P5, duplicate |
 | `ACKNOWLEDGE_AFTER_ALL_PUBLISHED` | 1 | P1, a result contradicts the records |
-| `REPORT_ONLY_LOGGED_ABORT` | 2190 | P5, duplicate |
+| `REPORT_ONLY_LOGGED_ABORT` | 3035 | P5, duplicate |
 | `SUCCESSOR_ABOVE_PREDECESSOR` | 1 | P3, sender order |
-| `RELEASE_ONLY_WAITING_SUCCESSOR` | 1986 | P5, duplicate |
-| `FORGET_ONLY_SETTLED` | 2 | Transactions never finish |
-| `NEVER_LOG_OBSOLETE_ID` | 1 | P5, duplicate |
-| `DUPLICATE_ONLY_AFTER_SETTLE` | 1 | P1, a result contradicts the records |
-| `EXPECTED_OFFSET_RESERVES_STREAM` | 12 | P2, condition ignored |
-| `SYNC_BEFORE_ACKNOWLEDGE` | 3 | P3, one transaction with two timestamps |
-| `EMPTY_DISK_IS_NEW_MEMBER` | 8 | Transactions never finish |
+| `RELEASE_ONLY_WAITING_SUCCESSOR` | 503 | P5, duplicate |
+| `FORGET_ONLY_SETTLED` | 1, 7 | P1; P2, half visible |
+| `NEVER_LOG_OBSOLETE_ID` | 30 | P3, one transaction with two timestamps |
+| `DUPLICATE_ONLY_AFTER_SETTLE` | 34 | P1, a result contradicts the records |
+| `EXPECTED_OFFSET_RESERVES_STREAM` | 1 | P2, condition ignored |
+| `EARLY_DELIVERY_BELOW_CLOCK` | 5 | P5, duplicate |
+| `SYNC_BEFORE_ACKNOWLEDGE` | 54 | P3, one transaction with two timestamps |
+| `EMPTY_DISK_IS_NEW_MEMBER` | 6 | P1, lost |
 
-The two rules with four-digit seeds need a range of several thousand to be sure of a failure.
+`REPORT_ONLY_LOGGED_ABORT` and `RELEASE_ONLY_WAITING_SUCCESSOR` need a range of several thousand to be sure of a failure.
 
 The first version, with random faults only, missed two rules in 600 seeds each.
 
@@ -98,33 +99,55 @@ The first version, with random faults only, missed two rules in 600 seeds each.
 
 `NEVER_LOG_OBSOLETE_ID` at first failed only by hanging, because the switch also disabled the answer to
 a repeated publication. With that separated, it produces the duplicate that the rule is for.
-`FORGET_ONLY_SETTLED` still fails that way first: its participant forgets the offsets that the
-coordinator asks for.
 
 ## Coverage
 
-In 10,000 seeds, a few commits earlier, 77 of the 81 counters named in the source were reached:
+100,000 seeds at 809b1d5 reached 101 of the server's counters. The rarest, and three that 10,000 earlier seeds had missed:
 
-| Counter | Events | Seeds |
-|---|---|---|
-| `commit.fenced` | 54,297 | 5,254 |
-| `commit.inherited` | 186,475 | 6,608 |
-| `commit.successor_released` | 4,000 | 1,152 |
-| `controller.admission_refused` | 6 | 6 |
-| `record.repaired` | 233 | 58 |
-| `replication.import_abandoned` | 6 | 5 |
-| `replication.replica_rebuilt` | 3 | 2 |
-| `replication.snapshot_damaged` | 8 | 7 |
-| `replication.snapshot_installed` | 2,052 | 601 |
-| `replication.snapshot_resumed` | 16 | 8 |
+| Counter | Events | Seeds | Fault that was added for it |
+|---|---|---|---|
+| `connection.evicted.input_stalled` | 1 | 1 | |
+| `replication.waited_for_disk_space` | 6 | 2 | |
+| `session.tunnel_gap` | 15 | 15 | `RELAY_RESETS` |
+| `replication.replica_rebuilt` | 23 | 22 | |
+| `replication.snapshot_abandoned` | 453 | 210 | `INTERRUPTED_REBUILD` |
+| `session.hard_limit` | 12,221 | 965 | `LOW_SESSION_LIMIT` |
 
-Never reached: `replication.snapshot_abandoned` (it takes 10 s of silence, and faults last at most 8 s),
-`session.hard_limit`, `session.tunnel_gap`, and `session.malformed_frame`, which fails a seed.
+A permanently low hard limit was the first attempt. A fetch response above it can never be sent, so 5 of 2,000 seeds
+hung; the limit is now a fault that ends.
+
+| Never reached | Reason |
+|---|---|
+| `cluster.group_restarted`, `commit.coordinator_lost`, `follow.history_changed` | They need `recover --accept-data-loss`, which gives up the promises that a seed checks. `RecoveryTest` runs that command. |
+| `follow.fetch_throttled`, `follow.open_throttled` | They need a busy loop and 2 MiB of log a second |
+| `security.credential_refused`, `security.tls_failed` | Seeds use neither tokens nor TLS |
+| `session.malformed_frame` | It fails a seed |
 
 ## 100,000 seeds
 
-100,080 seeds ran at 4cc4b1b, and 15 failed (`separate-machines.md`). Twelve were defects of the simulator or its checker,
-fixed in 7eb89dd. That change was reviewed separately: it leaves open only the order of two record-free commits with equal
-timestamps, whose ids a client cannot see, and it still fails a probe that never finds buffer space. Seeds 8942 and 88736 had a
-follower's applied index fall behind without bound; 9402a6a fixes the likely cause, but a seed does not replay across commits.
-Seed 6518, where a late duplicate `drain` undoes a cancel, is open. The range has not been run again.
+A seed takes 0.13 to 0.21 s of one core, depending on the machine.
+
+| Commit | Seeds | Failed | Causes |
+|---|---|---|---|
+| 4cc4b1b | 100,080 | 15 | 12 in the simulator or its checker; a follower's apply backlog (2); a late `drain` (1). See [separate-machines.md](separate-machines.md). |
+| 7950af8 | 100,100 | 6 | A disk's reserve ran out (4); a key expired and cluster time then went back (2) |
+| Before 0a24477, with its fixes | 60,000 | 1 | A replica was created twice ([follower-limits.md](follower-limits.md)) |
+| 809b1d5 | 100,000 | 2 | Seeds 25748 and 98762, below |
+
+- **Seed 25748.** A replaced disk's successor took the controller seat of a third node, and the cluster then shrank.
+  The controller kept the dead voter, because it waited for a successor that it already had.
+- **Seed 98762** was the checker's. Two commits set one cursor at one timestamp, and one had no record and so no visible id.
+  The checker assumed an order. It now accepts either value, until a condition shows which one holds.
+
+Both seeds pass on 809b1d5 with the two fixes. The range was not run again: the first changes only a run that
+reaches that state, and the second changes no run.
+
+In the two key seeds the duplicates' timestamps were less than the key window apart. In the one that was traced, the real times were
+not: the key had rightly expired, and a wrong clock then pulled cluster time back. Keys now also outlive the window by the partition's own clock, which never
+goes back. The price is that an idle partition keeps its expired keys until its next entry.
+
+Short sweeps between these found two more:
+
+- **A read of neighbouring records stopped a node** (15 of 2,000), when its span began on disk and ended in unsynced bytes.
+- **A keyed retry after `EXPIRED` committed again** (1 of 400), 7.7 s after the original, with a key window of 6 s. P5 allows
+  that, so the workload no longer makes such a retry when the window is that short.
