@@ -88,3 +88,26 @@ A random choice gave 48 clients on 3 nodes 20, 14 and 21 connections.
 
 It helps while each loop sees more clients than there are gateways. For 48 clients on 48 nodes it is little
 better than a random choice.
+
+## Changes on a quiet machine
+
+The same scenarios, with the machine to themselves, one run each. None had a violation or a failed transaction.
+
+| Scenario | Worst 5 s window's delivery p99 | Worst delivery |
+|---|---|---|
+| `grow`, before the change below | 96 ms | 913 ms |
+| `grow` | 52 ms | 864 ms |
+| `grow-with-kills` | 221 ms | 901 ms |
+| `rolling-restart`, before the change below | 251 ms | 393 ms |
+| `rolling-restart` | 162 ms | 227 ms |
+| `zone-loss` | 43 ms | 113 ms |
+
+Under load a restarted node gets its own leaderships back only after 15 s. In a rolling restart it thus led nothing when the next
+node stopped, and then received half of that node's partitions at once, with no stream loaded and no code compiled. A stopping
+node now prefers a follower that has been alive for 15 s, and under load a move waits for such a successor. The price is an uneven
+cluster for a while: after three restarts in 20 s, one node led all 48 partitions.
+
+**Not explained.** Each growth run has one stall of about 0.9 s. In the two without kills the gateways refused 107 and 161
+transactions as `UNAVAILABLE`, which is about one partition's traffic for that long. The guess was a new leader that still had to
+apply its backlog, but the change above did not remove the stall. The length fits the peer timeout, or a leadership transfer
+that times out and is followed by an election.

@@ -182,7 +182,7 @@ Each row is a newly started cluster, with 10 to 15 s per rate.
 | 8000, 1000 | 63, 117 ms | 68, 143 ms | 6,900/s |
 
 The guess in [coalescing.md](coalescing.md), that a longer hold must cost latency, is wrong where packets are
-this expensive. The default is unchanged, because the last row is one run, ended before its final check, and
+this expensive. The default was then left unchanged, because the last row is one run, ended before its final check, and
 was not tried on one machine. The first two packet counts were not taken at the same point of a run.
 
 ### Fewer machines
@@ -197,3 +197,97 @@ cell is the rate and the worse delivery p99 of two windows. None was saturated, 
 | 24 | 24,000/s, 68 ms | 72,000/s, 78 ms | 143,000/s, 219 ms |
 
 So 96 cores carry nearly 150,000/s with the same p99 as 192. Kafka was not run on these machines.
+
+## After the coalescing, admission and leader changes
+
+[coalescing.md](coalescing.md), [slow-nodes.md](slow-nodes.md) and [overload.md](overload.md) have the changes and their own
+measurements. The runs below have default settings unless stated otherwise.
+
+### 48 machines of 4 cores
+
+One run at `809b1d5`: `peak`'s agents, three zones, the load on 12 further machines, and a retention of 48 GiB. The clock
+estimate's error bound was 30 ms. All 126.7 million exchanges were acknowledged, and the check found no violation. Its second read
+covered 7% of the stored records, and retention kept 1,353 of 5,461 buckets out of the observers' comparison.
+
+| Offered | Committed | Delivery p50 | p99 of the 5 s windows | Worst delivery |
+|---|---|---|---|---|
+| 150,000/s for 10 minutes | 149,991/s | 62 ms | Median 112 ms, lowest 93 ms; 10 of 120 windows had 1.2 to 22 s | 24 s |
+| The same, one node killed | 150,000/s | 58 ms | 118 ms | 0.51 s |
+| The same, one node paused for 3 s | 150,000/s | 61 ms | 578 ms, then 124 ms | 1.03 s |
+| 250,000/s for 30 s | 250,000/s | 72 to 77 ms | 160 to 397 ms | 1.8 s |
+| 450,000/s for 30 s | 322,000 to 374,000/s | 0.3 to 0.7 s | 22 to 41 s | 44 s |
+
+At 150,000/s the median server used 1.1 cores and its machine 2.2, and sent 6,400 packets and 36 MB a second. The busiest sent
+69 MB/s. Before the changes those figures were 10,900 data packets alone and 114 MB/s, and the cluster saturated near 200,000/s.
+
+So the p99 of 50 ms is missed by a factor of two. Even the median is above it: an exchange crosses seven or more hops of at
+least 1 ms, and waits for coalescing on three of them, because shorter holds saturate these machines. The median is also 6 ms
+higher than in the run of [slow-nodes.md](slow-nodes.md), an earlier build on other hosts. The nodes' delays were not recorded here.
+
+**Not explained.**
+
+- The ten bad windows were 25 to 80 s into the 10 minutes. Acknowledgements stayed normal, so follows with over 1% of the
+  records were behind, by up to 24 s. A very busy stream whose follow left the live path after a client or a leader moved, and then
+  caught up at the throttled rate, would look like this. Nothing was recorded that could confirm it.
+- Under 450,000/s, 1,565 follows fell so far behind that retention trimmed their next record, and they ended with that error.
+  4.4 million records were therefore never delivered to their agents.
+- 15 to 25 s after the pause, the clients of one load machine had acknowledgements of up to 1.5 s, and the worst delivery was 2.2 s.
+
+### 6, 12 and 24 machines of 4 cores
+
+`peak`'s agents, 15 s per rate, with a size retention and the load on 3, 4 and 6 further machines. Each cell has the highest
+delivery p50 and p99 of three windows. The check passed on 12 and 24 machines; 24 ended with a backlog that was never submitted.
+The servers of the 6 were stopped before the final comparison, so that row has acknowledgement latencies, as medians of the
+progress lines, and only the checks of delivered records.
+
+| Machines | 1,000/s per node | 3,000/s per node | About 6,000/s per node | Highest rate |
+|---|---|---|---|---|
+| 6 | 6,000/s: 28, 41 ms | 18,000/s: 36, 52 ms | 36,000/s: 42, 81 ms | 64,000/s; 54,000/s at 54, 175 ms |
+| 12 | 12,000/s: 28, 56 ms | 36,000/s: 35, 55 ms | 72,000/s: 41, 101 ms | 100,000 to 120,000/s |
+| 24 | 24,000/s: 40, 92 ms | 72,000/s: 49, 150 ms | 150,000/s: 105 ms, and 0.2 to 9 s | About 200,000/s |
+
+The 9 s belong to exchanges that were due just before the next, higher rate. So 96 cores carry 150,000/s with no reserve, and 48 do
+not. The latencies on 24 machines are worse than in the earlier run at 72,000/s (78 ms). These were other hosts, and the two
+builds were not alternated, so a loss from the longer hold at that size is possible.
+
+### Kafka on the same 6 machines
+
+With fsync, and the settings that were tuned on one machine. Each load machine drove its own topic, for 10 to 20 s per rate.
+Ranges are over the three load machines.
+
+| Offered | Settings | Committed | Delivery p50 | p99 | Broker cores, in all |
+|---|---|---|---|---|---|
+| 18,000/s | As tuned | 18,000/s | 47-89 ms | 121-169 ms | 4.3 |
+| 36,000/s | As tuned | 36,000/s | 70-87 ms | 129-235 ms | 4.5 |
+| 72,000/s | As tuned | 60,500/s | 1-14 s | 1.5-19 s | 2.6 |
+| 150,000/s | As tuned | 77,000/s | 15-25 s | 22-43 s | 2.7 |
+| 72,000/s | 6 partitions per topic, 4 producer groups | 72,500/s | 211-477 ms | 1.3-1.6 s | 4.2 |
+| 72,000/s | 6 partitions, 2 groups, a commit every 50 ms | 72,800/s | 76-148 ms | 0.14-1.0 s | 4.6 |
+
+Kafka has the higher rate there, and Tandem the lower latency. Two attempts at tuning raised Kafka's rate, so more would
+probably raise it further. Its followers also run inside the load process, so it sends no records to observers.
+
+### 195 and 600 machines of one core
+
+`fleet.json` with 300 agents and one client per machine. The 600 ran with only the C1 compiler. 1,000 machines were not run again.
+
+| | 195 | 600 |
+|---|---|---|
+| Healthy, after the start of the processes | 25 s | 43 to 57 s; the processes started up to 14 s late |
+| Idle CPU: server, machine | 2 to 6%, 14 to 18% | 4%, 22% |
+| Idle packets sent, with acknowledgements | 188/s | 208/s |
+| Delivery p99 of the windows, below saturation | 322 to 395 ms at 14,600/s; 420 to 614 ms at 19,500/s | 226 to 338 ms at 30,000/s |
+| Highest rate | 28,000/s | 56,700/s |
+| With 250/s per machine offered | 26,500 to 28,700/s | 51,000 to 52,700/s |
+| Check, with a complete second read | 2.4 million exchanges, no violation | 6.6 million, no violation |
+
+At 30,000/s one of the 600 was killed, one paused for 3 s, and the controller's leader killed. The rate stayed between 29,700 and
+30,200/s. The worst deliveries of the windows with these faults were 1.5 to 3 s, and the other windows had 0.7 to 2.6 s. Clock
+estimates had error bounds of 50 and 164 ms, so these delivery latencies are rough.
+
+Sampled nodes had connections with 599 addresses, and a second one with 1 to 10 of them. The count cannot tell a client from a
+session. The 60 nodes whose logs were read had opened about 39 relayed sessions each, nearly all of which returned to a direct link.
+
+At saturation the server has 20% of the core, the host withholds 22%, and the tunnel and the client take the rest. An exchange
+costs 22 packets, including TCP's acknowledgements: two nodes exchange about one message a second, so none shares a packet.
+The goal needs 150/s per machine, and these carry 90 to 140.

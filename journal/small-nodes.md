@@ -1,0 +1,51 @@
+# Memory at both ends: 200 MB, and 3,000,000 streams
+
+## A node of 200 MB
+
+A node with `-XX:MaxRAM=200m` had reached 301 MB under stalled readers and 9,000 connections
+([client-buffers.md](client-buffers.md)). Its budgets kept the heap and the direct memory within their limits, but nothing
+limited their sum with the log buffer and the JVM's own memory.
+
+One node, one run per row. It commits 20,000 exchanges, then 200 clients that do not read follow six records of 4 MiB, and then
+twelve clients commit 16 MB each. Figures are the peak resident size so far, in MiB. About 33 MiB of it are mapped
+libraries, which the nodes of a machine share.
+
+| Options, cumulative | Idle | After the exchanges | Stalled readers | 16 MB commits |
+|---|---|---|---|---|
+| The earlier defaults (G1, with native memory tracking) | 143 | 187 | 208 | 268 |
+| The serial collector | 129 | 194 | 213 | 273 |
+| Only C1, no huge pages, one `malloc` arena | 104 | 164 | 190 | 241 |
+| A heap of 50 MiB instead of 70 | 103 | 162 | 180 | 241 |
+| The same from the launcher, on a later build, with 80 MiB of direct memory | 103 | 159 | 177 | 258 |
+
+The collector was suspected first, because G1 reports 38 MB of its own. Most of that is never touched.
+
+So stalled readers now fit, and transactions of 16 MB do not: one is held several times over in direct memory, beside a log
+buffer of 32 MiB. The choice was to document that, not to refuse large transactions on small nodes, because every replica must
+accept what any leader does. The 9,000 connections were not run again. `tandem cluster start` has its own options for small nodes.
+
+## 3,000,000 followed streams
+
+This had been measured only with `-Xmx1200m`. With the defaults of a 2 GB container (`-XX:MaxRAM=2g`, no cgroup limit), one run of
+`bench follows --follows 3000000 --scenarios live` gave 1.12 to 1.15 GB resident and 271 MB of live heap on each node, a restart
+in 1.4 s, and 0.67 cores in all. That CPU figure is six times the earlier one; the machine was shared, and the cause was not examined.
+A machine without a limit still gives a node a far larger heap.
+
+## Ten times the work
+
+`bench follows` on machines of 4 cores, each with three nodes of 2 GB and the client. Two runs on different machines.
+
+| Streams and follows | Restart, s | Server heap per follow, bytes | Largest resident size, MB | Idle cores |
+|---|---|---|---|---|
+| 100,000 | 2.3, 3.0 | 262, 262 | 415, 419 | 0.09, 0.10 |
+| 1,000,000 | 2.7, 2.8 | 256, 258 | 809, 812 | 0.11, 0.14 |
+
+| History behind 40,000 stalled follows | Restart, s | Server heap per follow, bytes | Largest resident size, MB |
+|---|---|---|---|
+| 0.66 GB | 2.8, 4.0 | 251, 251 | 431, 438 |
+| 4.3 GB | 2.8, 3.2 | 250, 251 | 450, 454 |
+
+The history grew 6.5 times and not ten, because the command rounds the backlog up to whole records per stream.
+
+Opening follows took 0.8 to 1.5 s for 100,000, and 7.8 to 12.9 s for 1,000,000, on one such machine. Resuming them took 0.5 to
+0.7 s, and 5.1 to 9.5 s. The medians grew 9.5 and 10.5 times.
