@@ -81,7 +81,9 @@ crash and reconnect at random. The cluster must be healthy within 90 s after eac
 | `DECIDE_ADVANCES_CLOCK` | **Missed.** Probably all nodes' sharing one clock hides it. |
 
 The control for power loss was a cluster with buffered I/O whose `fdatasync` did nothing. It failed: after the first
-power loss of all nodes each found its data damaged, and the cluster never returned.
+power loss of all nodes each found its data damaged, and the cluster never returned. A second control, at 809b1d5,
+had `SYNC_BEFORE_ACKNOWLEDGE` removed. It failed with 304 `P1.lost` and 33 `P1.divergent`. Its recorder also timed out
+before the final read, which can inflate the first count but not the second.
 
 ## Findings
 
@@ -95,7 +97,8 @@ power loss of all nodes each found its data damaged, and the cluster never retur
 | An HTTP commit that a graceful stop interrupted got `CLIENT_CLOSED` and `"retryable":false`, in 3 of 6 runs. The checker passed it, because it looked only at the errors of definite failures; the count of outcomes showed it. | Every interrupted request gets `UNAVAILABLE` (`RequestTest`). The rule covers unknown outcomes too. |
 | `status` at a removed node that still ran reported every member as down, and no leader anywhere. One run **failed** on it, because the recorder kept asking that node. | The node says that it was removed (`MembershipChangeTest`), and the recorder asks another. The limit of 90 s is unchanged. |
 | One node pair had two sockets for over 3 s before `cluster init`, a **failure** of `P6.connections` | That is the documented registration of a joining node. The rule starts with the first commit, as it always did on one machine. |
-| One cut link stalled commits for 2.2 to 4.2 s, and a silent node for at most 1.7 s | Reported; see the last runs |
+| One cut link stalled commits for 2.2 to 4.2 s, and a silent node for at most 1.7 s | A session now moves to a relay at once. At 809b1d5 the longest wait was 1.0 s. |
+| Two of four runs at 809b1d5 **failed** on rules that `docs/protocol.md` omitted. `GOAWAY` can come instead of `WELCOME`, which stopped one recorder. A refusal by the whole gateway tells the client to move; the other recorder stayed at a removed node until its timeout. | Both product clients already followed both rules. They are now documented, and the recorder follows them (`test_client.py`). |
 | With TLS, a clock outside a certificate's validity has an effect, although the documents said that a wrong clock has none | Documented. From reading; the runs stayed within the validity. |
 | Netty logs the warning "Last write attempt timed out" when a TLS connection closes with unsent bytes | Not fixed; harmless |
 
@@ -118,6 +121,10 @@ Every run had 0 violations. Seeds 1 to 10 ran on an overloaded machine, and late
 | 10 | aceefa1 | 3 | All | 26,170 | 429,936 |
 | 11 | 81d41bf | 3 | All, with the Python client and HTTP | 31,669 | 612,011 |
 | 12 | 81d41bf | 5 | All | 31,800 | 611,600 |
+| 13 | 809b1d5 | 3 | All | 31,545 | 608,529 |
+| 14 | 809b1d5 | 5 | All | 28,746 | 556,733 |
+| 15 | 809b1d5 | 3 | All, at `--rate 40` | 5,743 | 140,939 |
+| 16 | 809b1d5 | 5 | All | 29,618 | 573,834 |
 
 In the ten minority faults of seeds 1, 2 and 4, the cut-off side's first refusal came within 0.9 s, and each fault
 had 33 to 148 commits in the interval that `P8.refusal` checks.
@@ -140,6 +147,14 @@ got the same faults at the same time, over 450 s:
 | 81d41bf | 5 | Buffered | 138,269 | 2,625,746 | Passed |
 | 81d41bf | 3 | Direct | 125,169 | 2,394,985 | Passed |
 | 81d41bf | 3 | Buffered | 115,235 | 2,210,711 | Failed on the removed node's `status`; no other violation, but the access and limit checks did not run |
+| 809b1d5 | 5 | Direct | 147,057 | 1,410,677 | Failed: the recorder stayed at the removed node. No other violation, but no final read. |
+| 809b1d5 | 5 | Buffered | 152,795 | 2,895,283 | Passed |
+| 809b1d5 | 3 | Direct | 128,859 | 2,480,729 | Passed |
+| 809b1d5 | 3 | Buffered | 49,258 | 478,617 | Failed: the recorder stopped on the early `GOAWAY`, a third into the run |
 
-After power loss on all nodes, commits waited for 7 to 8 s, and up to 14 s with the slow disks. That includes
+The recorder that stopped did so during a power loss and before any final read, so the checker also reported 21 `P1.lost`
+and violations that follow from them. A later `tandem read` found every record acknowledged in its last 4 s, at its
+offset and timestamp, except 40 in the stream that the workload trims.
+
+After power loss on all nodes, commits waited for 6 to 8 s, and up to 14 s with the slow disks. That includes
 about a second until the restart and the start of the JVM. The full disk stopped its node, as documented.

@@ -117,4 +117,6 @@ an alias, is gone.
 | `endsFollowsOnTrimAndDelete` no longer expects a trimmed follow to open | Stricter |
 | The simulated disk reserve grew from 512 KiB to 4 log buffers, after 4 of 100,100 seeds filled a disk | As strict as the default settings, and the product was fixed too. But the default did not follow `log-buffer`; it does now. |
 | The final probe also waits for buffer space with a key | As strict: it still fails if it finds none |
+| Scenarios with one replica run without relay | As strict: the steps and assertions are the same, and the held message still arrives late |
+| Two unconditional sets of a cursor at one timestamp, one without records, leave either value | As strict as a client can observe; the next condition fixes the value |
 | With a 6 s key window, the workload does not retry an old keyed transaction | As strict: P5 ends with the key window, and the default window is still tested |

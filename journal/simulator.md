@@ -52,8 +52,8 @@ follow now resolves its start through the leader, whatever its kind, and only a 
   condition in the background, and the retry returned that. The checker now dates a retry from the
   client's first call.
 - **The caught-up event is not linearizable for a resumed follow** (2 of 8,000): it can use a cut-off
-  gateway's stale tail. No promise covers the event, so that check was removed. The records stay
-  contiguous.
+  gateway's stale tail. The check covers only follows without a reconnect or rewind. The records
+  stay contiguous.
 - **A snapshot can end inside a transaction**, if a concurrent trim ended there. No record of it is
   visible then.
 - **A full disk ran out of its reserve** (1 of 2,000). Refused transactions still log a fence, one block

@@ -31,6 +31,7 @@ from .wire import (
 RECORD_CREDIT = 32
 MAX_CREDIT = 2**31 - 1
 ABORTED, REFUSED, RESEND, EXPIRED = 3, 4, 5, 6
+WHOLE_GATEWAY = -1
 
 
 @dataclass
@@ -110,6 +111,13 @@ class Client(Connection):
         commit.charged_bytes = 0
         submission = commit.submission
         is_only_transmission = len(submission.transmissions) == 1
+        error = body.read_error() if status in (ABORTED, REFUSED) else None
+        is_node_refusing = error and (error.name, error.actual_value) == (
+            "UNAVAILABLE",
+            WHOLE_GATEWAY,
+        )
+        if status == REFUSED and is_node_refusing and self.obeys_goaway:
+            self.reconnect()
         if status < ABORTED:
             submission.status = (COMMITTED, DUPLICATE, KEY_MISMATCH)[status]
             submission.timestamp = body.read_i64()
@@ -117,8 +125,7 @@ class Client(Connection):
             offsets = [body.read_var() for _ in range(body.read_var())]
             for stream, offset in zip(dict.fromkeys(submission.streams), offsets, strict=False):
                 submission.offsets += range(offset, offset + submission.streams.count(stream))
-        elif status == ABORTED or (status == REFUSED and is_only_transmission):
-            error = body.read_error()
+        elif error and (status == ABORTED or is_only_transmission):
             submission.status = FAILED
             submission.error, submission.actual_value = error.name, error.actual_value
         elif status in (REFUSED, RESEND):

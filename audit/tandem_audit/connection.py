@@ -47,6 +47,8 @@ async def open_session(
             frame_type, body = await read_frame(reader)
             if frame_type == FrameType.CONNECTION_ERROR:
                 raise body.read_error()
+            if frame_type == FrameType.GOAWAY:
+                raise ConnectionResetError(f"{address} answered HELLO with GOAWAY")
             if frame_type != FrameType.WELCOME:
                 raise ValueError(f"{address} answered HELLO with frame type {frame_type}")
         except BaseException:

@@ -1,0 +1,42 @@
+"""Checks that the recorder leaves a node as docs/protocol.md requires."""
+
+import asyncio
+import struct
+
+import pytest
+from tandem_audit.client import REFUSED, WHOLE_GATEWAY, Client
+from tandem_audit.connection import Endpoint, open_session
+from tandem_audit.history import History, Submission
+from tandem_audit.wire import ERROR_NAMES, Decoder, FrameType, encode_frame, encode_var, read_frame
+
+
+def test_goaway_before_welcome_is_a_connection_failure() -> None:
+    async def send_goaway(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        await read_frame(reader)
+        writer.write(encode_frame(FrameType.GOAWAY, bytes(2)))
+        writer.close()
+
+    async def connect_client() -> None:
+        async with await asyncio.start_server(send_goaway, "127.0.0.1", 0) as server:
+            address = f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
+            await open_session(Endpoint([address]), address, bytes(16))
+
+    with pytest.raises(ConnectionResetError, match="GOAWAY"):
+        asyncio.run(connect_client())
+
+
+@pytest.mark.parametrize(("actual_value", "expected_count"), [(WHOLE_GATEWAY, 1), (0, 0)])
+def test_only_a_refusal_by_the_whole_gateway_reconnects(
+    actual_value: int, expected_count: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    client = Client(Endpoint([]), History())
+    reconnects: list[None] = []
+    monkeypatch.setattr(client, "reconnect", lambda: reconnects.append(None))
+    client.submit(Submission("", "content", "sender", ["stream"], [1]))
+    client.pending[1].charged_bytes = 1
+    code = next(code for code, name in enumerate(ERROR_NAMES) if name == "UNAVAILABLE")
+    error = encode_var(code) + bytes(3) + struct.pack(">q", actual_value)
+
+    client.on_frame(FrameType.COMMIT_RESULT, Decoder(encode_var(1) + bytes([REFUSED]) + error))
+
+    assert len(reconnects) == expected_count
