@@ -82,8 +82,7 @@ crash and reconnect at random. The cluster must be healthy within 90 s after eac
 
 The control for power loss was a cluster with buffered I/O whose `fdatasync` did nothing. It failed: after the first
 power loss of all nodes each found its data damaged, and the cluster never returned. A second control, at 809b1d5,
-had `SYNC_BEFORE_ACKNOWLEDGE` removed. It failed with 304 `P1.lost` and 33 `P1.divergent`. Its recorder also timed out
-before the final read, which can inflate the first count but not the second.
+had `SYNC_BEFORE_ACKNOWLEDGE` removed. It failed in both of its runs, the last with 472 `P1.lost` and 4,677 `P1.divergent`.
 
 ## Findings
 
@@ -155,6 +154,19 @@ got the same faults at the same time, over 450 s:
 The recorder that stopped did so during a power loss and before any final read, so the checker also reported 21 `P1.lost`
 and violations that follow from them. A later `tandem read` found every record acknowledged in its last 4 s, at its
 offset and timestamp, except 40 in the stream that the workload trims.
+
+The run was repeated with the corrected recorder and the same build, over 200 s. It kept the power losses (on all
+nodes five times), the wiped disk, the membership change, the cut link, and the minority of one with its one-way form. It did not repeat
+the other faults, or check the nodes' socket logs, which had passed under load in the full run.
+
+| Product | Nodes | Log | Committed | Deliveries | Result |
+|---|---|---|---|---|---|
+| 809b1d5 | 5 | Direct | 65,863 | 1,253,767 | Passed |
+| 809b1d5 | 5 | Buffered | 67,120 | 1,273,831 | Passed |
+| 809b1d5 | 3 | Direct | 57,800 | 1,105,699 | Passed |
+| 809b1d5 | 3 | Buffered | 60,832 | 1,163,465 | Passed |
+
+Changes after 809b1d5 were read, but not audited by a run.
 
 After power loss on all nodes, commits waited for 6 to 8 s, and up to 14 s with the slow disks. That includes
 about a second until the restart and the start of the JVM. The full disk stopped its node, as documented.
