@@ -27,9 +27,10 @@ Full runs of c62ddae with its defaults: new brokers, 30 s of warmup, 30 s scored
 | 130,000 | no | 122,763 | 13 | 3,228 | 151 43 39 21 3,047 3,506 | 44,150 |
 | 200,000 (6 partitions, 2 groups of 4, 12 ms) | no | 169,817 | 21 | 12,321 | 189 43 630 231 4,685 13,172 | 51,308 |
 
-- **With fsync, 18,000/s is the only rate shown to be sustained, and 50,000/s misses by 7 ms.** Latency hardly
-  depends on the rate there, so a quieter hour could well sustain 50,000/s. A claim of "twice Kafka" should use that rate.
-- **At a p99 of 100 ms** Kafka carries 130,000/s in 5 s steps (p99 63 to 81). Over 30 s the disk ends that.
+- **With fsync, 18,000/s is the only rate shown to be sustained, and 50,000/s misses by 7 to 20 ms in four runs.** Latency hardly
+  depends on the rate there, so a quieter hour or a cheaper segment roll could sustain 50,000/s. A claim of "twice Kafka" should use that rate.
+- **At a p99 of 100 ms** Kafka carries 130,000/s in 5 s steps (p99 63 to 81). No run of 30 s at 100,000/s did: each had a stall of
+  over 1 s, probably when a segment rolled ([side-by-side.md](side-by-side.md)).
 - **Saturation is the disk's.** At 200,000/s the brokers wrote 1,300 MB/s for 10 s. The disk then fell to 430 MB/s,
   and its mean write time rose from 0.4 to 15 ms. [roofline.md](roofline.md) shows the same without Kafka.
 - **Broker CPU is about 2.5 cores at any rate**, because it is spent per request. Compare it at equal rates only.
