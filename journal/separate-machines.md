@@ -76,9 +76,9 @@ In the tmpfs run, the maxima of each 5 minutes were flat: 1,471 to 1,515 MiB of 
 streams out of the comparison of sums. That machine's CPUs were saturated after each restart, hence its
 p99. tmpfs does not test durability.
 
-Both single-machine runs needed a loop that deleted quarantined data. `bench` now deletes it at a node's
-next restart. Five nodes and a rollback's copy share one disk there, so no node's reserve protects it:
-give the soak 40 GB.
+Both single-machine runs needed a loop that deleted quarantined data. `bench` now deletes it
+by itself. Five nodes and a rollback's copy share one disk there, so no node's reserve protects it:
+give the soak 40 GB. [disk-under-faults.md](disk-under-faults.md) has a later run, and why the logs grow.
 
 ## 100,080 simulator seeds
 
