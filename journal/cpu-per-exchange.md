@@ -47,6 +47,11 @@ cold stores.
 in the loader. A batch has about ten messages and each level of references still costs one full miss, and the rest of the
 misses are on buffers and code that 1 MB of payload per millisecond pushes out of the cache.
 
+On a quiet host, one window carried 160,000/s with a p99 of 53 ms and 20,600 exchanges per CPU-second. Part of that was then spent on failover. Back to back at
+110,000/s, on a slower host: 1298f68 had 17,500 and window p99s of 41 to 48 ms; 809b1d5 had 15,500 and 52 to 58 ms; and 809b1d5 with the
+compiler's uncommon traps had 16,900 and 44 to 50 ms. The traps stay off, because they decide the goal for a node's death ([failover.md](failover.md)).
+Saturation did not rise: 184,000/s with the traps, as before, and 149,000/s in one run without them.
+
 ## Follows served by the gateway's own replica
 
 Only its two sides were measured. It needs followers that apply at once instead of in bursts, which cost 10% more on the loops

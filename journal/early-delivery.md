@@ -30,7 +30,8 @@ This is by reasoning; it was not run under load.
 
 ## Result
 
-`workloads/idle.json`: p50 2.3 ms in a run on an otherwise idle machine, from 3.3 ms. The acknowledgement still takes two rounds.
+`workloads/idle.json`: p50 2.3 ms in a run on an otherwise idle machine, from 3.3 ms. Two runs of 809b1d5 an hour later had 3.2 ms, and a threshold of 10% gave 3.0 ms. That build compiles without uncommon traps, and the host was slower;
+the builds were not alternated, so the gain is not established. The acknowledgement still takes two rounds.
 What is left is about 18 wake-ups of sleeping threads, near 0.1 ms each on this virtual machine, and one sync. Spinning after each
 message would remove many of them, for about 1.8 cores at 50 exchanges a second by estimate. It was not built.
 

@@ -29,3 +29,6 @@ Several fetches in flight per follow were not built: the follow's memory has no 
 The loop that leads the partition. It was 84% busy at 40,000 results/s and 95% at 50,000, while the node's other two were at
 31 to 62%. About half of its time is the hot partition's; the rest is a session, clients and fifteen other partitions, which a hash
 assigned to it. Moving those away from a busy loop is the next step. Partitions and sessions cannot change loops today.
+
+At 809b1d5, which compiles without uncommon traps, the full workload committed 91,000 of 100,000/s, with a p50 of 57 ms and a p99 of 9.6 s.
+Gateway balancing moved clients 29 times in that run, and 16 times at half the rate, with no fault. Whether the moves add to the tail was not tested.
