@@ -2,6 +2,7 @@ package io.tandemlog.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tandemlog.server.cluster.ControlSettings;
 import io.tandemlog.server.core.Targets;
 import io.tandemlog.server.data.DataPlane;
 import io.tandemlog.server.node.Node;
@@ -218,6 +219,10 @@ public final class SimulatedNode {
 
   /** Makes the next start run as a build that supports format levels up to {@code level}. */
   public void setMaxFormatLevel(int level) {
+    replaceSettings(nodeSettings.sessions(), nodeSettings.control().withMaxFormatLevel(level));
+  }
+
+  private void replaceSettings(SessionSettings sessions, ControlSettings control) {
     NodeSettings old = nodeSettings;
     nodeSettings =
         new NodeSettings(
@@ -225,25 +230,16 @@ public final class SimulatedNode {
             old.joinAddresses(),
             old.zone(),
             old.authenticator(),
-            old.sessions(),
+            sessions,
             old.data(),
             old.replication(),
-            old.control().withMaxFormatLevel(level));
+            control);
   }
 
   /** Kills the node, and starts it with another {@link SessionSettings#hardLimitBytes}. */
   public void restartWithSessionLimit(long hardLimitBytes) {
-    NodeSettings old = nodeSettings;
-    nodeSettings =
-        new NodeSettings(
-            old.advertisedAddress(),
-            old.joinAddresses(),
-            old.zone(),
-            old.authenticator(),
-            old.sessions().withHardLimitBytes(hardLimitBytes),
-            old.data(),
-            old.replication(),
-            old.control());
+    replaceSettings(
+        nodeSettings.sessions().withHardLimitBytes(hardLimitBytes), nodeSettings.control());
     kill();
     start();
   }
