@@ -12,6 +12,7 @@ from typing import Protocol, cast
 from . import _wire as wire
 from ._addresses import GatewayAddresses, parse_address
 from ._clock import ClusterClock, get_backoff_seconds
+from ._silence import TICKS_PER_TIMEOUT, SilenceDetector
 from ._wire import MalformedFrameError, Reader
 from .errors import ErrorCode, TandemError
 from .settings import Settings
@@ -19,9 +20,6 @@ from .values import Statistics
 
 _LOGGER = logging.getLogger("tandemlog")
 
-# Silence is counted in timer ticks, so a blocked event loop counts as one tick at most.
-_TICKS_PER_TIMEOUT = 10
-_SILENT_TICKS_BEFORE_PING = 2
 _KEEPALIVE_SECONDS = 5
 _STABLE_SECONDS = 5
 _CLOSE_TIMEOUT_SECONDS = 1
@@ -67,7 +65,7 @@ class GatewayConnection:
             settings.check_host(parse_address(address)[0])
         self._tls_context = settings.create_tls_context()
         self._identity = secrets.token_bytes(16)
-        self._tick_seconds = settings.silence_timeout / _TICKS_PER_TIMEOUT
+        self._tick_seconds = settings.silence_timeout / TICKS_PER_TIMEOUT
         self._attempt: _Attempt | None = None
         self._output = bytearray()
         self._cluster_id = 0
@@ -138,7 +136,8 @@ class GatewayConnection:
 
     def _connect(self, address: str | None = None) -> None:
         if not self._is_closed:
-            attempt = self._attempt = _Attempt(self, address or self._addresses.choose_address())
+            address = address or self._addresses.choose_address()
+            attempt = self._attempt = _Attempt(self, address, SilenceDetector(self._tick_seconds))
             attempt.connect_task = self.loop.create_task(self._open_transport(attempt))
 
     async def _open_transport(self, attempt: _Attempt) -> None:
@@ -269,19 +268,19 @@ class GatewayConnection:
 
     def _check_liveness(self, attempt: _Attempt) -> None:
         now = self.loop.time()
-        attempt.silent_tick_count += 1
-        # When node after node times out, the cause is more likely a slow network or a slow client.
-        tick_limit = _TICKS_PER_TIMEOUT << min(self._timeout_count // 2, 3)
-        if attempt.silent_tick_count >= tick_limit:
+        silence = attempt.silence
+        silence.on_tick()
+        tick_limit = silence.get_tick_limit(self._timeout_count)
+        if silence.silent_tick_count >= tick_limit:
             self._timeout_count += 1
             reason = f"no answer for {tick_limit * self._tick_seconds:g} s"
             self._fail_attempt(ErrorCode.UNAVAILABLE, reason)
         elif self.is_ready:
             is_keepalive_due = now - attempt.last_ping_time > _KEEPALIVE_SECONDS
-            if is_keepalive_due or attempt.silent_tick_count == _SILENT_TICKS_BEFORE_PING:
+            if is_keepalive_due or silence.is_ping_due():
                 attempt.last_ping_time = now
                 self.send_ping()
-            if attempt.silent_tick_count == 1 and now - attempt.start_time > _STABLE_SECONDS:
+            if silence.silent_tick_count == 1 and now - attempt.start_time > _STABLE_SECONDS:
                 self._failure_count = self._timeout_count = 0
                 self._addresses.failed.clear()
 
@@ -289,14 +288,14 @@ class GatewayConnection:
 class _Attempt(asyncio.Protocol):
     """One transport connection. It ignores all events once it is aborted."""
 
-    def __init__(self, owner: GatewayConnection, address: str) -> None:
+    def __init__(self, owner: GatewayConnection, address: str, silence: SilenceDetector) -> None:
         self.address = address
         self.transport: asyncio.Transport | None = None
         self.connect_task: asyncio.Task[None] | None = None
         self.closed: asyncio.Future[None] = owner.loop.create_future()
         self.splitter = wire.FrameSplitter()
         self.start_time = self.last_ping_time = owner.loop.time()
-        self.silent_tick_count = 0
+        self.silence = silence
         self.is_write_paused = False
         self._owner = owner
         self._is_aborted = False
@@ -313,12 +312,12 @@ class _Attempt(asyncio.Protocol):
         if self._is_aborted:
             self.transport.abort()
         else:
-            self.silent_tick_count = 0
+            self.silence.on_opened()
             self._owner.on_opened()
 
     def data_received(self, data: bytes) -> None:
         if self.transport and not self._is_aborted and not self.transport.is_closing():
-            self.silent_tick_count = 0
+            self.silence.on_data()
             self._owner.on_data(self, data)
 
     def connection_lost(self, exc: Exception | None) -> None:
@@ -332,6 +331,5 @@ class _Attempt(asyncio.Protocol):
 
     def resume_writing(self) -> None:
         self.is_write_paused = False
-        # The gateway is reading, so a PING may only be waiting behind earlier output.
-        self.silent_tick_count = min(self.silent_tick_count, _SILENT_TICKS_BEFORE_PING)
+        self.silence.on_writable()
         self._owner.defer_flush()
