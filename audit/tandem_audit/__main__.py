@@ -26,6 +26,7 @@ from .external import read_connection_log, read_fault_log
 from .faults import FAULTS, FaultInjector
 from .history import History
 from .membership import MembershipObserver
+from .minority import describe_minorities
 from .workload import PROGRESS_TIMEOUT_SECONDS, Workload
 
 # The end of the PID namespace's first process ends every node, however the recorder exits.
@@ -136,6 +137,8 @@ def report_history(history: History, arguments: argparse.Namespace) -> bool:
         f"resumes, {len(history.deliveries)} deliveries, {len(history.stats)} stats, "
         f"{len(history.trims)} trims, {len(history.connection_samples)} connection samples"
     )
+    for description in describe_minorities(history):
+        print(description)
     violations = check_history(history)
     counts: collections.Counter[str] = collections.Counter()
     for rule, description in violations:

@@ -6,14 +6,11 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
-from .history import COMMITTED, DUPLICATE, FAILED, KEY_MISMATCH, UNKNOWN, History, Submission
+from .history import COMMITTED, DUPLICATE, FAILED, KEY_MISMATCH, History, Submission
 from .log_model import LogModel, Transaction, Violation
+from .minority import check_minorities
 from .wire import RETRYABLE_ERRORS
 
-REFUSAL_DELAY_SECONDS = 2
-"""P8's limit."""
-HEAL_MARGIN_SECONDS = 1
-"""A frame that is sent just before a partition heals may be handled after it."""
 OVERLAP_LIMIT_SECONDS = 3
 """Dials that cross, and a connection that replaces another, overlap briefly."""
 FAILOVER_LIMIT_SECONDS = 5
@@ -201,24 +198,6 @@ def check_follows(history: History, model: LogModel) -> Iterator[Violation]:
             }[follow.start_kind]
             if follow.start_offset not in starts:
                 yield "P4.start", f"expected {starts}: {follow}"
-
-
-def check_minorities(history: History, model: LogModel) -> Iterator[Violation]:
-    for fault in history.faults:
-        refusal_time = fault.start_time + REFUSAL_DELAY_SECONDS
-        for submission in history.submissions if fault.name == "minority" else []:
-            transmissions = submission.transmissions
-            if not transmissions or any(each[1] not in fault.addresses for each in transmissions):
-                continue
-            first_time, last_time = transmissions[0][0], transmissions[-1][0]
-            is_written = submission.transaction_id in model.transactions
-            if len(fault.addresses) == 1 and fault.start_time < first_time:
-                is_answered = submission.result_time < fault.end_time
-                if is_answered and submission.status not in (FAILED, UNKNOWN):
-                    yield "P8.minority", f"{fault} acknowledged {submission}"
-            is_late = refusal_time < first_time and last_time < fault.end_time - HEAL_MARGIN_SECONDS
-            if is_late and is_written:
-                yield "P8.refusal", f"{fault} accepted {submission}"
 
 
 def check_connections(history: History, model: LogModel) -> Iterator[Violation]:

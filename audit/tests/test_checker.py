@@ -23,6 +23,7 @@ from tandem_audit.history import (
     Trim,
     create_payload,
 )
+from tandem_audit.minority import describe_minorities
 
 CLIENT_ID = "c" * 16
 EXCHANGE_COUNT = 4
@@ -208,6 +209,21 @@ def test_detects_planted_fault(rule: str, plant_fault: Callable[[History], objec
     history = create_history()
     plant_fault(history)
     assert rule in {violated_rule for violated_rule, _ in check_history(history)}
+
+
+def test_describes_what_a_minority_answered() -> None:
+    history = create_history()
+    history.faults = [
+        Fault("minority", 5, 25, ["node", "other"]),
+        Fault("minority", 5, 9, ["node"]),
+    ]
+    history.submissions[2].status = FAILED
+    del history.submissions[EXCHANGE_COUNT:]
+    assert list(describe_minorities(history)) == [
+        "minority node,other for 20.0 s: last acknowledgement at 6.00 s; "
+        "of 2 commits after 2 s, 1 were refused",
+        "minority node for 4.0 s: no acknowledgement; of 0 commits after 2 s, 0 were refused",
+    ]
 
 
 def test_reads_written_history(tmp_path: Path) -> None:
