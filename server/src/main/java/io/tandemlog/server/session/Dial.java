@@ -141,4 +141,21 @@ final class Dial implements ConnectionHandler {
 
     void onFailed(Cause cause, String reason);
   }
+
+  /** Receives the result of a dial that only tests a path, and so keeps no connection. */
+  interface ProbeOutcome extends Outcome {
+    /** The intended node accepted or declined. */
+    void onAnswered();
+
+    @Override
+    default void onAccepted(Connection connection, PeerHandshake answer) {
+      connection.close();
+      onAnswered();
+    }
+
+    @Override
+    default void onDeclined() {
+      onAnswered();
+    }
+  }
 }

@@ -1,11 +1,10 @@
 package io.tandemlog.server.session;
 
-import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.server.session.LinkListener.Cause;
 import java.util.concurrent.TimeUnit;
 
 /** Tests the direct link of a relayed session, until it works in both directions. */
-final class DirectLinkProbe implements Dial.Outcome {
+final class DirectLinkProbe implements Dial.ProbeOutcome {
   private static final long MEAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final SessionShard shard;
@@ -30,13 +29,7 @@ final class DirectLinkProbe implements Dial.Outcome {
   }
 
   @Override
-  public void onAccepted(Connection connection, PeerHandshake answer) {
-    connection.close();
-    onDeclined();
-  }
-
-  @Override
-  public void onDeclined() {
+  public void onAnswered() {
     if (!isStopped) {
       onHealed.run();
     }

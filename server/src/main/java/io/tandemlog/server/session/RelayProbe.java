@@ -1,13 +1,12 @@
 package io.tandemlog.server.session;
 
-import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.server.session.LinkListener.Cause;
 
 /**
  * Tells a cut link from a silent node: the node answers through a relay, while its direct link
  * stays silent. The session is left alone otherwise, so a node that is only slow causes no reset.
  */
-final class RelayProbe implements Dial.Outcome {
+final class RelayProbe implements Dial.ProbeOutcome {
   private final SilenceDetector detector;
   private final long lastHeardNanos;
   private final Runnable onLinkCut;
@@ -19,13 +18,7 @@ final class RelayProbe implements Dial.Outcome {
   }
 
   @Override
-  public void onAccepted(Connection connection, PeerHandshake answer) {
-    connection.close();
-    onDeclined();
-  }
-
-  @Override
-  public void onDeclined() {
+  public void onAnswered() {
     if (detector.getLastHeardNanos() == lastHeardNanos) {
       onLinkCut.run();
     }
