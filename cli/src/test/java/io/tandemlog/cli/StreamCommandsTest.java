@@ -3,11 +3,14 @@ package io.tandemlog.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.Names;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -71,6 +74,39 @@ class StreamCommandsTest {
       }
       assertThat(process.waitFor()).isZero();
       assertThat(process.errorReader(UTF_8).lines()).containsExactly("tandem: following 2 streams");
+    } finally {
+      process.destroyForcibly();
+    }
+  }
+
+  /**
+   * The JVM waits 300 ms for a thread in native code, and the client's close 1 s for handlers that
+   * no thread runs. Either would delay every exit, whereas a busy machine delays only some.
+   */
+  @Test
+  void followExitsWithoutWaitingForATimeout() throws Exception {
+    long limitMillis = 290;
+    long shortestMillis = Long.MAX_VALUE;
+    for (int attempt = 0; attempt < 20 && shortestMillis > limitMillis; attempt++) {
+      shortestMillis = Math.min(shortestMillis, measureFollowExitMillis("exiting-" + attempt));
+    }
+    assertThat(shortestMillis).isLessThanOrEqualTo(limitMillis);
+  }
+
+  /** Returns the time from the commit of the last expected record to the exit of the process. */
+  private long measureFollowExitMillis(String stream) throws Exception {
+    cluster.runSuccessfully("append", stream, "first");
+    Process process =
+        CommandProcess.startCommand(cluster.addServers("follow", stream, "--max-records=2"));
+    try (BufferedReader output = process.inputReader(UTF_8);
+        TandemClient client = TandemClient.connect(cluster.getLocalCluster().getAddress(0))) {
+      assertThat(output.readLine()).endsWith("first");
+      client.commit(Transaction.builder().append(stream, "last").build()).join();
+      long startNanos = System.nanoTime();
+      assertThat(process.waitFor()).isZero();
+      long exitMillis = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
+      assertThat(output.readLine()).endsWith("last");
+      return exitMillis;
     } finally {
       process.destroyForcibly();
     }
