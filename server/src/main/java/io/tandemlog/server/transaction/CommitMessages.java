@@ -15,6 +15,7 @@ import io.tandemlog.server.operation.Operation;
 import io.tandemlog.server.operation.TransactionId;
 import io.tandemlog.server.partition.PendingWrite;
 import io.tandemlog.server.partition.Transaction;
+import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a leader's messages of the commit protocol. The bodies are in {@link DataMessages}. */
@@ -24,11 +25,21 @@ final class CommitMessages {
           ErrorCode.HISTORY_CHANGED,
           "the transaction committed, but one of its partitions was recovered with data loss, so some of its records may be missing");
 
+  /** The recovery timeout covers the no votes that exceed this. */
+  private static final int MAX_RECENT_NO_VOTES = 1024;
+
+  private final LoopContext context;
   private final Messenger messenger;
   private final ClusterView cluster;
   private final int partitionId;
 
+  /** An abort ends its attempt, so only this can repeat a no vote that went to a stale route. */
+  private final ArrayDeque<NoVote> recentNoVotes = new ArrayDeque<>();
+
+  private record NoVote(int peer, TransactionId id, ErrorDetail reason, long sentNanos) {}
+
   CommitMessages(LoopContext context, int partitionId) {
+    this.context = context;
     this.messenger = context.messenger();
     this.cluster = context.cluster();
     this.partitionId = partitionId;
@@ -47,10 +58,25 @@ final class CommitMessages {
   }
 
   void sendNoVote(int peer, TransactionId id, ErrorDetail reason) {
-    ByteBuf output = beginToPartition(peer, DataMessages.VOTE, id);
-    if (output != null) {
-      reason.write(output.writeLong(Operation.ABORT));
-      messenger.end();
+    dropOldNoVotes();
+    // The copy does not retain the attempt or transaction that id may be.
+    TransactionId idCopy = new TransactionId(id.getClientId(), id.getSequence());
+    NoVote vote = new NoVote(peer, idCopy, reason, context.loop().getNanos());
+    recentNoVotes.add(vote);
+    writeNoVote(vote);
+  }
+
+  /**
+   * Sends the recent no votes for {@code peer} to its new leader, whose queries can arrive before
+   * the route to it.
+   */
+  void repeatNoVotes(int peer) {
+    dropOldNoVotes();
+    for (NoVote vote : recentNoVotes) {
+      if (vote.peer == peer) {
+        context.counters().increment("commit.no_vote_repeated");
+        writeNoVote(vote);
+      }
     }
   }
 
@@ -107,6 +133,23 @@ final class CommitMessages {
   void sendExpired(Attempt attempt) {
     if (beginResult(attempt, CommitStatus.EXPIRED) != null) {
       messenger.end();
+    }
+  }
+
+  private void writeNoVote(NoVote vote) {
+    ByteBuf output = beginToPartition(vote.peer, DataMessages.VOTE, vote.id);
+    if (output != null) {
+      vote.reason.write(output.writeLong(Operation.ABORT));
+      messenger.end();
+    }
+  }
+
+  private void dropOldNoVotes() {
+    long nowNanos = context.loop().getNanos();
+    while (recentNoVotes.size() >= MAX_RECENT_NO_VOTES
+        || (!recentNoVotes.isEmpty()
+            && nowNanos - recentNoVotes.element().sentNanos > Recovery.TIMEOUT_NANOS)) {
+      recentNoVotes.remove();
     }
   }
 

@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class Recovery {
   /** Lost sessions and elections start recovery at once. This covers a gateway that only hangs. */
-  private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
+  static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
 
   /** The interval between queries doubles up to this, so that they do not add to an overload. */
   private static final long MAX_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -67,6 +67,7 @@ public final class Recovery {
 
   /** Recovers the transactions that involve a partition whose messages may have been lost. */
   public void onRouteReset(int partitionId) {
+    messages.repeatNoVotes(partitionId);
     for (Attempt attempt : attempts) {
       if (attempt.hasPeer(partitionId)) {
         queryPeers(attempt);
