@@ -69,6 +69,9 @@ public interface SharedLog {
   /** Returns whether free disk space is below the reserve, so that new payloads must be refused. */
   boolean isNearlyFull();
 
+  /** Returns the free space above the reserve, or 0. */
+  long getHeadroomBytes();
+
   /** Returns whether half of the reserve is used, so that payloads from peers must wait too. */
   boolean isReserveLow();
 

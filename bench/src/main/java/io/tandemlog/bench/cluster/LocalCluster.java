@@ -150,6 +150,11 @@ public final class LocalCluster implements AutoCloseable {
     nodes.get(index).kill();
   }
 
+  /** Sends SIGTERM, and returns when the process has exited. */
+  public void stopNode(int index) throws IOException, InterruptedException {
+    stopNodes(List.of(nodes.get(index)));
+  }
+
   /** Sends SIGSTOP. */
   public void pauseNode(int index) throws IOException, InterruptedException {
     nodes.get(index).sendSignal("STOP");

@@ -65,7 +65,7 @@ public final class FaultInjector implements AutoCloseable {
     Random seeds = new Random(workload.seed());
     for (Fault fault : workload.faults()) {
       Random random = new Random(seeds.nextLong());
-      if (fault.action() != Fault.Action.CRASH_CLIENT) {
+      if (fault.action() != Fault.Action.CRASH_CLIENT && !fault.isRandom()) {
         runningFaults.add(
             executor.submit(
                 () -> {
@@ -73,14 +73,53 @@ public final class FaultInjector implements AutoCloseable {
                   if (fault.target() == Fault.Target.EACH) {
                     runFaultOnEachNode(fault, clock, random, workload.getDurationMicros());
                   } else {
-                    List<String> notes = new CopyOnWriteArrayList<>();
-                    runFault(
-                        fault, selector.reserveTargets(fault, random, notes), clock, random, notes);
+                    runFaultOnSelectedNodes(fault, clock, random);
                   }
                   return true;
                 }));
       }
     }
+    runningFaults.add(
+        executor.submit(
+            () -> {
+              runRandomFaults(workload, clock, seeds);
+              return true;
+            }));
+  }
+
+  /**
+   * Applies the random faults one at a time, with the gaps that they were drawn with. One that
+   * destroys data could take a majority's copies while any replica is behind, so later faults pass
+   * it until the cluster is healthy.
+   */
+  private void runRandomFaults(Workload workload, RunClock clock, Random random)
+      throws IOException, InterruptedException {
+    List<Fault> schedule = workload.faults().stream().filter(Fault::isRandom).toList();
+    List<Fault> remaining = new ArrayList<>(schedule);
+    long delayMicros = 0;
+    for (Fault slot : schedule) {
+      if (slot.getEndMicros() + delayMicros > workload.getDurationMicros()) {
+        return;
+      }
+      clock.sleepUntil(slot.startMicros() + delayMicros);
+      boolean isHealthy = selector.isHealthy();
+      Fault fault =
+          remaining.stream()
+              .filter(next -> isHealthy || !next.action().destroysData())
+              .findFirst()
+              .orElse(null);
+      if (fault != null) {
+        remaining.remove(fault);
+        runFaultOnSelectedNodes(fault, clock, random);
+        delayMicros = clock.getMicros() - slot.getEndMicros();
+      }
+    }
+  }
+
+  private void runFaultOnSelectedNodes(Fault fault, RunClock clock, Random random)
+      throws IOException, InterruptedException {
+    List<String> notes = new CopyOnWriteArrayList<>();
+    runFault(fault, selector.reserveTargets(fault, random, notes), clock, random, notes);
   }
 
   private void runFaultOnEachNode(Fault fault, RunClock clock, Random random, long endMicros)
@@ -94,7 +133,7 @@ public final class FaultInjector implements AutoCloseable {
             throw new IOException(
                 "the load ended before " + fault.action() + " reached node " + node);
           }
-        } while (!selector.tryReserveIfHealthy(node));
+        } while (!(selector.isHealthy() && selector.tryReserve(node)));
         runFault(fault, List.of(node), clock, random, new CopyOnWriteArrayList<>());
       }
     } finally {
@@ -105,7 +144,7 @@ public final class FaultInjector implements AutoCloseable {
   private void runFault(
       Fault fault, List<Integer> targets, RunClock clock, Random random, List<String> notes)
       throws IOException, InterruptedException {
-    if (fault.action().beginsWithKill()) {
+    if (fault.action().beginsWithExit()) {
       monitor.recordFinalTotals();
     }
     long startMicros = clock.getMicros();
@@ -135,6 +174,7 @@ public final class FaultInjector implements AutoCloseable {
       throws IOException, InterruptedException {
     switch (action) {
       case KILL -> nodes.killNode(node);
+      case STOP -> nodes.stopNode(node);
       case PAUSE -> nodes.pauseNode(node);
       case ISOLATE -> cluster.getProxy().setIsolated(node, true);
       case WIPE -> nodes.wipeNode(node);
@@ -154,7 +194,7 @@ public final class FaultInjector implements AutoCloseable {
 
   private void endFault(Fault.Action action, int node) throws IOException, InterruptedException {
     switch (action) {
-      case KILL, WIPE, CORRUPT -> nodes.restartNode(node);
+      case KILL, STOP, WIPE, CORRUPT -> nodes.restartNode(node);
       case PAUSE -> nodes.resumeNode(node);
       case ISOLATE -> cluster.getProxy().setIsolated(node, false);
       case ROLLBACK -> {

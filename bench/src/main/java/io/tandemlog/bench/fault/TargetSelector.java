@@ -36,20 +36,13 @@ final class TargetSelector {
         new ArrayList<>(IntStream.range(0, nodes.getNodeCount()).boxed().toList());
     Collections.shuffle(candidates, random);
     try {
-      if (fault.requiresHealthyCluster() && !admin.isHealthy(STATUS_TIMEOUT)) {
-        notes.add("skipped, because the cluster is not healthy");
-        return List.of();
-      } else if (fault.target() == Fault.Target.CONTROLLER) {
+      if (fault.target() == Fault.Target.CONTROLLER) {
         List<String> members = admin.getControllerAddresses(STATUS_TIMEOUT).reversed();
         candidates.sort(
             Comparator.comparingInt(node -> -members.indexOf(nodes.getAdvertisedAddress(node))));
       }
     } catch (IOException e) {
-      notes.add(
-          (fault.requiresHealthyCluster() ? "skipped: " : "random target: ") + e.getMessage());
-      if (fault.requiresHealthyCluster()) {
-        return List.of();
-      }
+      notes.add("random target: " + e.getMessage());
     }
     if (fault.target() == Fault.Target.BUSIEST) {
       double[] cpuSeconds = new double[nodes.getNodeCount()];
@@ -63,9 +56,9 @@ final class TargetSelector {
     return targets;
   }
 
-  boolean tryReserveIfHealthy(int node) throws InterruptedException {
+  boolean isHealthy() throws InterruptedException {
     try {
-      return admin.isHealthy(STATUS_TIMEOUT) && tryReserve(node);
+      return admin.isHealthy(STATUS_TIMEOUT);
     } catch (IOException _) {
       return false;
     }

@@ -66,6 +66,7 @@ public final class Report {
     json.put(
         "connections_per_client_max",
         (int) getMax(PartialReport.Generator::connectionsPerClientMax));
+    servers.putNodesByMinute(json, getScoredWindows());
     putCheck(digest);
     putGenerator();
     putWindows(json.putArray("warmup_windows"), true, servers);

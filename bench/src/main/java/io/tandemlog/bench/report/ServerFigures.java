@@ -2,15 +2,21 @@ package io.tandemlog.bench.report;
 
 import io.tandemlog.bench.resources.MachineTotals;
 import io.tandemlog.bench.resources.ResourceLog;
+import io.tandemlog.bench.resources.ResourceLog.ProcessUsage;
+import io.tandemlog.bench.workload.Workload;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Evaluates the resource logs of all server machines over the windows of a run. */
 final class ServerFigures {
+  private static final long MINUTE_MICROS = 60 * Workload.MICROS_PER_SECOND;
+
   private final List<ResourceLog> logs;
   private final long startEpochMillis;
 
@@ -27,7 +33,7 @@ final class ServerFigures {
             .createObjectNode()
             .put("server_cpu_s", Report.round(cpuSeconds))
             .put("exchanges_per_cpu_s", divide((double) exchangeCount, cpuSeconds))
-            .put("server_rss_bytes_max", getMax(windows, ResourceLog.Sample::rssBytesMax))
+            .put("server_rss_bytes_max", getMax(windows, ProcessUsage::rssBytes))
             .put(
                 "disk_bytes_per_exchange",
                 divide(getIncrease(windows, ResourceLog.Sample::diskBytes), (double) exchangeCount))
@@ -55,11 +61,50 @@ final class ServerFigures {
     if (!logs.isEmpty()) {
       List<Window> windows = List.of(window);
       row.put("server_cpu_s", Report.round(getCpuSeconds(windows)))
-          .put("server_rss_bytes_max", getMax(windows, ResourceLog.Sample::rssBytesMax))
-          .put("server_descriptors_max", getMax(windows, ResourceLog.Sample::descriptorCountMax))
-          .put("server_data_bytes_max", getMax(windows, ResourceLog.Sample::dataBytesMax));
+          .put("server_rss_bytes_max", getMax(windows, ProcessUsage::rssBytes))
+          .put("server_descriptors_max", getMax(windows, ProcessUsage::descriptorCount))
+          .put("server_data_bytes_max", getMax(windows, ProcessUsage::dataBytes));
       putMachineFigures(row, window);
     }
+  }
+
+  /** Adds each node's highest use in each whole minute of {@code windows}, if there are several. */
+  void putNodesByMinute(ObjectNode json, List<Window> windows) {
+    long startMicros = windows.isEmpty() ? 0 : windows.getFirst().startMicros;
+    long minuteCount =
+        windows.isEmpty() ? 0 : (windows.getLast().endMicros - startMicros) / MINUTE_MICROS;
+    if (minuteCount < 2) {
+      return;
+    }
+    ArrayNode nodes = json.putArray("nodes_by_minute");
+    for (ResourceLog log : logs) {
+      for (String name : listProcessNames(log)) {
+        ObjectNode node = nodes.addObject().put("node", name);
+        BiConsumer<String, ToLongFunction<ProcessUsage>> putSeries =
+            (field, gauge) -> {
+              ArrayNode series = node.putArray(field);
+              for (long minute = 0; minute < minuteCount; minute++) {
+                series.add(
+                    log.getMax(
+                        toEpochMillis(startMicros + minute * MINUTE_MICROS),
+                        toEpochMillis(startMicros + (minute + 1) * MINUTE_MICROS),
+                        usage -> usage.name().equals(name) ? gauge.applyAsLong(usage) : 0));
+              }
+            };
+        putSeries.accept("rss_bytes_max", ProcessUsage::rssBytes);
+        putSeries.accept("descriptors_max", ProcessUsage::descriptorCount);
+        putSeries.accept("data_bytes_max", ProcessUsage::dataBytes);
+      }
+    }
+  }
+
+  private static List<String> listProcessNames(ResourceLog log) {
+    return log.samples().stream()
+        .flatMap(sample -> sample.processes().stream())
+        .map(ProcessUsage::name)
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   private void putMachineFigures(ObjectNode row, Window window) {
@@ -104,7 +149,7 @@ final class ServerFigures {
     return increase;
   }
 
-  private long getMax(List<Window> windows, ToLongFunction<ResourceLog.Sample> gauge) {
+  private long getMax(List<Window> windows, ToLongFunction<ProcessUsage> gauge) {
     long max = 0;
     for (ResourceLog log : logs) {
       for (Window window : windows) {

@@ -34,9 +34,9 @@ public final class GeneratorMonitor {
             cpuSeconds,
             0,
             0,
-            ProcessFiles.readRssBytes(pid),
-            descriptors.count(),
-            0,
+            List.of(
+                new ResourceLog.ProcessUsage(
+                    "load", ProcessFiles.readRssBytes(pid), descriptors.count(), 0)),
             MachineTotals.ZERO));
     int clientCount = clientCountSource.getAsInt();
     Set<Long> inodes =

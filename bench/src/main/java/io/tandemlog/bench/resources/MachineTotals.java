@@ -19,7 +19,7 @@ public record MachineTotals(
     long flushMillis,
     long busyMillis,
     double stealSeconds) {
-  static final MachineTotals ZERO = new MachineTotals(0, 0, 0, 0, 0, 0, 0, 0);
+  public static final MachineTotals ZERO = new MachineTotals(0, 0, 0, 0, 0, 0, 0, 0);
 
   private static final int SECTOR_BYTES = 512;
 

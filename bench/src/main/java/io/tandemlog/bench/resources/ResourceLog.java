@@ -12,16 +12,17 @@ import java.util.stream.IntStream;
  *     the machine's interfaces
  */
 public record ResourceLog(boolean hasSocketBytes, List<Sample> samples, List<Session> sessions) {
-  /** The totals include processes and sockets that have ended. A maximum is over processes. */
+  /** The totals include processes and sockets that have ended. */
   public record Sample(
       long epochMillis,
       double cpuSeconds,
       long diskBytes,
       long networkBytes,
-      long rssBytesMax,
-      long descriptorCountMax,
-      long dataBytesMax,
+      List<ProcessUsage> processes,
       MachineTotals machine) {}
+
+  /** What one process holds. {@code name} stays the same across the restarts of a node. */
+  public record ProcessUsage(String name, long rssBytes, long descriptorCount, long dataBytes) {}
 
   /** A connection that one node dialed to another, and the first and last sample that saw it. */
   public record Session(String nodePair, long firstMillis, long lastMillis) {
@@ -56,12 +57,15 @@ public record ResourceLog(boolean hasSocketBytes, List<Sample> samples, List<Ses
         .orElse(0);
   }
 
-  /** Returns the highest {@code gauge} from {@code startMillis} to the first sample at the end. */
-  public long getMax(long startMillis, long endMillis, ToLongFunction<Sample> gauge) {
+  /**
+   * Returns any process's highest {@code gauge} from {@code startMillis} to the first sample at the
+   * end.
+   */
+  public long getMax(long startMillis, long endMillis, ToLongFunction<ProcessUsage> gauge) {
     long max = 0;
     for (Sample sample : samples) {
       if (sample.epochMillis() >= startMillis) {
-        max = Math.max(max, gauge.applyAsLong(sample));
+        max = sample.processes().stream().mapToLong(gauge).reduce(max, Math::max);
       }
       if (sample.epochMillis() >= endMillis) {
         break;

@@ -42,14 +42,15 @@ public final class ServerMonitor {
     long epochMillis = System.currentTimeMillis();
     MachineTotals machine = MachineTotals.readTotals();
     servers.forEach(server -> updateTotals(server.pid()));
-    long rssBytesMax = 0;
-    long descriptorCountMax = 0;
+    List<ResourceLog.ProcessUsage> processes = new ArrayList<>();
     Map<ServerProcess, Set<Long>> inodesByServer = new HashMap<>();
     for (ServerProcess server : servers) {
       try {
-        rssBytesMax = Math.max(rssBytesMax, ProcessFiles.readRssBytes(server.pid()));
+        long rssBytes = ProcessFiles.readRssBytes(server.pid());
         ProcessFiles.Descriptors descriptors = ProcessFiles.readDescriptors(server.pid());
-        descriptorCountMax = Math.max(descriptorCountMax, descriptors.count());
+        processes.add(
+            new ResourceLog.ProcessUsage(
+                server.getName(), rssBytes, descriptors.count(), measureDataBytes(server)));
         inodesByServer.put(server, descriptors.socketInodes());
       } catch (IOException e) {
         // The process has ended since it was listed.
@@ -73,9 +74,7 @@ public final class ServerMonitor {
                 .sum(),
             totalsByPid.values().stream().mapToLong(each -> each.diskBytes).sum(),
             networkBytes,
-            rssBytesMax,
-            descriptorCountMax,
-            servers.stream().mapToLong(ServerMonitor::measureDataBytes).max().orElse(0),
+            processes,
             machine));
   }
 

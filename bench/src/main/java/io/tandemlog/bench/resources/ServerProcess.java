@@ -8,4 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param advertisedPort the port that its peers dial
  */
-public record ServerProcess(long pid, int advertisedPort, @Nullable Path dataDirectory) {}
+public record ServerProcess(long pid, int advertisedPort, @Nullable Path dataDirectory) {
+  String getName() {
+    return dataDirectory == null ? "port " + advertisedPort : dataDirectory.toString();
+  }
+}

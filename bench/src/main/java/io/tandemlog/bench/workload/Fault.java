@@ -4,8 +4,7 @@ package io.tandemlog.bench.workload;
  * One scheduled fault.
  *
  * @param count the number of nodes, or of clients for {@link Action#CRASH_CLIENT}
- * @param requiresHealthyCluster whether to skip the fault while any replica is behind, because it
- *     might then destroy the data of a majority
+ * @param isRandom whether {@link RandomFaults} drew it, so that it may be postponed
  */
 public record Fault(
     long startMicros,
@@ -13,11 +12,12 @@ public record Fault(
     Action action,
     Target target,
     int count,
-    boolean requiresHealthyCluster) {
+    boolean isRandom) {
 
   /** What happens to the target. */
   public enum Action {
     KILL,
+    STOP,
     PAUSE,
     ISOLATE,
     WIPE,
@@ -25,8 +25,8 @@ public record Fault(
     CORRUPT,
     CRASH_CLIENT;
 
-    public boolean beginsWithKill() {
-      return this == KILL || this == WIPE || this == CORRUPT;
+    public boolean beginsWithExit() {
+      return this == KILL || this == STOP || this == WIPE || this == CORRUPT;
     }
 
     public boolean destroysData() {

@@ -13,12 +13,15 @@ public final class RandomFaults {
   private static final long MAX_DURATION_MICROS = 6_000_000;
   private static final double MULTI_NODE_SHARE = 0.25;
 
-  // Repeats set the frequencies. Faults that need a rebuild are the rarest.
+  // Each round of faults is a permutation of these. Faults that need a rebuild are the rarest.
   private static final List<Fault.Action> ACTIONS =
       List.of(
           Fault.Action.KILL,
           Fault.Action.KILL,
           Fault.Action.KILL,
+          Fault.Action.STOP,
+          Fault.Action.STOP,
+          Fault.Action.PAUSE,
           Fault.Action.PAUSE,
           Fault.Action.PAUSE,
           Fault.Action.ISOLATE,
@@ -36,9 +39,13 @@ public final class RandomFaults {
   public static Workload addRandomFaults(Workload workload, long seed, int nodeCount) {
     RandomGenerator random = new SplittableRandom(seed);
     List<Fault> faults = new ArrayList<>(workload.faults());
+    List<Fault.Action> round = new ArrayList<>();
     long startMicros = random.nextLong(MIN_GAP_MICROS, MAX_GAP_MICROS);
     while (startMicros + MAX_DURATION_MICROS < workload.getDurationMicros()) {
-      Fault.Action action = ACTIONS.get(random.nextInt(ACTIONS.size()));
+      if (round.isEmpty()) {
+        round.addAll(ACTIONS);
+      }
+      Fault.Action action = round.remove(random.nextInt(round.size()));
       boolean isMultiNode = !action.destroysData() && random.nextDouble() < MULTI_NODE_SHARE;
       Fault fault =
           new Fault(
@@ -47,7 +54,7 @@ public final class RandomFaults {
               action,
               TARGETS.get(random.nextInt(TARGETS.size())),
               isMultiNode ? 1 + random.nextInt(nodeCount) : 1,
-              action.destroysData());
+              true);
       faults.add(fault);
       startMicros = fault.getEndMicros() + random.nextLong(MIN_GAP_MICROS, MAX_GAP_MICROS);
     }

@@ -35,6 +35,27 @@ class ServerFiguresTest {
   }
 
   @Test
+  void reportsEachNodesHighestUsePerMinute() {
+    List<ResourceLog.Sample> samples = new ArrayList<>();
+    for (long second = 0; second <= 130; second++) {
+      List<ResourceLog.ProcessUsage> processes =
+          List.of(
+              new ResourceLog.ProcessUsage("a", second, 7, 1000 - second),
+              new ResourceLog.ProcessUsage("b", 500, second == 90 ? 9 : 3, 0));
+      samples.add(
+          new ResourceLog.Sample(
+              START_MILLIS + second * 1000, 0, 0, 0, processes, MachineTotals.ZERO));
+    }
+    ObjectNode json = Json.MAPPER.createObjectNode();
+    new ServerFigures(List.of(new ResourceLog(true, samples, List.of())), START_MILLIS)
+        .putNodesByMinute(json, List.of(new Window(5_000_000, 130_000_000, false)));
+    assertThat(json.get("nodes_by_minute").toString().replace('"', '\''))
+        .isEqualTo(
+            "[{'node':'a','rss_bytes_max':[65,125],'descriptors_max':[7,7],'data_bytes_max':[995,935]},"
+                + "{'node':'b','rss_bytes_max':[500,500],'descriptors_max':[3,9],'data_bytes_max':[0,0]}]");
+  }
+
+  @Test
   void countsOnlySessionsThatOverlap() {
     ResourceLog dialer = createLog(0, List.of(new ResourceLog.Session("a-b", 0, 5000)));
     ResourceLog later = createLog(0, List.of(new ResourceLog.Session("a-b", 5000, 9000)));
@@ -62,9 +83,7 @@ class ServerFiguresTest {
               2 * (double) second,
               1000 * second,
               3000 * second,
-              1,
-              1,
-              1,
+              List.of(),
               new MachineTotals(
                   0,
                   7_000_000 * second,

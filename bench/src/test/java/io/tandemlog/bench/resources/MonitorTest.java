@@ -35,7 +35,7 @@ class MonitorTest {
       assertThat(samples.get(1).networkBytes() - samples.get(0).networkBytes())
           .isGreaterThanOrEqualTo(SENT_BYTES);
       assertThat(samples.get(1).cpuSeconds()).isPositive();
-      assertThat(samples.get(1).rssBytesMax()).isPositive();
+      assertThat(samples.get(1).processes()).singleElement().matches(usage -> usage.rssBytes() > 0);
       assertThat(servers.getLog().sessions()).hasSize(servers.getLog().hasSocketBytes() ? 1 : 2);
       assertThat(generator.getConnectionsPerClientMax()).isEqualTo(2);
     }
@@ -51,6 +51,6 @@ class MonitorTest {
     monitor.takeSample();
     List<ResourceLog.Sample> samples = monitor.getLog().samples();
     assertThat(samples.get(1).cpuSeconds()).isPositive().isEqualTo(samples.get(0).cpuSeconds());
-    assertThat(samples.get(1).rssBytesMax()).isZero();
+    assertThat(samples.get(1).processes()).isEmpty();
   }
 }

@@ -114,7 +114,7 @@ class ExchangeSourceTest {
             "'name':'w','seed':1,'agents':9,'phases':[{'duration_s':1800,'rate_per_s':1}]");
     List<Fault> faults = RandomFaults.addRandomFaults(workload, 5, 3).faults();
     assertThat(faults).isEqualTo(RandomFaults.addRandomFaults(workload, 5, 3).faults());
-    assertThat(faults.stream().map(Fault::action).distinct()).hasSize(6);
+    assertThat(faults.stream().limit(13).map(Fault::action).distinct()).hasSize(7);
     assertThat(faults).allMatch(fault -> fault.count() == 1 || !fault.action().destroysData());
     for (int i = 1; i < faults.size(); i++) {
       assertThat(faults.get(i).startMicros()).isGreaterThan(faults.get(i - 1).getEndMicros());

@@ -72,7 +72,7 @@ class WorkloadParserTest {
           'receivers_per_transaction':[]                        | at least one positive weight
           'observers':{}                                        | expected an array
           'observers':[{'follows':1,'stalled_follows':2}]       | observers[0].stalled_follows
-          'faults':[{'at_s':1,'action':'explode'}]              | one of kill, pause, isolate, wipe
+          'faults':[{'at_s':1,'action':'explode'}]              | one of kill, stop, pause, isolate, wipe
           'faults':[{'at_s':1}]                                 | missing field faults[0].action
           """)
   void namesTheInvalidField(String field, String expectedMessage) {

@@ -18,6 +18,7 @@ public final class Cleaner {
   private final LogOwner logOwner;
   private final long intervalNanos;
   private final long maxCopyBytes;
+  private final LogReleaser releaser;
 
   /** Space below this position may be free. Runs repeat until recovery no longer needs it. */
   private long garbageEndPosition;
@@ -27,10 +28,16 @@ public final class Cleaner {
 
   /** The user of the log's recent part. */
   public interface LogOwner {
-    /** Returns the position below which nothing but the index refers to the log. Thread-safe. */
+    /** Returns the position below which the node needs only what its index refers to. */
     long getLowestNeededPosition();
 
-    /** Starts a checkpoint of every group, which raises that position. */
+    /** Returns the lowest position that is being read for a peer, or {@link Long#MAX_VALUE}. */
+    long getLowestReadPosition();
+
+    /** Announces that a new view of the store refers to no record below {@code position}. */
+    void setUnreferencedPosition(long position);
+
+    /** Starts a checkpoint of every group, which raises the lowest needed position. */
     void checkpointNode(Runnable onDurable);
   }
 
@@ -40,6 +47,7 @@ public final class Cleaner {
     this.logOwner = logOwner;
     this.intervalNanos = intervalNanos;
     this.maxCopyBytes = maxCopyBytes;
+    this.releaser = new LogReleaser(context, logOwner, intervalNanos);
   }
 
   /** Starts on loop 0. */
@@ -92,6 +100,6 @@ public final class Cleaner {
           hasNewGarbage |= hasMoreToFree;
           scheduleCheck(hasMoreToFree ? 0 : chunkCount * PAUSE_NANOS_PER_CHUNK);
         };
-    new CleanerRun(context, logOwner::getLowestNeededPosition, maxCopyBytes, listener).start();
+    new CleanerRun(context, releaser, surveyedPosition, maxCopyBytes, listener).start();
   }
 }

@@ -12,7 +12,6 @@ import io.tandemlog.server.stream.StreamName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -27,7 +26,7 @@ final class CleanerRun {
   private static final int MAX_PAGE_COPY_BYTES = 4 << 20;
 
   private final LoopContext context;
-  private final LongSupplier lowestNeededPosition;
+  private final LogReleaser releaser;
   private final long maxCopyBytes;
   private final Listener listener;
   private final LogUsage usage;
@@ -43,14 +42,15 @@ final class CleanerRun {
 
   CleanerRun(
       LoopContext context,
-      LongSupplier lowestNeededPosition,
+      LogReleaser releaser,
+      long lowestNeededPosition,
       long maxCopyBytes,
       Listener listener) {
     this.context = context;
-    this.lowestNeededPosition = lowestNeededPosition;
+    this.releaser = releaser;
     this.maxCopyBytes = maxCopyBytes;
     this.listener = listener;
-    usage = new LogUsage(context.log().getStartPosition(), lowestNeededPosition.getAsLong());
+    usage = new LogUsage(releaser.getUnreferencedPosition(), lowestNeededPosition);
   }
 
   void start() {
@@ -171,24 +171,17 @@ final class CleanerRun {
   }
 
   private void release() {
+    Runnable finish = () -> listener.onFinished(chunkCount, hasMoreToFree);
+    if (releasePosition <= releaser.getUnreferencedPosition()) {
+      finish.run();
+      return;
+    }
     runJob(
         () -> {
-          long startPosition = context.log().getStartPosition();
-          if (releasePosition > startPosition) {
-            context.store().flush();
-            // A snapshot transfer that began meanwhile still reads the old positions.
-            long neededPosition = lowestNeededPosition.getAsLong();
-            hasMoreToFree |= neededPosition < releasePosition;
-            context.log().releaseBefore(Math.min(releasePosition, neededPosition));
-          }
-          return context.log().getStartPosition() > startPosition;
+          context.store().flush();
+          return true;
         },
-        hasReleased -> {
-          if (hasReleased) {
-            context.counters().increment("cleaner.released_log");
-          }
-          listener.onFinished(chunkCount, hasMoreToFree);
-        });
+        _ -> releaser.releaseBefore(releasePosition, finish));
   }
 
   private void runJob(Supplier<Boolean> work, Consumer<Boolean> completion) {

@@ -31,7 +31,7 @@ public final class ControllerStorage implements StateMachine.Factory {
   @Override
   public StateMachine.SnapshotExporter openExporter(
       int groupId, KeyValueReader store, SharedLog log) {
-    return (_, output) -> {
+    return (_, output, _) -> {
       output.writeBytes(readState(store));
       return false;
     };

@@ -309,6 +309,16 @@ public final class Node {
     }
 
     @Override
+    public long getLowestReadPosition() {
+      return replication.getLowestReadPosition();
+    }
+
+    @Override
+    public void setUnreferencedPosition(long position) {
+      replication.setUnreferencedPosition(position);
+    }
+
+    @Override
     public void checkpointNode(Runnable onDurable) {
       host.checkpointNode(onDurable);
     }

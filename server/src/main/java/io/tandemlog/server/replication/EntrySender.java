@@ -1,5 +1,6 @@
 package io.tandemlog.server.replication;
 
+import static io.tandemlog.server.replication.SnapshotSender.NO_POSITION;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -105,22 +106,27 @@ final class EntrySender {
 
   /**
    * Keeps the entries that a live follower is catching up on. Otherwise those written during a long
-   * snapshot transfer could be released as it ends, and the follower would need another snapshot.
+   * snapshot transfer could be released as it ends, and the follower would need another snapshot. A
+   * follower that waits for its export needs no entry yet.
    */
   private void updatePin() {
+    long position =
+        follower.getMode() != Mode.SNAPSHOT
+            ? host.log.getStartPosition()
+            : snapshotSender == null ? NO_POSITION : snapshotSender.getNextEntryPosition();
     if (isReceivingRecentEntries()
-        || !host.cluster.isPeerAlive(follower.getMemberId())
-        || host.log.isNearlyFull()) {
+        || position == NO_POSITION
+        || !host.cluster.isPeerAlive(follower.getMemberId())) {
       unpinLog();
     } else if (unpin == null && follower.getMode() != Mode.PROBE) {
-      unpin = host.pins.pinPosition(host.log.getStartPosition());
+      unpin = host.readPins.pinPosition(position);
     }
   }
 
   private void advancePin(long position) {
     Runnable previous = unpin;
     if (previous != null) {
-      unpin = host.pins.pinPosition(position);
+      unpin = host.readPins.pinPosition(position);
       previous.run();
     }
   }

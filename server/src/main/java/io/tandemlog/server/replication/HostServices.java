@@ -36,7 +36,14 @@ final class HostServices {
   final ReplicationListener listener;
   final LogSync logSync;
   final BulkScheduler bulkScheduler;
-  final LogPins pins = new LogPins();
+  final ReplicationNode node;
+
+  /** What exports and lagging followers read. The cleaner overrides these to save the disk. */
+  final LogPins readPins = new LogPins();
+
+  /** Imported records that the index may not refer to yet. */
+  final LogPins importPins = new LogPins();
+
   final Checkpointer checkpointer;
 
   /** Every group that this node has or once had, by id. */
@@ -58,6 +65,7 @@ final class HostServices {
     this.log = context.log();
     this.store = context.store();
     this.counters = context.counters();
+    this.node = node;
     this.settings = node.settings;
     this.factories = factories;
     this.listener = listener;

@@ -107,10 +107,14 @@ final class ReplicaGroup {
         && append.term() >= state.hardState.term()
         && append.previousIndex() == 0
         && entries.isReadable()) {
-      host.counters.increment("replication.import_abandoned");
-      reset();
+      abandonImport();
     }
     requireNonNull(member).onMessage(sourceNodeId, message, entries);
+  }
+
+  void abandonImport() {
+    host.counters.increment("replication.import_abandoned");
+    reset();
   }
 
   void onSnapshotChunk(int sourceNodeId, SnapshotChunk chunk) {
@@ -134,9 +138,9 @@ final class ReplicaGroup {
   }
 
   /** Switches to the imported state, which is durable in the store. */
-  void activateSnapshot(RaftLog.Image image) {
+  void activateSnapshot(RaftLog.Image image, long importPosition) {
     // The imported records stay pinned until a state machine can account for them.
-    Runnable unpin = host.pins.pinPosition(host.log.getStartPosition());
+    Runnable unpin = host.importPins.pinPosition(importPosition);
     closeGeneration();
     state.replaceLog(image);
     loadStateMachine(startMember(), unpin);
@@ -198,7 +202,7 @@ final class ReplicaGroup {
       member.scheduleUpdate();
     }
     if (receiver != null) {
-      receiver.importNextChunk();
+      receiver.importChunks();
     }
   }
 }

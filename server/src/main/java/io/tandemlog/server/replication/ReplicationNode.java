@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,8 @@ public final class ReplicationNode {
   final ReplicationSettings settings;
   final CheckpointRounds rounds;
   private final List<LoopSlot> slots = new ArrayList<>();
+  private final SharedLog log;
+  private volatile long unreferencedPosition;
 
   /** One loop's recovered groups and, once it has started, its services. */
   private static final class LoopSlot {
@@ -34,6 +37,7 @@ public final class ReplicationNode {
   private ReplicationNode(
       SharedLog log, KeyValueStore store, int loopCount, ReplicationSettings settings) {
     this.settings = settings;
+    this.log = log;
     for (int i = 0; i < loopCount; i++) {
       slots.add(new LoopSlot(settings.operationsBytes() / loopCount));
     }
@@ -94,18 +98,35 @@ public final class ReplicationNode {
     return rounds.getRecoveryPosition();
   }
 
-  /**
-   * Returns the lowest position that a restart, a snapshot transfer or a follower that is catching
-   * up needs. The log may be released only below it. A caller that moves records reads it after it
-   * has updated the store, because an export that started earlier still uses the old positions.
-   * Thread-safe.
-   */
+  /** Returns the lowest position that a restart or a snapshot import needs. Thread-safe. */
   public long getLowestNeededPosition() {
-    long position = getRecoveryPosition();
-    for (HostServices host : getStartedHosts()) {
-      position = Math.min(position, host.pins.getLowestPosition());
-    }
-    return position;
+    return Math.min(getRecoveryPosition(), findLowestPin(host -> host.importPins));
+  }
+
+  /**
+   * Returns the lowest position that a snapshot export or a lagging follower reads, or {@link
+   * Long#MAX_VALUE}. A release above it makes that transfer start again. A caller that moves
+   * records reads it after it has updated the store, because an export that started earlier still
+   * uses the old positions. Thread-safe.
+   */
+  public long getLowestReadPosition() {
+    return findLowestPin(host -> host.readPins);
+  }
+
+  /** Lets later exports pin the log from {@code position}: the store refers to nothing below it. */
+  public void setUnreferencedPosition(long position) {
+    unreferencedPosition = position;
+  }
+
+  long getUnreferencedPosition() {
+    return Math.max(unreferencedPosition, log.getStartPosition());
+  }
+
+  private long findLowestPin(Function<HostServices, LogPins> selectPins) {
+    return getStartedHosts().stream()
+        .mapToLong(host -> selectPins.apply(host).getLowestPosition())
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   int getLoopCount() {

@@ -4,6 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.raft.RaftLog;
 import io.tandemlog.storage.SharedLog;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,12 +13,20 @@ import org.jspecify.annotations.Nullable;
  * whatever its tables hold, until one write of its checkpoint switches it to the snapshot.
  */
 final class SnapshotReceiver {
+  private static final long TICK_NANOS = 1_000_000_000;
+
+  /**
+   * A stall for this long ends the import, whose pin keeps the cleaner from freeing any later log.
+   */
+  private static final int ABANDON_TICK_COUNT = 10;
+
   private final HostServices host;
   private final ReplicaGroup group;
   private final int groupId;
   private final int leaderId;
   private final long transferId;
   private final StateMachine.Factory factory;
+  private final long startPosition;
   private final Runnable unpin;
 
   /** The chunks that are not imported yet. The sender's window bounds them. */
@@ -24,8 +34,11 @@ final class SnapshotReceiver {
 
   private StateMachine.@Nullable SnapshotImporter importer;
   private int importedCount;
+  private int stalledTickCount;
   private boolean isBusy = true;
   private boolean isClosed;
+
+  private record LoggedChunk(SnapshotChunk chunk, long dataPosition) {}
 
   SnapshotReceiver(HostServices host, ReplicaGroup group, int leaderId, SnapshotChunk firstChunk) {
     this.host = host;
@@ -34,12 +47,14 @@ final class SnapshotReceiver {
     this.leaderId = leaderId;
     this.transferId = firstChunk.transferId();
     this.factory = host.factories.apply(groupId);
-    this.unpin = host.pins.pinPosition(host.log.getEndPosition());
+    this.startPosition = host.log.getEndPosition();
+    this.unpin = host.importPins.pinPosition(startPosition);
+    host.loop.schedule(TICK_NANOS, this::onTick);
     host.checkpointer.checkpointGroup(
         group,
         () -> {
           isBusy = false;
-          importNextChunk();
+          importChunks();
         });
   }
 
@@ -50,39 +65,27 @@ final class SnapshotReceiver {
   void onChunk(SnapshotChunk chunk) {
     if (chunk.sequence() == importedCount + chunks.size()) {
       chunks.add(chunk);
-      importNextChunk();
+      importChunks();
     } else {
       sendProgress();
     }
   }
 
-  void importNextChunk() {
+  /**
+   * Imports all queued chunks in one job, because each job may wait for a checkpoint or a flush.
+   */
+  void importChunks() {
     if (isBusy || isClosed || chunks.isEmpty() || !group.writer.hasDiskSpace()) {
       return;
     }
-    SnapshotChunk chunk = chunks.getFirst();
-    ByteBuf header = host.headerBuffer.clear();
-    RaftCodec.writeFields(header, RecordType.SNAPSHOT_CHUNK, groupId);
-    long position = group.writer.append(header, chunk.data());
-    if (position == SharedLog.BUFFER_FULL) {
+    List<LoggedChunk> logged = appendChunks();
+    if (logged.isEmpty()) {
       return;
     }
-    long dataPosition = position + header.readableBytes();
     isBusy = true;
+    stalledTickCount = 0;
     HostServices.runMaintenance(
-        host.loop,
-        () -> writeChunk(chunk.data(), dataPosition),
-        () -> {
-          if (chunk.isLast()) {
-            host.checkpointer.submit(onDone -> installSnapshot(chunk.image(), onDone));
-          } else if (!isClosed) {
-            isBusy = false;
-            chunks.removeFirst();
-            importedCount++;
-            sendProgress();
-            importNextChunk();
-          }
-        });
+        host.loop, () -> logged.forEach(this::writeChunk), () -> onChunksWritten(logged));
   }
 
   void close() {
@@ -90,12 +93,57 @@ final class SnapshotReceiver {
     unpin.run();
   }
 
-  private void writeChunk(ByteBuf data, long dataPosition) {
+  private List<LoggedChunk> appendChunks() {
+    List<LoggedChunk> logged = new ArrayList<>();
+    for (SnapshotChunk chunk : chunks) {
+      ByteBuf header = host.headerBuffer.clear();
+      RaftCodec.writeFields(header, RecordType.SNAPSHOT_CHUNK, groupId);
+      long position = group.writer.append(header, chunk.data());
+      if (position == SharedLog.BUFFER_FULL) {
+        break;
+      }
+      logged.add(new LoggedChunk(chunk, position + header.readableBytes()));
+    }
+    return logged;
+  }
+
+  private void writeChunk(LoggedChunk logged) {
     StateMachine.SnapshotImporter target =
         importer != null ? importer : factory.openImporter(groupId);
     importer = target;
+    ByteBuf data = logged.chunk.data();
     if (data.isReadable()) {
-      host.store.write(batch -> target.importChunk(data, dataPosition, batch));
+      host.store.write(batch -> target.importChunk(data, logged.dataPosition, batch));
+    }
+  }
+
+  private void onChunksWritten(List<LoggedChunk> logged) {
+    SnapshotChunk last = logged.getLast().chunk;
+    if (last.isLast()) {
+      host.checkpointer.submit(onDone -> installSnapshot(last.image(), onDone));
+    } else if (!isClosed) {
+      isBusy = false;
+      logged.forEach(_ -> chunks.removeFirst());
+      importedCount += logged.size();
+      sendProgress();
+      importChunks();
+    }
+  }
+
+  private void onTick() {
+    GroupMember member = group.getMember();
+    if (isClosed || member == null) {
+      return;
+    }
+    boolean hasLostSender =
+        member.raft.getLeaderId() != leaderId || !host.cluster.isPeerAlive(leaderId);
+    // The space that the import waits for may be garbage behind its own pin.
+    boolean isWaitingForSpace = importedCount > 0 && host.log.isReserveLow();
+    stalledTickCount = !isBusy && (hasLostSender || isWaitingForSpace) ? stalledTickCount + 1 : 0;
+    if (stalledTickCount == ABANDON_TICK_COUNT) {
+      group.abandonImport();
+    } else {
+      host.loop.schedule(TICK_NANOS, this::onTick);
     }
   }
 
@@ -122,7 +170,7 @@ final class SnapshotReceiver {
               () -> {
                 if (!isClosed) {
                   host.counters.increment("replication.snapshot_installed");
-                  group.activateSnapshot(image);
+                  group.activateSnapshot(image, startPosition);
                   SnapshotReply.ofEnd(transferId).send(host, leaderId, groupId);
                 }
                 onDone.run();

@@ -1,9 +1,10 @@
 package io.tandemlog.server.replication;
 
-import io.netty.buffer.ByteBuf;
 import io.tandemlog.raft.Progress;
 import io.tandemlog.raft.Raft;
 import io.tandemlog.server.core.Lane;
+import io.tandemlog.server.core.NodeLoop;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,8 +14,13 @@ import org.jspecify.annotations.Nullable;
  * after a session reset. However it ends, Raft probes the follower and decides what comes next.
  */
 final class SnapshotSender {
+  static final long NO_POSITION = -1;
+
   private static final int MAX_EXPORTS_PER_LOOP = 2;
-  private static final int WINDOW_CHUNK_COUNT = 8;
+
+  /** Bounds the chunks that are being read or are unacknowledged. */
+  private static final int WINDOW_CHUNK_COUNT = 16;
+
   private static final long TICK_NANOS = 100_000_000;
   private static final int RESEND_TICK_COUNT = 10;
 
@@ -30,14 +36,21 @@ final class SnapshotSender {
   private final long term;
   private final long transferId;
   private final List<SnapshotChunk> unacknowledged = new ArrayList<>();
+
+  /** The chunks that are laid out but not yet in {@link #unacknowledged}, in order. */
+  private final ArrayDeque<SnapshotExport.Chunk> reading = new ArrayDeque<>();
+
   private @Nullable SnapshotExport export;
+  private long nextEntryPosition = NO_POSITION;
   private int acknowledgedCount;
   private int sentCount;
   private int silentTickCount;
   private boolean hasSlot;
 
-  /** Whether a checkpoint or a read is running; the export is not touched until it ends. */
-  private boolean isBusy;
+  /** The checkpoint or the export's jobs that are running. The export stays open until they end. */
+  private int runningJobCount;
+
+  private boolean canLayOut;
 
   private boolean isSuspended;
   private boolean isClosed;
@@ -50,6 +63,14 @@ final class SnapshotSender {
     this.term = member.raft.getTerm();
     this.transferId = host.loop.getRandom().nextLong();
     host.loop.schedule(TICK_NANOS, this::onTick);
+  }
+
+  /**
+   * Returns the position of the entry after the snapshot, or {@link #NO_POSITION} before its
+   * export.
+   */
+  long getNextEntryPosition() {
+    return nextEntryPosition;
   }
 
   void sendChunks() {
@@ -68,13 +89,13 @@ final class SnapshotSender {
           .send(host, follower.getMemberId(), groupId);
     }
     SnapshotExport source = export;
-    if (!isBusy
+    if (canLayOut
         && source != null
-        && !source.isFinished()
-        && unacknowledged.size() < WINDOW_CHUNK_COUNT) {
-      isBusy = true;
-      host.bulkScheduler.submit(
-          member.isNeededForQuorum(follower), source::readChunk, data -> onChunkRead(source, data));
+        && reading.size() + unacknowledged.size() < WINDOW_CHUNK_COUNT) {
+      canLayOut = false;
+      runningJobCount++;
+      host.loop.runBlocking(
+          NodeLoop.WorkClass.READ, source::layOutChunk, chunk -> onChunkLaidOut(source, chunk));
     }
   }
 
@@ -106,7 +127,10 @@ final class SnapshotSender {
 
   void close() {
     isClosed = true;
-    if (!isBusy) {
+    if (export != null) {
+      export.cancelReads();
+    }
+    if (runningJobCount == 0) {
       releaseExport();
     }
   }
@@ -121,38 +145,70 @@ final class SnapshotSender {
     }
     host.exportCount++;
     hasSlot = true;
-    isBusy = true;
+    runningJobCount++;
     host.checkpointer.checkpointGroup(
         member.group,
         () -> {
           if (finishStep()) {
             host.counters.increment("replication.snapshot_started");
             export = new SnapshotExport(host, groupId);
+            nextEntryPosition = findNextEntryPosition();
+            canLayOut = true;
           }
         });
   }
 
-  private void onChunkRead(SnapshotExport source, ByteBuf data) {
-    if (!finishStep()) {
-      return;
-    }
-    if (!source.isDamaged()) {
-      int sequence = acknowledgedCount + unacknowledged.size();
-      unacknowledged.add(
-          new SnapshotChunk(
-              term, transferId, sequence, source.isFinished(), source.getImage(), data));
-      return;
-    }
-    host.counters.increment("replication.snapshot_damaged");
-    close();
-    member.raft.transferLeadership(Raft.NO_MEMBER);
-    host.loop.schedule(DAMAGE_RETRY_TICK_COUNT * TICK_NANOS, this::endTransfer);
+  private long findNextEntryPosition() {
+    GroupState state = member.group.state;
+    EntryLocations locations = state.entries.locations;
+    return state.checkpointIndex + 1 < locations.getEndIndex()
+        ? locations.getPosition(state.checkpointIndex + 1)
+        : host.log.getEndPosition();
   }
 
-  /** Ends a checkpoint or a read, and returns whether the transfer goes on. */
+  private void onChunkLaidOut(SnapshotExport source, SnapshotExport.Chunk chunk) {
+    if (!finishStep() || endOnFailure(chunk)) {
+      return;
+    }
+    canLayOut = !chunk.isLast;
+    reading.add(chunk);
+    runningJobCount++;
+    host.bulkScheduler.submit(
+        member.isNeededForQuorum(follower),
+        () -> source.fillChunk(chunk),
+        _ -> onChunkFilled(source, chunk));
+  }
+
+  private void onChunkFilled(SnapshotExport source, SnapshotExport.Chunk chunk) {
+    if (!finishStep() || endOnFailure(chunk)) {
+      return;
+    }
+    chunk.isFilled = true;
+    while (!reading.isEmpty() && reading.getFirst().isFilled) {
+      SnapshotExport.Chunk next = reading.removeFirst();
+      int sequence = acknowledgedCount + unacknowledged.size();
+      unacknowledged.add(
+          new SnapshotChunk(term, transferId, sequence, next.isLast, source.getImage(), next.data));
+    }
+  }
+
+  /** Ends the transfer if {@code chunk} cannot be sent, and returns whether it did. */
+  private boolean endOnFailure(SnapshotExport.Chunk chunk) {
+    if (chunk.failure == SnapshotExport.Failure.LOG_RELEASED) {
+      host.counters.increment("replication.snapshot_log_released");
+      endTransfer();
+    } else if (chunk.failure == SnapshotExport.Failure.DAMAGED) {
+      host.counters.increment("replication.snapshot_damaged");
+      close();
+      member.raft.transferLeadership(Raft.NO_MEMBER);
+      host.loop.schedule(DAMAGE_RETRY_TICK_COUNT * TICK_NANOS, this::endTransfer);
+    }
+    return chunk.failure != null;
+  }
+
+  /** Ends a checkpoint or a job of the export, and returns whether the transfer goes on. */
   private boolean finishStep() {
-    isBusy = false;
-    if (isClosed) {
+    if (--runningJobCount == 0 && isClosed) {
       releaseExport();
     }
     member.scheduleUpdate();

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.SharedLog;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** The replicated state of one Raft group. Called only on the group's loop. */
@@ -57,8 +58,14 @@ public interface StateMachine {
 
   /** Produces the chunks of a snapshot in order. */
   interface SnapshotExporter {
-    /** Appends the next chunk, about {@code targetBytes} long. Returns false after the last one. */
-    boolean exportChunk(int targetBytes, ByteBuf output);
+    /**
+     * Appends the next chunk, about {@code targetBytes} long. Returns false after the last one.
+     *
+     * @param deferRead takes tasks that fill ranges of {@code output} from the log. They run later,
+     *     in parallel with the calls and tasks for other chunks, and must not use the store. They
+     *     may throw {@link LogReleasedException}.
+     */
+    boolean exportChunk(int targetBytes, ByteBuf output, Consumer<Runnable> deferRead);
   }
 
   /** Consumes the chunks of a snapshot in order. */

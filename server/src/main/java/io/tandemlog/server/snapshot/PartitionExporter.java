@@ -5,6 +5,7 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.core.StoreKeys;
 import io.tandemlog.server.leader.FetchServer;
 import io.tandemlog.server.partition.PayloadLocation;
+import io.tandemlog.server.replication.LogReleasedException;
 import io.tandemlog.server.replication.StateMachine;
 import io.tandemlog.server.stream.IndexChunk;
 import io.tandemlog.server.stream.PartitionKeys;
@@ -14,6 +15,7 @@ import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.SharedLog;
 import java.util.ArrayDeque;
+import java.util.function.Consumer;
 
 /**
  * Turns a partition's checkpoint into items that hold no position of this node's log. The last item
@@ -55,9 +57,10 @@ public final class PartitionExporter implements StateMachine.SnapshotExporter {
   }
 
   @Override
-  public boolean exportChunk(int targetBytes, ByteBuf output) {
+  public boolean exportChunk(int targetBytes, ByteBuf output, Consumer<Runnable> deferRead) {
     int limitIndex = output.writerIndex() + targetBytes;
-    store.scan(nextKey, endKey, (key, value) -> exportEntry(key, value, output, limitIndex));
+    store.scan(
+        nextKey, endKey, (key, value) -> exportEntry(key, value, output, limitIndex, deferRead));
     while (output.writerIndex() < limitIndex && !payloads.isEmpty()) {
       exportPayload(payloads.remove(), output);
     }
@@ -72,11 +75,13 @@ public final class PartitionExporter implements StateMachine.SnapshotExporter {
     return false;
   }
 
-  private boolean exportEntry(byte[] key, byte[] value, ByteBuf output, int limitIndex) {
+  private boolean exportEntry(
+      byte[] key, byte[] value, ByteBuf output, int limitIndex, Consumer<Runnable> deferRead) {
     boolean isComplete = true;
     if (PartitionKeys.getTable(key) == PartitionKeys.CHUNK_TABLE) {
       IndexChunk chunk = IndexChunk.decode(PartitionKeys.getChunkEndOffset(key), value);
-      isComplete = exportRecords(PartitionKeys.getChunkStream(key), chunk, output, limitIndex);
+      isComplete =
+          exportRecords(PartitionKeys.getChunkStream(key), chunk, output, limitIndex, deferRead);
     } else {
       exportValue(key, value, output);
     }
@@ -92,7 +97,12 @@ public final class PartitionExporter implements StateMachine.SnapshotExporter {
   }
 
   /** Exports the chunk's untrimmed records until the output is full. Returns whether all fit. */
-  private boolean exportRecords(StreamName name, IndexChunk chunk, ByteBuf output, int limitIndex) {
+  private boolean exportRecords(
+      StreamName name,
+      IndexChunk chunk,
+      ByteBuf output,
+      int limitIndex,
+      Consumer<Runnable> deferRead) {
     long trimmedOffset = PartitionKeys.readFirstOffset(store, partitionId, name);
     long startOffset = Math.max(chunk.getFirstOffset(), Math.max(trimmedOffset, resumeOffset));
     resumeOffset = 0;
@@ -107,15 +117,29 @@ public final class PartitionExporter implements StateMachine.SnapshotExporter {
     do {
       int length = chunk.getLength(offset);
       Wire.writeVarint(output.writeLong(chunk.getTimestamp(offset)), length);
-      if (!StoredRecord.read(log, chunk.getPosition(offset), length, output)) {
-        damageListener.onDamagedRecord(partitionId, name, offset);
-        throw new CorruptionException(
-            "offset " + offset + " of stream \"" + name + "\" is damaged");
-      }
+      long recordOffset = offset;
+      int recordIndex = output.writerIndex();
+      output.ensureWritable(length).writerIndex(recordIndex + length);
+      deferRead.accept(
+          () -> readRecord(name, chunk, recordOffset, output.slice(recordIndex, length).clear()));
     } while (++offset < chunk.getEndOffset() && output.writerIndex() < limitIndex);
     output.setInt(countIndex, (int) (offset - startOffset));
     resumeOffset = offset < chunk.getEndOffset() ? offset : 0;
     return offset == chunk.getEndOffset();
+  }
+
+  private void readRecord(StreamName name, IndexChunk chunk, long offset, ByteBuf output) {
+    if (!StoredRecord.read(log, chunk.getPosition(offset), chunk.getLength(offset), output)) {
+      checkNotReleased(chunk.getPosition(offset));
+      damageListener.onDamagedRecord(partitionId, name, offset);
+      throw new CorruptionException("offset " + offset + " of stream \"" + name + "\" is damaged");
+    }
+  }
+
+  private void checkNotReleased(long position) {
+    if (position < log.getStartPosition()) {
+      throw new LogReleasedException(position, log.getStartPosition());
+    }
   }
 
   private void exportPayload(PayloadLocation payload, ByteBuf output) {
@@ -125,6 +149,7 @@ public final class PartitionExporter implements StateMachine.SnapshotExporter {
     if (payload.length() > 0
         && !(log.read(payload.position(), payload.length(), output)
             && StoredRecord.areIntact(output.slice(startIndex, payload.length())))) {
+      checkNotReleased(payload.position());
       throw new CorruptionException(
           "the payload at position " + payload.position() + " is damaged");
     }

@@ -58,7 +58,7 @@ record ListMachineFactory(TestCluster cluster, TestNode node, LoopContext contex
     }
     long startPosition = log.getStartPosition();
     Iterator<Long> values = readValues(store, groupId).iterator();
-    return (_, output) -> {
+    return (_, output, _) -> {
       assertThat(log.getStartPosition()).as("start of a pinned log").isEqualTo(startPosition);
       for (int i = 0; i < VALUES_PER_CHUNK && values.hasNext(); i++) {
         output.writeLong(values.next());

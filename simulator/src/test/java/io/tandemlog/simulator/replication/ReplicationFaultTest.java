@@ -102,7 +102,7 @@ class ReplicationFaultTest {
     assertThat(cluster.network.messageCount).as("messages while idle").isEqualTo(messageCount);
     assertThat(cluster.sumCounters()).as("events while idle").isEqualTo(counters);
     for (TestNode node : cluster.nodes) {
-      assertThat(node.replication.getLowestNeededPosition())
+      assertThat(node.getLowestUsedPosition())
           .as("lowest needed position of node %d", node.id)
           .isEqualTo(node.storage.getLog().getEndPosition());
     }

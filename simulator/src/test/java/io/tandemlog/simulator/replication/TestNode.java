@@ -103,7 +103,11 @@ final class TestNode {
   }
 
   void releaseLog() {
-    storage.getLog().releaseBefore(replication.getLowestNeededPosition());
+    storage.getLog().releaseBefore(getLowestUsedPosition());
+  }
+
+  long getLowestUsedPosition() {
+    return Math.min(replication.getLowestNeededPosition(), replication.getLowestReadPosition());
   }
 
   Loop getLoop(int groupId) {

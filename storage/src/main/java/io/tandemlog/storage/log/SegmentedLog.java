@@ -290,6 +290,11 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
   }
 
   @Override
+  public long getHeadroomBytes() {
+    return Math.max(0, files.getUnallocatedBytes() - settings.reserveBytes());
+  }
+
+  @Override
   public boolean isReserveLow() {
     return files.getUnallocatedBytes() < settings.reserveBytes() / 2;
   }
