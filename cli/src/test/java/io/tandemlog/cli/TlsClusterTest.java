@@ -154,6 +154,12 @@ class TlsClusterTest {
       }
     }
     runCommand(address, files, "cluster init --replicas 1 --partitions 1").assertExitCode(0);
+    assertThat(
+            runCommand(address, files, "status --json --counters")
+                .parseJson()
+                .at("/nodes/0/counters/security.tls_failed")
+                .asInt())
+        .isPositive();
     assertThat(runCommand(address, files, "token create a --allow admin").assertExitCode(2).error())
         .contains("--secret-file");
   }

@@ -18,6 +18,7 @@ final class GatewayAddresses {
   private final boolean isPinned;
   private final Set<String> learned = new LinkedHashSet<>();
   private final Set<String> failed = new HashSet<>();
+  private final Set<String> refusing = new HashSet<>();
 
   GatewayAddresses(List<String> seeds, boolean isPinned) {
     this.seeds = seeds;
@@ -59,6 +60,20 @@ final class GatewayAddresses {
 
   void markFailed(String address) {
     failed.add(address);
+  }
+
+  /** Records whether the latest answer of {@code address} to a handshake was a final refusal. */
+  void setRefusing(String address, boolean isRefusing) {
+    if (isRefusing && seeds.contains(address)) {
+      refusing.add(address);
+    } else {
+      refusing.remove(address);
+    }
+  }
+
+  /** A server that has not answered does not count, because it may accept the client later. */
+  boolean areAllSeedsRefusing() {
+    return refusing.containsAll(seeds);
   }
 
   void clearFailures() {

@@ -83,6 +83,9 @@ final class GatewayConnection {
   private volatile @Nullable String gatewayAddress;
   private ErrorDetail lastError;
 
+  /** The latest final refusal before any WELCOME. It explains more than a server that is down. */
+  private @Nullable ErrorDetail handshakeRefusal;
+
   /** The node that a MOVE named, until its handshake ends. */
   private @Nullable String moveAddress;
 
@@ -134,7 +137,7 @@ final class GatewayConnection {
 
   /** Returns why the connection is not ready. */
   ErrorDetail getLastError() {
-    return lastError;
+    return handshakeRefusal != null ? handshakeRefusal : lastError;
   }
 
   /** May be called from any thread. */
@@ -357,9 +360,13 @@ final class GatewayConnection {
     }
 
     private void onConnectionError(ErrorDetail error) {
-      addresses.markFailed(address);
-      boolean isFinal = !error.code().isRetryable() && clusterId == 0 && !addresses.hasCandidates();
+      boolean isRefusal = clusterId == 0 && !error.code().isRetryable();
+      addresses.setRefusing(address, isRefusal);
+      boolean isFinal = isRefusal && addresses.areAllSeedsRefusing();
       fail(error.code(), error.message());
+      if (isRefusal) {
+        handshakeRefusal = lastError;
+      }
       if (isFinal || error.condition().equals(ErrorDetail.REVOKED_CONDITION)) {
         listener.onRejected(lastError);
       }
@@ -378,6 +385,8 @@ final class GatewayConnection {
             "its cluster id is %x, expected %x".formatted(welcome.clusterId(), clusterId));
         return;
       }
+      addresses.setRefusing(address, false);
+      handshakeRefusal = null;
       boolean isFirstWelcome = clusterId == 0 && welcome.clusterId() != 0;
       clusterId = welcome.clusterId();
       addresses.learn(welcome.addresses());

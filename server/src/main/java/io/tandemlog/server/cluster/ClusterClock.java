@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
-import java.util.function.LongConsumer;
 
 /**
  * The median of this node's wall clock and its replica peers'. A node with few peers adds the nodes
@@ -24,18 +23,22 @@ final class ClusterClock {
   /** With this node's clock that makes five, of which two may be wrong. */
   private static final int MIN_SAMPLE_COUNT = 4;
 
+  /** If the two middle clocks differ by more, one of them is wrong, and it may be the lower. */
+  private static final long MAX_CONFIRMED_SPREAD_MICROS = 3_600_000_000L;
+
   private final NodeLoop loop;
-  private final LongConsumer publisher;
+  private final LoopViews views;
   private final Map<Integer, Long> peerOffsets = new TreeMap<>();
   private final SequencedMap<Integer, Long> otherOffsets = new LinkedHashMap<>();
   private long publishedOffsetMicros;
+  private boolean isConfirmed;
 
-  /** {@code publisher} receives cluster time minus monotonic time, now and after each change. */
-  ClusterClock(NodeLoop loop, LongConsumer publisher) {
+  /** Publishes cluster time to {@code views}, now and after each change. */
+  ClusterClock(NodeLoop loop, LoopViews views) {
     this.loop = loop;
-    this.publisher = publisher;
+    this.views = views;
     publishedOffsetMicros = toOffset(loop.getWallMicros());
-    publisher.accept(publishedOffsetMicros);
+    publishTime();
   }
 
   void recordPeerSample(int nodeId, long wallMicros) {
@@ -75,10 +78,21 @@ final class ClusterClock {
     offsets.sort(null);
     // Of two middle values the lower is safer: only a clock that is ahead expires data.
     long median = offsets.get((offsets.size() - 1) / 2);
-    if (Math.abs(median - publishedOffsetMicros) > RESOLUTION_MICROS) {
+    boolean wasConfirmed = isConfirmed;
+    isConfirmed =
+        offsets.size() > 1
+            && offsets.get(offsets.size() / 2) - median <= MAX_CONFIRMED_SPREAD_MICROS;
+    if (Math.abs(median - publishedOffsetMicros) > RESOLUTION_MICROS
+        || isConfirmed != wasConfirmed) {
       publishedOffsetMicros = median;
-      publisher.accept(median);
+      publishTime();
     }
+  }
+
+  private void publishTime() {
+    long offsetMicros = publishedOffsetMicros;
+    boolean isTimeConfirmed = isConfirmed;
+    views.publishUpdate(view -> view.setClock(offsetMicros, isTimeConfirmed));
   }
 
   private long toOffset(long wallMicros) {

@@ -97,9 +97,7 @@ public final class ControlPlane {
         new RouteTable(
             membership.metadata().getPartitionCount(),
             changes -> views.publishUpdate(view -> view.setRoutes(changes)));
-    clock =
-        new ClusterClock(
-            context.loop(), offset -> views.publishUpdate(view -> view.setClockOffset(offset)));
+    clock = new ClusterClock(context.loop(), views);
     probes =
         new ProbeService(
             context,

@@ -38,6 +38,7 @@ final class LoopView implements ClusterView {
   private long recoveryEndNanos;
   private long electionEndNanos;
   private boolean isAcceptingWrites;
+  private boolean isClockConfirmed;
 
   /** {@code misrouteHandler} is called on this loop, at most once per node and iteration. */
   LoopView(NodeLoop loop, int localNodeId, ClusterMetadata metadata, IntConsumer misrouteHandler) {
@@ -76,6 +77,11 @@ final class LoopView implements ClusterView {
   @Override
   public long getClusterMicros() {
     return loop.getNanos() / 1000 + clockOffsetMicros;
+  }
+
+  @Override
+  public boolean isClusterTimeConfirmed() {
+    return isClockConfirmed || getNodeCount() == 1;
   }
 
   @Override
@@ -238,8 +244,9 @@ final class LoopView implements ClusterView {
   }
 
   /** Sets cluster time minus monotonic time. */
-  void setClockOffset(long offsetMicros) {
+  void setClock(long offsetMicros, boolean isConfirmed) {
     clockOffsetMicros = offsetMicros;
+    isClockConfirmed = isConfirmed;
   }
 
   private void notifyListeners(Consumer<Listener> event) {

@@ -21,6 +21,11 @@ public interface ClusterView {
   /** Returns the median of this node's clock and its replica peers' clocks. */
   long getClusterMicros();
 
+  /** Returns false while cluster time could be one wrong clock, because no majority outvotes it. */
+  default boolean isClusterTimeConfirmed() {
+    return true;
+  }
+
   /** Returns the node that leads the partition, or {@link #NO_NODE} if none is known to be up. */
   int getLeader(int partitionId);
 

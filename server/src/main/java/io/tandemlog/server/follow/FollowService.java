@@ -17,7 +17,6 @@ import io.tandemlog.server.relay.OutputBudget;
 import io.tandemlog.server.relay.UpstreamRequests;
 import io.tandemlog.server.security.Access;
 import io.tandemlog.server.stream.StreamName;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -32,9 +31,6 @@ public final class FollowService {
   final ReplayThrottle throttle;
   private final Int2ObjectOpenHashMap<PartitionSubscriptions> subscriptionsByPartition =
       new Int2ObjectOpenHashMap<>();
-
-  /** The epoch of the open follows, for each partition that has been recovered. */
-  private final Int2IntOpenHashMap historyEpochs = new Int2IntOpenHashMap();
 
   public FollowService(LoopContext context, UpstreamRequests upstream, OutputBudget outputBudget) {
     this.context = context;
@@ -57,13 +53,10 @@ public final class FollowService {
 
   /** Subscribes again to all streams of a partition whose leader may have forgotten them. */
   public void onRouteReset(int partitionId) {
-    int epoch = context.cluster().getHistoryEpoch(partitionId);
-    boolean isNewEpoch = epoch > 0 && historyEpochs.put(partitionId, epoch) != epoch;
+
     PartitionSubscriptions subscriptions = subscriptionsByPartition.get(partitionId);
     if (subscriptions != null) {
-      if (isNewEpoch) {
-        subscriptions.discardHistory();
-      }
+      subscriptions.discardHistoryIfRecovered();
       context.counters().increment("follow.resubscribed");
       subscriptions.renew();
     }

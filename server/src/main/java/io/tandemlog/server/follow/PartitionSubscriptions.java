@@ -36,10 +36,14 @@ final class PartitionSubscriptions {
   private final List<Batch> outstanding = new ArrayList<>();
   private boolean isSendDeferred;
 
+  /** The partition's history epoch in which the follows opened. */
+  private int historyEpoch;
+
   PartitionSubscriptions(LoopContext context, UpstreamRequests upstream, int partitionId) {
     this.context = context;
     this.upstream = upstream;
     this.partitionId = partitionId;
+    historyEpoch = context.cluster().getHistoryEpoch(partitionId);
   }
 
   @Nullable Subscription find(StreamName name) {
@@ -78,8 +82,12 @@ final class PartitionSubscriptions {
     }
   }
 
-  void discardHistory() {
-    List.copyOf(subscriptions).forEach(Subscription::discardHistory);
+  void discardHistoryIfRecovered() {
+    int epoch = context.cluster().getHistoryEpoch(partitionId);
+    if (epoch != historyEpoch) {
+      historyEpoch = epoch;
+      List.copyOf(subscriptions).forEach(Subscription::discardHistory);
+    }
   }
 
   /** Sends every subscription again. */

@@ -96,6 +96,7 @@ final class ConnectionCommits {
       InvalidRequestException.throwIfPresent(
           findRefusal(partitions, frame.hasRecords(), chargedBytes));
       if (isFarAhead(frame.getSubmitMicros())) {
+        checkClusterTimeConfirmed();
         context.counters().increment("commit.submit_time_ahead");
         beginResult(sequence).writeByte(CommitStatus.EXPIRED);
         output.endFrame();
@@ -232,6 +233,21 @@ final class ConnectionCommits {
       return new ErrorDetail(ErrorCode.OVERLOADED, message, "", "", -1);
     }
     return null;
+  }
+
+  /**
+   * EXPIRED is final for a repeated transmission, so it must not rest on a clock that is behind.
+   */
+  private void checkClusterTimeConfirmed() throws InvalidRequestException {
+    if (!context.cluster().isClusterTimeConfirmed()) {
+      context.counters().increment("commit.cluster_time_unconfirmed");
+      String message =
+          "submit_micros is over a day ahead of the time of node "
+              + context.cluster().getLocalNodeId()
+              + ", which too few clocks confirm";
+      InvalidRequestException.throwIfPresent(
+          new ErrorDetail(ErrorCode.UNAVAILABLE, message, "", "", -1));
+    }
   }
 
   /** Partitions would remember the client until such a time had passed. */

@@ -93,10 +93,18 @@ public record ClusterSettings(
     return withStateMachines(newReplication, data);
   }
 
-  NodeSettings createNodeSettings(int nodeIndex, String address, List<String> joinAddresses) {
+  NodeSettings createNodeSettings(
+      int nodeIndex, String address, List<String> joinAddresses, String secret) {
     String zone = zoneCount == 0 ? "" : "zone-" + nodeIndex % zoneCount;
     return new NodeSettings(
-        address, joinAddresses, zone, SharedSecret.NONE, sessions, data, replication, control);
+        address,
+        joinAddresses,
+        zone,
+        new SharedSecret(secret, false),
+        sessions,
+        data,
+        replication,
+        control);
   }
 
   private ClusterSettings withStateMachines(

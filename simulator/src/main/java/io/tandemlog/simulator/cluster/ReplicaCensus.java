@@ -76,6 +76,16 @@ public final class ReplicaCensus {
     return null;
   }
 
+  /** Returns the nodes of the voters of {@code groupId}, which must have a leader. */
+  public List<SimulatedNode> getVoterNodes(int groupId) {
+    return getVoters(requireNonNull(findLeaderMember(groupId))).stream().map(Member::node).toList();
+  }
+
+  /** Returns whether some group has no voter outside {@code nodes}. */
+  public boolean hasGroupOnlyOn(List<SimulatedNode> nodes) {
+    return membersByGroup.keySet().stream().anyMatch(id -> nodes.containsAll(getVoterNodes(id)));
+  }
+
   @Override
   public String toString() {
     return membersByGroup.values().toString();

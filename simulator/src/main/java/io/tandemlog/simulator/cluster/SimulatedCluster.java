@@ -33,6 +33,7 @@ public final class SimulatedCluster {
 
   private final Scheduler scheduler;
   private final ClusterSettings settings;
+  private final String secret;
   private final SimulatedNetwork network;
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<SimulatedNode> retiredNodes = new ArrayList<>();
@@ -40,6 +41,12 @@ public final class SimulatedCluster {
 
   /** Creates the hosts, without starting anything. */
   public SimulatedCluster(Scheduler scheduler, ClusterSettings settings) {
+    this(scheduler, settings, "");
+  }
+
+  /** Creates the hosts of a cluster that requires {@code secret}, unless that is empty. */
+  public SimulatedCluster(Scheduler scheduler, ClusterSettings settings, String secret) {
+    this.secret = secret;
     this.scheduler = scheduler;
     this.settings = settings;
     network = new SimulatedNetwork(scheduler, settings.network());
@@ -76,7 +83,7 @@ public final class SimulatedCluster {
             .mapToObj(SimulatedCluster::getAddress)
             .toList();
     NodeSettings nodeSettings =
-        settings.createNodeSettings(index, getAddress(index), joinAddresses);
+        settings.createNodeSettings(index, getAddress(index), joinAddresses, secret);
     nodes.add(
         new SimulatedNode(scheduler, network.addHost("host" + index), settings, nodeSettings));
     return nodes.getLast();
@@ -100,6 +107,7 @@ public final class SimulatedCluster {
     ClientBuilder builder =
         TandemClient.builder()
             .servers(nodes.stream().map(SimulatedNode::getAddress).toList())
+            .token(secret)
             .eventLoop(process.getLoop(0))
             .handlerExecutor(process.getLoop(0)::execute);
     configurer.accept(builder);
@@ -184,6 +192,10 @@ public final class SimulatedCluster {
 
   public ClusterSettings getSettings() {
     return settings;
+  }
+
+  public String getSecret() {
+    return secret;
   }
 
   public SimulatedNode getNode(int index) {

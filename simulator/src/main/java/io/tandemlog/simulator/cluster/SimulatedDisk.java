@@ -47,10 +47,19 @@ public final class SimulatedDisk {
    * Fills the disk with other files until the log has only part of its reserve left, or frees it.
    */
   public void setNearlyFull(boolean isNearlyFull) {
+    if (isNearlyFull) {
+      limitFreeBytes(reserveBytes - 1);
+    } else {
+      storage.setCapacityBytes(CAPACITY_BYTES);
+    }
+  }
+
+  /** Fills the disk with other files until {@code maxFreeBytes} are left. */
+  public void limitFreeBytes(long maxFreeBytes) {
     storage.setCapacityBytes(CAPACITY_BYTES);
     long freeBytes = storage.getDiskUsage().freeBytes();
-    if (isNearlyFull && freeBytes > 0) {
-      storage.setCapacityBytes(CAPACITY_BYTES - freeBytes + reserveBytes - 1);
+    if (freeBytes > 0) {
+      storage.setCapacityBytes(CAPACITY_BYTES - freeBytes + maxFreeBytes);
     }
   }
 

@@ -43,6 +43,13 @@ final class Administrator {
         : "a healthy status: " + status;
   }
 
+  /** Runs the simulation until the command answers, with the result of {@link #execute}. */
+  JsonNode executeAndWait(String command, String arguments) {
+    CompletableFuture<JsonNode> result = new CompletableFuture<>();
+    execute(command, arguments, result::complete);
+    return cluster.waitFor(result);
+  }
+
   private CompletableFuture<String> send(String command, String arguments) {
     if (client == null) {
       client = cluster.addClient(builder -> builder.requestTimeout(Duration.ofHours(1))).client();

@@ -16,10 +16,16 @@ enum Fault {
   ONE_WAY_CUT(30),
   RELAY_RESETS(6),
   LOW_SESSION_LIMIT(8),
+  CORRUPT_FRAMES(10),
   CLIENT_CUT(30),
   MINORITY(12),
   STALE_LEADER(15),
   CLIENT_PAUSE(25),
+  WRONG_SECRET(6),
+  PARTIAL_FRAMES(4),
+  UNREAD_RESPONSES(2),
+  BUSY_LOOPS(40),
+  LOAD_SPIKE(10),
   SLOW_DISK(30),
   SLOW_DISKS(25),
   SLOW_READS(15),
@@ -35,7 +41,10 @@ enum Fault {
   NODE_ADDITION(12),
   NODE_DRAIN(10),
   NODE_REMOVAL(12),
-  NODE_LOSS(10);
+  NODE_LOSS(10),
+
+  /** Happens once, after the history has been checked; see {@link MajorityLoss}. */
+  MAJORITY_LOSS(12);
 
   final int percent;
 

@@ -35,6 +35,8 @@ final class FaultInjector {
   private final TransientFaults transientFaults;
   private final DiskLossFaults diskLossFaults;
   private final MembershipChanges membershipChanges;
+  private final FaultyClients faultyClients;
+  private final boolean isMajorityLossChosen;
   private final Map<String, Long> counts = new TreeMap<>();
 
   FaultInjector(
@@ -52,7 +54,9 @@ final class FaultInjector {
         faults.add(fault);
       }
     }
+    isMajorityLossChosen = faults.remove(Fault.MAJORITY_LOSS);
     transientFaults = new TransientFaults(cluster, random);
+    faultyClients = new FaultyClients(cluster, random, transientFaults);
     diskLossFaults = new DiskLossFaults(cluster, random, transientFaults);
     membershipChanges = new MembershipChanges(cluster, random, administrator);
   }
@@ -78,6 +82,15 @@ final class FaultInjector {
 
   @Nullable String findPendingMembershipChange() {
     return membershipChanges.getPendingChange();
+  }
+
+  /** Runs {@link MajorityLoss}, if this seed uses it and every replica is known to be intact. */
+  void runMajorityLoss() {
+    if (isMajorityLossChosen
+        && diskLossFaults.canLoseDisk()
+        && new MajorityLoss(cluster, random, administrator, workload.getCommitNanos()).run()) {
+      counts.put("fault." + Fault.MAJORITY_LOSS, 1L);
+    }
   }
 
   private void runIntoBurst() {
@@ -121,6 +134,17 @@ final class FaultInjector {
       }
       case RELAY_RESETS -> resetRelayedSession(node);
       case LOW_SESSION_LIMIT -> transientFaults.lowerSessionLimit(node);
+      case CORRUPT_FRAMES -> {
+        scheduler.trace(() -> "FAULT corrupt frame");
+        cluster.getNetwork().corruptNextSessionFrame();
+      }
+      case WRONG_SECRET -> faultyClients.connectWithWrongSecret();
+      case PARTIAL_FRAMES -> faultyClients.sendPartialFrames(node);
+      case UNREAD_RESPONSES -> faultyClients.sendRequestsWithoutReading(node);
+      case LOAD_SPIKE -> issueLoadSpike(node);
+      case BUSY_LOOPS -> transientFaults.changeLoopUtilization();
+      case MAJORITY_LOSS ->
+          throw new IllegalStateException(fault + " is not injected under the workload");
       case CLIENT_CUT -> cutClient();
       case MINORITY -> isolateMinority();
       case SLOW_DISK -> transientFaults.slowDisk(node);
@@ -230,6 +254,17 @@ final class FaultInjector {
       scheduler.runFor(random.nextLong(100 * MILLISECOND));
     }
     cluster.getNetwork().heal();
+  }
+
+  /** Writes several MiB a second through busy loops, often onto a disk that cannot keep up. */
+  private void issueLoadSpike(SimulatedNode node) {
+    transientFaults.changeLoopUtilization();
+    switch (random.nextInt(4)) {
+      case 0 -> transientFaults.slowDisk(node);
+      case 1 -> transientFaults.fillDisk(node);
+      default -> {}
+    }
+    workload.issueLargeCommits();
   }
 
   private void cutClient() {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Adds, drains and removes nodes through the administrative commands, one change at a time. */
 final class MembershipChanges {
   /** The first nodes are every node's join addresses, so they stay. */
-  private static final int PERMANENT_NODE_COUNT = 3;
+  static final int PERMANENT_NODE_COUNT = 3;
 
   private static final int MAX_ADDED_NODE_COUNT = 3;
   private static final long POLL_INTERVAL_NANOS = 200 * MILLISECOND;

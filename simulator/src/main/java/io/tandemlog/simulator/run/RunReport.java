@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Collects the results of seeds from several threads, and prints failures as they arrive. */
@@ -65,6 +66,7 @@ final class RunReport {
       totalCounts.forEach(
           (name, count) ->
               output.printf("%-52s %12d %8d%n", name, count, seedCountsByCounter.get(name)));
+      printUnreachedCounters();
     }
     seedsByFailure.forEach(
         (signature, seeds) ->
@@ -72,6 +74,19 @@ final class RunReport {
                 "%d x %s%n    seeds %s%n",
                 seeds.size(), signature, seeds.stream().sorted().limit(10).toList()));
     printTotals();
+  }
+
+  private void printUnreachedCounters() {
+    Set<String> names = RecoveryCounters.findNames();
+    List<String> unreachedNames =
+        names.stream().filter(name -> !totalCounts.containsKey(name)).toList();
+    output.printf(
+        "reached %d of %d counted paths%n", names.size() - unreachedNames.size(), names.size());
+    for (String name : unreachedNames) {
+      String test = RecoveryCounters.TESTS_OUTSIDE_SIMULATOR.get(name);
+      output.println(
+          test == null ? "UNREACHED " + name : "not simulated: " + name + "; see " + test);
+    }
   }
 
   private void addFailure(long seed, Throwable failure) {

@@ -47,7 +47,7 @@ public final class SeedRun {
     ClusterSettings settings =
         ClusterSettings.createRandom(random, nodeCount.orElseGet(() -> drawNodeCount(random)));
     scheduler.setMaxEventCount(MAX_EVENTS_PER_NODE * settings.nodeCount());
-    cluster = new SimulatedCluster(scheduler, settings);
+    cluster = new SimulatedCluster(scheduler, settings, random.nextInt(4) == 0 ? "" : "secret");
     administrator = new Administrator(cluster);
   }
 
@@ -119,16 +119,28 @@ public final class SeedRun {
     cluster.waitUntilNoProblem(administrator::findStatusProblem);
     cluster.waitUntilQuiescent();
     workload.closeClients();
+    // Retention would trim the records that the recovery is checked with.
+    if (!workloadSettings.features().contains(WorkloadSettings.Feature.RETENTION)) {
+      injector.runMajorityLoss();
+    }
     if (random.nextInt(8) == 0) {
       cluster.waitUntilNoProblem(this::findActivity);
     }
     workload.getClients().forEach(client -> checkBuffers(client.getProcess()));
     cluster.getNodes().forEach(node -> checkBuffers(node.getProcess()));
-    if (cluster.getCounts().keySet().stream().anyMatch(name -> name.contains("malformed"))) {
-      throw new IllegalStateException("a node received a malformed frame: " + cluster.getCounts());
-    }
+    checkMalformedFrameCount();
     counts.putAll(workload.getCounts());
     counts.putAll(injector.getCounts());
+  }
+
+  private void checkMalformedFrameCount() {
+    long malformedCount = cluster.getCounts().getOrDefault("session.malformed_frame", 0L);
+    int corruptedCount = cluster.getNetwork().getCorruptedFrameCount();
+    if (malformedCount != corruptedCount) {
+      throw new IllegalStateException(
+          "nodes counted %d malformed frames, but the network corrupted %d"
+              .formatted(malformedCount, corruptedCount));
+    }
   }
 
   /** A wrong answer explains more than the lack of progress that follows from it. */

@@ -72,7 +72,9 @@ public final class SimulateCommand implements Callable<Integer> {
       description = "Print faults, calls, counters and node logs as they happen.")
   private boolean isTracing;
 
-  @Option(names = "--coverage", description = "Print how often each counted path ran.")
+  @Option(
+      names = "--coverage",
+      description = "Print how often each counted path ran, and list those that never did.")
   private boolean isReportingCoverage;
 
   public static void main(String[] arguments) {

@@ -140,8 +140,20 @@ final class TransientFaults {
   }
 
   void fillDisk(SimulatedNode node) {
-    node.getDisk().setNearlyFull(true);
+    long reserveBytes = cluster.getSettings().storage().reserveBytes();
+    // Below half of the reserve, a replica also stops taking its leaders' records.
+    node.getDisk()
+        .limitFreeBytes(
+            random.nextInt(3) == 0
+                ? reserveBytes / 2 + random.nextLong(reserveBytes / 8)
+                : reserveBytes - 1);
     scheduleRepair("full disk of " + node, () -> node.getDisk().setNearlyFull(false));
+  }
+
+  /** A busy loop coalesces more, throttles catch-up and new follows, and does not deliver early. */
+  void changeLoopUtilization() {
+    scheduler.trace(() -> "FAULT busy loops");
+    cluster.getNodes().forEach(node -> node.getHost().setLoopUtilization(random.nextDouble()));
   }
 
   void skewClocks() {

@@ -24,6 +24,11 @@ final class SimulatedConnection implements Connection {
   /** The segment that ends the stream. It is recognized by identity. */
   private static final byte[] END_OF_STREAM = new byte[0];
 
+  /** Lower frame types belong to clients and to the handshake. */
+  private static final int MIN_SESSION_FRAME_TYPE = 128;
+
+  private static final int INVALID_FRAME_TYPE = 255;
+
   SimulatedLoop loop;
   private final SimulatedNetwork network;
   private final Scheduler scheduler;
@@ -312,6 +317,8 @@ final class SimulatedConnection implements Connection {
 
   /** Shows each frame to the network's observer, and passes every event to the current handler. */
   private final class ObservingHandler implements ConnectionHandler {
+    private boolean isHandshakeDone;
+
     @Override
     public void onOpen(Connection connection) {
       requireNonNull(handler).onOpen(connection);
@@ -321,7 +328,10 @@ final class SimulatedConnection implements Connection {
     public void onFrame(int frameType, ByteBuf body) {
       network.getFrameObserver().onFrame(getRemoteHost(), getHost(), frameType, body);
       if (!isClosed && !isMoving) {
-        requireNonNull(handler).onFrame(frameType, body);
+        boolean isCorrupted =
+            isHandshakeDone && frameType >= MIN_SESSION_FRAME_TYPE && network.takeCorruption();
+        isHandshakeDone = true;
+        requireNonNull(handler).onFrame(isCorrupted ? INVALID_FRAME_TYPE : frameType, body);
       }
     }
 

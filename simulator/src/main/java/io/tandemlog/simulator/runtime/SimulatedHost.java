@@ -10,6 +10,7 @@ public final class SimulatedHost {
   private final String name;
   private long clockOffsetMicros;
   boolean isPoweredOn = true;
+  double loopUtilization;
 
   SimulatedHost(SimulatedNetwork network, int index, String name) {
     this.network = network;
@@ -37,6 +38,11 @@ public final class SimulatedHost {
   /** Makes the wall clock jump to {@code clockOffsetMicros} from the true time. */
   public void setClockOffsetMicros(long clockOffsetMicros) {
     this.clockOffsetMicros = clockOffsetMicros;
+  }
+
+  /** Sets the utilization that the host's loops report. Their tasks still take no time. */
+  public void setLoopUtilization(double loopUtilization) {
+    this.loopUtilization = loopUtilization;
   }
 
   @Override

@@ -43,6 +43,11 @@ final class SimulatedLoop implements NodeLoop {
   }
 
   @Override
+  public double getUtilization() {
+    return process.host.loopUtilization;
+  }
+
+  @Override
   public RandomGenerator getRandom() {
     return random;
   }

@@ -30,6 +30,8 @@ public final class SimulatedNetwork {
   private final List<Long> extraDelayNanos = new ArrayList<>();
   private FrameObserver frameObserver = (_, _, _, _) -> {};
   private int nextEphemeralPort = 32768;
+  private int pendingCorruptionCount;
+  private int corruptedFrameCount;
 
   public SimulatedNetwork(Scheduler scheduler) {
     this(scheduler, NetworkSettings.createDefault());
@@ -120,6 +122,25 @@ public final class SimulatedNetwork {
           }
         });
     return remoteHosts;
+  }
+
+  /** Gives the next frame of any open node-pair session a type that does not exist. */
+  public void corruptNextSessionFrame() {
+    pendingCorruptionCount++;
+  }
+
+  public int getCorruptedFrameCount() {
+    return corruptedFrameCount;
+  }
+
+  /** Returns whether a session's frame that is arriving now is corrupted. */
+  boolean takeCorruption() {
+    if (pendingCorruptionCount == 0) {
+      return false;
+    }
+    pendingCorruptionCount--;
+    corruptedFrameCount++;
+    return true;
   }
 
   public void setFrameObserver(FrameObserver frameObserver) {

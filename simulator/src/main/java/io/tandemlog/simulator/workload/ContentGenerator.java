@@ -97,6 +97,24 @@ final class ContentGenerator {
         cursors);
   }
 
+  /** Returns an exchange without conditions whose records total up to the transaction limit. */
+  Content createLargeContent() {
+    int id = nextContentId++;
+    List<String> targets = pickStreams(pickStream(), 2);
+    List<Content.Append> appends = new ArrayList<>();
+    for (String stream : targets) {
+      int length = random.nextInt(MAX_TRANSACTION_BYTES / 4, MAX_TRANSACTION_BYTES / 2);
+      appends.add(createAppend(id, appends.size(), stream, length, null));
+    }
+    return new Content(id, targets.getFirst(), true, null, appends, List.of());
+  }
+
+  private static Content.Append createAppend(
+      int contentId, int index, String stream, int length, @Nullable Long expectedOffset) {
+    int hash = Arrays.hashCode(Payloads.createData(contentId, index, length));
+    return new Content.Append(stream, length, hash, expectedOffset);
+  }
+
   private List<Content.Append> createAppends(int contentId, List<String> targets) {
     List<Content.Append> appends = new ArrayList<>();
     int extraCount = random.nextInt(10) == 0 ? random.nextInt(1, 6) : 0;
@@ -110,8 +128,7 @@ final class ContentGenerator {
           isFirstOfStream && isChosen(Feature.EXPECTED_OFFSETS, 10)
               ? getNextOffset(stream) + (random.nextInt(3) == 0 ? random.nextInt(3) : 0)
               : null;
-      int hash = Arrays.hashCode(Payloads.createData(contentId, i, length));
-      appends.add(new Content.Append(stream, length, hash, expectedOffset));
+      appends.add(createAppend(contentId, i, stream, length, expectedOffset));
     }
     return appends;
   }

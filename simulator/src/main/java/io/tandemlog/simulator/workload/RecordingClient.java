@@ -160,6 +160,14 @@ public final class RecordingClient {
     follows.add(new OpenFollow(follow, log, demand != Long.MAX_VALUE));
   }
 
+  void closeFollow(OpenFollow follow) {
+    if (follows.remove(follow)) {
+      trace(() -> "closes " + follow.log());
+      follow.log().markClosed();
+      follow.follow().close();
+    }
+  }
+
   /** Ends the client's process without any message, or closes the client first. */
   void end(boolean isClosing) {
     trace(() -> isClosing ? "closes" : "crashes");

@@ -118,6 +118,25 @@ public final class Workload {
     }
   }
 
+  /** Issues about 1 MiB of commits within 150 ms, and bursts of follows that compete with them. */
+  public void issueLargeCommits() {
+    int followingIndex = random.nextInt(clients.size());
+    for (int i = 0; i < 15; i++) {
+      boolean isFollowing = i % 7 == 0;
+      scheduler.schedule(
+          i * 10 * MILLISECOND,
+          () -> {
+            if (!isStopped) {
+              commitNew(
+                  clients.get(random.nextInt(clients.size())), generator.createLargeContent());
+              if (isFollowing) {
+                openFollowBurst(clients.get(followingIndex));
+              }
+            }
+          });
+    }
+  }
+
   /** Returns about how long a commit takes without faults. */
   public long getCommitNanos() {
     var clusterSettings = cluster.getSettings();
@@ -249,6 +268,8 @@ public final class Workload {
       issueRead(client, stream);
     } else if (generator.isChosen(Feature.FOLLOWS, 8)) {
       changeFollows(client, stream);
+    } else if (generator.isChosen(Feature.FOLLOW_BURSTS, 100)) {
+      openFollowBurst(client);
     } else if (generator.isChosen(Feature.KEYS, 10) && !keyedContents.isEmpty()) {
       repeatKey(client);
     } else if (generator.isChosen(Feature.TRIM, 40)) {
@@ -409,10 +430,17 @@ public final class Workload {
       follow.log().addDemand(recordCount);
       follow.follow().request(recordCount);
     } else {
-      client.trace(() -> "closes " + follow.log());
-      follow.log().markClosed();
-      follow.follow().close();
-      client.follows.remove(index);
+      client.closeFollow(follow);
+    }
+  }
+
+  /** Opens more follows at once than a gateway attaches in one step, and closes them soon. */
+  private void openFollowBurst(RecordingClient client) {
+    for (int i = random.nextInt(40, 120); i > 0; i--) {
+      client.follow(
+          generator.pickStream(), new Start.Last(random.nextInt(3)), UNLIMITED, false, () -> {});
+      RecordingClient.OpenFollow follow = client.follows.getLast();
+      scheduler.schedule(random.nextLong(4 * getCommitNanos()), () -> client.closeFollow(follow));
     }
   }
 

@@ -52,6 +52,7 @@ public record WorkloadSettings(
     SMALL_BUFFERS(30),
     READS(80),
     FOLLOWS(80),
+    FOLLOW_BURSTS(15),
     TRIM(35),
     DELETE(25),
     RETENTION(10),

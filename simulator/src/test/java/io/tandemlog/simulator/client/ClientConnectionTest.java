@@ -169,6 +169,28 @@ class ClientConnectionTest extends ScriptedClientFixture {
   }
 
   @Test
+  void waitsForAServerThatIsDownWhileAnotherRefusesTheSecret() {
+    cluster.secret = "old";
+    TandemClient client = createBuilder().servers("n1:7400,n2:7400").token("new").build();
+    assertThat(awaitError(client.whenConnected()).getCode()).isEqualTo(ErrorCode.UNAUTHENTICATED);
+
+    FakeCluster updatedCluster = new FakeCluster();
+    updatedCluster.secret = "new";
+    startNode("n2", updatedCluster);
+    await(client.whenConnected());
+    assertThat(client.getGatewayAddress()).isEqualTo("n2:7400");
+  }
+
+  @Test
+  void failsAtOnceWhenEveryServerRefusesTheSecret() {
+    cluster.secret = "expected";
+    startNode("n2", cluster);
+    TandemClient client = createBuilder().servers("n1:7400,n2:7400").token("other").build();
+    assertThat(awaitError(client.whenConnected()).getCode()).isEqualTo(ErrorCode.UNAUTHENTICATED);
+    assertThat(scheduler.getNanos()).isLessThan(100 * MILLISECOND);
+  }
+
+  @Test
   void sendsOnlyAdminToAnUninitializedNode() {
     cluster.clusterId = 0;
     TandemClient client = createBuilder().build();

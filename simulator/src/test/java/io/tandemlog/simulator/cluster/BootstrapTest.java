@@ -187,7 +187,7 @@ class BootstrapTest {
             cluster.getScheduler(),
             cluster.getNetwork().addHost(host),
             settings,
-            settings.createNodeSettings(0, address, joinAddresses));
+            settings.createNodeSettings(0, address, joinAddresses, ""));
     node.start();
     return node;
   }

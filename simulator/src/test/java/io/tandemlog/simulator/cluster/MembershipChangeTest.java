@@ -105,7 +105,7 @@ class MembershipChangeTest {
         fixture
             .cluster
             .getSettings()
-            .createNodeSettings(0, "", List.of())
+            .createNodeSettings(0, "", List.of(), "")
             .control()
             .rebuildDelay()
             .toNanos();

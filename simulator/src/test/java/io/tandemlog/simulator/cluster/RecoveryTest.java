@@ -259,4 +259,34 @@ class RecoveryTest {
           }
         });
   }
+
+  @Test
+  void followOnANodeThatJoinedAfterARecoverySurvivesALeaderChange() {
+    ControlFixture fixture = startCluster(1, 3, 3);
+    SimulatedCluster cluster = fixture.cluster;
+    SimulatedNode survivor = cluster.getNode(0);
+    List<SimulatedNode> lostNodes = cluster.getNodes().subList(1, 3);
+    String arguments = createArguments(lostNodes, true);
+    lostNodes.forEach(SimulatedNode::wipe);
+    fixture.runFor(5 * SECOND);
+    fixture.pollCommand(survivor, "recover", arguments, "done");
+    lostNodes.forEach(SimulatedNode::start);
+    cluster.waitUntil("the new node to serve", lostNodes.getFirst()::isServing);
+    TandemClient client = connectClient(cluster, lostNodes.getFirst());
+    Follower follower = new Follower();
+    client.follow("inbox", FollowOptions.from(Position.earliest()), follower);
+    appendText(cluster, client, "first");
+    fixture.waitUntilHealthy();
+
+    for (SimulatedNode node : List.of(survivor, lostNodes.getLast())) {
+      node.kill();
+      fixture.runFor(SECOND);
+      node.start();
+      fixture.waitUntilHealthy();
+    }
+    appendText(cluster, client, "second");
+    fixture.runFor(SECOND);
+    assertThat(follower.error).isNull();
+    assertThat(follower.texts).containsExactly("first", "second");
+  }
 }

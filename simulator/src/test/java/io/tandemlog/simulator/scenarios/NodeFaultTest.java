@@ -303,4 +303,27 @@ class NodeFaultTest {
     assertThat(scenario.readTexts("a")).endsWith("second");
     assertThat(scenario.getCount("commit.submit_time_ahead")).isPositive();
   }
+
+  @Test
+  void gatewayWhoseClockIsBehindDoesNotExpireARetransmission() {
+    SimulatedNode stoppedNode = cluster.getNode(1);
+    TandemClient pinnedClient = scenario.connectClient(follower);
+    scenario.holdMessages(follower, leader);
+    scenario.holdMessages(follower, stoppedNode);
+    CompletableFuture<CommitResult> commit =
+        pinnedClient.commit(appendToAll("t0", sender, receiver).build());
+    scenario.runFor(STEP_NANOS);
+    follower.kill();
+    stoppedNode.kill();
+    scenario.network.heal();
+    follower.getHost().setClockOffsetMicros(-TimeUnit.DAYS.toMicros(30));
+    follower.start();
+    scenario.runFor(2 * SECOND);
+    assertThat(commit).isNotDone();
+    assertThat(scenario.getCount("commit.cluster_time_unconfirmed")).isPositive();
+
+    stoppedNode.start();
+    assertThat(cluster.waitFor(commit).getOffsets()).containsExactly(0, 0);
+    committedTexts.add("t0");
+  }
 }

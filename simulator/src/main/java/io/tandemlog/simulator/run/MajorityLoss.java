@@ -1,0 +1,101 @@
+package io.tandemlog.simulator.run;
+
+import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+
+import io.tandemlog.simulator.cluster.ReplicaCensus;
+import io.tandemlog.simulator.cluster.SimulatedCluster;
+import io.tandemlog.simulator.cluster.SimulatedNode;
+import io.tandemlog.simulator.runtime.Scheduler;
+import io.tandemlog.simulator.workload.RecoveryWorkload;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Loses a majority of a partition's nodes for good under load, and runs {@code recover}. That gives
+ * up P1, P2 and P5, so it follows the check of the history, and has a workload of its own.
+ */
+final class MajorityLoss {
+  private static final long POLL_INTERVAL_NANOS = 200 * MILLISECOND;
+
+  private final SimulatedCluster cluster;
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private final Administrator administrator;
+  private final long commitNanos;
+
+  MajorityLoss(
+      SimulatedCluster cluster,
+      RandomGenerator random,
+      Administrator administrator,
+      long commitNanos) {
+    this.cluster = cluster;
+    this.random = random;
+    this.administrator = administrator;
+    this.commitNanos = commitNanos;
+    scheduler = cluster.getScheduler();
+  }
+
+  /** Returns false, without any fault, if the chosen nodes are more than a recovery can replace. */
+  boolean run() {
+    // One survivor's clock can decide cluster time.
+    cluster.getNodes().forEach(node -> node.getHost().setClockOffsetMicros(0));
+    cluster.waitUntilReplicated();
+    ReplicaCensus census = new ReplicaCensus(cluster);
+    List<SimulatedNode> voters =
+        new ArrayList<>(
+            census.getVoterNodes(random.nextInt(cluster.getSettings().partitionCount())));
+    Collections.shuffle(voters, random);
+    List<SimulatedNode> lostNodes = voters.subList(0, voters.size() / 2 + 1);
+    if (census.hasGroupOnlyOn(lostNodes)
+        || lostNodes.containsAll(
+            cluster.getNodes().subList(0, MembershipChanges.PERMANENT_NODE_COUNT))) {
+      return false;
+    }
+    String arguments =
+        lostNodes.stream()
+            .map(node -> "\"" + node.getNode().getNodeId() + "\"")
+            .collect(Collectors.joining(",", "{\"accept_data_loss\":true,\"lost\":[", "]}"));
+
+    RecoveryWorkload workload = new RecoveryWorkload(cluster, random, commitNanos);
+    workload.commitDurably();
+    List<SimulatedNode> staleNodes =
+        random.nextInt(4) == 0 ? List.of() : voters.subList(lostNodes.size(), voters.size());
+    staleNodes.forEach(SimulatedNode::kill);
+    workload.submitCommits(random.nextInt(10, 60));
+    scheduler.trace(() -> "FAULT loss of the majority " + lostNodes);
+    lostNodes.forEach(SimulatedNode::powerOff);
+    workload.abortOneClient();
+    staleNodes.forEach(SimulatedNode::start);
+    scheduler.runFor(random.nextLong(3 * SECOND));
+    workload.forgetAnsweredCommits();
+
+    cluster.waitUntilNoProblem(() -> advanceRecovery(arguments, lostNodes));
+    lostNodes.forEach(SimulatedNode::wipe);
+    lostNodes.forEach(SimulatedNode::start);
+    cluster.waitUntilReplicated();
+    cluster.waitUntilNoProblem(administrator::findStatusProblem);
+    workload.checkAndClose();
+    return true;
+  }
+
+  /** Repeats the command, sometimes across a power loss of a survivor. Returns null when done. */
+  private @Nullable String advanceRecovery(String arguments, List<SimulatedNode> lostNodes) {
+    JsonNode result = administrator.executeAndWait("recover", arguments);
+    if (result.path("done").asBoolean(false)) {
+      return null;
+    }
+    scheduler.runFor(random.nextLong(POLL_INTERVAL_NANOS));
+    SimulatedNode node = cluster.getNode(random.nextInt(cluster.getNodes().size()));
+    if (random.nextInt(10) == 0 && !lostNodes.contains(node)) {
+      node.powerOff();
+      node.start();
+    }
+    return "the recovery: " + result;
+  }
+}

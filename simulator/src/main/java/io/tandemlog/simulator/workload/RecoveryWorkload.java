@@ -1,0 +1,178 @@
+package io.tandemlog.simulator.workload;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tandemlog.client.CommitResult;
+import io.tandemlog.client.FollowHandler;
+import io.tandemlog.client.FollowOptions;
+import io.tandemlog.client.Position;
+import io.tandemlog.client.StreamRecord;
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.TandemException;
+import io.tandemlog.client.Transaction;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.simulator.cluster.SimulatedCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Exchanges and follows across a recovery with data loss, checked against what that still promises.
+ */
+public final class RecoveryWorkload {
+  private static final Duration LONG_TIMEOUT = Duration.ofHours(1);
+  private static final List<String> STREAMS =
+      IntStream.range(0, 8).mapToObj(index -> "recovered-" + index).toList();
+  private static final Set<ErrorCode> EXPECTED_ERRORS =
+      Set.of(ErrorCode.HISTORY_CHANGED, ErrorCode.EXPIRED);
+
+  private final SimulatedCluster cluster;
+  private final RandomGenerator random;
+  private final long commitNanos;
+  private final TandemClient client;
+  private final TandemClient abortedClient;
+  private final List<Exchange> durableExchanges = new ArrayList<>();
+  private final List<Exchange> pendingExchanges = new ArrayList<>();
+  private final Map<String, List<String>> followedTexts = new TreeMap<>();
+  private final Map<String, TandemException> followErrors = new TreeMap<>();
+  private int exchangeCount;
+
+  private record Exchange(
+      String text, List<String> streams, CompletableFuture<CommitResult> result) {}
+
+  public RecoveryWorkload(SimulatedCluster cluster, RandomGenerator random, long commitNanos) {
+    this.cluster = cluster;
+    this.random = random;
+    this.commitNanos = commitNanos;
+    client = cluster.addClient(builder -> builder.requestTimeout(LONG_TIMEOUT)).client();
+    abortedClient = cluster.addClient().client();
+    STREAMS.forEach(stream -> followedTexts.put(stream, new ArrayList<>()));
+    client.createFollowSet(new Follower()).add(STREAMS, FollowOptions.from(Position.earliest()));
+  }
+
+  /** Commits exchanges, and waits until every replica has them. No recovery may lose these. */
+  public void commitDurably() {
+    for (int i = 0; i < STREAMS.size(); i++) {
+      durableExchanges.add(submitExchange(client));
+    }
+    durableExchanges.forEach(exchange -> cluster.waitFor(exchange.result));
+    cluster.waitUntilQuiescent();
+  }
+
+  /** Submits exchanges that overlap, and returns while the last ones are in flight. */
+  public void submitCommits(int commitCount) {
+    for (int i = 0; i < commitCount; i++) {
+      pendingExchanges.add(submitExchange(client));
+      submitExchange(abortedClient);
+      cluster.getScheduler().runFor(random.nextLong(commitNanos / 4));
+    }
+  }
+
+  /** Leaves transactions in doubt that nobody sends again. */
+  public void abortOneClient() {
+    abortedClient.abort();
+  }
+
+  /** Stops checking the commits that a lost leader may have acknowledged. */
+  public void forgetAnsweredCommits() {
+    cluster.getScheduler().runFor(4 * commitNanos);
+    pendingExchanges.removeIf(exchange -> exchange.result.isDone());
+  }
+
+  /**
+   * Checks that a commit which succeeds after the loss has all its records, and that a follow
+   * either ends with HISTORY_CHANGED or has delivered exactly its stream.
+   */
+  public void checkAndClose() {
+    cluster.waitUntil(
+        "the commits that span the recovery",
+        () -> pendingExchanges.stream().allMatch(exchange -> exchange.result.isDone()));
+    for (Exchange exchange : pendingExchanges) {
+      if (exchange.result.isCompletedExceptionally()) {
+        checkError(exchange.text, TandemException.unwrap(exchange.result.exceptionNow()));
+      } else {
+        durableExchanges.add(exchange);
+      }
+    }
+    commitDurably();
+    cluster.waitUntilNoProblem(this::findFollowProblem);
+    Map<String, List<String>> texts = readTexts();
+    for (Exchange exchange : durableExchanges) {
+      long[] offsets = exchange.result.resultNow().getOffsets();
+      for (int i = 0; i < offsets.length; i++) {
+        List<String> streamTexts = requireNonNull(texts.get(exchange.streams.get(i)));
+        if (offsets[i] >= streamTexts.size()
+            || !streamTexts.get((int) offsets[i]).equals(exchange.text)) {
+          throw new AssertionError(
+              "after the recovery, a record is missing: "
+                  + exchange
+                  + " with result "
+                  + exchange.result.resultNow()
+                  + " in "
+                  + texts);
+        }
+      }
+    }
+    followErrors.forEach(this::checkError);
+    client.close();
+  }
+
+  private Exchange submitExchange(TandemClient submitter) {
+    int senderIndex = random.nextInt(STREAMS.size());
+    String sender = STREAMS.get(senderIndex);
+    String receiver =
+        STREAMS.get((senderIndex + random.nextInt(1, STREAMS.size())) % STREAMS.size());
+    String text = "t" + exchangeCount++;
+    Transaction transaction =
+        Transaction.builder().append(sender, text).append(receiver, text).build();
+    return new Exchange(
+        text, List.of(sender, receiver), submitter.commit(transaction, LONG_TIMEOUT));
+  }
+
+  private void checkError(String subject, TandemException error) {
+    if (!EXPECTED_ERRORS.contains(error.getCode())) {
+      throw new AssertionError("after the recovery, an unexpected error: " + subject, error);
+    }
+  }
+
+  private @Nullable String findFollowProblem() {
+    Map<String, List<String>> texts = readTexts();
+    return STREAMS.stream()
+        .filter(stream -> !followErrors.containsKey(stream))
+        .filter(stream -> !Objects.equals(followedTexts.get(stream), texts.get(stream)))
+        .map(
+            stream ->
+                "a follow across the recovery: %s delivered %s, expected %s"
+                    .formatted(stream, followedTexts.get(stream), texts.get(stream)))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private Map<String, List<String>> readTexts() {
+    List<StreamRecord> records = cluster.waitFor(client.readAll(STREAMS, Position.earliest()));
+    Map<String, List<String>> texts = new TreeMap<>();
+    STREAMS.forEach(stream -> texts.put(stream, new ArrayList<>()));
+    records.forEach(record -> requireNonNull(texts.get(record.getStream())).add(record.getText()));
+    return texts;
+  }
+
+  private final class Follower implements FollowHandler {
+    @Override
+    public void onRecord(StreamRecord record) {
+      requireNonNull(followedTexts.get(record.getStream())).add(record.getText());
+    }
+
+    @Override
+    public void onError(String stream, TandemException error) {
+      followErrors.put(stream, error);
+    }
+  }
+}
