@@ -89,7 +89,7 @@ final class HttpCluster implements AutoCloseable {
                           node.sessions(),
                           node.data(),
                           node.replication(),
-                          node.control()),
+                          node.control(), node.scrub()),
                       tls),
               failures::add));
       httpServers.add(

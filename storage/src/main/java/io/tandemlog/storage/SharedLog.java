@@ -1,4 +1,5 @@
 package io.tandemlog.storage;
+import java.nio.ByteBuffer;
 
 import io.netty.buffer.ByteBuf;
 
@@ -63,6 +64,15 @@ public interface SharedLog {
    */
   void recover(long fromPosition, RecordVisitor visitor);
 
+  /** Reads a synced range as {@link #read} does, but from disk even if it is in memory. */
+  boolean readUncached(long position, int length, ByteBuf output);
+
+  /**
+   * Returns a verifier of the synced log, which reports damaged frames to {@code inspector} and goes
+   * on. It throws {@link CorruptionException} only for a missing or short file. Blocks.
+   */
+  Verifier openVerifier(DamageInspector inspector);
+
   /** Allows the segments wholly below {@code position} to be recycled. Blocks. */
   void releaseBefore(long position);
 
@@ -74,6 +84,15 @@ public interface SharedLog {
 
   /** Returns whether half of the reserve is used, so that payloads from peers must wait too. */
   boolean isReserveLow();
+
+  /** Takes part in a verification, on the verifier's thread. */
+  interface DamageInspector {
+    /** Returns false if the record, which passes the log's checksum, was damaged when appended. */
+    boolean isIntactPayload(ByteBuffer payload);
+
+    /** The positions from {@code start} to {@code end} (exclusive) contain damage. */
+    void onDamagedRange(long start, long end);
+  }
 
   /** Receives records during recovery. {@code record} is valid until the call returns. */
   interface RecordVisitor {

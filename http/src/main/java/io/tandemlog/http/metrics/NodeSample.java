@@ -1,4 +1,5 @@
 package io.tandemlog.http.metrics;
+import io.tandemlog.server.scrub.ScrubStatus;
 
 import io.tandemlog.server.follow.FollowSummary;
 import io.tandemlog.server.gateway.GatewaySample;
@@ -19,7 +20,7 @@ public record NodeSample(
     boolean isReady,
     int directSessionCount,
     int relayedSessionCount,
-    DiskUsage disk,
+    DiskUsage disk, ScrubStatus scrub,
     GatewaySample gateway,
     List<Partition> partitions,
     Map<String, Long> events) {

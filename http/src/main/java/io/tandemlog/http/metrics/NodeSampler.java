@@ -1,4 +1,5 @@
 package io.tandemlog.http.metrics;
+import io.tandemlog.server.scrub.ScrubStatus;
 
 import io.tandemlog.http.metrics.NodeSample.Partition;
 import io.tandemlog.server.core.ClusterView;
@@ -34,7 +35,7 @@ public final class NodeSampler {
   }
 
   private record ControlSample(
-      int nodeId, boolean isReady, int directSessionCount, int relayedSessionCount) {}
+      int nodeId, boolean isReady, int directSessionCount, int relayedSessionCount, ScrubStatus scrub) {}
 
   public NodeSampler(Server server) {
     this.server = server;
@@ -67,7 +68,7 @@ public final class NodeSampler {
         control.isReady,
         control.directSessionCount,
         control.relayedSessionCount,
-        server.getNode().getDiskUsage(),
+        server.getNode().getDiskUsage(), control.scrub,
         loops.gateway,
         loops.partitions,
         loops.events);
@@ -88,7 +89,7 @@ public final class NodeSampler {
                       node.getNodeId(),
                       isReady,
                       node.countSessions(false),
-                      node.countSessions(true)));
+                      node.countSessions(true), node.getScrubStatus()));
             });
     return result;
   }

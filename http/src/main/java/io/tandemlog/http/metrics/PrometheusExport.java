@@ -1,4 +1,5 @@
 package io.tandemlog.http.metrics;
+import io.tandemlog.server.scrub.ScrubStatus;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufOutputStream;
@@ -92,10 +93,19 @@ public final class PrometheusExport {
     addGauge("disk_free_bytes", "Space that the log can still use", withoutLabel(disk.freeBytes()));
     addCounter("log_written_bytes", "Bytes written to the log", withoutLabel(disk.writtenBytes()));
     addCounter("log_syncs", "Group commits of the log", withoutLabel(disk.syncCount()));
+addScrub(sample.scrub());
     addCounter(
         "events",
         "Recoveries and refusals",
         withLabel("event", sample.events().entrySet(), Map.Entry::getKey, Map.Entry::getValue));
+  }
+
+  private void addScrub(ScrubStatus scrub) {
+    List<ScrubStatus.State> states = Arrays.stream(ScrubStatus.State.values()).filter(state -> state != ScrubStatus.State.UNKNOWN).toList();
+    addGauge("scrub_state", "1 for the state of the verification of stored data", withLabel("state", states, ScrubStatus.State::getLabel, state -> state == scrub.state() ? 1 : 0));
+    addGauge("scrub_remaining_bytes", "What the running scrub has left of the store, or else of the log", withoutLabel(scrub.remainingBytes()));
+    addGauge("scrub_verified_age_seconds", "Time since the start of the last complete scrub, or -1", withoutLabel(Math.floorDiv(scrub.verifiedAgeMillis(), 1000)));
+    addGauge("scrub_damaged_records", "Damaged records that await repair", withoutLabel(scrub.damagedRecordCount()));
   }
 
   private void addPartitions(List<Partition> partitions) {

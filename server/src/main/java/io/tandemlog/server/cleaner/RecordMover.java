@@ -1,4 +1,10 @@
 package io.tandemlog.server.cleaner;
+import java.nio.ByteBuffer;
+import io.tandemlog.server.core.Messenger;
+import io.tandemlog.server.core.Lane;
+import io.tandemlog.server.core.DataMessages;
+import io.tandemlog.server.core.Targets;
+import io.tandemlog.server.stream.StoredRecord;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -13,7 +19,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** Gives stored records a new position in the log: appends the copies, then updates the index. */
-final class RecordMover {
+public final class RecordMover {
   /** The {@code oldPosition} of a move that applies wherever the record is. */
   static final long ANY_POSITION = -1;
 
@@ -26,7 +32,10 @@ final class RecordMover {
   private final int partitionId;
   private final List<Move> moves = new ArrayList<>();
 
-  private record Move(StreamName name, long offset, long oldPosition, long newPosition) {}
+  /** The end of the last copy of a damaged record since the last commit, or 0. */
+private long damageEndPosition;
+
+private record Move(StreamName name, long offset, long oldPosition, long newPosition) {}
 
   private record ChangedChunk(StreamName name, IndexChunk chunk) {}
 
@@ -35,12 +44,21 @@ final class RecordMover {
     this.partitionId = partitionId;
   }
 
+  /** Returns whether a record of the log is the copy of a stored record that was damaged. */
+  public static boolean isDamagedCopy(ByteBuffer logRecord) {
+    return logRecord.hasRemaining() && logRecord.get(0) == (byte) COPY_RECORD_TYPE
+        && !StoredRecord.isIntact(Unpooled.wrappedBuffer(logRecord), 1, logRecord.remaining() - 1);
+  }
+
   /** Appends a copy, on any thread. Returns false if the log's buffer is full. */
   boolean appendCopy(StreamName name, long offset, long oldPosition, ByteBuf record) {
     long position =
         context.log().append(Unpooled.wrappedBuffer(new byte[] {(byte) COPY_RECORD_TYPE}), record);
     if (position != SharedLog.BUFFER_FULL) {
       moves.add(new Move(name, offset, oldPosition, position + 1));
+ if (!StoredRecord.isIntact(record, record.readerIndex(), record.readableBytes())) {
+   damageEndPosition = position + 1 + record.readableBytes();
+ }
     }
     return position != SharedLog.BUFFER_FULL;
   }
@@ -50,13 +68,25 @@ final class RecordMover {
     if (moves.isEmpty()) {
       onDone.run();
     } else if (context.log().getSyncedPosition() > moves.getLast().newPosition) {
-      // This worker also writes checkpoints, so nothing changes a chunk between its read and write.
+      long startPosition = moves.getFirst().newPosition;
+// This worker also writes checkpoints, so nothing changes a chunk between its read and write.
       context
           .loop()
-          .runBlocking(NodeLoop.WorkClass.MAINTENANCE, this::updateIndex, _ -> onDone.run());
+          .runBlocking(NodeLoop.WorkClass.MAINTENANCE, this::updateIndex, _ -> { reportDamage(startPosition); onDone.run(); });
     } else {
       context.log().requestSync();
       context.loop().schedule(SYNC_POLL_NANOS, () -> commit(onDone));
+    }
+  }
+
+  /** The scrub may be looking for the damage at its old position, or have passed the new one. */
+  private void reportDamage(long startPosition) {
+    if (damageEndPosition > 0) {
+      Messenger messenger = context.messenger();
+      messenger.begin(context.cluster().getLocalNodeId(), Lane.BULK, DataMessages.DAMAGE_NOTICE, Targets.CONTROL_LOOP)
+          .writeLong(startPosition).writeLong(damageEndPosition);
+      messenger.end();
+      damageEndPosition = 0;
     }
   }
 

@@ -1,4 +1,5 @@
 package io.tandemlog.server.cluster;
+import io.tandemlog.server.scrub.ScrubStatus;
 
 import io.tandemlog.server.controller.ClusterMetadata;
 import io.tandemlog.server.controller.Placement;
@@ -118,6 +119,13 @@ final class ClusterStatus {
     return problems;
   }
 
+  /** Returns whether every member that should be up has verified all its data since its start. */
+  boolean isVerified() {
+    return metadata.nodes().values().stream().filter(node -> node.state().isExpectedUp())
+        .map(node -> getReport(node.id()))
+        .allMatch(report -> report != null && report.scrub().state() == ScrubStatus.State.VERIFIED);
+  }
+
   /** Returns why stopping the node would make a group or the cluster unavailable. */
   List<String> findStopRisks(int nodeId) {
     List<String> risks = new ArrayList<>();
@@ -142,6 +150,11 @@ final class ClusterStatus {
       risks.add(
           formatProblem("no majority of caught-up voters would remain", "partition", partitionIds));
     }
+    List<Integer> suspectIds = reports.entrySet().stream()
+      .filter(entry -> entry.getKey() != nodeId && entry.getValue().scrub().isStoreSuspect()).map(Map.Entry::getKey).toList();
+    if (!risks.isEmpty() && !suspectIds.isEmpty()) {
+      risks.add(formatProblem("an unverified or damaged store does not count", "node", suspectIds));
+    }
     long memberCount =
         metadata.nodes().values().stream().filter(node -> node.state().isExpectedUp()).count();
     long remainingCount = reports.keySet().stream().filter(id -> id != nodeId).count();
@@ -152,6 +165,10 @@ final class ClusterStatus {
   }
 
   private boolean hasWorkingReplica(int groupId, int nodeId) {
+    NodeReport report = reports.get(nodeId);
+    if (report == null || report.scrub().isStoreSuspect()) {
+      return false;
+    }
     // A leader's flag is about its followers; its own log is always complete.
     return nodeId == getLeader(groupId) || isCaughtUp(groupId, nodeId);
   }
@@ -166,6 +183,12 @@ final class ClusterStatus {
       return "a stalled disk";
     } else if (!report.isAcceptingWrites()) {
       return "writes refused (starting, stopping or cut off)";
+    } else if (report.scrub().state() == ScrubStatus.State.STORE_DAMAGED) {
+      return "a damaged store, to be rebuilt once the node is safe to stop";
+    } else if (report.scrub().isStoreSuspect()) {
+      return "a store that has not been verified since the start";
+    } else if (report.scrub().damagedRecordCount() > 0) {
+      return "damaged records that have not been repaired";
     } else if (areGroupsHealthy && report.unroutedCount() > 0) {
       return "leaders not known yet";
     }

@@ -1,4 +1,5 @@
 package io.tandemlog.server.cluster;
+import io.tandemlog.server.scrub.ScrubStatus;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
@@ -23,7 +24,7 @@ record NodeReport(
     DiskUsage usage,
     LoopPart loops,
     int maxFormatLevel,
-    boolean isServing) {
+    boolean isServing, ScrubStatus scrub) {
 
   static final String DISK_STALLED = "stalled";
 
@@ -55,7 +56,7 @@ record NodeReport(
         new DiskUsage(input.readLong(), input.readLong(), input.readLong(), input.readLong()),
         loops,
         Wire.readVarintAsInt(input),
-        input.readBoolean());
+        input.readBoolean(), ScrubStatus.read(input));
   }
 
   void write(ByteBuf output, boolean includesCounters) {
@@ -76,5 +77,6 @@ record NodeReport(
     output.writeLong(usage.writtenBytes()).writeLong(usage.syncCount());
     Wire.writeVarint(output, maxFormatLevel);
     output.writeBoolean(isServing);
+scrub.write(output);
   }
 }

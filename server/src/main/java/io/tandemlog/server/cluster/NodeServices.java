@@ -1,4 +1,6 @@
 package io.tandemlog.server.cluster;
+import io.tandemlog.server.scrub.ScrubStatus;
+import java.util.function.Supplier;
 
 import io.tandemlog.server.controller.NodeDescription;
 import io.tandemlog.server.core.Counters;
@@ -18,7 +20,7 @@ public record NodeServices(
     List<Counters> counters,
     NodeStorage storage,
     NodeDescription self,
-    TokenAuthenticator authenticator) {
+    TokenAuthenticator authenticator, Supplier<ScrubStatus> scrubStatus) {
 
   NodeLoop getControlLoop() {
     return loops.getFirst();

@@ -1,4 +1,5 @@
 package io.tandemlog.server.cluster;
+import io.tandemlog.server.scrub.ScrubStatus;
 
 import io.tandemlog.server.controller.ClusterMetadata;
 import io.tandemlog.server.controller.NodeDescription;
@@ -19,7 +20,7 @@ final class StatusDocument {
   static JsonObject describeRoster(List<NodeDescription> roster) {
     return new JsonObject()
         .put("cluster_id", null)
-        .put("healthy", false)
+        .put("healthy", false).put("verified", false)
         .put("problems", List.of("this node belongs to no cluster yet"))
         .put("nodes", roster.stream().map(node -> describeNode(0, "joining", node, 0, 0)).toList())
         .put("partitions", List.of());
@@ -61,7 +62,7 @@ final class StatusDocument {
     return new JsonObject()
         .put("cluster_id", metadata.formatClusterId())
         .put("node_id", localNodeId)
-        .put("healthy", problems.isEmpty())
+        .put("healthy", problems.isEmpty()).put("verified", status.isVerified())
         .put("problems", problems)
         .put("metadata_version", metadata.version())
         .put("format_level", metadata.formatLevel())
@@ -95,13 +96,20 @@ final class StatusDocument {
         .put("log_bytes", usage.usedBytes())
         .put("free_bytes", usage.freeBytes())
         .put("written_bytes", usage.writtenBytes())
-        .put("sync_count", usage.syncCount());
+        .put("sync_count", usage.syncCount()).put("scrub", describeScrub(report == null ? ScrubStatus.UNKNOWN : report.scrub()));
     if (includesCounters && report != null) {
       JsonObject counters = new JsonObject();
       report.loops().counters().forEach(counters::put);
       node.put("counters", counters);
     }
     return node;
+  }
+
+  private static JsonObject describeScrub(ScrubStatus scrub) {
+    long ageMillis = scrub.verifiedAgeMillis();
+    return new JsonObject().put("state", scrub.state().getLabel()).put("remaining_bytes", scrub.remainingBytes())
+        .put("verified_age_ms", ageMillis == ScrubStatus.NEVER_VERIFIED ? null : ageMillis)
+        .put("damaged_records", scrub.damagedRecordCount());
   }
 
   private static JsonObject describePartition(ClusterStatus status, Placement placement) {

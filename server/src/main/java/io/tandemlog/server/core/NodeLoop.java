@@ -32,7 +32,9 @@ public interface NodeLoop extends EventLoop {
     LOOKUP,
     /** Catch-up reads for follows and replicas. */
     READ,
-    /** Checkpoints and cleaning: one worker per node, which runs jobs in submission order. */
+    /** Verification of stored data. */
+SCRUB,
+/** Checkpoints and cleaning: one worker per node, which runs jobs in submission order. */
     MAINTENANCE
   }
 }

@@ -1,4 +1,5 @@
 package io.tandemlog.server.data;
+import io.tandemlog.server.stream.StreamName;
 
 import static java.util.Objects.requireNonNull;
 
@@ -59,6 +60,13 @@ public final class DataPlane {
     // The disk's reserve is a multiple of the node's memory, and so is the admission budget.
     long maxCopyBytes = 4 * settings.admissionBytes();
     new Cleaner(context, logOwner, settings.maintenanceInterval().toNanos(), maxCopyBytes).start();
+  }
+
+  /** Makes one attempt to replace a damaged record, if its partition has a replica here. */
+  public void repairRecord(int partitionId, StreamName name, long offset) {
+    if (partitions != null) {
+      partitions.onDamagedRecord(partitionId, name, offset);
+    }
   }
 
   /** Takes over a client's connection after its HELLO was validated, and sends WELCOME. */

@@ -250,7 +250,7 @@ final class PartitionHost
     }
   }
 
-  private void onDamagedRecord(int partitionId, StreamName name, long offset) {
+  void onDamagedRecord(int partitionId, StreamName name, long offset) {
     PartitionMachine machine = machines.get(partitionId);
     if (machine != null) {
       repair.repair(machine.replica, name, offset);

@@ -1,4 +1,6 @@
 package io.tandemlog.server.node;
+import io.tandemlog.server.scrub.ScrubStatus;
+import io.tandemlog.server.scrub.Scrubber;
 
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.transport.ConnectionHandler;
@@ -72,7 +74,8 @@ public final class Node {
   private @Nullable CommandHandler commands;
   private @Nullable ControlPlane controlPlane;
   private @Nullable SessionLayer sessionLayer;
-  private int nodeId;
+  private @Nullable Scrubber scrubber;
+private int nodeId;
   private int openLoopCount;
   private boolean isStopping;
 
@@ -213,6 +216,11 @@ public final class Node {
     return storage.getDiskUsage();
   }
 
+  /** Called on loop 0. */
+  public ScrubStatus getScrubStatus() {
+    return scrubber == null ? ScrubStatus.NOT_STARTED : scrubber.getStatus();
+  }
+
   private void executeCommand(String command, String argumentsJson, AdminService.Reply reply) {
     if (commands == null) {
       throw new CommandException(ErrorCode.UNAVAILABLE, "the node is recovering its data");
@@ -227,8 +235,7 @@ public final class Node {
             counters,
             storage,
             new NodeDescription(
-                disk.identity().diskId(), settings.advertisedAddress(), settings.zone()),
-            authenticator);
+                disk.identity().diskId(), settings.advertisedAddress(), settings.zone()), authenticator, this::getScrubStatus);
     ClusterMetadata storedMetadata = disk.metadata();
     if (storedMetadata != null) {
       long recoveredPosition = storage.getLog().getSyncedPosition();
@@ -290,6 +297,8 @@ public final class Node {
     hosts[index] = host;
     if (index == 0) {
       dataPlane.startCleaner(new LogOwner(replication, host));
+  scrubber = new Scrubber(context, settings.scrub(), new NodeScrubTarget(loops, dataPlanes, replication, host, control));
+  scrubber.start();
     }
     controlLoop.execute(
         () -> {

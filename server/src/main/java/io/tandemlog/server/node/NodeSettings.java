@@ -1,4 +1,5 @@
 package io.tandemlog.server.node;
+import io.tandemlog.server.scrub.ScrubSettings;
 
 import io.tandemlog.server.cluster.ControlSettings;
 import io.tandemlog.server.data.DataSettings;
@@ -23,7 +24,7 @@ public record NodeSettings(
     SessionSettings sessions,
     DataSettings data,
     ReplicationSettings replication,
-    ControlSettings control) {
+    ControlSettings control, ScrubSettings scrub) {
 
   /** Returns settings without credentials for a node whose maximum heap is {@code heapBytes}. */
   public static NodeSettings createDefault(
@@ -36,6 +37,6 @@ public record NodeSettings(
         SessionSettings.createDefault(),
         DataSettings.createDefault(heapBytes),
         ReplicationSettings.createDefault(heapBytes),
-        ControlSettings.createDefault());
+        ControlSettings.createDefault(), ScrubSettings.createDefault());
   }
 }

@@ -31,7 +31,7 @@ final class Workers {
             // Catch-up makes many small direct reads, so its rate depends on the disk's queue
             // depth.
             case READ -> Math.max(32, 8 * loopCount);
-            case MAINTENANCE -> 1;
+            case SCRUB, MAINTENANCE -> 1;
           };
       String name = "tandem-" + workClass.name().toLowerCase(Locale.ROOT);
       // Callers bound their outstanding jobs, so the queue needs no limit of its own.

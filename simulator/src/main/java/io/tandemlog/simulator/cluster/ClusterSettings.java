@@ -1,4 +1,5 @@
 package io.tandemlog.simulator.cluster;
+import io.tandemlog.server.scrub.ScrubSettings;
 
 import static io.tandemlog.simulator.runtime.Scheduler.MICROSECOND;
 
@@ -96,6 +97,8 @@ public record ClusterSettings(
   NodeSettings createNodeSettings(
       int nodeIndex, String address, List<String> joinAddresses, String secret) {
     String zone = zoneCount == 0 ? "" : "zone-" + nodeIndex % zoneCount;
+// Passes are frequent and slow, so that they overlap other faults and the cleaner.
+ScrubSettings scrub = new ScrubSettings(4 << 20, data.maintenanceInterval().multipliedBy(15));
     return new NodeSettings(
         address,
         joinAddresses,
@@ -104,7 +107,7 @@ public record ClusterSettings(
         sessions,
         data,
         replication,
-        control);
+        control, scrub);
   }
 
   private ClusterSettings withStateMachines(

@@ -232,8 +232,7 @@ public final class SimulatedNode {
             old.authenticator(),
             sessions,
             old.data(),
-            old.replication(),
-            control);
+            old.replication(), control, old.scrub());
   }
 
   /** Kills the node, and starts it with another {@link SessionSettings#hardLimitBytes}. */

@@ -1,4 +1,6 @@
 package io.tandemlog.simulator.run;
+import io.tandemlog.server.scrub.ScrubStatus;
+import org.jspecify.annotations.Nullable;
 
 import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
@@ -28,8 +30,10 @@ final class DiskLossFaults {
   private final Map<SimulatedNode, MemoryStorage> backups = new LinkedHashMap<>();
   private boolean isRebuildPending;
 
-  /** A flipped bit can stay unnoticed for any time, so no other disk may be lost after it. */
-  private boolean hasLatentDamage;
+  /** A damaged disk counts as lost until a scrub that began after the damage is complete. */
+  private @Nullable SimulatedNode damagedNode;
+
+  private long damageNanos;
 
   DiskLossFaults(
       SimulatedCluster cluster, RandomGenerator random, TransientFaults transientFaults) {
@@ -41,9 +45,13 @@ final class DiskLossFaults {
 
   /** Returns whether every earlier loss has been repaired. */
   boolean canLoseDisk() {
+    if (damagedNode != null && isVerifiedSinceDamage(damagedNode)) {
+      damagedNode = null;
+      isRebuildPending = true;
+    }
     isRebuildPending =
         isRebuildPending && new ReplicaCensus(cluster).findReplicationProblem() != null;
-    return !isRebuildPending && !hasLatentDamage;
+    return !isRebuildPending && damagedNode == null;
   }
 
   void wipe(SimulatedNode node) {
@@ -100,12 +108,13 @@ final class DiskLossFaults {
     if (!node.isServing() || node.isSyncFailureExpected()) {
       return;
     }
-    hasLatentDamage = true;
+    damagedNode = node;
+damageNanos = scheduler.getNanos();
     node.allowQuarantine();
     MemoryStorage storage = node.getDisk().getStorage();
     if (random.nextInt(4) == 0) {
       scheduler.trace(() -> "FAULT corrupt store of " + node);
-      storage.corruptStore();
+      if (random.nextBoolean()) { storage.corruptStore(); } else { storage.addLatentStoreDamage(); }
     } else {
       scheduler.trace(() -> "FAULT bit flips in the log of " + node);
       // Damage after the last mark is outside the fault model.
@@ -117,6 +126,12 @@ final class DiskLossFaults {
     if (random.nextBoolean()) {
       transientFaults.crash(node, random.nextBoolean());
     }
+  }
+
+  private boolean isVerifiedSinceDamage(SimulatedNode node) {
+    ScrubStatus status = node.isServing() ? node.getNode().getScrubStatus() : ScrubStatus.UNKNOWN;
+    return status.state() == ScrubStatus.State.VERIFIED
+        && (status.verifiedAgeMillis() + 1) * MILLISECOND < scheduler.getNanos() - damageNanos;
   }
 
   private long countSnapshots() {

@@ -1,4 +1,5 @@
 package io.tandemlog.simulator.scenarios;
+import io.tandemlog.client.Transaction;
 
 import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
@@ -154,15 +155,19 @@ class DiskLifeCycleTest {
   void fullDiskRefusesWritesAndRecoversAfterATrim() {
     int recordCount = 0;
     CompletableFuture<CommitResult> commit;
-    do {
-      commit =
-          client.commit(
-              appendToAll(createText("full", recordCount++), "full").build(),
-              Duration.ofSeconds(5));
+    Transaction transaction;
+do { transaction = appendToAll(createText("full", recordCount++), "full").build();
+commit = client.commit(transaction, Duration.ofSeconds(5));
     } while (cluster.waitFor(commit.handle((_, error) -> error == null)));
     recordCount--;
     TandemException error = scenario.awaitError(commit);
-    assertThat(error.getCode()).isEqualTo(ErrorCode.DISK_FULL);
+if (!error.isOutcomeKnown()) {
+  // The deadline passed while a retry was on its way.
+  assertThat(error).hasMessageContaining("disk is nearly full");
+  error = scenario.awaitError(client.commit(transaction, Duration.ofSeconds(5)));
+}
+assertThat(error.isOutcomeKnown()).isTrue();
+assertThat(error.getCode()).isEqualTo(ErrorCode.DISK_FULL);
     assertThat(error.isRetryable()).isTrue();
     assertThat((long) recordCount * RECORD_BYTES).isGreaterThan(DISK_BYTES / 4);
     assertRecords("full", 0, recordCount);

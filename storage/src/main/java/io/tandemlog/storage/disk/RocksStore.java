@@ -1,4 +1,7 @@
 package io.tandemlog.storage.disk;
+import io.tandemlog.storage.Verifier;
+import java.util.List;
+import org.rocksdb.LiveFileMetaData;
 
 import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.KeyValueStore;
@@ -129,6 +132,15 @@ final class RocksStore implements KeyValueStore, AutoCloseable {
         });
   }
 
+  @Override
+  public Verifier openVerifier() {
+    return new TableVerifier(this);
+  }
+
+  List<LiveFileMetaData> listTables() {
+    return runOperation(database::getLiveFilesMetaData);
+  }
+
   long getFileBytes() {
     return runOperation(() -> database.getLongProperty("rocksdb.total-sst-files-size"));
   }
@@ -202,7 +214,7 @@ final class RocksStore implements KeyValueStore, AutoCloseable {
     }
   }
 
-  private RuntimeException translateFailure(RocksDBException cause) {
+  RuntimeException translateFailure(RocksDBException cause) {
     Status status = cause.getStatus();
     String detail = String.valueOf(cause.getMessage());
     // The Java binding has no sub-code for a missing file.

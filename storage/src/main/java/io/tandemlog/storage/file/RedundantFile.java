@@ -71,13 +71,28 @@ public final class RedundantFile {
     }
   }
 
-  private void readCopy(BlockFile file, int copy) {
+  /** Writes the value again if a copy is damaged, before damage to the other one loses it. */
+  public void repairCopies() {
+    try (BlockFile file = directory.openFile(name)) {
+      for (int copy = 0; copy < 2; copy++) {
+        if (loadCopy(file, copy) < 0) {
+          staleCopy = copy;
+          writeCopies(file, value);
+        }
+      }
+    }
+  }
+
+  /** Reads a copy into the buffer, and returns its value's length, or -1 if it is damaged. */
+  private int loadCopy(BlockFile file, int copy) {
     file.read((long) copy * copyBytes, buffer.clear());
     int length = buffer.getInt(4);
-    if (length < 0
-        || length > copyBytes - HEADER_BYTES
-        || buffer.getInt(0) != computeChecksum(length)
-        || buffer.getLong(8) <= sequence) {
+    return length >= 0 && length <= copyBytes - HEADER_BYTES && buffer.getInt(0) == computeChecksum(length) ? length : -1;
+  }
+
+  private void readCopy(BlockFile file, int copy) {
+    int length = loadCopy(file, copy);
+    if (length < 0 || buffer.getLong(8) <= sequence) {
       return;
     }
     sequence = buffer.getLong(8);

@@ -1,4 +1,5 @@
 package io.tandemlog.storage.log;
+import java.util.function.Predicate;
 
 import io.netty.buffer.Unpooled;
 import io.tandemlog.storage.CorruptionException;
@@ -7,12 +8,13 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the log during recovery, and tells a torn tail from corruption. A batch counts only if all
+ * Reads and verifies the log, and in recovery tells a torn tail from corruption. A batch counts only if all
  * of it is intact, so the log resumes on a block boundary and no synced block is rewritten.
  */
 final class LogScanner {
-  private static final int BLOCKS_PER_READ = 1024;
-  private static final long DAMAGED = -1;
+  static final long DAMAGED = -1;
+private static final int BLOCKS_PER_READ = 1024;
+  
 
   private final SegmentReader reader;
   private final FrameFormat format;
@@ -58,8 +60,21 @@ final class LogScanner {
     return highestMark;
   }
 
-  /** Returns the end of the batch that continues at {@code start}, or {@link #DAMAGED}. */
+  /** Returns the first end of a batch after {@code position}, or the aligned {@code limit}. */
+  long findBatchEnd(long position, long limit) {
+    long end = format.alignUp(position + 1);
+    while (end < limit && readTrailer(end) == null) {
+      end += format.blockBytes();
+    }
+    return end;
+  }
+
   private long verifyBatch(long start) {
+    return verifyBatch(start, _ -> true);
+  }
+
+  /** Returns the end of the batch that continues at {@code start}, or {@link #DAMAGED}. */
+  long verifyBatch(long start, Predicate<ByteBuffer> isIntactPayload) {
     for (long position = start; ; ) {
       if (format.getBatchEnd(position) > manifest.getAllocatedEnd()) {
         return DAMAGED;
@@ -70,8 +85,7 @@ final class LogScanner {
         FrameFormat.Trailer trailer = readTrailer(end);
         return trailer != null && trailer.sealBytes() == end - position ? end : DAMAGED;
       }
-      if (!isIntactRecord(position, length)) {
-        return DAMAGED;
+      if (!isIntactRecord(position, length) || !isIntactPayload.test(load(position + FrameFormat.HEADER_BYTES, length))) { return DAMAGED;
       }
       position += FrameFormat.HEADER_BYTES + length;
     }

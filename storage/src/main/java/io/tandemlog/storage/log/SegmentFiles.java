@@ -82,6 +82,11 @@ final class SegmentFiles {
     }
   }
 
+  /** Rewrites the manifest if one of its copies is damaged. */
+  synchronized void repairManifest() {
+    runChange(manifestFile::repairCopies);
+  }
+
   synchronized void startGeneration(long position) {
     updateManifest(current -> current.withNextGeneration(position));
   }

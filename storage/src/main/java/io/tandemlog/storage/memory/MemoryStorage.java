@@ -97,6 +97,11 @@ public final class MemoryStorage implements NodeStorage {
     store.corrupt();
   }
 
+  /** See {@link MemoryStore#addLatentDamage}. */
+  public void addLatentStoreDamage() {
+    store.addLatentDamage();
+  }
+
   /** Returns a backup of the whole disk for {@link #restore}. */
   public MemoryStorage copy() {
     MemoryStorage backup = new MemoryStorage(settings, random.nextLong());

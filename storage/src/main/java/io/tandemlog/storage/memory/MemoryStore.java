@@ -1,4 +1,5 @@
 package io.tandemlog.storage.memory;
+import io.tandemlog.storage.Verifier;
 
 import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.KeyValueStore;
@@ -33,6 +34,7 @@ public final class MemoryStore implements KeyValueStore {
 
   private final List<List<Undo>> unflushedWrites = new ArrayList<>();
   private volatile boolean isCorrupt;
+private volatile boolean hasLatentDamage;
 
   /** Loses a random number of the latest unflushed writes. */
   public synchronized void crash(SplittableRandom random) {
@@ -48,11 +50,17 @@ public final class MemoryStore implements KeyValueStore {
     isCorrupt = true;
   }
 
+  /** Damages a part that only a {@link Verifier} reads. */
+  public void addLatentDamage() {
+    hasLatentDamage = true;
+  }
+
   /** Returns an independent store in which the current contents are all flushed. */
   public synchronized MemoryStore copy() {
     MemoryStore copy = new MemoryStore();
     copy.entries = new TreeMap<>(entries);
     copy.isCorrupt = isCorrupt;
+copy.hasLatentDamage = hasLatentDamage;
     return copy;
   }
 
@@ -88,6 +96,28 @@ public final class MemoryStore implements KeyValueStore {
     try (Snapshot snapshot = openSnapshot()) {
       snapshot.scan(startKey, endKey, visitor);
     }
+  }
+
+  @Override
+  public Verifier openVerifier() {
+    return new Verifier() {
+      private long remainingBytes = 1;
+
+      @Override
+      public long getRemainingBytes() {
+        return remainingBytes;
+      }
+
+      @Override
+      public long verifyNextPart() {
+        if (hasLatentDamage) {
+          throw new CorruptionException("injected latent damage in the store");
+        }
+        checkIntact();
+        remainingBytes = 0;
+        return 1;
+      }
+    };
   }
 
   private byte @Nullable [] setValue(byte[] key, byte @Nullable [] value) {

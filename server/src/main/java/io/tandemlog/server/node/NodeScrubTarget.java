@@ -1,0 +1,41 @@
+package io.tandemlog.server.node;
+
+import io.tandemlog.server.cluster.ControlPlane;
+import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.server.core.Targets;
+import io.tandemlog.server.data.DataPlane;
+import io.tandemlog.server.replication.ReplicationHost;
+import io.tandemlog.server.replication.ReplicationNode;
+import io.tandemlog.server.scrub.ScrubTarget;
+import io.tandemlog.server.stream.StreamName;
+import java.util.List;
+
+/** Connects the scrub to the other parts of its node. */
+record NodeScrubTarget(
+    List<? extends NodeLoop> loops,
+    List<DataPlane> dataPlanes,
+    ReplicationNode replication,
+    ReplicationHost controlHost,
+    ControlPlane control)
+    implements ScrubTarget {
+  @Override
+  public long getRecoveryPosition() {
+    return replication.getRecoveryPosition();
+  }
+
+  @Override
+  public void checkpointNode(Runnable onDurable) {
+    controlHost.checkpointNode(onDurable);
+  }
+
+  @Override
+  public void repairRecord(int partitionId, StreamName name, long offset) {
+    int index = Targets.getLoopIndex(partitionId, loops.size());
+    loops.get(index).execute(() -> dataPlanes.get(index).repairRecord(partitionId, name, offset));
+  }
+
+  @Override
+  public void runIfSafeToStop(Runnable task) {
+    control.runIfSafeToStop(task);
+  }
+}

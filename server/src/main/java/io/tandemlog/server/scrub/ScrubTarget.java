@@ -1,0 +1,18 @@
+package io.tandemlog.server.scrub;
+
+import io.tandemlog.server.stream.StreamName;
+
+/** What the scrub needs from the node that it verifies. Called on loop 0. */
+public interface ScrubTarget {
+  /** Returns the lowest log position that a restart reads. */
+  long getRecoveryPosition();
+
+  /** Starts a checkpoint of every group, which raises that position. */
+  void checkpointNode(Runnable onDurable);
+
+  /** Makes one attempt to replace a record by another replica's copy. */
+  void repairRecord(int partitionId, StreamName name, long offset);
+
+  /** Asks the cluster, and runs {@code task} if every group keeps a majority without this node. */
+  void runIfSafeToStop(Runnable task);
+}

@@ -1,0 +1,192 @@
+package io.tandemlog.server.scrub;
+
+import static java.util.Objects.requireNonNull;
+import io.tandemlog.server.cleaner.RecordMover;
+import io.tandemlog.server.core.DataMessages;
+import io.tandemlog.server.core.LoopContext;
+import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.storage.CorruptionException;
+import io.tandemlog.storage.SharedLog;
+import io.tandemlog.storage.Verifier;
+import java.nio.ByteBuffer;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+import io.tandemlog.server.scrub.ScrubStatus.State;
+
+/**
+ * Verifies the store and then the log, after each start and then periodically. Damage in the log
+ * costs single records, which are repaired. Damage in the store costs the node's data, which is
+ * given up once the cluster can do without it. It runs on loop 0. See {@code journal/scrub.md}.
+ */
+public final class Scrubber {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Scrubber.class);
+
+  /** The store is read this much faster after a start, because a rolling restart waits for it. */
+  private static final int FIRST_STORE_RATE_FACTOR = 4;
+
+  private static final long QUARANTINE_POLL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final LoopContext context;
+  private final ScrubSettings settings;
+  private final ScrubTarget target;
+  private final LogRepair repair;
+  
+/** Damaged bytes stay until their segment is released, so every pass finds them again. */
+private final DamagedRanges reportedRanges = new DamagedRanges();
+
+private State state = State.VERIFYING_STORE;
+  private long remainingBytes;
+  private long passStartNanos;
+
+  /** The start of the last pass that has read everything. */
+  private @Nullable Long scannedNanos;
+
+  /** The start of the last such pass whose repairs have finished too. */
+  private @Nullable Long verifiedNanos;
+
+  private record Step(
+      @Nullable Verifier verifier,
+      long readBytes,
+      long remainingBytes,
+      @Nullable CorruptionException damage) {}
+
+  public Scrubber(LoopContext context, ScrubSettings settings, ScrubTarget target) {
+    this.context = context;
+    this.settings = settings;
+    this.target = target;
+    repair = new LogRepair(context, target, () -> verifiedNanos = scannedNanos);
+  }
+
+  public void start() {
+    context
+        .messenger()
+        .register(
+            DataMessages.DAMAGE_NOTICE,
+            (_, _, body) -> repair.addRange(body.readLong(), body.readLong()));
+    startPass(FIRST_STORE_RATE_FACTOR * (double) settings.bytesPerSecond());
+  }
+
+  public ScrubStatus getStatus() {
+    return new ScrubStatus(
+        state == State.VERIFIED && repair.isActive() ? State.REPAIRING_LOG : state,
+        remainingBytes,
+        verifiedNanos == null
+            ? ScrubStatus.NEVER_VERIFIED
+            : TimeUnit.NANOSECONDS.toMillis(context.loop().getNanos() - verifiedNanos),
+        repair.getDamagedRecordCount());
+  }
+
+  private void startPass(double storeBytesPerSecond) {
+    passStartNanos = context.loop().getNanos();
+    runSteps(context.store()::openVerifier, storeBytesPerSecond, this::verifyLog);
+  }
+
+  private void verifyLog() {
+    if (state == State.VERIFYING_STORE) {
+      state = State.VERIFYING_LOG;
+    }
+    runSteps(
+        () -> context.log().openVerifier(new LogInspector()),
+        (double) settings.bytesPerSecond(),
+        this::finishPass);
+  }
+
+  private void finishPass() {
+    LOGGER.info(
+        "The scrub has read the store and the log in {} ms",
+        TimeUnit.NANOSECONDS.toMillis(context.loop().getNanos() - passStartNanos));
+    
+    state = State.VERIFIED;
+    scannedNanos = passStartNanos;
+    if (!repair.isActive()) {
+      verifiedNanos = passStartNanos;
+    }
+    context
+        .loop()
+        .schedule(
+            settings.interval().toNanos(), () -> startPass((double) settings.bytesPerSecond()));
+  }
+
+  /** {@code source} blocks, and is called on the worker. */
+  private void runSteps(Supplier<Verifier> source, double bytesPerSecond, Runnable onDone) {
+    NodeLoop loop = context.loop();
+    long startNanos = loop.getNanos();
+    loop.runBlocking(
+        NodeLoop.WorkClass.SCRUB,
+        () -> runStep(source),
+        step -> {
+          remainingBytes = step.remainingBytes;
+          if (step.damage != null) {
+            onFatalDamage(step.damage);
+          } else if (remainingBytes == 0) {
+            onDone.run();
+          } else {
+            // A disk that is slow or busy is left to the log for at least half of the time.
+            long workNanos = loop.getNanos() - startNanos;
+            long periodNanos = (long) (step.readBytes * 1e9 / bytesPerSecond);
+            loop.schedule(
+                Math.max(periodNanos - workNanos, workNanos),
+                () -> runSteps(() -> requireNonNull(step.verifier), bytesPerSecond, onDone));
+          }
+        });
+  }
+
+  private static Step runStep(Supplier<Verifier> source) {
+    try {
+      Verifier verifier = source.get();
+      long readBytes = verifier.getRemainingBytes() == 0 ? 0 : verifier.verifyNextPart();
+      return new Step(verifier, readBytes, verifier.getRemainingBytes(), null);
+    } catch (CorruptionException e) {
+      return new Step(null, 0, 0, e);
+    }
+  }
+
+  private void onDamagedLog(long start, long end) {
+  if (!reportedRanges.overlaps(start, 1)) {
+    reportedRanges.addRange(start, end);
+    LOGGER.warn("The log is damaged between positions {} and {}", start, end);
+    context.counters().increment("scrub.damaged_log");
+  }
+  repair.addRange(start, end);
+}
+
+private void onFatalDamage(CorruptionException damage) {
+    LOGGER.error(
+        "The scrub found damage that needs a rebuild, which starts once it is safe to stop this"
+            + " node: {}",
+        damage.getMessage());
+    context.counters().increment("scrub.damaged_store");
+    state = State.STORE_DAMAGED;
+    quarantineWhenSafe(damage);
+  }
+
+  /** Until then the node serves what it can read, and may be what keeps a majority. */
+  private void quarantineWhenSafe(CorruptionException damage) {
+    context.loop().schedule(QUARANTINE_POLL_NANOS, () -> quarantineWhenSafe(damage));
+    target.runIfSafeToStop(
+        () -> {
+          throw damage;
+        });
+  }
+
+  /** Runs on the worker. */
+  private final class LogInspector implements SharedLog.DamageInspector {
+    @Override
+    public boolean isIntactPayload(ByteBuffer payload) {
+      return !RecordMover.isDamagedCopy(payload);
+    }
+
+    @Override
+    public void onDamagedRange(long start, long end) {
+      
+      context
+          .loop()
+          .execute(
+              () -> onDamagedLog(start, end));
+    }
+  }
+}

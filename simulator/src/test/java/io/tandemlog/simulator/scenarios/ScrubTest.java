@@ -1,0 +1,167 @@
+package io.tandemlog.simulator.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.server.scrub.ScrubStatus.State;
+import io.tandemlog.simulator.cluster.ClusterSettings;
+import io.tandemlog.simulator.cluster.SimulatedCluster;
+import io.tandemlog.simulator.cluster.SimulatedNode;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Damage that no client reads is found and repaired, and shows in the status until then. */
+class ScrubTest {
+  /** Longer than the simulated scrub's interval and one pass. */
+  private static final long PASS_NANOS = 40 * SECOND;
+
+  private final Scenario scenario = new Scenario(1, ClusterSettings.createDefault(3, 3));
+  private final SimulatedCluster cluster = scenario.cluster;
+  private final TandemClient client = scenario.connectClient();
+  private final SimulatedNode first = cluster.getNode(0);
+  private final SimulatedNode second = cluster.getNode(1);
+  private final SimulatedNode third = cluster.getNode(2);
+  private final List<String> texts = new ArrayList<>();
+
+  /** 50 records are all in the log's buffer, which hides their damage from ordinary reads. */
+  @ParameterizedTest
+  @ValueSource(ints = {50, 400})
+  void recordsDamagedOnEveryNodeInTurnAreRepairedWithoutARead(int recordCount) {
+    appendRecords(recordCount);
+    for (SimulatedNode node : cluster.getNodes()) {
+      flipBits(node, 100);
+      scenario.runFor(PASS_NANOS);
+      cluster.waitUntil("the repair", () -> getState(node) == State.VERIFIED);
+      scenario.restartNode(node);
+      cluster.waitUntilReplicated();
+    }
+    assertThat(scenario.getCount("record.repaired")).isGreaterThan(100);
+
+    long damagedCount = scenario.getCount("record.damaged");
+    assertThat(scenario.readTexts("stream")).isEqualTo(texts);
+    scenario.runFor(PASS_NANOS);
+    assertThat(scenario.getCount("record.damaged")).isEqualTo(damagedCount);
+  }
+
+  @Test
+  void unrepairedRecordsMakeTheClusterUnhealthy() {
+    appendRecords(50);
+    scenario.runFor(PASS_NANOS);
+    second.kill();
+    third.kill();
+    flipBits(first, 20);
+    scenario.runFor(PASS_NANOS);
+    assertThat(getState(first)).isEqualTo(State.REPAIRING_LOG);
+    assertThat(first.getNode().getScrubStatus().damagedRecordCount()).isPositive();
+
+    second.start();
+    third.start();
+    cluster.waitUntilReplicated();
+    assertThat(runCommand("status", "{}").path("problems").toString())
+        .contains("damaged records that have not been repaired");
+    scenario.runFor(4 * PASS_NANOS);
+    assertHealthyAndVerified();
+  }
+
+  @Test
+  void restartedNodeIsHealthyBeforeItsLogIsVerified() {
+    appendRecords(1500);
+    scenario.runFor(PASS_NANOS);
+    scenario.restartNode(third);
+    scenario.runFor(2 * SECOND);
+
+    JsonNode status = runCommand("status", "{}");
+    assertThat(status.path("healthy").asBoolean()).isTrue();
+    assertThat(status.path("verified").asBoolean()).isFalse();
+    assertThat(status.findValuesAsString("state")).contains("verifying_log");
+    assertThat(third.getNode().getScrubStatus().remainingBytes()).isPositive();
+    scenario.runFor(5 * SECOND);
+    assertHealthyAndVerified();
+  }
+
+  @Test
+  void latentStoreDamageIsRebuiltBeforeTheClusterIsHealthy() {
+    appendRecords(20);
+    third.kill();
+    third.allowQuarantine();
+    third.getDisk().getStorage().addLatentStoreDamage();
+    third.start();
+    for (int i = 0; !runCommand("status", "{}").path("healthy").asBoolean(); i++) {
+      assertThat(i).isLessThan(3000);
+      scenario.runFor(SECOND / 100);
+    }
+
+    assertThat(third.getDiskGeneration()).isPositive();
+    first.wipe();
+    first.start();
+    appendRecords(1);
+    assertThat(scenario.readTexts("stream")).isEqualTo(texts);
+  }
+
+  @Test
+  void damagedStoreIsKeptWhileTheMajorityNeedsIt() {
+    appendRecords(20);
+    second.kill();
+    third.getDisk().getStorage().addLatentStoreDamage();
+    scenario.runFor(PASS_NANOS);
+    assertThat(getState(third)).isEqualTo(State.STORE_DAMAGED);
+    appendRecords(5);
+
+    third.allowQuarantine();
+    second.start();
+    cluster.waitUntil("the quarantine", () -> third.getDiskGeneration() > 0);
+    scenario.runFor(PASS_NANOS);
+    assertHealthyAndVerified();
+    assertThat(scenario.readTexts("stream")).isEqualTo(texts);
+  }
+
+  @Test
+  void damagedStoresDoNotCountTowardsAMajority() {
+    appendRecords(5);
+    second.getDisk().getStorage().addLatentStoreDamage();
+    third.getDisk().getStorage().addLatentStoreDamage();
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    scenario.runFor(PASS_NANOS);
+
+    appendRecords(5);
+    JsonNode result = runCommand("safe-to-stop", "{\"node\":\"" + first.getAddress() + "\"}");
+    assertThat(result.path("safe").asBoolean()).isFalse();
+    assertThat(result.path("reasons").toString()).contains("damaged store does not count");
+    assertThat(runCommand("status", "{}").path("problems").toString()).contains("a damaged store");
+  }
+
+  private void assertHealthyAndVerified() {
+    JsonNode status = runCommand("status", "{}");
+    assertThat(status.path("healthy").asBoolean()).as(status.toString()).isTrue();
+    assertThat(status.path("verified").asBoolean()).as(status.toString()).isTrue();
+  }
+
+  private JsonNode runCommand(String command, String arguments) {
+    return JsonMapper.shared().readTree(cluster.waitFor(client.admin(command, arguments)));
+  }
+
+  private void appendRecords(int count) {
+    for (int i = 0; i < count; i++) {
+      texts.add(texts.size() + ".".repeat(10_000));
+      scenario.commit(client, appendToAll(texts.getLast(), "stream"));
+    }
+  }
+
+  private static void flipBits(SimulatedNode node, int count) {
+    node.getDisk().getStorage().commitAll();
+    IntStream.range(0, count).forEach(_ -> node.getDisk().getStorage().flipBit());
+  }
+
+  private static State getState(SimulatedNode node) {
+    return node.getNode().getScrubStatus().state();
+  }
+}

@@ -1,0 +1,70 @@
+package io.tandemlog.storage.disk;
+
+import io.tandemlog.storage.Verifier;
+import java.util.ArrayDeque;
+
+import java.nio.file.Path;
+import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
+
+/**
+ * Verifies the store's table files, one per step. Opening the store has verified its other files,
+ * and a compaction verifies the tables that it replaces.
+ */
+final class TableVerifier implements Verifier {
+  /** Each file gets a cache of its own, because the store's may hold intact copies of its blocks. */
+  private static final long MEMORY_BYTES = 4 << 20;
+
+  private final RocksStore store;
+  private final ArrayDeque<LiveFileMetaData> tables;
+  private long remainingBytes;
+
+  /** The page cache would hide damage on the device, and lose more useful pages to this scan. */
+  private boolean usesDirectReads = true;
+
+  TableVerifier(RocksStore store) {
+    this.store = store;
+    tables = new ArrayDeque<>(store.listTables());
+    remainingBytes = tables.stream().mapToLong(LiveFileMetaData::size).sum();
+  }
+
+  @Override
+  public long getRemainingBytes() {
+    return remainingBytes;
+  }
+
+  @Override
+  public long verifyNextPart() {
+    LiveFileMetaData table = tables.remove();
+    remainingBytes -= table.size();
+    try {
+      verifyTable(table);
+    } catch (RocksDBException e) {
+      if (isLive(table)) {
+        throw store.translateFailure(e);
+      }
+    }
+    return table.size();
+  }
+
+  private void verifyTable(LiveFileMetaData table) throws RocksDBException {
+    try (RocksOptions options = new RocksOptions(MEMORY_BYTES, false);
+        SstFileReader reader =
+            new SstFileReader(options.getOptions().setUseDirectReads(usesDirectReads))) {
+      reader.open(Path.of(table.path(), table.fileName()).toString());
+      reader.verifyChecksum();
+    } catch (RocksDBException e) {
+      // A file system without direct I/O answers EINVAL, which has no status code of its own.
+      if (!usesDirectReads || !String.valueOf(e.getMessage()).contains("Invalid argument")) {
+        throw e;
+      }
+      usesDirectReads = false;
+      verifyTable(table);
+    }
+  }
+
+  private boolean isLive(LiveFileMetaData table) {
+    return store.listTables().stream().anyMatch(live -> live.fileName().equals(table.fileName()));
+  }
+}

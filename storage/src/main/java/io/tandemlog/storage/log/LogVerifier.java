@@ -1,0 +1,73 @@
+package io.tandemlog.storage.log;
+
+import io.tandemlog.storage.CorruptionException;
+import io.tandemlog.storage.SharedLog;
+import io.tandemlog.storage.Verifier;
+
+/** Verifies the log from its start to a synced position, while segments are being released. */
+final class LogVerifier implements Verifier {
+  /** A longer read would delay the group commit that queues behind it on the device. */
+  private static final int BLOCKS_PER_PART = 256;
+
+  private final SegmentFiles files;
+  private final LogScanner scanner;
+  private final SharedLog.DamageInspector inspector;
+  private final int partBytes;
+  private final long endPosition;
+  private long position;
+
+  LogVerifier(
+      SegmentFiles files,
+      SegmentReader reader,
+      FrameFormat format,
+      long syncedPosition,
+      SharedLog.DamageInspector inspector) {
+    this.files = files;
+    this.inspector = inspector;
+    partBytes = BLOCKS_PER_PART * format.blockBytes();
+    scanner = new LogScanner(reader, format, files.getManifest(), reader.allocateBuffer(partBytes));
+    endPosition = syncedPosition;
+    position = getStartPosition();
+  }
+
+  @Override
+  public long getRemainingBytes() {
+    return Math.max(0, endPosition - Math.max(position, getStartPosition()));
+  }
+
+  @Override
+  public long verifyNextPart() {
+    long partStart = Math.max(position, getStartPosition());
+    long partEnd = Math.min(endPosition, partStart + partBytes);
+    position = partStart;
+    try {
+      while (position < partEnd && position >= getStartPosition()) {
+        verifyBatch();
+      }
+    } catch (CorruptionException e) {
+      // The file of a released segment may be gone.
+      if (position >= getStartPosition()) {
+        throw e;
+      }
+    }
+    return position - partStart;
+  }
+
+  private void verifyBatch() {
+    long start = position;
+    long end = scanner.verifyBatch(start, inspector::isIntactPayload);
+    if (end == LogScanner.DAMAGED) {
+      end = scanner.findBatchEnd(start, Math.min(endPosition, start + partBytes));
+      // A segment that was released during the read may hold other bytes by now.
+      if (start < getStartPosition()) {
+        return;
+      }
+      inspector.onDamagedRange(start, end);
+    }
+    position = end;
+  }
+
+  private long getStartPosition() {
+    return files.getManifest().startPosition();
+  }
+}

@@ -1,0 +1,103 @@
+package io.tandemlog.storage.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.tandemlog.storage.CorruptionException;
+import io.tandemlog.storage.Verifier;
+import org.junit.jupiter.api.Test;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.LiveFileMetaData;
+
+class TableVerifierTest {
+  private static final int KEY_COUNT = 20_000;
+
+  @TempDir Path directory;
+  private RocksStore store;
+
+  @BeforeEach
+  void createStore() throws IOException {
+    RocksLibrary.load(directory.resolve("native"));
+    store = new RocksStore(Files.createDirectory(directory.resolve("store")), 16 << 20, true);
+  }
+
+  @AfterEach
+  void closeStore() {
+    store.close();
+  }
+
+  /** The table is large enough for several partitions of its filter. */
+  @Test
+  void damageAnywhereInATableIsFoundAlthoughTheStoreHasCachedIt() throws IOException {
+    Path table = writeTable();
+    for (int index = 0; index < KEY_COUNT; index++) {
+      assertThat(store.get(createKey(index))).isNotNull();
+    }
+    long size = Files.size(table);
+    for (long offset = 0; offset < size; offset += offset < size - 3000 ? 499 : 7) {
+      flipBit(table, offset);
+      assertThatThrownBy(() -> verifyAll(store.openVerifier()), "offset %d of %d", offset, size)
+          .isInstanceOf(CorruptionException.class);
+      flipBit(table, offset);
+    }
+    assertThat(verifyAll(store.openVerifier())).isEqualTo(size);
+  }
+
+  @Test
+  void missingTableIsDamage() throws IOException {
+    Files.delete(writeTable());
+    assertThatThrownBy(() -> verifyAll(store.openVerifier()))
+        .isInstanceOf(CorruptionException.class);
+  }
+
+  @Test
+  void tableThatACompactionHasReplacedIsSkipped() {
+    Path table = writeTable();
+    Verifier verifier = store.openVerifier();
+    while (Files.exists(table)) {
+      writeTable();
+    }
+    assertThat(verifyAll(verifier)).isPositive();
+  }
+
+  /** Returns the first table of the store. */
+  private Path writeTable() {
+    store.write(
+        batch -> {
+          for (int index = 0; index < KEY_COUNT; index++) {
+            batch.put(createKey(index), createKey(index));
+          }
+        });
+    store.flush();
+    LiveFileMetaData table = store.listTables().getFirst();
+    return Path.of(table.path(), table.fileName());
+  }
+
+  private static byte[] createKey(int index) {
+    return ("key-" + index).getBytes(UTF_8);
+  }
+
+  private static void flipBit(Path path, long offset) throws IOException {
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+      file.seek(offset);
+      int value = file.read();
+      file.seek(offset);
+      file.write(value ^ (1 << (offset % 8)));
+    }
+  }
+
+  private static long verifyAll(Verifier verifier) {
+    long readBytes = 0;
+    while (verifier.getRemainingBytes() > 0) {
+      readBytes += verifier.verifyNextPart();
+    }
+    return readBytes;
+  }
+}
