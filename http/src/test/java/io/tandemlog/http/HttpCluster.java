@@ -89,7 +89,8 @@ final class HttpCluster implements AutoCloseable {
                           node.sessions(),
                           node.data(),
                           node.replication(),
-                          node.control(), node.scrub()),
+                          node.control(),
+                          node.scrub()),
                       tls),
               failures::add));
       httpServers.add(

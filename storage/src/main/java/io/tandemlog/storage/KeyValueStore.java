@@ -18,8 +18,8 @@ public interface KeyValueStore extends KeyValueReader {
   /** Returns a view of the current contents, which the caller closes. Does not block. */
   Snapshot openSnapshot();
 
-/** Returns a verifier of the flushed data, which throws on damage as a read does. */
-Verifier openVerifier();
+  /** Returns a verifier of the flushed data, which throws on damage as a read does. */
+  Verifier openVerifier();
 
   /**
    * The changes of one write, applied in order. Its arrays must not change until the write ends.

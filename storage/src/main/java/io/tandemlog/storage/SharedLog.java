@@ -1,7 +1,7 @@
 package io.tandemlog.storage;
-import java.nio.ByteBuffer;
 
 import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
 
 /**
  * A node's append-only log, shared by all its Raft groups. All methods are thread-safe.
@@ -68,8 +68,8 @@ public interface SharedLog {
   boolean readUncached(long position, int length, ByteBuf output);
 
   /**
-   * Returns a verifier of the synced log, which reports damaged frames to {@code inspector} and goes
-   * on. It throws {@link CorruptionException} only for a missing or short file. Blocks.
+   * Returns a verifier of the synced log, which reports damaged frames to {@code inspector} and
+   * goes on. It throws {@link CorruptionException} only for a missing or short file. Blocks.
    */
   Verifier openVerifier(DamageInspector inspector);
 

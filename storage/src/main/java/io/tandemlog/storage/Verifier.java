@@ -1,6 +1,5 @@
 package io.tandemlog.storage;
 
-
 /**
  * Checks the checksums of the data that was stored when it was opened, in steps, so that the caller
  * can limit the rate. One thread uses it at a time.

@@ -85,7 +85,8 @@ public final class StatusCommand implements Callable<Integer> {
 
   private static void writeNodes(ResultWriter writer, JsonNode nodes) {
     Table table =
-        new Table("NODE", "ADDRESS", "ZONE", "STATE", "LEADERS", "REPLICAS", "DISK", "LOG", "SCRUB");
+        new Table(
+            "NODE", "ADDRESS", "ZONE", "STATE", "LEADERS", "REPLICAS", "DISK", "LOG", "SCRUB");
     for (JsonNode node : nodes) {
       long logBytes = node.path("log_bytes").asLong(0);
       table.addRow(
@@ -96,7 +97,8 @@ public final class StatusCommand implements Callable<Integer> {
           formatField(node, "leader_count"),
           formatField(node, "replica_count"),
           formatField(node, "disk"),
-          logBytes == 0 ? "-" : ByteSizes.formatSize(logBytes), formatScrub(node.path("scrub")));
+          logBytes == 0 ? "-" : ByteSizes.formatSize(logBytes),
+          formatScrub(node.path("scrub")));
     }
     writer.writeLine("");
     table.writeTo(writer);
@@ -144,7 +146,8 @@ public final class StatusCommand implements Callable<Integer> {
 
   private static String formatScrub(JsonNode scrub) {
     long remainingBytes = scrub.path("remaining_bytes").asLong(0);
-    return formatField(scrub, "state") + (remainingBytes == 0 ? "" : " (" + ByteSizes.formatSize(remainingBytes) + " left)");
+    return formatField(scrub, "state")
+        + (remainingBytes == 0 ? "" : " (" + ByteSizes.formatSize(remainingBytes) + " left)");
   }
 
   private static String formatLeader(JsonNode group) {

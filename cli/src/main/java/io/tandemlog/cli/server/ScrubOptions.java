@@ -1,12 +1,11 @@
 package io.tandemlog.cli.server;
 
+import io.tandemlog.cli.admin.ByteSizes;
+import io.tandemlog.cli.io.DurationConverter;
 import io.tandemlog.server.scrub.ScrubSettings;
 import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-
-import io.tandemlog.cli.admin.ByteSizes;
-import io.tandemlog.cli.io.DurationConverter;
 import picocli.CommandLine.Option;
 
 /** The server's options for the background verification of its data. */

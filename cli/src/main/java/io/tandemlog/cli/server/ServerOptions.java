@@ -116,7 +116,7 @@ final class ServerOptions {
   @Mixin HttpOptions http = new HttpOptions();
   @Mixin DataOptions data = new DataOptions();
   @Mixin ReplicationOptions replication = new ReplicationOptions();
-@Mixin ScrubOptions scrub = new ScrubOptions();
+  @Mixin ScrubOptions scrub = new ScrubOptions();
 
   /** Validates the options, for a process whose maximum heap is {@code maxHeapBytes}. */
   ServerSettings toSettings(long maxHeapBytes) {
@@ -153,7 +153,8 @@ final class ServerOptions {
             sessions.toSettings(heapBytes),
             data.toDataSettings(heapBytes),
             replication.toReplicationSettings(heapBytes),
-            replication.toControlSettings(), scrub.toSettings()),
+            replication.toControlSettings(),
+            scrub.toSettings()),
         tls);
   }
 

@@ -1,9 +1,9 @@
 package io.tandemlog.http.metrics;
-import io.tandemlog.server.scrub.ScrubStatus;
 
 import io.tandemlog.server.follow.FollowSummary;
 import io.tandemlog.server.gateway.GatewaySample;
 import io.tandemlog.server.gateway.LatencyHistogram;
+import io.tandemlog.server.scrub.ScrubStatus;
 import io.tandemlog.storage.DiskUsage;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +20,8 @@ public record NodeSample(
     boolean isReady,
     int directSessionCount,
     int relayedSessionCount,
-    DiskUsage disk, ScrubStatus scrub,
+    DiskUsage disk,
+    ScrubStatus scrub,
     GatewaySample gateway,
     List<Partition> partitions,
     Map<String, Long> events) {

@@ -1,5 +1,4 @@
 package io.tandemlog.http.metrics;
-import io.tandemlog.server.scrub.ScrubStatus;
 
 import io.tandemlog.http.metrics.NodeSample.Partition;
 import io.tandemlog.server.core.ClusterView;
@@ -10,6 +9,7 @@ import io.tandemlog.server.gateway.GatewaySample;
 import io.tandemlog.server.node.Node;
 import io.tandemlog.server.replication.ReplicaStatus;
 import io.tandemlog.server.runtime.Server;
+import io.tandemlog.server.scrub.ScrubStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +35,11 @@ public final class NodeSampler {
   }
 
   private record ControlSample(
-      int nodeId, boolean isReady, int directSessionCount, int relayedSessionCount, ScrubStatus scrub) {}
+      int nodeId,
+      boolean isReady,
+      int directSessionCount,
+      int relayedSessionCount,
+      ScrubStatus scrub) {}
 
   public NodeSampler(Server server) {
     this.server = server;
@@ -68,7 +72,8 @@ public final class NodeSampler {
         control.isReady,
         control.directSessionCount,
         control.relayedSessionCount,
-        server.getNode().getDiskUsage(), control.scrub,
+        server.getNode().getDiskUsage(),
+        control.scrub,
         loops.gateway,
         loops.partitions,
         loops.events);
@@ -89,7 +94,8 @@ public final class NodeSampler {
                       node.getNodeId(),
                       isReady,
                       node.countSessions(false),
-                      node.countSessions(true), node.getScrubStatus()));
+                      node.countSessions(true),
+                      node.getScrubStatus()));
             });
     return result;
   }

@@ -1,5 +1,4 @@
 package io.tandemlog.http.metrics;
-import io.tandemlog.server.scrub.ScrubStatus;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufOutputStream;
@@ -20,6 +19,7 @@ import io.tandemlog.http.metrics.NodeSample.Partition;
 import io.tandemlog.server.follow.FollowSummary;
 import io.tandemlog.server.gateway.GatewaySample;
 import io.tandemlog.server.gateway.LatencyHistogram;
+import io.tandemlog.server.scrub.ScrubStatus;
 import io.tandemlog.storage.DiskUsage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -93,7 +93,7 @@ public final class PrometheusExport {
     addGauge("disk_free_bytes", "Space that the log can still use", withoutLabel(disk.freeBytes()));
     addCounter("log_written_bytes", "Bytes written to the log", withoutLabel(disk.writtenBytes()));
     addCounter("log_syncs", "Group commits of the log", withoutLabel(disk.syncCount()));
-addScrub(sample.scrub());
+    addScrub(sample.scrub());
     addCounter(
         "events",
         "Recoveries and refusals",
@@ -101,11 +101,27 @@ addScrub(sample.scrub());
   }
 
   private void addScrub(ScrubStatus scrub) {
-    List<ScrubStatus.State> states = Arrays.stream(ScrubStatus.State.values()).filter(state -> state != ScrubStatus.State.UNKNOWN).toList();
-    addGauge("scrub_state", "1 for the state of the verification of stored data", withLabel("state", states, ScrubStatus.State::getLabel, state -> state == scrub.state() ? 1 : 0));
-    addGauge("scrub_remaining_bytes", "What the running scrub has left of the store, or else of the log", withoutLabel(scrub.remainingBytes()));
-    addGauge("scrub_verified_age_seconds", "Time since the start of the last complete scrub, or -1", withoutLabel(Math.floorDiv(scrub.verifiedAgeMillis(), 1000)));
-    addGauge("scrub_damaged_records", "Damaged records that await repair", withoutLabel(scrub.damagedRecordCount()));
+    List<ScrubStatus.State> states =
+        Arrays.stream(ScrubStatus.State.values())
+            .filter(state -> state != ScrubStatus.State.UNKNOWN)
+            .toList();
+    addGauge(
+        "scrub_state",
+        "1 for the state of the verification of stored data",
+        withLabel(
+            "state", states, ScrubStatus.State::getLabel, state -> state == scrub.state() ? 1 : 0));
+    addGauge(
+        "scrub_remaining_bytes",
+        "What the running scrub has left of the store, or else of the log",
+        withoutLabel(scrub.remainingBytes()));
+    addGauge(
+        "scrub_verified_age_seconds",
+        "Time since the start of the last complete scrub, or -1",
+        withoutLabel(Math.floorDiv(scrub.verifiedAgeMillis(), 1000)));
+    addGauge(
+        "scrub_damaged_records",
+        "Damaged records that await repair",
+        withoutLabel(scrub.damagedRecordCount()));
   }
 
   private void addPartitions(List<Partition> partitions) {

@@ -1,19 +1,19 @@
 package io.tandemlog.server.cleaner;
-import java.nio.ByteBuffer;
-import io.tandemlog.server.core.Messenger;
-import io.tandemlog.server.core.Lane;
-import io.tandemlog.server.core.DataMessages;
-import io.tandemlog.server.core.Targets;
-import io.tandemlog.server.stream.StoredRecord;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tandemlog.server.core.DataMessages;
+import io.tandemlog.server.core.Lane;
 import io.tandemlog.server.core.LoopContext;
+import io.tandemlog.server.core.Messenger;
 import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.server.core.Targets;
 import io.tandemlog.server.stream.IndexChunk;
 import io.tandemlog.server.stream.PartitionKeys;
+import io.tandemlog.server.stream.StoredRecord;
 import io.tandemlog.server.stream.StreamName;
 import io.tandemlog.storage.SharedLog;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -33,9 +33,9 @@ public final class RecordMover {
   private final List<Move> moves = new ArrayList<>();
 
   /** The end of the last copy of a damaged record since the last commit, or 0. */
-private long damageEndPosition;
+  private long damageEndPosition;
 
-private record Move(StreamName name, long offset, long oldPosition, long newPosition) {}
+  private record Move(StreamName name, long offset, long oldPosition, long newPosition) {}
 
   private record ChangedChunk(StreamName name, IndexChunk chunk) {}
 
@@ -46,7 +46,8 @@ private record Move(StreamName name, long offset, long oldPosition, long newPosi
 
   /** Returns whether a record of the log is the copy of a stored record that was damaged. */
   public static boolean isDamagedCopy(ByteBuffer logRecord) {
-    return logRecord.hasRemaining() && logRecord.get(0) == (byte) COPY_RECORD_TYPE
+    return logRecord.hasRemaining()
+        && logRecord.get(0) == (byte) COPY_RECORD_TYPE
         && !StoredRecord.isIntact(Unpooled.wrappedBuffer(logRecord), 1, logRecord.remaining() - 1);
   }
 
@@ -56,9 +57,9 @@ private record Move(StreamName name, long offset, long oldPosition, long newPosi
         context.log().append(Unpooled.wrappedBuffer(new byte[] {(byte) COPY_RECORD_TYPE}), record);
     if (position != SharedLog.BUFFER_FULL) {
       moves.add(new Move(name, offset, oldPosition, position + 1));
- if (!StoredRecord.isIntact(record, record.readerIndex(), record.readableBytes())) {
-   damageEndPosition = position + 1 + record.readableBytes();
- }
+      if (!StoredRecord.isIntact(record, record.readerIndex(), record.readableBytes())) {
+        damageEndPosition = position + 1 + record.readableBytes();
+      }
     }
     return position != SharedLog.BUFFER_FULL;
   }
@@ -69,10 +70,16 @@ private record Move(StreamName name, long offset, long oldPosition, long newPosi
       onDone.run();
     } else if (context.log().getSyncedPosition() > moves.getLast().newPosition) {
       long startPosition = moves.getFirst().newPosition;
-// This worker also writes checkpoints, so nothing changes a chunk between its read and write.
+      // This worker also writes checkpoints, so nothing changes a chunk between its read and write.
       context
           .loop()
-          .runBlocking(NodeLoop.WorkClass.MAINTENANCE, this::updateIndex, _ -> { reportDamage(startPosition); onDone.run(); });
+          .runBlocking(
+              NodeLoop.WorkClass.MAINTENANCE,
+              this::updateIndex,
+              _ -> {
+                reportDamage(startPosition);
+                onDone.run();
+              });
     } else {
       context.log().requestSync();
       context.loop().schedule(SYNC_POLL_NANOS, () -> commit(onDone));
@@ -83,8 +90,14 @@ private record Move(StreamName name, long offset, long oldPosition, long newPosi
   private void reportDamage(long startPosition) {
     if (damageEndPosition > 0) {
       Messenger messenger = context.messenger();
-      messenger.begin(context.cluster().getLocalNodeId(), Lane.BULK, DataMessages.DAMAGE_NOTICE, Targets.CONTROL_LOOP)
-          .writeLong(startPosition).writeLong(damageEndPosition);
+      messenger
+          .begin(
+              context.cluster().getLocalNodeId(),
+              Lane.BULK,
+              DataMessages.DAMAGE_NOTICE,
+              Targets.CONTROL_LOOP)
+          .writeLong(startPosition)
+          .writeLong(damageEndPosition);
       messenger.end();
       damageEndPosition = 0;
     }

@@ -1,10 +1,10 @@
 package io.tandemlog.server.cluster;
-import io.tandemlog.server.scrub.ScrubStatus;
 
 import io.tandemlog.server.controller.ClusterMetadata;
 import io.tandemlog.server.controller.Placement;
 import io.tandemlog.server.core.ClusterView;
 import io.tandemlog.server.core.Targets;
+import io.tandemlog.server.scrub.ScrubStatus;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -121,7 +121,8 @@ final class ClusterStatus {
 
   /** Returns whether every member that should be up has verified all its data since its start. */
   boolean isVerified() {
-    return metadata.nodes().values().stream().filter(node -> node.state().isExpectedUp())
+    return metadata.nodes().values().stream()
+        .filter(node -> node.state().isExpectedUp())
         .map(node -> getReport(node.id()))
         .allMatch(report -> report != null && report.scrub().state() == ScrubStatus.State.VERIFIED);
   }
@@ -150,8 +151,11 @@ final class ClusterStatus {
       risks.add(
           formatProblem("no majority of caught-up voters would remain", "partition", partitionIds));
     }
-    List<Integer> suspectIds = reports.entrySet().stream()
-      .filter(entry -> entry.getKey() != nodeId && entry.getValue().scrub().isStoreSuspect()).map(Map.Entry::getKey).toList();
+    List<Integer> suspectIds =
+        reports.entrySet().stream()
+            .filter(entry -> entry.getKey() != nodeId && entry.getValue().scrub().isStoreSuspect())
+            .map(Map.Entry::getKey)
+            .toList();
     if (!risks.isEmpty() && !suspectIds.isEmpty()) {
       risks.add(formatProblem("an unverified or damaged store does not count", "node", suspectIds));
     }

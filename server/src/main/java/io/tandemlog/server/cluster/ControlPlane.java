@@ -206,11 +206,13 @@ public final class ControlPlane {
   /** Runs {@code task} if a status round finds that the cluster can do without this node. */
   public void runIfSafeToStop(Runnable task) {
     try {
-      collector.collectStatus(false, status -> {
-        if (!isStopping && status.findStopRisks(context.nodeId()).isEmpty()) {
-          context.loop().execute(task);
-        }
-      });
+      collector.collectStatus(
+          false,
+          status -> {
+            if (!isStopping && status.findStopRisks(context.nodeId()).isEmpty()) {
+              context.loop().execute(task);
+            }
+          });
     } catch (CommandException e) {
       LOGGER.warn("Cannot tell whether this node is safe to stop: {}", e.getMessage());
     }
@@ -397,7 +399,8 @@ public final class ControlPlane {
                     storage.getDiskUsage(),
                     loops,
                     settings.maxFormatLevel(),
-                    wasServing, services.scrubStatus().get())));
+                    wasServing,
+                    services.scrubStatus().get())));
   }
 
   private final class SessionEvents implements Messenger.Listener, LinkListener {

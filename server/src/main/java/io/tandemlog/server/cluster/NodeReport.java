@@ -1,8 +1,8 @@
 package io.tandemlog.server.cluster;
-import io.tandemlog.server.scrub.ScrubStatus;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.scrub.ScrubStatus;
 import io.tandemlog.storage.DiskUsage;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +24,8 @@ record NodeReport(
     DiskUsage usage,
     LoopPart loops,
     int maxFormatLevel,
-    boolean isServing, ScrubStatus scrub) {
+    boolean isServing,
+    ScrubStatus scrub) {
 
   static final String DISK_STALLED = "stalled";
 
@@ -56,7 +57,8 @@ record NodeReport(
         new DiskUsage(input.readLong(), input.readLong(), input.readLong(), input.readLong()),
         loops,
         Wire.readVarintAsInt(input),
-        input.readBoolean(), ScrubStatus.read(input));
+        input.readBoolean(),
+        ScrubStatus.read(input));
   }
 
   void write(ByteBuf output, boolean includesCounters) {
@@ -77,6 +79,6 @@ record NodeReport(
     output.writeLong(usage.writtenBytes()).writeLong(usage.syncCount());
     Wire.writeVarint(output, maxFormatLevel);
     output.writeBoolean(isServing);
-scrub.write(output);
+    scrub.write(output);
   }
 }

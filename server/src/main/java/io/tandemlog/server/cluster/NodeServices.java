@@ -1,13 +1,13 @@
 package io.tandemlog.server.cluster;
-import io.tandemlog.server.scrub.ScrubStatus;
-import java.util.function.Supplier;
 
 import io.tandemlog.server.controller.NodeDescription;
 import io.tandemlog.server.core.Counters;
 import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.server.scrub.ScrubStatus;
 import io.tandemlog.server.security.TokenAuthenticator;
 import io.tandemlog.storage.NodeStorage;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * What a node has before it belongs to a cluster.
@@ -20,7 +20,8 @@ public record NodeServices(
     List<Counters> counters,
     NodeStorage storage,
     NodeDescription self,
-    TokenAuthenticator authenticator, Supplier<ScrubStatus> scrubStatus) {
+    TokenAuthenticator authenticator,
+    Supplier<ScrubStatus> scrubStatus) {
 
   NodeLoop getControlLoop() {
     return loops.getFirst();

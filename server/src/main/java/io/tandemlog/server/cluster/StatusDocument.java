@@ -1,5 +1,4 @@
 package io.tandemlog.server.cluster;
-import io.tandemlog.server.scrub.ScrubStatus;
 
 import io.tandemlog.server.controller.ClusterMetadata;
 import io.tandemlog.server.controller.NodeDescription;
@@ -7,6 +6,7 @@ import io.tandemlog.server.controller.NodeRecord;
 import io.tandemlog.server.controller.NodeState;
 import io.tandemlog.server.controller.Placement;
 import io.tandemlog.server.core.Targets;
+import io.tandemlog.server.scrub.ScrubStatus;
 import io.tandemlog.storage.DiskUsage;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +20,8 @@ final class StatusDocument {
   static JsonObject describeRoster(List<NodeDescription> roster) {
     return new JsonObject()
         .put("cluster_id", null)
-        .put("healthy", false).put("verified", false)
+        .put("healthy", false)
+        .put("verified", false)
         .put("problems", List.of("this node belongs to no cluster yet"))
         .put("nodes", roster.stream().map(node -> describeNode(0, "joining", node, 0, 0)).toList())
         .put("partitions", List.of());
@@ -62,7 +63,8 @@ final class StatusDocument {
     return new JsonObject()
         .put("cluster_id", metadata.formatClusterId())
         .put("node_id", localNodeId)
-        .put("healthy", problems.isEmpty()).put("verified", status.isVerified())
+        .put("healthy", problems.isEmpty())
+        .put("verified", status.isVerified())
         .put("problems", problems)
         .put("metadata_version", metadata.version())
         .put("format_level", metadata.formatLevel())
@@ -96,7 +98,8 @@ final class StatusDocument {
         .put("log_bytes", usage.usedBytes())
         .put("free_bytes", usage.freeBytes())
         .put("written_bytes", usage.writtenBytes())
-        .put("sync_count", usage.syncCount()).put("scrub", describeScrub(report == null ? ScrubStatus.UNKNOWN : report.scrub()));
+        .put("sync_count", usage.syncCount())
+        .put("scrub", describeScrub(report == null ? ScrubStatus.UNKNOWN : report.scrub()));
     if (includesCounters && report != null) {
       JsonObject counters = new JsonObject();
       report.loops().counters().forEach(counters::put);
@@ -107,7 +110,9 @@ final class StatusDocument {
 
   private static JsonObject describeScrub(ScrubStatus scrub) {
     long ageMillis = scrub.verifiedAgeMillis();
-    return new JsonObject().put("state", scrub.state().getLabel()).put("remaining_bytes", scrub.remainingBytes())
+    return new JsonObject()
+        .put("state", scrub.state().getLabel())
+        .put("remaining_bytes", scrub.remainingBytes())
         .put("verified_age_ms", ageMillis == ScrubStatus.NEVER_VERIFIED ? null : ageMillis)
         .put("damaged_records", scrub.damagedRecordCount());
   }

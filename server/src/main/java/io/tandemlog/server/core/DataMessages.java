@@ -95,8 +95,8 @@ public final class DataMessages {
   /** To this node's cleaner; the body is empty. */
   public static final int GARBAGE_NOTICE = 98;
 
-/** To this node's scrub: {@code start_position:i64 end_position:i64} of the log. */
-public static final int DAMAGE_NOTICE = 94;
+  /** To this node's scrub: {@code start_position:i64 end_position:i64} of the log. */
+  public static final int DAMAGE_NOTICE = 94;
 
   /** To this node's balancer: {@code loop:u8 load:i64 lightest_movable_weight:i64}. */
   public static final int CLIENT_LOAD = 99;

@@ -33,8 +33,8 @@ public interface NodeLoop extends EventLoop {
     /** Catch-up reads for follows and replicas. */
     READ,
     /** Verification of stored data. */
-SCRUB,
-/** Checkpoints and cleaning: one worker per node, which runs jobs in submission order. */
+    SCRUB,
+    /** Checkpoints and cleaning: one worker per node, which runs jobs in submission order. */
     MAINTENANCE
   }
 }

@@ -1,5 +1,4 @@
 package io.tandemlog.server.data;
-import io.tandemlog.server.stream.StreamName;
 
 import static java.util.Objects.requireNonNull;
 
@@ -19,6 +18,7 @@ import io.tandemlog.server.partition.Transaction;
 import io.tandemlog.server.relay.UpstreamRequests;
 import io.tandemlog.server.replication.StateMachine;
 import io.tandemlog.server.security.Access;
+import io.tandemlog.server.stream.StreamName;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

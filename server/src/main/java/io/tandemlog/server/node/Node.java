@@ -1,6 +1,4 @@
 package io.tandemlog.server.node;
-import io.tandemlog.server.scrub.ScrubStatus;
-import io.tandemlog.server.scrub.Scrubber;
 
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.transport.ConnectionHandler;
@@ -23,6 +21,8 @@ import io.tandemlog.server.data.DataPlane;
 import io.tandemlog.server.replication.ReplicaStatus;
 import io.tandemlog.server.replication.ReplicationHost;
 import io.tandemlog.server.replication.ReplicationNode;
+import io.tandemlog.server.scrub.ScrubStatus;
+import io.tandemlog.server.scrub.Scrubber;
 import io.tandemlog.server.security.Authenticator;
 import io.tandemlog.server.security.TokenAuthenticator;
 import io.tandemlog.server.session.ConnectionAcceptor;
@@ -75,7 +75,7 @@ public final class Node {
   private @Nullable ControlPlane controlPlane;
   private @Nullable SessionLayer sessionLayer;
   private @Nullable Scrubber scrubber;
-private int nodeId;
+  private int nodeId;
   private int openLoopCount;
   private boolean isStopping;
 
@@ -235,7 +235,9 @@ private int nodeId;
             counters,
             storage,
             new NodeDescription(
-                disk.identity().diskId(), settings.advertisedAddress(), settings.zone()), authenticator, this::getScrubStatus);
+                disk.identity().diskId(), settings.advertisedAddress(), settings.zone()),
+            authenticator,
+            this::getScrubStatus);
     ClusterMetadata storedMetadata = disk.metadata();
     if (storedMetadata != null) {
       long recoveredPosition = storage.getLog().getSyncedPosition();
@@ -297,8 +299,12 @@ private int nodeId;
     hosts[index] = host;
     if (index == 0) {
       dataPlane.startCleaner(new LogOwner(replication, host));
-  scrubber = new Scrubber(context, settings.scrub(), new NodeScrubTarget(loops, dataPlanes, replication, host, control));
-  scrubber.start();
+      scrubber =
+          new Scrubber(
+              context,
+              settings.scrub(),
+              new NodeScrubTarget(loops, dataPlanes, replication, host, control));
+      scrubber.start();
     }
     controlLoop.execute(
         () -> {

@@ -1,9 +1,9 @@
 package io.tandemlog.server.node;
-import io.tandemlog.server.scrub.ScrubSettings;
 
 import io.tandemlog.server.cluster.ControlSettings;
 import io.tandemlog.server.data.DataSettings;
 import io.tandemlog.server.replication.ReplicationSettings;
+import io.tandemlog.server.scrub.ScrubSettings;
 import io.tandemlog.server.security.Authenticator;
 import io.tandemlog.server.security.SharedSecret;
 import io.tandemlog.server.session.SessionSettings;
@@ -24,7 +24,8 @@ public record NodeSettings(
     SessionSettings sessions,
     DataSettings data,
     ReplicationSettings replication,
-    ControlSettings control, ScrubSettings scrub) {
+    ControlSettings control,
+    ScrubSettings scrub) {
 
   /** Returns settings without credentials for a node whose maximum heap is {@code heapBytes}. */
   public static NodeSettings createDefault(
@@ -37,6 +38,7 @@ public record NodeSettings(
         SessionSettings.createDefault(),
         DataSettings.createDefault(heapBytes),
         ReplicationSettings.createDefault(heapBytes),
-        ControlSettings.createDefault(), ScrubSettings.createDefault());
+        ControlSettings.createDefault(),
+        ScrubSettings.createDefault());
   }
 }

@@ -72,7 +72,8 @@ final class DamageSearch {
       int length = chunk.getLength(offset);
       if (ranges.overlaps(position, length)) {
         readCount++;
-        if (!context.log().readUncached(position, length, buffer.clear()) || !StoredRecord.isIntact(buffer, 0, length)) {
+        if (!context.log().readUncached(position, length, buffer.clear())
+            || !StoredRecord.isIntact(buffer, 0, length)) {
           records.add(new DamagedRecord(name, offset));
         }
       }

@@ -1,7 +1,6 @@
 package io.tandemlog.server.scrub;
 
 import io.netty.buffer.ByteBuf;
-
 import java.util.Locale;
 
 /**

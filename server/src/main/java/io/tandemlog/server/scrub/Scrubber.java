@@ -1,10 +1,12 @@
 package io.tandemlog.server.scrub;
 
 import static java.util.Objects.requireNonNull;
+
 import io.tandemlog.server.cleaner.RecordMover;
 import io.tandemlog.server.core.DataMessages;
 import io.tandemlog.server.core.LoopContext;
 import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.server.scrub.ScrubStatus.State;
 import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.SharedLog;
 import io.tandemlog.storage.Verifier;
@@ -14,8 +16,6 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
-import io.tandemlog.server.scrub.ScrubStatus.State;
 
 /**
  * Verifies the store and then the log, after each start and then periodically. Damage in the log
@@ -34,11 +34,11 @@ public final class Scrubber {
   private final ScrubSettings settings;
   private final ScrubTarget target;
   private final LogRepair repair;
-  
-/** Damaged bytes stay until their segment is released, so every pass finds them again. */
-private final DamagedRanges reportedRanges = new DamagedRanges();
 
-private State state = State.VERIFYING_STORE;
+  /** Damaged bytes stay until their segment is released, so every pass finds them again. */
+  private final DamagedRanges reportedRanges = new DamagedRanges();
+
+  private State state = State.VERIFYING_STORE;
   private long remainingBytes;
   private long passStartNanos;
 
@@ -99,7 +99,7 @@ private State state = State.VERIFYING_STORE;
     LOGGER.info(
         "The scrub has read the store and the log in {} ms",
         TimeUnit.NANOSECONDS.toMillis(context.loop().getNanos() - passStartNanos));
-    
+
     state = State.VERIFIED;
     scannedNanos = passStartNanos;
     if (!repair.isActive()) {
@@ -146,15 +146,15 @@ private State state = State.VERIFYING_STORE;
   }
 
   private void onDamagedLog(long start, long end) {
-  if (!reportedRanges.overlaps(start, 1)) {
-    reportedRanges.addRange(start, end);
-    LOGGER.warn("The log is damaged between positions {} and {}", start, end);
-    context.counters().increment("scrub.damaged_log");
+    if (!reportedRanges.overlaps(start, 1)) {
+      reportedRanges.addRange(start, end);
+      LOGGER.warn("The log is damaged between positions {} and {}", start, end);
+      context.counters().increment("scrub.damaged_log");
+    }
+    repair.addRange(start, end);
   }
-  repair.addRange(start, end);
-}
 
-private void onFatalDamage(CorruptionException damage) {
+  private void onFatalDamage(CorruptionException damage) {
     LOGGER.error(
         "The scrub found damage that needs a rebuild, which starts once it is safe to stop this"
             + " node: {}",
@@ -182,11 +182,8 @@ private void onFatalDamage(CorruptionException damage) {
 
     @Override
     public void onDamagedRange(long start, long end) {
-      
-      context
-          .loop()
-          .execute(
-              () -> onDamagedLog(start, end));
+
+      context.loop().execute(() -> onDamagedLog(start, end));
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.tandemlog.server.scrub;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,7 @@ class DamagedRangesTest {
     starts.forEach(start -> ranges.addRange(start, start + 10));
 
     assertThat(ranges.getRangeCount()).isLessThanOrEqualTo(DamagedRanges.MAX_RANGE_COUNT);
-    assertThat(starts).allMatch(start -> ranges.overlaps(start, 1) && ranges.overlaps(start + 9, 1));
+    assertThat(starts)
+        .allMatch(start -> ranges.overlaps(start, 1) && ranges.overlaps(start + 9, 1));
   }
 }

@@ -1,5 +1,4 @@
 package io.tandemlog.simulator.cluster;
-import io.tandemlog.server.scrub.ScrubSettings;
 
 import static io.tandemlog.simulator.runtime.Scheduler.MICROSECOND;
 
@@ -7,6 +6,7 @@ import io.tandemlog.server.cluster.ControlSettings;
 import io.tandemlog.server.data.DataSettings;
 import io.tandemlog.server.node.NodeSettings;
 import io.tandemlog.server.replication.ReplicationSettings;
+import io.tandemlog.server.scrub.ScrubSettings;
 import io.tandemlog.server.security.SharedSecret;
 import io.tandemlog.server.session.SessionSettings;
 import io.tandemlog.simulator.runtime.NetworkSettings;
@@ -97,8 +97,8 @@ public record ClusterSettings(
   NodeSettings createNodeSettings(
       int nodeIndex, String address, List<String> joinAddresses, String secret) {
     String zone = zoneCount == 0 ? "" : "zone-" + nodeIndex % zoneCount;
-// Passes are frequent and slow, so that they overlap other faults and the cleaner.
-ScrubSettings scrub = new ScrubSettings(4 << 20, data.maintenanceInterval().multipliedBy(15));
+    // Passes are frequent and slow, so that they overlap other faults and the cleaner.
+    ScrubSettings scrub = new ScrubSettings(4 << 20, data.maintenanceInterval().multipliedBy(15));
     return new NodeSettings(
         address,
         joinAddresses,
@@ -107,7 +107,8 @@ ScrubSettings scrub = new ScrubSettings(4 << 20, data.maintenanceInterval().mult
         sessions,
         data,
         replication,
-        control, scrub);
+        control,
+        scrub);
   }
 
   private ClusterSettings withStateMachines(

@@ -232,7 +232,9 @@ public final class SimulatedNode {
             old.authenticator(),
             sessions,
             old.data(),
-            old.replication(), control, old.scrub());
+            old.replication(),
+            control,
+            old.scrub());
   }
 
   /** Kills the node, and starts it with another {@link SessionSettings#hardLimitBytes}. */

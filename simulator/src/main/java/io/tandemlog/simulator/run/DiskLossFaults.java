@@ -1,11 +1,10 @@
 package io.tandemlog.simulator.run;
-import io.tandemlog.server.scrub.ScrubStatus;
-import org.jspecify.annotations.Nullable;
 
 import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static java.util.Objects.requireNonNull;
 
+import io.tandemlog.server.scrub.ScrubStatus;
 import io.tandemlog.simulator.cluster.ReplicaCensus;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
@@ -14,6 +13,7 @@ import io.tandemlog.storage.memory.MemoryStorage;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Faults that destroy synced data, within what P1 promises: one disk at a time. A rollback happens
@@ -109,12 +109,16 @@ final class DiskLossFaults {
       return;
     }
     damagedNode = node;
-damageNanos = scheduler.getNanos();
+    damageNanos = scheduler.getNanos();
     node.allowQuarantine();
     MemoryStorage storage = node.getDisk().getStorage();
     if (random.nextInt(4) == 0) {
       scheduler.trace(() -> "FAULT corrupt store of " + node);
-      if (random.nextBoolean()) { storage.corruptStore(); } else { storage.addLatentStoreDamage(); }
+      if (random.nextBoolean()) {
+        storage.corruptStore();
+      } else {
+        storage.addLatentStoreDamage();
+      }
     } else {
       scheduler.trace(() -> "FAULT bit flips in the log of " + node);
       // Damage after the last mark is outside the fault model.

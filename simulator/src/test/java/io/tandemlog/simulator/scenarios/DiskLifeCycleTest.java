@@ -1,5 +1,4 @@
 package io.tandemlog.simulator.scenarios;
-import io.tandemlog.client.Transaction;
 
 import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
@@ -11,6 +10,7 @@ import io.tandemlog.client.Position;
 import io.tandemlog.client.StreamRecord;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
+import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.server.replication.ReplicationSettings;
 import io.tandemlog.simulator.cluster.ClusterSettings;
@@ -156,18 +156,19 @@ class DiskLifeCycleTest {
     int recordCount = 0;
     CompletableFuture<CommitResult> commit;
     Transaction transaction;
-do { transaction = appendToAll(createText("full", recordCount++), "full").build();
-commit = client.commit(transaction, Duration.ofSeconds(5));
+    do {
+      transaction = appendToAll(createText("full", recordCount++), "full").build();
+      commit = client.commit(transaction, Duration.ofSeconds(5));
     } while (cluster.waitFor(commit.handle((_, error) -> error == null)));
     recordCount--;
     TandemException error = scenario.awaitError(commit);
-if (!error.isOutcomeKnown()) {
-  // The deadline passed while a retry was on its way.
-  assertThat(error).hasMessageContaining("disk is nearly full");
-  error = scenario.awaitError(client.commit(transaction, Duration.ofSeconds(5)));
-}
-assertThat(error.isOutcomeKnown()).isTrue();
-assertThat(error.getCode()).isEqualTo(ErrorCode.DISK_FULL);
+    if (!error.isOutcomeKnown()) {
+      // The deadline passed while a retry was on its way.
+      assertThat(error).hasMessageContaining("disk is nearly full");
+      error = scenario.awaitError(client.commit(transaction, Duration.ofSeconds(5)));
+    }
+    assertThat(error.isOutcomeKnown()).isTrue();
+    assertThat(error.getCode()).isEqualTo(ErrorCode.DISK_FULL);
     assertThat(error.isRetryable()).isTrue();
     assertThat((long) recordCount * RECORD_BYTES).isGreaterThan(DISK_BYTES / 4);
     assertRecords("full", 0, recordCount);

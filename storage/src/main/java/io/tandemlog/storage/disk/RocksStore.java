@@ -1,10 +1,8 @@
 package io.tandemlog.storage.disk;
-import io.tandemlog.storage.Verifier;
-import java.util.List;
-import org.rocksdb.LiveFileMetaData;
 
 import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.KeyValueStore;
+import io.tandemlog.storage.Verifier;
 import io.tandemlog.storage.file.RedundantFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.StampedLock;
@@ -19,6 +18,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;

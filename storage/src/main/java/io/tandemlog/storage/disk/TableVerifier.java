@@ -1,9 +1,8 @@
 package io.tandemlog.storage.disk;
 
 import io.tandemlog.storage.Verifier;
-import java.util.ArrayDeque;
-
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
@@ -13,7 +12,9 @@ import org.rocksdb.SstFileReader;
  * and a compaction verifies the tables that it replaces.
  */
 final class TableVerifier implements Verifier {
-  /** Each file gets a cache of its own, because the store's may hold intact copies of its blocks. */
+  /**
+   * Each file gets a cache of its own, because the store's may hold intact copies of its blocks.
+   */
   private static final long MEMORY_BYTES = 4 << 20;
 
   private final RocksStore store;

@@ -87,7 +87,11 @@ public final class RedundantFile {
   private int loadCopy(BlockFile file, int copy) {
     file.read((long) copy * copyBytes, buffer.clear());
     int length = buffer.getInt(4);
-    return length >= 0 && length <= copyBytes - HEADER_BYTES && buffer.getInt(0) == computeChecksum(length) ? length : -1;
+    return length >= 0
+            && length <= copyBytes - HEADER_BYTES
+            && buffer.getInt(0) == computeChecksum(length)
+        ? length
+        : -1;
   }
 
   private void readCopy(BlockFile file, int copy) {

@@ -1,20 +1,20 @@
 package io.tandemlog.storage.log;
-import java.util.function.Predicate;
 
 import io.netty.buffer.Unpooled;
 import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.SharedLog;
 import java.nio.ByteBuffer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads and verifies the log, and in recovery tells a torn tail from corruption. A batch counts only if all
- * of it is intact, so the log resumes on a block boundary and no synced block is rewritten.
+ * Reads and verifies the log, and in recovery tells a torn tail from corruption. A batch counts
+ * only if all of it is intact, so the log resumes on a block boundary and no synced block is
+ * rewritten.
  */
 final class LogScanner {
   static final long DAMAGED = -1;
-private static final int BLOCKS_PER_READ = 1024;
-  
+  private static final int BLOCKS_PER_READ = 1024;
 
   private final SegmentReader reader;
   private final FrameFormat format;
@@ -85,7 +85,9 @@ private static final int BLOCKS_PER_READ = 1024;
         FrameFormat.Trailer trailer = readTrailer(end);
         return trailer != null && trailer.sealBytes() == end - position ? end : DAMAGED;
       }
-      if (!isIntactRecord(position, length) || !isIntactPayload.test(load(position + FrameFormat.HEADER_BYTES, length))) { return DAMAGED;
+      if (!isIntactRecord(position, length)
+          || !isIntactPayload.test(load(position + FrameFormat.HEADER_BYTES, length))) {
+        return DAMAGED;
       }
       position += FrameFormat.HEADER_BYTES + length;
     }

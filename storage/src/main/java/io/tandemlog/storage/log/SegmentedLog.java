@@ -1,11 +1,11 @@
 package io.tandemlog.storage.log;
-import io.tandemlog.storage.Verifier;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.DiskUsage;
 import io.tandemlog.storage.SharedLog;
 import io.tandemlog.storage.StorageSettings;
+import io.tandemlog.storage.Verifier;
 import io.tandemlog.storage.file.BlockDirectory;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -252,18 +252,22 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
 
   @Override
   public boolean read(long position, int length, ByteBuf output) {
-    return readFrame(position, ByteBuffer.allocate(0), length, output); }
+    return readFrame(position, ByteBuffer.allocate(0), length, output);
+  }
 
-@Override
-public boolean readUncached(long position, int length, ByteBuf output) {
-  return readUnlessReleased(position, output, () -> reader.readRange(position + FrameFormat.HEADER_BYTES, length, output::writeBytes));
-}
+  @Override
+  public boolean readUncached(long position, int length, ByteBuf output) {
+    return readUnlessReleased(
+        position,
+        output,
+        () -> reader.readRange(position + FrameFormat.HEADER_BYTES, length, output::writeBytes));
+  }
 
-@Override
-public Verifier openVerifier(DamageInspector inspector) {
-  files.repairManifest();
-  return new LogVerifier(files, reader, format, syncedPosition, inspector);
-}
+  @Override
+  public Verifier openVerifier(DamageInspector inspector) {
+    files.repairManifest();
+    return new LogVerifier(files, reader, format, syncedPosition, inspector);
+  }
 
   @Override
   public boolean readRecord(long position, int length, ByteBuf output) {
@@ -390,13 +394,18 @@ public Verifier openVerifier(DamageInspector inspector) {
       throw new IllegalArgumentException(
           length + " bytes at position " + position + " are neither in memory nor synced");
     }
-    return readUnlessReleased(position, output, () -> chunkCache.readRange(end - totalBytes, totalBytes, syncedPosition, sink));
-}
+    return readUnlessReleased(
+        position,
+        output,
+        () -> chunkCache.readRange(end - totalBytes, totalBytes, syncedPosition, sink));
+  }
 
-/** Runs {@code diskRead}, and takes back what it has added to {@code output} unless it counts. */
-private boolean readUnlessReleased(long position, ByteBuf output, Runnable diskRead) {
-  int writerIndex = output.writerIndex();
-  try { diskRead.run(); } catch (CorruptionException e) {
+  /** Runs {@code diskRead}, and takes back what it has added to {@code output} unless it counts. */
+  private boolean readUnlessReleased(long position, ByteBuf output, Runnable diskRead) {
+    int writerIndex = output.writerIndex();
+    try {
+      diskRead.run();
+    } catch (CorruptionException e) {
       if (position >= getStartPosition()) {
         output.writerIndex(writerIndex);
         throw e;

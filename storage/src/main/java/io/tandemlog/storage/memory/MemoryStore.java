@@ -1,8 +1,8 @@
 package io.tandemlog.storage.memory;
-import io.tandemlog.storage.Verifier;
 
 import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.KeyValueStore;
+import io.tandemlog.storage.Verifier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -34,7 +34,7 @@ public final class MemoryStore implements KeyValueStore {
 
   private final List<List<Undo>> unflushedWrites = new ArrayList<>();
   private volatile boolean isCorrupt;
-private volatile boolean hasLatentDamage;
+  private volatile boolean hasLatentDamage;
 
   /** Loses a random number of the latest unflushed writes. */
   public synchronized void crash(SplittableRandom random) {
@@ -60,7 +60,7 @@ private volatile boolean hasLatentDamage;
     MemoryStore copy = new MemoryStore();
     copy.entries = new TreeMap<>(entries);
     copy.isCorrupt = isCorrupt;
-copy.hasLatentDamage = hasLatentDamage;
+    copy.hasLatentDamage = hasLatentDamage;
     return copy;
   }
 

@@ -1,6 +1,7 @@
 package io.tandemlog.storage.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.storage.SharedLog;
