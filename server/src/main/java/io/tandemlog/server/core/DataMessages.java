@@ -59,9 +59,9 @@ public final class DataMessages {
   public static final int STAT_AT = 82;
 
   /**
-   * {@code name offset max_records max_bytes}; the result is {@code first_offset next_offset
-   * is_deleted:u8}, then {@code timestamp:i64 stored_record:bytes} for each record. The record that
-   * would exceed {@code max_bytes} ends the result after its length.
+   * {@code name offset max_records max_bytes [is_urgent:u8]}; the result is {@code first_offset
+   * next_offset is_deleted:u8}, then {@code timestamp:i64 stored_record:bytes} for each record. The
+   * record that would exceed {@code max_bytes} ends the result after its length.
    */
   public static final int FETCH = 83;
 

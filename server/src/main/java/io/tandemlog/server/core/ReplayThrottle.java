@@ -9,6 +9,8 @@ import java.util.concurrent.TimeUnit;
  */
 public final class ReplayThrottle {
   private static final double MIN_BUSY_UTILIZATION = 0.25;
+  private static final double MAX_REPLAY_UTILIZATION = 0.85;
+  private static final int JOBS_PER_SPARE_UTILIZATION = 12;
   private static final long MIN_LOG_BYTES_PER_SECOND = 2 << 20;
   private static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -32,5 +34,13 @@ public final class ReplayThrottle {
       sampleStartPosition += loggedBytes;
     }
     return isLogGrowing && context.loop().getUtilization() >= MIN_BUSY_UTILIZATION;
+  }
+
+  /**
+   * Returns how many read jobs may run while they yield: more, the more time the loop has spare.
+   */
+  public int getMaxJobCount() {
+    double spareUtilization = MAX_REPLAY_UTILIZATION - context.loop().getUtilization();
+    return Math.max(1, (int) Math.ceil(JOBS_PER_SPARE_UTILIZATION * spareUtilization));
   }
 }

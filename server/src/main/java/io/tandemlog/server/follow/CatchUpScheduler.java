@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class CatchUpScheduler {
   private static final int MAX_LOOP_BUDGET_BYTES = 8 << 20;
-  private static final int CONNECTION_BUDGET_BYTES = 3 << 20;
 
   /**
    * A follow has one fetch in flight, so this over the round trip must exceed the busiest stream's
@@ -31,8 +30,11 @@ final class CatchUpScheduler {
   private static final int MAX_FETCH_BYTES = 2 << 20;
 
   private static final int MAX_FETCH_RECORDS = 4096;
-  private static final int MIN_FETCH_BYTES = 4096;
+  static final int MIN_FETCH_BYTES = 4096;
   private static final int MARGIN_RECORDS = 8;
+
+  /** A stream is busy if it gains one record while this many are fetched. */
+  private static final int BUSY_STREAM_RATIO = 16;
 
   /** After this long a fetch stops counting, so that one silent partition delays no other. */
   private static final long BUDGET_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -41,43 +43,15 @@ final class CatchUpScheduler {
   private final long loopBudgetBytes;
 
   /** The queues that wait for the output budget. They count as active. */
-  private final ArrayDeque<Queue> blockedQueues = new ArrayDeque<>();
+  private final ArrayDeque<CatchUpQueue> blockedQueues = new ArrayDeque<>();
 
-  private final ArrayDeque<Queue> activeQueues = new ArrayDeque<>();
+  private final ArrayDeque<CatchUpQueue> activeQueues = new ArrayDeque<>();
   private final ObjectLinkedOpenHashSet<Fetch> countedFetches = new ObjectLinkedOpenHashSet<>();
+
   private int outstandingBytes;
   private boolean isStartScheduled;
   private boolean isTimerSet;
   private boolean areReadersFirst;
-
-  /** One connection's follows that wait for a turn. */
-  static final class Queue {
-    private final ConnectionFollows owner;
-    private ArrayDeque<Follow> follows = new ArrayDeque<>(0);
-    private int endedCount;
-
-    /** Decides how many fetches fit the budget, and so the disk's queue depth. */
-    private int estimatedRecordBytes = MIN_FETCH_BYTES;
-
-    private int outstandingBytes;
-    private boolean isActive;
-
-    Queue(ConnectionFollows owner) {
-      this.owner = owner;
-    }
-
-    /** An {@code ArrayDeque} never shrinks, so a drained one is replaced. */
-    private Follow takeFollow() {
-      Follow follow = follows.remove();
-      follows = follows.isEmpty() ? new ArrayDeque<>(0) : follows;
-      return follow;
-    }
-
-    private boolean canFetch() {
-      return !follows.isEmpty()
-          && outstandingBytes < Math.min(CONNECTION_BUDGET_BYTES, owner.getRoomBytes());
-    }
-  }
 
   CatchUpScheduler(LoopContext context, OutputBudget outputBudget) {
     // With at most half, a queue blocks only while the output budget is being polled.
@@ -86,9 +60,9 @@ final class CatchUpScheduler {
     this.context = context;
   }
 
-  void enqueue(Follow follow) {
+  void enqueue(Follow follow, boolean isUrgent) {
     follow.setPhase(Follow.Phase.QUEUED);
-    follow.owner.catchUpQueue.follows.add(follow);
+    follow.owner.catchUpQueue.add(follow, isUrgent);
     activate(follow.owner.catchUpQueue);
   }
 
@@ -96,11 +70,8 @@ final class CatchUpScheduler {
   void cancel(Follow follow, @Nullable UpstreamRequest request) {
     boolean wasQueued = follow.getPhase() == Follow.Phase.QUEUED;
     follow.setPhase(Follow.Phase.ENDED);
-    Queue queue = follow.owner.catchUpQueue;
-    if (wasQueued && ++queue.endedCount > queue.follows.size() / 2) {
-      queue.follows.removeIf(queued -> queued.getPhase() == Follow.Phase.ENDED);
-      queue.follows = new ArrayDeque<>(queue.follows);
-      queue.endedCount = 0;
+    if (wasQueued) {
+      follow.owner.catchUpQueue.onFollowEnded();
     }
     if (request instanceof Fetch fetch) {
       releaseBudget(fetch);
@@ -108,7 +79,7 @@ final class CatchUpScheduler {
   }
 
   /** Gives the queue turns again, if it has follows and room. */
-  void activate(Queue queue) {
+  void activate(CatchUpQueue queue) {
     if (!queue.isActive && queue.canFetch()) {
       queue.isActive = true;
       activeQueues.add(queue);
@@ -124,7 +95,7 @@ final class CatchUpScheduler {
    * behind all of them for every record, it goes first in every second admission.
    */
   private void retryBlockedQueues() {
-    List<Queue> queues = new ArrayList<>(blockedQueues);
+    List<CatchUpQueue> queues = new ArrayList<>(blockedQueues);
     blockedQueues.clear();
     queues.sort(
         Comparator.comparing(queue -> queue.owner.output.isKnownToRead() != areReadersFirst));
@@ -138,18 +109,18 @@ final class CatchUpScheduler {
   private void startFetches() {
     isStartScheduled = false;
     while (outstandingBytes < loopBudgetBytes && !activeQueues.isEmpty()) {
-      Queue queue = activeQueues.remove();
+      CatchUpQueue queue = activeQueues.remove();
       queue.isActive = queue.canFetch();
       if (!queue.isActive) {
         continue;
       }
       int roomBytes = queue.owner.output.getBudgetRoomBytes(outstandingBytes);
-      if (roomBytes < Math.max(MIN_FETCH_BYTES, queue.follows.element().getLargeRecordBytes())) {
+      if (roomBytes < Math.max(MIN_FETCH_BYTES, queue.peekFollow().getLargeRecordBytes())) {
         // The connection's next follow may have smaller records.
-        queue.follows.add(queue.follows.remove());
+        queue.skipFollow();
         blockedQueues.add(queue);
       } else {
-        startFetch(queue, queue.takeFollow(), roomBytes);
+        startFetch(queue, roomBytes);
         activeQueues.add(queue);
       }
     }
@@ -159,10 +130,12 @@ final class CatchUpScheduler {
     }
   }
 
-  private void startFetch(Queue queue, Follow follow, int roomBytes) {
+  private void startFetch(CatchUpQueue queue, int roomBytes) {
+    boolean isUrgent = queue.isUrgentTurn();
+    Follow follow = queue.takeFollow();
     Subscription subscription = follow.subscription;
     if (subscription == null) {
-      queue.endedCount--;
+
       return;
     }
     // Without a leader the follow stays idle. The subscription's renewal advances it.
@@ -171,18 +144,18 @@ final class CatchUpScheduler {
       follow.owner.advance(follow);
     } else if (follow.hasCredit()
         && context.cluster().getLeader(subscription.partitionId) != ClusterView.NO_NODE) {
-      Fetch fetch = new Fetch(follow, subscription, roomBytes);
+      Fetch fetch = new Fetch(follow, subscription, roomBytes, isUrgent);
       follow.setPhase(Follow.Phase.FETCHING);
       countedFetches.add(fetch);
       outstandingBytes += fetch.maxBytes;
-      queue.outstandingBytes += fetch.maxBytes;
+      queue.recordFetch(fetch.maxBytes, isUrgent);
       follow.owner.submitRequest(follow, fetch);
     }
   }
 
   private void releaseBudget(Fetch fetch) {
     if (countedFetches.remove(fetch)) {
-      Queue queue = fetch.follow.owner.catchUpQueue;
+      CatchUpQueue queue = fetch.follow.owner.catchUpQueue;
       outstandingBytes -= fetch.maxBytes;
       queue.outstandingBytes -= fetch.maxBytes;
       activate(queue);
@@ -206,12 +179,16 @@ final class CatchUpScheduler {
     final long offset;
     final int maxRecords;
     final int maxBytes;
+    final long knownTailOffset;
+    final boolean isUrgent;
     final long startNanos = context.loop().getNanos();
 
-    Fetch(Follow follow, Subscription subscription, int roomBytes) {
+    Fetch(Follow follow, Subscription subscription, int roomBytes, boolean isUrgent) {
       super(subscription.partitionId, DataMessages.FETCH);
       this.follow = follow;
       this.subscription = subscription;
+      this.isUrgent = isUrgent;
+      knownTailOffset = subscription.tailOffset;
       offset = follow.nextOffset;
       maxRecords = Math.min(follow.recordCredit, MAX_FETCH_RECORDS);
       // The margin covers larger records, and those that a busy stream gains meanwhile.
@@ -233,6 +210,7 @@ final class CatchUpScheduler {
       Wire.writeVarint(output, offset);
       Wire.writeVarint(output, maxRecords);
       Wire.writeVarint(output, maxBytes);
+      output.writeBoolean(isUrgent);
     }
 
     @Override
@@ -240,7 +218,6 @@ final class CatchUpScheduler {
       ConnectionFollows owner = follow.owner;
       owner.completeRequest(follow);
       releaseBudget(this);
-      follow.setPhase(Follow.Phase.IDLE);
       long firstOffset = Wire.readVarint(result);
       long nextOffset = Wire.readVarint(result);
       boolean isDeleted = result.readBoolean();
@@ -249,8 +226,26 @@ final class CatchUpScheduler {
         owner.end(
             follow, ErrorDetail.ofTrimmed(subscription.toString(), follow.nextOffset, firstOffset));
       }
+
       subscription.updateTail(nextOffset, isDeleted);
-      owner.advance(follow);
+      if (follow.getPhase() == Follow.Phase.FETCHING) {
+        follow.setPhase(Follow.Phase.IDLE);
+        if (follow.nextOffset < subscription.tailOffset && isNextTurnUrgent()) {
+          enqueue(follow, /* isUrgent= */ true);
+        } else {
+          owner.advance(follow);
+        }
+      }
+    }
+
+    /**
+     * A follow that lacks only the records of the last round trip is about to go live, and one of a
+     * busy stream loses ground while it waits. Behind all others, neither would ever catch up.
+     */
+    private boolean isNextTurnUrgent() {
+      return follow.nextOffset >= knownTailOffset
+          || (subscription.tailOffset - knownTailOffset) * BUSY_STREAM_RATIO
+              > follow.nextOffset - offset;
     }
 
     /** The last record is only a timestamp and a length, if it exceeded {@code maxBytes}. */
@@ -270,7 +265,7 @@ final class CatchUpScheduler {
       }
       follow.setLargeRecordBytes(length);
       if (recordCount > 0) {
-        Queue queue = follow.owner.catchUpQueue;
+        CatchUpQueue queue = follow.owner.catchUpQueue;
         long meanBytes = Math.min(totalBytes / recordCount, MAX_FETCH_BYTES);
         queue.estimatedRecordBytes = (int) ((3L * queue.estimatedRecordBytes + meanBytes) / 4);
       }

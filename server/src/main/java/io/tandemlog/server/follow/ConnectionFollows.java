@@ -48,7 +48,7 @@ public final class ConnectionFollows {
   /** The request that resolves a follow's start, or fetches for it. */
   private final Int2ObjectOpenHashMap<UpstreamRequest> requests = new Int2ObjectOpenHashMap<>(2);
 
-  final CatchUpScheduler.Queue catchUpQueue = new CatchUpScheduler.Queue(this);
+  final CatchUpQueue catchUpQueue = new CatchUpQueue(this);
 
   /** The accepted follows that have no subscription yet. Some may have been closed since. */
   private final ObjectArrayFIFOQueue<Opening> openings = new ObjectArrayFIFOQueue<>();
@@ -160,13 +160,13 @@ public final class ConnectionFollows {
     return follows.toArray(new Follow[0]);
   }
 
-  /** Returns how many more record bytes the connection takes now. */
-  int getRoomBytes() {
-    return output.hasRoom() ? Math.max(deliveryCredit, 0) : 0;
+  /** Returns how many record bytes may be fetched for the connection now. */
+  int getCatchUpRoomBytes() {
+    return output.hasRoomForCatchUp() ? Math.max(deliveryCredit, 0) : 0;
   }
 
   boolean canDeliver(Follow follow) {
-    return follow.hasCredit() && getRoomBytes() > 0;
+    return follow.hasCredit() && deliveryCredit > 0 && output.hasRoom();
   }
 
   /** Delivers the stored record at {@code source}'s reader index, if the follow can take it now. */
@@ -223,7 +223,7 @@ public final class ConnectionFollows {
       end(follow, ErrorDetail.ofDeleted(subscription.toString()));
     } else if (follow.nextOffset < subscription.tailOffset) {
       if (follow.getPhase() == Follow.Phase.IDLE && follow.hasCredit()) {
-        service.catchUp.enqueue(follow);
+        service.catchUp.enqueue(follow, /* isUrgent= */ false);
       }
     } else if (!follow.hasCaughtUp) {
       follow.hasCaughtUp = true;

@@ -32,8 +32,10 @@ final class EntryWarmer {
     }
     warmer.loadObjects();
     for (int i = 0; isLeader && i < operations.size(); i++) {
-      Transaction transaction = findTransaction(operations.get(i), state);
-      if (transaction != null && operations.get(i) instanceof Operation.Settle) {
+      Operation operation = operations.get(i);
+      Transaction transaction =
+          operation instanceof Operation.Settle ? findTransaction(operation, state) : null;
+      if (transaction != null) {
         observer.warmProgress(transaction, warmer);
         warmer.addLeaf(transaction.prepare == null ? null : transaction.prepare.key());
       }

@@ -15,6 +15,12 @@ public final class ClientOutput {
   /** The most record bytes that one iteration adds. Further follows catch up later. */
   private static final int MAX_BATCH_BYTES = 4 << 20;
 
+  /**
+   * Well above the transport's limit, at which catch-up stops, so that neither the fetches in
+   * flight nor a short pause of the client make live follows fall behind.
+   */
+  private static final int MAX_UNSENT_BYTES = 8 << 20;
+
   /** How much a client that does not read may be sent, before its requests are no longer read. */
   private static final int MAX_UNWRITABLE_BYTES = 1 << 20;
 
@@ -68,14 +74,19 @@ public final class ClientOutput {
     this.connection = connection;
   }
 
-  /** Sets what runs when {@link #hasRoom} may have become true again. */
+  /** Sets what runs when {@link #hasRoomForCatchUp} may have become true again. */
   public void setRoomListener(Runnable roomListener) {
     this.roomListener = roomListener;
   }
 
   /** Returns whether records may be added. Other frames are small or bounded, and always may. */
   public boolean hasRoom() {
-    return (buffer == null || buffer.readableBytes() < MAX_BATCH_BYTES) && connection.isWritable();
+    return (buffer == null || buffer.readableBytes() < MAX_BATCH_BYTES) && !isFull();
+  }
+
+  /** Returns whether more records may be fetched. The rest of the room is for live records. */
+  public boolean hasRoomForCatchUp() {
+    return hasRoom() && connection.isWritable();
   }
 
   /** Returns the largest payload that the loop's budget admits, beside {@code reservedBytes}. */
@@ -147,7 +158,7 @@ public final class ClientOutput {
     if (!connection.isWritable()) {
       // A small batch in a large buffer would hold far more memory than the limit counts.
       sizeHint = 0;
-      unwritableBytes += output.capacity();
+      unwritableBytes += isFull() ? output.capacity() : 0;
     }
     if (unwritableBytes > MAX_UNWRITABLE_BYTES && !isReadingSuspended) {
       isReadingSuspended = true;
@@ -196,6 +207,11 @@ public final class ClientOutput {
     } else {
       progress.recordPosition(sentPosition, loop.getNanos());
     }
+  }
+
+  private boolean isFull() {
+    return !connection.isWritable()
+        && connection.getUnsentBytes() >= Math.min(MAX_UNSENT_BYTES, budget.getBudgetBytes() / 4);
   }
 
   private void chargeBuffer(ByteBuf output) {
