@@ -38,6 +38,7 @@ final class FaultInjector {
   private final FaultyClients faultyClients;
   private final boolean isMajorityLossChosen;
   private final Map<String, Long> counts = new TreeMap<>();
+  private boolean hasObstructedSnapshot;
 
   FaultInjector(
       SimulatedCluster cluster,
@@ -156,6 +157,7 @@ final class FaultInjector {
       case CLOCK_SKEW -> transientFaults.skewClocks();
       case CLOCK_JUMP -> transientFaults.jumpClock();
       case WIPE, INTERRUPTED_REBUILD, ROLLBACK, BIT_FLIP, NODE_LOSS -> loseDisk(fault, node);
+      case OBSTRUCTED_SNAPSHOT -> obstructSnapshot(node);
       case NODE_ADDITION -> membershipChanges.addNode();
       case NODE_DRAIN -> membershipChanges.drainNode();
       case NODE_REMOVAL -> membershipChanges.removeNode(_ -> {});
@@ -179,6 +181,38 @@ final class FaultInjector {
     } else {
       wipeWhileReplicaLags();
     }
+  }
+
+  /**
+   * Keeps a node down until it needs a snapshot. The sender then has a damaged log, or a disk so
+   * full that it releases the log under the slow transfer. Once per seed, because it writes 2 MiB.
+   */
+  private void obstructSnapshot(SimulatedNode laggingNode) {
+    if (hasObstructedSnapshot) {
+      return;
+    }
+    hasObstructedSnapshot = true;
+    transientFaults.repairAll();
+    laggingNode.kill();
+    workload.issueLargeCommits();
+    scheduler.runFor(SECOND);
+    workload.trimAllStreams();
+    workload.issueLargeCommits();
+    scheduler.runFor(3 * SECOND);
+    if (random.nextBoolean() && diskLossFaults.canLoseDisk()) {
+      diskLossFaults.corrupt(pickLeader());
+      laggingNode.start();
+      return;
+    }
+    laggingNode.start();
+    cluster.getNetwork().setExtraDelay(laggingNode.getHost(), 100 * MILLISECOND);
+    scheduler.runFor(2 * SECOND);
+    workload.trimAllStreams();
+    scheduler.runFor(SECOND / 2);
+    cluster.getNodes().forEach(node -> node.getDisk().setNearlyFull(!node.equals(laggingNode)));
+    scheduler.runFor(3 * SECOND);
+    cluster.getNodes().forEach(node -> node.getDisk().setNearlyFull(false));
+    cluster.getNetwork().setExtraDelay(laggingNode.getHost(), 0);
   }
 
   /** Leaves a lagging replica and an empty one, which together must not elect a leader. */

@@ -70,7 +70,7 @@ final class MajorityLoss {
     workload.submitCommits(random.nextInt(10, 60));
     scheduler.trace(() -> "FAULT loss of the majority " + lostNodes);
     lostNodes.forEach(SimulatedNode::powerOff);
-    workload.abortOneClient();
+    workload.onMajorityLost();
     staleNodes.forEach(SimulatedNode::start);
     scheduler.runFor(random.nextLong(3 * SECOND));
     workload.forgetAnsweredCommits();

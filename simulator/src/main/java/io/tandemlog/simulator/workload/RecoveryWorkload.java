@@ -12,11 +12,11 @@ import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
+import io.tandemlog.simulator.runtime.SimulatedHost;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -37,13 +37,20 @@ public final class RecoveryWorkload {
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
   private final long commitNanos;
+  private final boolean isDeliveringEarly;
   private final TandemClient client;
   private final TandemClient abortedClient;
   private final List<Exchange> durableExchanges = new ArrayList<>();
   private final List<Exchange> pendingExchanges = new ArrayList<>();
-  private final Map<String, List<String>> followedTexts = new TreeMap<>();
+  private final Map<String, List<StreamRecord>> followedRecords = new TreeMap<>();
   private final Map<String, TandemException> followErrors = new TreeMap<>();
+  private final Map<String, Long> durableLengths = new TreeMap<>();
   private int exchangeCount;
+
+  /** Commit timestamps minus the scheduler's time. It is slightly too high. */
+  private long timestampOffsetMicros;
+
+  private long lossTimestamp;
 
   private record Exchange(
       String text, List<String> streams, CompletableFuture<CommitResult> result) {}
@@ -52,32 +59,43 @@ public final class RecoveryWorkload {
     this.cluster = cluster;
     this.random = random;
     this.commitNanos = commitNanos;
+    isDeliveringEarly = random.nextBoolean();
+    cluster
+        .getNodes()
+        .forEach(node -> node.getHost().setLoopUtilization(isDeliveringEarly ? 0 : 1));
     client = cluster.addClient(builder -> builder.requestTimeout(LONG_TIMEOUT)).client();
     abortedClient = cluster.addClient().client();
-    STREAMS.forEach(stream -> followedTexts.put(stream, new ArrayList<>()));
+    STREAMS.forEach(stream -> followedRecords.put(stream, new ArrayList<>()));
     client.createFollowSet(new Follower()).add(STREAMS, FollowOptions.from(Position.earliest()));
   }
 
   /** Commits exchanges, and waits until every replica has them. No recovery may lose these. */
   public void commitDurably() {
-    for (int i = 0; i < STREAMS.size(); i++) {
-      durableExchanges.add(submitExchange(client));
+    long startMicros = cluster.getScheduler().getNanos() / 1000;
+    for (Exchange exchange : commitToEveryStream()) {
+      CommitResult result = exchange.result.resultNow();
+      timestampOffsetMicros = Math.max(timestampOffsetMicros, result.getTimestamp() - startMicros);
+      exchange.streams.forEach(stream -> durableLengths.merge(stream, 1L, Long::sum));
     }
-    durableExchanges.forEach(exchange -> cluster.waitFor(exchange.result));
     cluster.waitUntilQuiescent();
   }
 
   /** Submits exchanges that overlap, and returns while the last ones are in flight. */
   public void submitCommits(int commitCount) {
     for (int i = 0; i < commitCount; i++) {
-      pendingExchanges.add(submitExchange(client));
-      submitExchange(abortedClient);
+      pendingExchanges.add(submitExchange(client, random.nextInt(STREAMS.size())));
+      submitExchange(abortedClient, random.nextInt(STREAMS.size()));
       cluster.getScheduler().runFor(random.nextLong(commitNanos / 4));
     }
   }
 
-  /** Leaves transactions in doubt that nobody sends again. */
-  public void abortOneClient() {
+  /** Notes the time of the loss, and leaves transactions in doubt that nobody sends again. */
+  public void
+      onMajorityLost() { // Cluster time may still have lagged after a clock fault when the offset
+    // was measured.
+    lossTimestamp =
+        Math.max(timestampOffsetMicros, SimulatedHost.START_WALL_MICROS)
+            + cluster.getScheduler().getNanos() / 1000;
     abortedClient.abort();
   }
 
@@ -88,7 +106,7 @@ public final class RecoveryWorkload {
   }
 
   /**
-   * Checks that a commit which succeeds after the loss has all its records, and that a follow
+   * Checks that a commit which completed after the loss has all its records, and that a follow
    * either ends with HISTORY_CHANGED or has delivered exactly its stream.
    */
   public void checkAndClose() {
@@ -102,15 +120,18 @@ public final class RecoveryWorkload {
         durableExchanges.add(exchange);
       }
     }
-    commitDurably();
+    commitToEveryStream();
+    cluster.waitUntilQuiescent();
     cluster.waitUntilNoProblem(this::findFollowProblem);
     Map<String, List<String>> texts = readTexts();
     for (Exchange exchange : durableExchanges) {
       long[] offsets = exchange.result.resultNow().getOffsets();
       for (int i = 0; i < offsets.length; i++) {
         List<String> streamTexts = requireNonNull(texts.get(exchange.streams.get(i)));
-        if (offsets[i] >= streamTexts.size()
-            || !streamTexts.get((int) offsets[i]).equals(exchange.text)) {
+        boolean isPresent =
+            offsets[i] < streamTexts.size()
+                && streamTexts.get((int) offsets[i]).equals(exchange.text);
+        if (!isPresent && !mayBeLost(exchange, i)) {
           throw new AssertionError(
               "after the recovery, a record is missing: "
                   + exchange
@@ -125,8 +146,26 @@ public final class RecoveryWorkload {
     client.close();
   }
 
-  private Exchange submitExchange(TandemClient submitter) {
-    int senderIndex = random.nextInt(STREAMS.size());
+  /** The result of a commit that completed just before the loss can arrive at any later time. */
+  private boolean mayBeLost(Exchange exchange, int recordIndex) {
+    CommitResult result = exchange.result.resultNow();
+    return pendingExchanges.contains(exchange)
+        && result.getTimestamp() <= lossTimestamp
+        && result.getOffsets()[recordIndex]
+            >= requireNonNull(durableLengths.get(exchange.streams.get(recordIndex)));
+  }
+
+  private List<Exchange> commitToEveryStream() {
+    List<Exchange> exchanges =
+        IntStream.range(0, STREAMS.size())
+            .mapToObj(index -> submitExchange(client, index))
+            .toList();
+    exchanges.forEach(exchange -> cluster.waitFor(exchange.result));
+    durableExchanges.addAll(exchanges);
+    return exchanges;
+  }
+
+  private Exchange submitExchange(TandemClient submitter, int senderIndex) {
     String sender = STREAMS.get(senderIndex);
     String receiver =
         STREAMS.get((senderIndex + random.nextInt(1, STREAMS.size())) % STREAMS.size());
@@ -147,13 +186,37 @@ public final class RecoveryWorkload {
     Map<String, List<String>> texts = readTexts();
     return STREAMS.stream()
         .filter(stream -> !followErrors.containsKey(stream))
-        .filter(stream -> !Objects.equals(followedTexts.get(stream), texts.get(stream)))
+        .filter(stream -> !isFollowComplete(stream, requireNonNull(texts.get(stream))))
         .map(
             stream ->
                 "a follow across the recovery: %s delivered %s, expected %s"
-                    .formatted(stream, followedTexts.get(stream), texts.get(stream)))
+                    .formatted(
+                        stream,
+                        requireNonNull(followedRecords.get(stream)).stream()
+                            .map(StreamRecord::getText)
+                            .toList(),
+                        texts.get(stream)))
         .findFirst()
         .orElse(null);
+  }
+
+  /**
+   * A record that was delivered early is lost if its leader and another partition's vote both are.
+   * That can be one record of a stream; see {@code journal/recovery.md}.
+   */
+  private boolean isFollowComplete(String stream, List<String> texts) {
+    List<StreamRecord> records = requireNonNull(followedRecords.get(stream));
+    if (records.size() != texts.size()) {
+      return false;
+    }
+    List<StreamRecord> lostRecords =
+        records.stream()
+            .filter(record -> !record.getText().equals(texts.get((int) record.getOffset())))
+            .toList();
+    return lostRecords.isEmpty()
+        || (isDeliveringEarly
+            && lostRecords.size() == 1
+            && lostRecords.getFirst().getTimestamp() <= lossTimestamp);
   }
 
   private Map<String, List<String>> readTexts() {
@@ -167,7 +230,7 @@ public final class RecoveryWorkload {
   private final class Follower implements FollowHandler {
     @Override
     public void onRecord(StreamRecord record) {
-      requireNonNull(followedTexts.get(record.getStream())).add(record.getText());
+      requireNonNull(followedRecords.get(record.getStream())).add(record);
     }
 
     @Override

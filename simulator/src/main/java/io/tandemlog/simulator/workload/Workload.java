@@ -137,6 +137,11 @@ public final class Workload {
     }
   }
 
+  /** Trims every stream up to the last record that a client has seen. */
+  public void trimAllStreams() {
+    generator.getStreams().forEach(stream -> auditor.trim(stream, generator.getNextOffset(stream)));
+  }
+
   /** Returns about how long a commit takes without faults. */
   public long getCommitNanos() {
     var clusterSettings = cluster.getSettings();
