@@ -49,8 +49,8 @@ chunks, so a transfer survives a session reset; it does not survive a restart or
   gone. The condition was needless: a follower gets a snapshot only for an entry that is already applied.
 - The log was pinned only while the export ran. The entries written meanwhile could be released just
   as it ended, so under load the follower would need the next snapshot, for ever. This was found by
-  reading, not by a test. The pin now follows a live follower until it has caught up, unless the
-  disk is nearly full.
+  reading, not by a test. The pin now follows a live follower until it has caught up. Those pins in turn
+  filled a disk: see [rebuild-disk-use.md](rebuild-disk-use.md).
 - The read-ahead assumed that only sending moves a follower's next index within an epoch. An
   acknowledgement of an earlier epoch's entries moves it too, and the node then stopped on an index
   error. The 30 seeds of the regular test run passed; 6 of 1,200 others failed.

@@ -78,7 +78,7 @@ p99. tmpfs does not test durability.
 
 Both single-machine runs needed a loop that deleted quarantined data. `bench` now deletes it
 by itself. Five nodes and a rollback's copy share one disk there, so no node's reserve protects it:
-give the soak 40 GB. [disk-under-faults.md](disk-under-faults.md) has a later run, and why the logs grow.
+give the soak 40 GB. [rebuild-disk-use.md](rebuild-disk-use.md) has a later run, and why the logs grow.
 
 ## 100,080 simulator seeds
 
