@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 /** Follows that are behind, and whose index entries have left the leader's memory. */
 class CatchUpTest {
   private static final long CHECKPOINT_NANOS = 70 * SECOND;
+  private static final int OLD_RECORD_COUNT = 10;
 
   private final Scenario scenario = Scenario.startCluster(3, 3);
   private final SimulatedNode gateway = scenario.cluster.getNode(0);
@@ -48,7 +49,10 @@ class CatchUpTest {
       scenario.commit(
           writer, appendToAll("old", streams.subList(start, start + 500).toArray(String[]::new)));
     }
-    scenario.commit(writer, appendToAll("old", busyStream));
+    // These exceed the first fetch, whose size is estimated for small records.
+    for (int i = 0; i < OLD_RECORD_COUNT; i++) {
+      scenario.commit(writer, appendToAll("x".repeat(20_000), busyStream));
+    }
     scenario.runFor(CHECKPOINT_NANOS);
     scenario.network.setExtraDelay(gateway.getHost(), 20 * MILLISECOND);
 
@@ -62,10 +66,11 @@ class CatchUpTest {
     while (follows.reversed().stream().anyMatch(follow -> follow.texts.isEmpty())) {
       var _ = writer.commit(appendToAll("new", busyStream).build());
       scenario.runFor(10 * MILLISECOND);
-      maxLag = Math.max(maxLag, ++appendCount - busyFollow.texts.size());
+      appendCount++;
+ maxLag = Math.max(maxLag, OLD_RECORD_COUNT + appendCount - busyFollow.texts.size());
     }
 
-    assertThat(maxLag).isLessThan(appendCount / 3);
+    assertThat(maxLag).isLessThan(appendCount / 2);
   }
 
   @Test
