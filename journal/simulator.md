@@ -80,7 +80,6 @@ At 809b1d5, with `bin/simulate --remove-rule RULE --seeds 1..8000 --max-failures
 | `NEVER_LOG_OBSOLETE_ID` | 30 | P3, one transaction with two timestamps |
 | `DUPLICATE_ONLY_AFTER_SETTLE` | 34 | P1, a result contradicts the records |
 | `EXPECTED_OFFSET_RESERVES_STREAM` | 1 | P2, condition ignored |
-| `EARLY_DELIVERY_BELOW_CLOCK` | 5 | P5, duplicate |
 | `SYNC_BEFORE_ACKNOWLEDGE` | 54 | P3, one transaction with two timestamps |
 | `EMPTY_DISK_IS_NEW_MEMBER` | 6 | P1, lost |
 

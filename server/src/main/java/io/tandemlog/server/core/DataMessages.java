@@ -44,9 +44,6 @@ public final class DataMessages {
   /** To a gateway: {@code partition token:i64 is_error:u8}, then an error or the result. */
   public static final int RESPONSE = 74;
 
-  /** To gateways: like {@link #LIVE_RECORD}, for a record that no fetch returns yet. */
-  public static final int EARLY_RECORD = 75;
-
   // Requests start with {@code reply_loop:u8 token:i64}, and are answered by a RESPONSE.
 
   /** Names up to the end; the result is {@code next_offset is_deleted:u8} for each. */

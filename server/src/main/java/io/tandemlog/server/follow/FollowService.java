@@ -38,9 +38,7 @@ public final class FollowService {
     throttle = new ReplayThrottle(context);
     catchUp = new CatchUpScheduler(context, outputBudget);
     Messenger messenger = context.messenger();
-    messenger.register(DataMessages.LIVE_RECORD, (source, _, body) -> onRecord(source, body, true));
-    messenger.register(
-        DataMessages.EARLY_RECORD, (source, _, body) -> onRecord(source, body, false));
+    messenger.register(DataMessages.LIVE_RECORD, (source, _, body) -> onLiveRecord(source, body));
     messenger.registerWarmer(DataMessages.LIVE_RECORD, (_, body, warmer) -> warmPush(body, warmer));
     messenger.register(DataMessages.TAIL, (source, _, body) -> onTail(source, body));
     messenger.register(
@@ -126,7 +124,7 @@ public final class FollowService {
     }
   }
 
-  private void onRecord(int sourceNodeId, ByteBuf body, boolean isPublished) {
+  private void onLiveRecord(int sourceNodeId, ByteBuf body) {
     Subscription subscription = readSubscription(sourceNodeId, body);
     if (subscription == null) {
       return;
@@ -136,9 +134,7 @@ public final class FollowService {
     for (Follow follow = subscription.firstFollow; follow != null; follow = follow.next) {
       follow.owner.offerRecord(follow, offset, timestamp, body, body.readableBytes());
     }
-    if (isPublished) {
-      subscription.updateTail(offset + 1, false);
-    }
+    subscription.updateTail(offset + 1, false);
   }
 
   private void onTail(int sourceNodeId, ByteBuf body) {

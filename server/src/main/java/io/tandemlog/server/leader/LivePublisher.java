@@ -77,23 +77,25 @@ final class LivePublisher {
   void publishRecord(Stream stream, long offset, long timestamp, long position, int length) {
     for (int i = 0; i < stream.getSubscriberCount(); i++) {
       int nodeId = stream.getSubscriberNode(i);
-      if (!deferIfCongested(stream, nodeId)
-          && !trySendRecord(
-              DataMessages.LIVE_RECORD, stream, i, offset, timestamp, position, length)) {
-        sendTail(stream, nodeId);
+      if (deferIfCongested(stream, nodeId)) {
+        continue;
       }
-    }
-  }
-
-  /**
-   * Sends a record ahead of its publication, which sends it again for the follows that missed it.
-   */
-  void offerEarlyRecord(Stream stream, long offset, long timestamp, long position, int length) {
-    for (int i = 0; i < stream.getSubscriberCount() && !isClosed; i++) {
-      if (!deferIfCongested(stream, stream.getSubscriberNode(i))
-          && trySendRecord(
-              DataMessages.EARLY_RECORD, stream, i, offset, timestamp, position, length)) {
-        context.counters().increment("follow.early_record");
+      // A gateway cannot refuse a push, so it fetches a record that is large for the budget.
+      if (length
+          > Math.min(budgetBytes / 8, messenger.getRoomBytes(nodeId, Lane.DELIVERY, budgetBytes))) {
+        context.counters().increment("follow.live_record_over_budget");
+        sendTail(stream, nodeId);
+        continue;
+      }
+      ByteBuf output =
+          begin(nodeId, stream.getSubscriberLoopMask(i), DataMessages.LIVE_RECORD, stream);
+      Wire.writeVarint(Wire.reserveBytes(output, length), offset);
+      if (context.log().readCached(position, length, output.writeLong(timestamp))) {
+        messenger.end();
+      } else {
+        context.counters().increment("follow.live_record_not_cached");
+        messenger.cancel();
+        sendTail(stream, nodeId);
       }
     }
   }
@@ -164,33 +166,6 @@ final class LivePublisher {
         .add(stream)) {
       context.counters().increment("follow.delivery_lane_congested");
     }
-    return true;
-  }
-
-  private boolean trySendRecord(
-      int messageType,
-      Stream stream,
-      int subscriberIndex,
-      long offset,
-      long timestamp,
-      long position,
-      int length) {
-    int nodeId = stream.getSubscriberNode(subscriberIndex);
-    // A gateway cannot refuse a push, so it fetches a record that is large for the budget.
-    if (length
-        > Math.min(budgetBytes / 8, messenger.getRoomBytes(nodeId, Lane.DELIVERY, budgetBytes))) {
-      context.counters().increment("follow.live_record_over_budget");
-      return false;
-    }
-    ByteBuf output =
-        begin(nodeId, stream.getSubscriberLoopMask(subscriberIndex), messageType, stream);
-    Wire.writeVarint(Wire.reserveBytes(output, length), offset);
-    if (!context.log().readCached(position, length, output.writeLong(timestamp))) {
-      context.counters().increment("follow.live_record_not_cached");
-      messenger.cancel();
-      return false;
-    }
-    messenger.end();
     return true;
   }
 

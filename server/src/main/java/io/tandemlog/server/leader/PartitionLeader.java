@@ -9,7 +9,6 @@ import io.tandemlog.server.core.LoopContext;
 import io.tandemlog.server.operation.Operation;
 import io.tandemlog.server.operation.RetentionRule;
 import io.tandemlog.server.operation.TransactionId;
-import io.tandemlog.server.partition.CertainRecords;
 import io.tandemlog.server.partition.PartitionObserver;
 import io.tandemlog.server.partition.PartitionState;
 import io.tandemlog.server.partition.Stream;
@@ -40,7 +39,7 @@ public final class PartitionLeader implements PartitionObserver {
     this.replica = replica;
     this.state = state;
     entries = new EntryWriter(context, replica, settings.targetEntryBytes());
-    commits = new CommitDriver(context, replica, state, entries, settings, this::deliverEarly);
+    commits = new CommitDriver(context, replica, state, entries, settings);
     publisher = new LivePublisher(context, state, settings.deliveryBudgetBytes());
     barriers = new StreamBarriers(state, context.counters());
     requests = new StreamRequests(context, replica, state, entries, barriers);
@@ -136,16 +135,6 @@ public final class PartitionLeader implements PartitionObserver {
       publisher.publishDeletion(stream);
     }
     barriers.onStreamAdvanced(stream);
-  }
-
-  /** Waits for the end of the entry that may be applying, whose last operation raises the clock. */
-  private void deliverEarly(Transaction transaction, long timestamp) {
-    context
-        .loop()
-        .deferWork(
-            () ->
-                CertainRecords.visitRecords(
-                    state, transaction, timestamp, publisher::offerEarlyRecord));
   }
 
   private void onRequest(int messageType, Responder responder, ByteBuf body) {

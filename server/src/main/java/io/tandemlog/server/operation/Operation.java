@@ -152,7 +152,9 @@ public sealed interface Operation
     }
   }
 
-  /** Every later proposal is above {@code timestamp}. */
+  /**
+   * Every later proposal is above {@code timestamp}. Logs of format 2 may hold it; none is written.
+   */
   record AdvanceClock(long timestamp) implements Operation {
     @Override
     public int getType() {

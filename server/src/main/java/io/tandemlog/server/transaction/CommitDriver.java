@@ -22,7 +22,6 @@ import it.unimi.dsi.fastutil.Hash;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.ObjLongConsumer;
 
 /**
  * Drives a partition's transactions while this replica leads it: exchanges votes, logs decisions
@@ -44,18 +43,14 @@ public final class CommitDriver {
   private final CommitMessages messages;
   private final Admission admission;
   private final Recovery recovery;
-  private final ObjLongConsumer<Transaction> earlyCommitListener;
   private final WarmableSet<Attempt> attempts = new WarmableSet<>(64, Hash.VERY_FAST_LOAD_FACTOR);
 
-  /** {@code earlyCommitListener} may get a commit timestamp before its DECIDE is replicated. */
   public CommitDriver(
       LoopContext context,
       Replica replica,
       PartitionState state,
       EntryWriter entries,
-      LeaderSettings settings,
-      ObjLongConsumer<Transaction> earlyCommitListener) {
-    this.earlyCommitListener = earlyCommitListener;
+      LeaderSettings settings) {
     this.context = context;
     this.replica = replica;
     startNanos = context.loop().getNanos();
@@ -316,12 +311,6 @@ public final class CommitDriver {
       // A failed condition is reported only from here, where this partition's key check has passed.
       transaction.setAbortReason(attempt.remoteRefusal);
       entries.append(new Operation.Decide(transaction.getOrdinal(), remoteVote));
-      if (remoteVote != Operation.ABORT
-          && !transaction.isWaiting()
-          && entries.isEarlyDeliveryEnabled()) {
-        earlyCommitListener.accept(
-            transaction, Math.max(transaction.getOrderTimestamp(), remoteVote));
-      }
     }
   }
 

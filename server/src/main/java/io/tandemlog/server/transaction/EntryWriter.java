@@ -28,12 +28,6 @@ public final class EntryWriter {
    */
   private static final long BUSY_SEAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-  /** Below this share of busy time a loop spends CPU on latency, by delivering records early. */
-  private static final double MAX_EARLY_DELIVERY_UTILIZATION = 0.05;
-
-  /** How far the other partitions' proposals may be ahead, for a record to be delivered early. */
-  private static final long CLOCK_RESERVATION_MICROS = 2000;
-
   private final LoopContext context;
   private final Replica replica;
   private final int targetEntryBytes;
@@ -78,10 +72,6 @@ public final class EntryWriter {
   /** Returns the bytes that wait for the replica to accept them. */
   long getQueuedBytes() {
     return sealedBytes;
-  }
-
-  boolean isEarlyDeliveryEnabled() {
-    return context.loop().getUtilization() < MAX_EARLY_DELIVERY_UTILIZATION;
   }
 
   public void append(Operation operation) {
@@ -200,13 +190,7 @@ public final class EntryWriter {
     if (openBatch == null) {
       return;
     }
-    long clusterMicros = context.cluster().getClusterMicros();
-    Entry.raiseClockFloor(openBatch.operations, clusterMicros);
-    if (openBatch.payload.isReadable() && isEarlyDeliveryEnabled()) {
-      Entry.writeOperation(
-          openBatch.operations,
-          new Operation.AdvanceClock(clusterMicros + CLOCK_RESERVATION_MICROS));
-    }
+    Entry.raiseClockFloor(openBatch.operations, context.cluster().getClusterMicros());
     // The hint follows large entries at once and decays slowly, so that the buffer rarely grows.
     payloadSizeHint =
         Math.min(

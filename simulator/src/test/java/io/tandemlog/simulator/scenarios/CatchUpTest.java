@@ -67,7 +67,7 @@ class CatchUpTest {
       var _ = writer.commit(appendToAll("new", busyStream).build());
       scenario.runFor(10 * MILLISECOND);
       appendCount++;
- maxLag = Math.max(maxLag, OLD_RECORD_COUNT + appendCount - busyFollow.texts.size());
+      maxLag = Math.max(maxLag, OLD_RECORD_COUNT + appendCount - busyFollow.texts.size());
     }
 
     assertThat(maxLag).isLessThan(appendCount / 2);

@@ -14,7 +14,6 @@ import io.tandemlog.server.operation.Operation;
 import io.tandemlog.server.operation.Prepare;
 import io.tandemlog.server.operation.StreamWrite;
 import io.tandemlog.server.operation.TransactionId;
-import io.tandemlog.server.partition.CertainRecords;
 import io.tandemlog.server.partition.EntryApplier;
 import io.tandemlog.server.partition.PartitionObserver;
 import io.tandemlog.server.partition.PartitionState;
@@ -71,32 +70,11 @@ class PublishOrderTest {
   }
 
   @Test
-  void aRecordIsCertainOnlyOnceNoOtherWriteCanPrecedeIt() {
+  void storedAdvanceClockRaisesLaterProposals() {
+    applyOperation(new Operation.AdvanceClock(CLOCK_MICROS + 2000));
     applyOperation(createPrepare(1));
-    Transaction transaction = state.getTransactions().getUnfinished().getFirst();
-    long timestamp = state.getClock() + 100;
-    assertThat(listCertainOffsets(transaction, timestamp)).isEmpty();
 
-    applyOperation(new Operation.AdvanceClock(timestamp));
-    assertThat(listCertainOffsets(transaction, timestamp)).containsExactly(0L);
-  }
-
-  @Test
-  void aRecordBehindAnUndecidedWriteIsNotCertain() {
-    applyOperation(createPrepare(1));
-    applyOperation(createPrepare(2));
-    Transaction later = state.getTransactions().getUnfinished().getLast();
-    assertThat(listCertainOffsets(later, state.getClock())).isEmpty();
-
-    applyOperation(new Operation.Decide(0, CLOCK_MICROS));
-    assertThat(listCertainOffsets(later, state.getClock())).containsExactly(1L);
-  }
-
-  private List<Long> listCertainOffsets(Transaction transaction, long timestamp) {
-    List<Long> offsets = new ArrayList<>();
-    CertainRecords.visitRecords(
-        state, transaction, timestamp, (_, offset, _, _, _) -> offsets.add(offset));
-    return offsets;
+    assertThat(state.getClock()).isGreaterThan(CLOCK_MICROS + 2000);
   }
 
   private static Prepare createPrepare(long clientId) {
