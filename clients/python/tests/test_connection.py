@@ -7,7 +7,7 @@ import time
 import pytest
 
 from assertions import assert_error
-from fake_gateway import encode_addresses, encode_error, wait_until
+from fake_gateway import FakeCluster, FakeGateway, encode_addresses, encode_error, wait_until
 from tandemlog import Client, ErrorCode, Settings, Transaction, connect
 from tandemlog import _wire as wire
 from tandemlog._commits import REFUSED
@@ -89,6 +89,23 @@ async def test_closes_with_a_wrong_credential(cluster, create_client):
     cluster.credential = "right"
     await assert_error(create_client(credential="wrong"), ErrorCode.UNAUTHENTICATED)
     assert "right" not in repr((await create_client(credential="right")).settings)
+
+
+async def test_waits_for_a_server_that_is_down_while_another_refuses(cluster):
+    cluster.credential = "other"
+    late_cluster = FakeCluster()
+    with socket.socket() as late_socket:
+        late_socket.bind(("127.0.0.1", 0))
+        late_address = f"127.0.0.1:{late_socket.getsockname()[1]}"
+        # Each client tries the two servers in a random order.
+        clients = [Client([*cluster.addresses, late_address], connect_timeout=1) for _ in range(20)]
+        waits = [assert_error(each.wait_connected(), ErrorCode.UNAUTHENTICATED) for each in clients]
+        await asyncio.gather(*waits)
+        loop = asyncio.get_running_loop()
+        server = await loop.create_server(lambda: FakeGateway(late_cluster), sock=late_socket)
+        await wait_until(lambda: all(each.gateway_address == late_address for each in clients))
+        await asyncio.gather(*(each.close() for each in clients))
+        server.close()
 
 
 async def test_closes_when_its_token_is_revoked(cluster, client):

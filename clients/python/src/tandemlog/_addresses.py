@@ -23,6 +23,8 @@ class GatewayAddresses:
         for address in self.seeds:
             parse_address(address)
         self.failed: set[str] = set()
+        # The addresses that have refused the first handshake for good, since the last WELCOME.
+        self.refusing: set[str] = set()
         self.known = self.seeds
         self._is_pinned = is_pinned
 

@@ -165,13 +165,19 @@ class GatewayConnection:
         assert self._attempt is not None
         address = self._attempt.address
         _LOGGER.debug("leaving %s: %s", address, reason)
-        self.last_error = TandemError(code, f"connection to {address} failed: {reason}")
+        is_refusal = self._cluster_id == 0 and not code.is_retryable
+        if is_refusal:
+            self._addresses.refusing.add(address)
+        # A refusal explains more than a server that is down.
+        if is_refusal or not self._addresses.refusing:
+            self.last_error = TandemError(code, f"connection to {address} failed: {reason}")
         self._addresses.failed.add(address)
         if address == self._move_address:
             self._next_move_time = self.loop.time() + _FAILED_MOVE_DELAY_SECONDS
         self._move_address = None
         self._detach_attempt()
-        if not code.is_retryable and self._cluster_id == 0 and not self._addresses.get_candidates():
+        # A server that has not answered may accept the client later.
+        if is_refusal and self._addresses.refusing >= self._addresses.seeds:
             self._listener.on_rejected(self.last_error)
             return
         self._failure_count += 1
@@ -237,6 +243,7 @@ class GatewayConnection:
         cluster_id, _node_id = reader.read_int64(), reader.read_varint()
         cluster_micros, commit_window_bytes = reader.read_int64(), reader.read_varint()
         addresses = reader.read_strings()
+        self._addresses.refusing.clear()
         if cluster_id == 0:
             reason = 'the node belongs to no cluster yet; run "tandem cluster init"'
             self._fail_attempt(ErrorCode.NOT_INITIALIZED, reason)
