@@ -91,7 +91,7 @@ final class CommitEndpoint {
     if (values.isEmpty()) {
       return null;
     }
-    String key = RequestChecks.decodeUtf8(values.getFirst());
+    String key = RequestChecks.decodeUtf8("Idempotency-Key", values.getFirst());
     if (key.length() >= 2 && key.startsWith("\"") && key.endsWith("\"")) {
       key = key.substring(1, key.length() - 1).replaceAll("\\\\([\"\\\\])", "$1");
     }

@@ -1,6 +1,6 @@
 package io.tandemlog.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -68,7 +68,8 @@ final class Exchange {
     this.request = request;
     channel = connection.channel;
     services = connection.services;
-    uri = new QueryStringDecoder(request.uri(), UTF_8, true, Integer.MAX_VALUE, true);
+    // Parameters decodes the bytes, because this decoder would replace invalid UTF-8 silently.
+    uri = new QueryStringDecoder(request.uri(), ISO_8859_1, true, Integer.MAX_VALUE, true);
     isKeepAlive = HttpUtil.isKeepAlive(request);
   }
 

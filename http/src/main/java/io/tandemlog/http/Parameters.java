@@ -40,11 +40,15 @@ final class Parameters {
     this.values = values;
   }
 
-  /** The repeatable query parameter {@code stream} becomes the array {@code streams}. */
+  /**
+   * Takes values with one character for each byte. The repeatable query parameter {@code stream}
+   * becomes the array {@code streams}.
+   */
   static Parameters fromQuery(Map<String, List<String>> query) {
     ObjectNode values = JsonNodeFactory.instance.objectNode();
     query.forEach(
-        (name, texts) -> {
+        (name, encodedTexts) -> {
+List<String> texts = encodedTexts.stream().map(text -> RequestChecks.decodeUtf8("parameter " + name, text)).toList();
           if (name.equals("stream")) {
             texts.forEach(values.putArray("streams")::add);
           } else if (texts.size() > 1) {

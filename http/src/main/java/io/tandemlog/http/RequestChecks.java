@@ -68,7 +68,7 @@ final class RequestChecks {
       if (!authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
         throw new HttpError(ErrorCode.UNAUTHENTICATED, "expected \"Authorization: Bearer TOKEN\"");
       }
-      return decodeUtf8(authorization.substring(BEARER_PREFIX.length()).strip());
+      return decodeUtf8("Authorization", authorization.substring(BEARER_PREFIX.length()).strip());
     }
     for (String protocol :
         headers.get(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL, "").split("\\s*,\\s*", -1)) {
@@ -86,11 +86,11 @@ final class RequestChecks {
     return "";
   }
 
-  /** Decodes a header value, which the codec presents with one character for each byte. */
-  static String decodeUtf8(String headerValue) {
-    byte[] bytes = headerValue.getBytes(StandardCharsets.ISO_8859_1);
+  /** Decodes a header or query value, which the codec presents with one character for each byte. */
+  static String decodeUtf8(String description, String value) {
+    byte[] bytes = value.getBytes(StandardCharsets.ISO_8859_1);
     if (!Utf8.isValid(bytes, 0, bytes.length)) {
-      throw HttpError.ofInvalidRequest("a header value is not valid UTF-8");
+      throw HttpError.ofInvalidRequest(description + " is not valid UTF-8");
     }
     return new String(bytes, UTF_8);
   }

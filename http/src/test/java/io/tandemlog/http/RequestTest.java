@@ -165,6 +165,7 @@ class RequestTest {
       /v1/read?stream=a&form=1       |                     | 400 | form is unknown
       /v1/read?stream=a&from=soon    |                     | 400 | is not an offset
       /v1/read?stream=$a             |                     | 400 | reserved
+      /v1/read?stream=caf%E9         |                     | 400 | stream is not valid UTF-8
       /v1/read?limit=1               | {"streams":["a"]}   | 400 | not in the query string
       /v1/stat                       | {"streams":[1]}     | 400 | expected stream=NAME
       /v1/stat                       | {"streams":[["a"]]} | 400 | nesting depth
