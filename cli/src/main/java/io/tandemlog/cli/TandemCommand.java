@@ -90,6 +90,9 @@ public final class TandemCommand {
           // Help
           HelpCommand.class);
 
+  /** What the JVM substitutes for bytes of an argument that are not UTF-8. */
+  private static final int REPLACEMENT_CHARACTER = 0xFFFD;
+
   private TandemCommand() {}
 
   public static void main(String[] arguments) {
@@ -98,6 +101,14 @@ public final class TandemCommand {
 
   /** Runs a command on {@code console}, and returns its exit code. */
   static int execute(Console console, String... arguments) {
+    for (int index = 0; index < arguments.length; index++) {
+      // Two different keys, names or prefixes would otherwise become equal.
+      if (arguments[index].indexOf(REPLACEMENT_CHARACTER) >= 0) {
+        console.printNotice(
+            "argument " + (index + 1) + " is not valid UTF-8, or contains U+FFFD; for binary data use commit with data_base64");
+        return ExitCode.USAGE;
+      }
+    }
     CommandLine commandLine = new CommandLine(new TandemCommand(), new ConsoleInjector(console));
     selectSubcommands(arguments).forEach(commandLine::addSubcommand);
     return commandLine

@@ -85,9 +85,9 @@ class StreamCommandsTest {
    */
   @Test
   void followExitsWithoutWaitingForATimeout() throws Exception {
-    long limitMillis = 290;
+    long limitMillis = 200;
     long shortestMillis = Long.MAX_VALUE;
-    for (int attempt = 0; attempt < 20 && shortestMillis > limitMillis; attempt++) {
+    for (int attempt = 0; attempt < 10 && shortestMillis > limitMillis; attempt++) {
       shortestMillis = Math.min(shortestMillis, measureFollowExitMillis("exiting-" + attempt));
     }
     assertThat(shortestMillis).isLessThanOrEqualTo(limitMillis);
@@ -101,6 +101,8 @@ class StreamCommandsTest {
     try (BufferedReader output = process.inputReader(UTF_8);
         TandemClient client = TandemClient.connect(cluster.getLocalCluster().getAddress(0))) {
       assertThat(output.readLine()).endsWith("first");
+      // The watcher of the pipe enters native code only once it has linked poll(2).
+      Thread.sleep(1000);
       client.commit(Transaction.builder().append(stream, "last").build()).join();
       long startNanos = System.nanoTime();
       assertThat(process.waitFor()).isZero();

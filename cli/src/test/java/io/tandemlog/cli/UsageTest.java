@@ -19,6 +19,10 @@ class UsageTest {
           append a                                  | stream "a" has no DATA
           append $a x                               | reserved character $
           append a x --idempotency-key=             | --idempotency-key is empty
+          append a x --idempotency-key caf\uFFFD    | argument 5 is not valid UTF-8
+          append a x --header h                     | expected NAME=VALUE
+          append a x --header h=1 --header h=2      | --header h is given more than once
+          delete caf\uFFFD                          | argument 2 is not valid UTF-8
           read                                      | no stream is named
           read a --from yesterday                   | position "yesterday" is not an offset
           read a --from=-1                          | offset is -1
@@ -33,6 +37,8 @@ class UsageTest {
           trim a x                                  | is not a long
           retention set                             | expected --max-age, --max-bytes
           retention set --max-bytes 1XB             | is not a positive size
+          retention set --max-age 7                 | is not a duration with a unit
+          server --data-dir unused --key-window 24  | is not a duration with a unit
           cluster init --partitions 0               | --partitions is 0
           cluster start --nodes 0 --dir unused      | node count is 0
           cluster start --nodes 3 --dir unused --cpus 3-1        | CPU range 3-1 is descending

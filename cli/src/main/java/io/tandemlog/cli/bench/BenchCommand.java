@@ -118,7 +118,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--reread",
       paramLabel = "DURATION",
-      converter = DurationConverter.class,
+      converter = DurationConverter.SecondsByDefault.class,
       description =
           "How long to read streams again after the load. Default: 10 s, or 60 s with faults.")
   private @Nullable Duration rereadDuration;
@@ -126,7 +126,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--drain-timeout",
       paramLabel = "DURATION",
-      converter = DurationConverter.class,
+      converter = DurationConverter.SecondsByDefault.class,
       description =
           "How long to submit a backlog after the last phase, and to wait without progress. Default: 60 s.")
   private Duration drainTimeout = Duration.ofSeconds(60);

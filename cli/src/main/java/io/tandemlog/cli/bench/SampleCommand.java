@@ -46,7 +46,7 @@ final class SampleCommand implements Callable<Integer> {
   @Option(
       names = "--duration",
       paramLabel = "DURATION",
-      converter = DurationConverter.class,
+      converter = DurationConverter.SecondsByDefault.class,
       description = "When to stop. Default: 1 hour.")
   private Duration duration = Duration.ofHours(1);
 

@@ -12,7 +12,8 @@ import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.json.CommitResultFormat;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -33,9 +34,6 @@ import picocli.CommandLine.Parameters;
     },
     footer = "%nExample:%n  tandem append agent-1 receipt agent-2 result")
 public final class AppendCommand implements Callable<Integer> {
-  /** What the JVM substitutes for bytes of an argument that are not UTF-8. */
-  private static final int REPLACEMENT_CHARACTER = 0xFFFD;
-
   private final Console console;
 
   @Parameters(arity = "1..*", paramLabel = "STREAM DATA", description = "One pair per record.")
@@ -51,7 +49,7 @@ public final class AppendCommand implements Callable<Integer> {
   private @Nullable String sender;
 
   @Option(names = "--header", paramLabel = "NAME=VALUE", description = "A header of every record.")
-  private Map<String, String> headers = new HashMap<>();
+  private List<String> headerArguments = new ArrayList<>();
 
   @Mixin private final ClientOptions clientOptions = new ClientOptions();
 
@@ -80,12 +78,10 @@ public final class AppendCommand implements Callable<Integer> {
     if (pairs.size() % 2 != 0) {
       throw new BadInputException(
           "stream \"" + pairs.getLast() + "\" has no DATA; expected pairs of STREAM and DATA");
-    } else if (pairs.stream().anyMatch(text -> text.indexOf(REPLACEMENT_CHARACTER) >= 0)) {
-      throw new BadInputException(
-          "an argument is not valid UTF-8, or contains U+FFFD; use commit with data_base64");
     } else if ("".equals(idempotencyKey)) {
       throw new BadInputException("--idempotency-key is empty");
     }
+    Map<String, String> headers = parseHeaders();
     Transaction.Builder builder = Transaction.builder();
     for (int index = 0; index < pairs.size(); index += 2) {
       String stream = StreamNames.checkName(pairs.get(index));
@@ -98,5 +94,18 @@ public final class AppendCommand implements Callable<Integer> {
       builder.sender(StreamNames.checkName(sender));
     }
     return builder.build();
+  }
+
+  private Map<String, String> parseHeaders() {
+    Map<String, String> headers = new LinkedHashMap<>();
+    for (String argument : headerArguments) {
+      String[] nameAndValue = argument.split("=", 2);
+      if (nameAndValue.length != 2) {
+        throw new BadInputException("--header is \"" + argument + "\"; expected NAME=VALUE");
+      } else if (headers.put(nameAndValue[0], nameAndValue[1]) != null) {
+        throw new BadInputException("--header " + nameAndValue[0] + " is given more than once");
+      }
+    }
+    return headers;
   }
 }

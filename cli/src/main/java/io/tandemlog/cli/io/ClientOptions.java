@@ -21,7 +21,7 @@ public final class ClientOptions {
   @Option(
       names = "--timeout",
       paramLabel = "DURATION",
-      converter = DurationConverter.class,
+      converter = DurationConverter.SecondsByDefault.class,
       description = "How long to retry a request, such as 5, 500ms or 2m. Default: 60 seconds.")
   private Duration timeout = Duration.ofSeconds(60);
 
