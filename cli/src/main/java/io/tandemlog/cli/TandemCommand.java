@@ -105,7 +105,9 @@ public final class TandemCommand {
       // Two different keys, names or prefixes would otherwise become equal.
       if (arguments[index].indexOf(REPLACEMENT_CHARACTER) >= 0) {
         console.printNotice(
-            "argument " + (index + 1) + " is not valid UTF-8, or contains U+FFFD; for binary data use commit with data_base64");
+            "argument "
+                + (index + 1)
+                + " is not valid UTF-8, or contains U+FFFD; for binary data use commit with data_base64");
         return ExitCode.USAGE;
       }
     }

@@ -48,7 +48,10 @@ final class Parameters {
     ObjectNode values = JsonNodeFactory.instance.objectNode();
     query.forEach(
         (name, encodedTexts) -> {
-List<String> texts = encodedTexts.stream().map(text -> RequestChecks.decodeUtf8("parameter " + name, text)).toList();
+          List<String> texts =
+              encodedTexts.stream()
+                  .map(text -> RequestChecks.decodeUtf8("parameter " + name, text))
+                  .toList();
           if (name.equals("stream")) {
             texts.forEach(values.putArray("streams")::add);
           } else if (texts.size() > 1) {

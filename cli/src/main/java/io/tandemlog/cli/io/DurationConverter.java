@@ -7,8 +7,8 @@ import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /**
- * Parses a positive duration: a number with the unit ms, s, m, h or d. The unit is required, because
- * a retention age of 7 that was meant as days would delete records.
+ * Parses a positive duration: a number with the unit ms, s, m, h or d. The unit is required,
+ * because a retention age of 7 that was meant as days would delete records.
  */
 public final class DurationConverter implements ITypeConverter<Duration> {
   private static final Pattern SYNTAX = Pattern.compile("([0-9]+(?:\\.[0-9]+)?) ?(ms|s|m|h|d)");
@@ -32,7 +32,9 @@ public final class DurationConverter implements ITypeConverter<Duration> {
       }
     }
     throw new TypeConversionException(
-        "'" + text + "' is not a duration with a unit, from 1ms to 36500d, such as 30s, 10m, 24h or 7d");
+        "'"
+            + text
+            + "' is not a duration with a unit, from 1ms to 36500d, such as 30s, 10m, 24h or 7d");
   }
 
   /** Also takes a number of seconds without a unit, for how long one command runs or waits. */
