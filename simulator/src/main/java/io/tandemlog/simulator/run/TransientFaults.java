@@ -150,7 +150,7 @@ final class TransientFaults {
     scheduleRepair("full disk of " + node, () -> node.getDisk().setNearlyFull(false));
   }
 
-  /** A busy loop coalesces more, throttles catch-up and new follows, and does not deliver early. */
+  /** A busy loop coalesces more, and throttles catch-up and new follows. */
   void changeLoopUtilization() {
     scheduler.trace(() -> "FAULT busy loops");
     cluster.getNodes().forEach(node -> node.getHost().setLoopUtilization(random.nextDouble()));

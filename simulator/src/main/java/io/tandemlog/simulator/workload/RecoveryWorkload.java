@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -37,12 +38,12 @@ public final class RecoveryWorkload {
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
   private final long commitNanos;
-  private final boolean isDeliveringEarly;
+
   private final TandemClient client;
   private final TandemClient abortedClient;
   private final List<Exchange> durableExchanges = new ArrayList<>();
   private final List<Exchange> pendingExchanges = new ArrayList<>();
-  private final Map<String, List<StreamRecord>> followedRecords = new TreeMap<>();
+  private final Map<String, List<String>> followedTexts = new TreeMap<>();
   private final Map<String, TandemException> followErrors = new TreeMap<>();
   private final Map<String, Long> durableLengths = new TreeMap<>();
   private int exchangeCount;
@@ -59,13 +60,10 @@ public final class RecoveryWorkload {
     this.cluster = cluster;
     this.random = random;
     this.commitNanos = commitNanos;
-    isDeliveringEarly = random.nextBoolean();
-    cluster
-        .getNodes()
-        .forEach(node -> node.getHost().setLoopUtilization(isDeliveringEarly ? 0 : 1));
+
     client = cluster.addClient(builder -> builder.requestTimeout(LONG_TIMEOUT)).client();
     abortedClient = cluster.addClient().client();
-    STREAMS.forEach(stream -> followedRecords.put(stream, new ArrayList<>()));
+    STREAMS.forEach(stream -> followedTexts.put(stream, new ArrayList<>()));
     client.createFollowSet(new Follower()).add(STREAMS, FollowOptions.from(Position.earliest()));
   }
 
@@ -186,37 +184,13 @@ public final class RecoveryWorkload {
     Map<String, List<String>> texts = readTexts();
     return STREAMS.stream()
         .filter(stream -> !followErrors.containsKey(stream))
-        .filter(stream -> !isFollowComplete(stream, requireNonNull(texts.get(stream))))
+        .filter(stream -> !Objects.equals(followedTexts.get(stream), texts.get(stream)))
         .map(
             stream ->
                 "a follow across the recovery: %s delivered %s, expected %s"
-                    .formatted(
-                        stream,
-                        requireNonNull(followedRecords.get(stream)).stream()
-                            .map(StreamRecord::getText)
-                            .toList(),
-                        texts.get(stream)))
+                    .formatted(stream, followedTexts.get(stream), texts.get(stream)))
         .findFirst()
         .orElse(null);
-  }
-
-  /**
-   * A record that was delivered early is lost if its leader and another partition's vote both are.
-   * That can be one record of a stream; see {@code journal/recovery.md}.
-   */
-  private boolean isFollowComplete(String stream, List<String> texts) {
-    List<StreamRecord> records = requireNonNull(followedRecords.get(stream));
-    if (records.size() != texts.size()) {
-      return false;
-    }
-    List<StreamRecord> lostRecords =
-        records.stream()
-            .filter(record -> !record.getText().equals(texts.get((int) record.getOffset())))
-            .toList();
-    return lostRecords.isEmpty()
-        || (isDeliveringEarly
-            && lostRecords.size() == 1
-            && lostRecords.getFirst().getTimestamp() <= lossTimestamp);
   }
 
   private Map<String, List<String>> readTexts() {
@@ -230,7 +204,7 @@ public final class RecoveryWorkload {
   private final class Follower implements FollowHandler {
     @Override
     public void onRecord(StreamRecord record) {
-      requireNonNull(followedRecords.get(record.getStream())).add(record);
+      requireNonNull(followedTexts.get(record.getStream())).add(record.getText());
     }
 
     @Override

@@ -124,7 +124,7 @@ public final class Workload {
     for (int i = 0; i < 15; i++) {
       boolean isFollowing = i % 7 == 0;
       scheduler.schedule(
-          i * 10 * MILLISECOND,
+          10 * MILLISECOND * i,
           () -> {
             if (!isStopped) {
               commitNew(
