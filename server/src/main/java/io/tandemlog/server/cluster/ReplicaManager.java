@@ -42,6 +42,13 @@ final class ReplicaManager {
   private static final long BUSY_STABLE_NANOS = TimeUnit.SECONDS.toNanos(15);
 
   private static final long BUSY_TRANSFER_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  /**
+   * Under load, the mean time between a node's transfers for moves and drains. Each delays its
+   * partition's transactions by about 100 ms. See {@code journal/placement.md}.
+   */
+  private static final long BUSY_VACATE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private static final long BUSY_RECORDS_PER_TICK = 1000;
 
   /** A cluster that a fault has stalled is not idle. */
@@ -65,6 +72,7 @@ final class ReplicaManager {
   private long nextReturnNanos;
   private long busyUntilNanos;
   private boolean isStopping;
+  private boolean canVacateInThisTick;
 
   /** {@code moveReporter} tells the controller whether a group has reached its placement. */
   ReplicaManager(
@@ -200,6 +208,11 @@ final class ReplicaManager {
     if (publishedCount - previousCount >= BUSY_RECORDS_PER_TICK) {
       busyUntilNanos = view.getLoop().getNanos() + BUSY_MEMORY_NANOS;
     }
+    // A draw, unlike a timer, also spreads the first transfers of nodes that are drained together.
+    canVacateInThisTick =
+        isUnderLoad()
+            && view.getLoop().getRandom().nextLong(loopCount * BUSY_VACATE_INTERVAL_NANOS)
+                < TICK_NANOS;
     for (ReplicaStatus status : statuses) {
       if (!status.isActiveLeader()) {
         continue;
@@ -262,21 +275,20 @@ final class ReplicaManager {
     }
 
     return surplus.getFirst() == nodeId
-        ? transferTo(status, chooseSuccessor(status, getRequiredStableNanos()))
+        ? transferTo(status, paceSuccessor(chooseSuccessor(status, getRequiredStableNanos())))
         : host.removeMember(groupId, surplus.getFirst());
   }
 
   private int choosePreferredLeader(ReplicaStatus status, Placement placement) {
     if (!isWilling(nodeId)) {
       int successorId = chooseSuccessor(status, 0);
-      return isWilling(successorId) ? successorId : ClusterView.NO_NODE;
+      return isWilling(successorId) ? paceSuccessor(successorId) : ClusterView.NO_NODE;
     }
     long nowNanos = view.getLoop().getNanos();
 
     int successorId = chooseBetterLeader(status, placement);
     if (successorId == ClusterView.NO_NODE
-        || ((isBusy() || isBalancedByDelay())
-            && (nowNanos - nextReturnNanos < 0 || view.isRecoveringFromFault()))) {
+        || (isUnderLoad() && (nowNanos - nextReturnNanos < 0 || view.isRecoveringFromFault()))) {
       return ClusterView.NO_NODE;
     }
     // The jitter keeps the transfers of different loops and nodes apart.
@@ -285,6 +297,15 @@ final class ReplicaManager {
             + view.getLoop()
                 .getRandom()
                 .nextLong(BUSY_TRANSFER_INTERVAL_NANOS / 2, 2 * BUSY_TRANSFER_INTERVAL_NANOS);
+    return successorId;
+  }
+
+  /** Returns {@code successorId} if a move or drain may transfer a leadership now, or no node. */
+  private int paceSuccessor(int successorId) {
+    if (successorId == ClusterView.NO_NODE || (isUnderLoad() && !canVacateInThisTick)) {
+      return ClusterView.NO_NODE;
+    }
+    canVacateInThisTick = false;
     return successorId;
   }
 
@@ -314,6 +335,10 @@ final class ReplicaManager {
   /** Under load a node that has just started must first load streams and compile its code. */
   private long getRequiredStableNanos() {
     return isBusy() ? BUSY_STABLE_NANOS : 0;
+  }
+
+  private boolean isUnderLoad() {
+    return isBusy() || isBalancedByDelay();
   }
 
   private boolean isBusy() {

@@ -4,6 +4,9 @@ import static io.tandemlog.simulator.cluster.ControlFixture.startCluster;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.Transaction;
+import io.tandemlog.server.core.Targets;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -55,6 +58,23 @@ class MembershipChangeTest {
     fixture.cluster.waitUntil(
         "balance", () -> fixture.getNodeFields("leader_count").equals(List.of(2, 2, 2, 2)));
     fixture.assertAllRecordsRemain();
+  }
+
+  @Test
+  void drainUnderLoadSpreadsItsTransfers() {
+    ControlFixture fixture = startCluster(6, 3, 24);
+    SimulatedNode node = fixture.cluster.getNode(0);
+    TandemClient client = fixture.cluster.addClient().client();
+    applyLoad(fixture, client, 3);
+    assertThat(countLeaderships(node)).isEqualTo(8);
+
+    var _ = ControlFixture.startCommand(node, "drain", "{\"node\":1,\"leaders_only\":true}");
+    applyLoad(fixture, client, 1);
+    assertThat(countLeaderships(node)).isGreaterThanOrEqualTo(4);
+    for (int second = 1; countLeaderships(node) > 0; second++) {
+      assertThat(second).isLessThan(30);
+      applyLoad(fixture, client, 1);
+    }
   }
 
   @Test
@@ -119,6 +139,24 @@ class MembershipChangeTest {
     assertThat(status.path("controller").path("members").valueStream().map(JsonNode::asInt))
         .containsOnly(2, 3, 4);
     fixture.assertAllRecordsRemain();
+  }
+
+  /** Submits 4,000 records a second. */
+  private static void applyLoad(ControlFixture fixture, TandemClient client, int secondCount) {
+    for (int step = 0; step < 100 * secondCount; step++) {
+      Transaction.Builder transaction = Transaction.builder();
+      for (int index = 0; index < 40; index++) {
+        transaction.append("stream-" + index, "record");
+      }
+      var _ = client.commit(transaction.build());
+      fixture.runFor(SECOND / 100);
+    }
+  }
+
+  private static long countLeaderships(SimulatedNode node) {
+    return node.getReplicaStatuses().stream()
+        .filter(status -> status.isActiveLeader() && status.groupId() != Targets.CONTROLLER_GROUP)
+        .count();
   }
 
   private static String nameNode(SimulatedNode node) {
