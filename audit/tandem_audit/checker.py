@@ -16,7 +16,7 @@ OVERLAP_LIMIT_SECONDS = 3
 FAILOVER_LIMIT_SECONDS = 5
 """How long a fault of one node or one link may delay a commit: several of the longest timeout."""
 LOST_DISK_FAULTS = ("wipe", "rollback")
-NEW_ID_FAULTS = (*LOST_DISK_FAULTS, "damage", "membership")
+NEW_ID_FAULTS = (*LOST_DISK_FAULTS, "damage", "damage-store", "membership")
 
 
 def check_history(history: History) -> list[Violation]:

@@ -32,6 +32,7 @@ RECORD_CREDIT = 32
 MAX_CREDIT = 2**31 - 1
 ABORTED, REFUSED, RESEND, EXPIRED = 3, 4, 5, 6
 WHOLE_GATEWAY = -1
+MAX_SUBMIT_LEAD_MICROS = 86_400_000_000
 
 
 @dataclass
@@ -118,6 +119,9 @@ class Client(Connection):
         )
         if status == REFUSED and is_node_refusing and self.obeys_goaway:
             self.reconnect()
+        is_far_ahead = self._submit_micros > self.get_cluster_micros() + MAX_SUBMIT_LEAD_MICROS
+        if status == EXPIRED and is_far_ahead:
+            self._submit_micros = 0
         if status < ABORTED:
             submission.status = (COMMITTED, DUPLICATE, KEY_MISMATCH)[status]
             submission.timestamp = body.read_i64()

@@ -17,10 +17,10 @@ from .sockets import list_connections
 from .workload import PROGRESS_TIMEOUT_SECONDS
 
 PORT = 12000
-# Small limits make checkpoints, segment reuse, cache misses and overload happen in a short run.
+# Small limits bring checkpoints, segment reuse, cache misses, overload and scrubs into a short run.
 SERVER_OPTIONS = (
     "--loops=2 --checkpoint-interval=3s --cached-streams=8 --segment-size=4MiB "
-    "--admission-limit=1MiB"
+    "--admission-limit=1MiB --scrub-interval=1s"
 )
 
 
@@ -151,6 +151,10 @@ class Cluster:
     async def wait_until_healthy(self) -> None:
         observer = MembershipObserver(self.administrator, self._history)
         await observer.wait_until_healthy([node.address for node in self.members])
+
+    async def wait_until_verified(self, node: Node) -> None:
+        observer = MembershipObserver(self.administrator, self._history)
+        await observer.wait_until_verified(node.address)
 
     async def watch_nodes(self) -> None:
         """Samples the node pairs' sockets, and raises if a node exits by itself."""

@@ -87,6 +87,9 @@ class Connection:
     def get_cluster_micros(self) -> int:
         return time.monotonic_ns() // 1000 + self._clock_offset_micros
 
+    def _read_cluster_time(self, body: Decoder) -> None:
+        self._clock_offset_micros = body.read_i64() - time.monotonic_ns() // 1000
+
     def send(self, frame_type: FrameType, body: bytes = b"") -> None:
         if self._writer is not None and self.is_connected():
             self._writer.write(encode_frame(frame_type, body))
@@ -118,7 +121,7 @@ class Connection:
             if welcome.read_i64() == 0:
                 return
             welcome.read_var()
-            self._clock_offset_micros = welcome.read_i64() - time.monotonic_ns() // 1000
+            self._read_cluster_time(welcome)
             self.commit_window_bytes = welcome.read_var()
             self._writer = writer
             for frame, _ in self._requests.values():
@@ -149,6 +152,8 @@ class Connection:
         if frame_type == FrameType.GOAWAY:
             if self.obeys_goaway:
                 self.reconnect()
+        elif frame_type == FrameType.PONG:
+            self._read_cluster_time(body)
         elif frame_type == FrameType.COMMIT_WINDOW:
             self.commit_window_bytes = body.read_var()
         elif frame_type == FrameType.RESPONSE:

@@ -3,20 +3,20 @@
 import asyncio
 import itertools
 import random
-import re
 import shutil
 import subprocess
 import time
 from collections.abc import Awaitable, Callable
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
+from . import damage
 from .cluster import Cluster, Node
 from .command_line import run_command
 from .connection import stop_task
 from .history import Fault, History
-from .workload import Workload
+from .workload import Workload, wait_until
 
-UNSPECIFIC_FAULTS = ("kill-all", "pause-and-kill", "partition", "overload")
+UNSPECIFIC_FAULTS = ("kill-all", "pause-and-kill", "partition", "overload", "damage-all")
 """Faults that affect more than the chosen node."""
 
 
@@ -127,18 +127,30 @@ class FaultInjector:
         self._cluster.start_node(node)
 
     async def damage_records(self, node: Node) -> None:
-        """Changes one byte of up to five records in the node's oldest segment that has any."""
         await node.stop(SIGKILL)
-        segments = (node.data_directory / "tandem" / "log").glob("*.segment")
-        for segment in sorted(segments, key=lambda path: int(path.stem, 16)):
-            labels = list(re.finditer(rb"content-\d+#", segment.read_bytes()))
-            with segment.open("r+b") as file:
-                for label in self._random.sample(labels, min(5, len(labels))):
-                    file.seek(label.start())
-                    file.write(b"X")
-            if labels:
-                break
+        damage.damage_oldest_segment(node.data_directory, self._random)
         self._cluster.start_node(node)
+
+    async def damage_every_replica(self, node: Node) -> None:
+        """Damages the same records on each running node in turn, so only a scrub preserves them."""
+        copy_count = 0
+        for member in [node, *self._get_others(node)]:
+            copy_count += await asyncio.to_thread(
+                damage.damage_early_records, member.data_directory
+            )
+            await self._cluster.wait_until_verified(member)
+        if copy_count == 0:
+            raise RuntimeError(f"no segment has a record that matches {damage.EARLY_LABEL!r}")
+        # The caches may still hold intact copies.
+        await self.kill_all_nodes(node)
+
+    async def damage_store(self, node: Node) -> None:
+        directory = node.data_directory
+        await wait_until("the store has a table", lambda: bool(damage.list_tables(directory)))
+        damage.damage_tables(directory)
+        await wait_until(
+            "the damaged store is dropped", lambda: not damage.has_damaged_table(directory)
+        )
 
     async def replace_member(self, node: Node) -> None:
         """Joins the spare node, and then drains and removes `node`, which becomes the spare."""
@@ -170,5 +182,7 @@ FAULTS: dict[str, Callable[[FaultInjector, Node], Awaitable[None]]] = {
     "wipe": FaultInjector.wipe_disk,
     "rollback": FaultInjector.roll_back_disk,
     "damage": FaultInjector.damage_records,
+    "damage-all": FaultInjector.damage_every_replica,
+    "damage-store": FaultInjector.damage_store,
     "membership": FaultInjector.replace_member,
 }

@@ -1,10 +1,10 @@
-"""Checks that the recorder leaves a node as docs/protocol.md requires."""
+"""Checks that the recorder follows the rules of docs/protocol.md."""
 
 import asyncio
 import struct
 
 import pytest
-from tandem_audit.client import REFUSED, WHOLE_GATEWAY, Client
+from tandem_audit.client import EXPIRED, MAX_SUBMIT_LEAD_MICROS, REFUSED, WHOLE_GATEWAY, Client
 from tandem_audit.connection import Endpoint, open_session
 from tandem_audit.history import History, Submission
 from tandem_audit.wire import ERROR_NAMES, Decoder, FrameType, encode_frame, encode_var, read_frame
@@ -40,3 +40,19 @@ def test_only_a_refusal_by_the_whole_gateway_reconnects(
     client.on_frame(FrameType.COMMIT_RESULT, Decoder(encode_var(1) + bytes([REFUSED]) + error))
 
     assert len(reconnects) == expected_count
+
+
+def test_lowers_a_submit_time_that_came_from_a_clock_far_ahead(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    client = Client(Endpoint([]), History())
+    client.obeys_commit_window = False
+    monkeypatch.setattr(client, "is_connected", lambda: True)
+    monkeypatch.setattr(client, "get_cluster_micros", lambda: 3 * MAX_SUBMIT_LEAD_MICROS)
+    client.submit(Submission("", "first", "sender", ["stream"], [1]))
+    monkeypatch.setattr(client, "get_cluster_micros", lambda: 5)
+
+    client.on_frame(FrameType.COMMIT_RESULT, Decoder(encode_var(1) + bytes([EXPIRED])))
+    client.submit(Submission("", "second", "sender", ["stream"], [1]))
+
+    assert client.pending[2].submit_micros == 5
