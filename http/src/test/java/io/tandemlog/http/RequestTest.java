@@ -93,8 +93,8 @@ class RequestTest {
         .contains("\"next_offset\":1");
     assertThat(cluster.getMetric("tandem_commits_total")).isPositive();
     assertThat(cluster.getMetric("tandem_leaders")).isEqualTo(4);
-waitUntil(() -> cluster.getMetric("tandem_scrub_state{state=\"verified\"}") == 1);
-assertThat(cluster.getMetric("tandem_scrub_verified_age_seconds")).isNotNegative();
+    waitUntil(() -> cluster.getMetric("tandem_scrub_state{state=\"verified\"}") == 1);
+    assertThat(cluster.getMetric("tandem_scrub_verified_age_seconds")).isNotNegative();
   }
 
   @Test

@@ -1,0 +1,65 @@
+# The scrub
+
+## Problem
+
+`disk-faults.json --rate 5000` wipes every node, then rolls back every node, then flips bits on every node. Each step waits until the
+cluster is healthy. It passed on 3 nodes and failed on 5. The fourth node restarted with flipped bits, and the cluster reported
+healthy. Within 2 s of the fifth node's kill it quarantined its data, probably because it read a damaged table of its store on taking
+over. The fifth did the same at its start. 19 partitions had then lost two of three replicas and stayed without a leader.
+
+Two damaged disks are outside P1, but nothing told an operator that the first was damaged. So the test was right, and `healthy` was wrong.
+
+## What healthy waits for
+
+The options were compared by arithmetic; only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Verify before serving | A restart would grow with the history. |
+| `healthy` waits for the store and the log | At 64 MiB/s a terabyte takes 4.5 hours, so a rolling restart of 48 such nodes would take nine days. |
+| `healthy` waits for nothing, and a new field tells | Every script that waits for `healthy` keeps the defect. |
+| `healthy` and `safe-to-stop` wait for the store; `verified` also for the log | Chosen |
+
+The two kinds of damage differ in cost. A damaged table takes all of the node's replicas away. A damaged record costs that one
+copy, and is lost only if the same record is damaged or missing on the other replicas too. And the store was 1 to 2% of the log's size in the soak.
+
+## What happens on damage
+
+**The log is repaired by record.** The first plan was to quarantine on any damage. That is the failure of
+[retention.md](retention.md) again: two replicas with one flipped bit each would lose a majority that has every record. The scrub reads the log in
+order, which needs no index, and only a damaged range costs a walk of the index. Scrubbing by index would be one random read per record.
+
+**The store waits with its quarantine** until the node is safe to stop. Otherwise the scrub would cause the outage that it is meant to prevent:
+when another node is down, when two nodes find damage after a power loss, and in a cluster with one replica, where one bad block would set all data aside. The
+price is that two damaged nodes of one replica set wait for each other, and for an operator. Repairing one partition instead of the node was not built: a table spans partitions,
+and RocksDB cannot compact a damaged one away.
+
+Four things would have let a pass end as `verified` with damage left:
+
+- Reads come from the write buffer and the chunk cache, where a record is still intact. The search reads the disk. Likewise each table is
+  opened with a cache of its own and direct I/O, not through the store.
+- Recent records are not in the stored index, and a restart that replays a damaged batch quarantines. So a repair begins with a checkpoint past the damage. On
+  an idle log it first appends one byte, because recovery reads the seal before its starting position.
+- The cleaner copies a damaged record as it is, under a valid checksum of the log. The scrub therefore checks the inner checksum of copies, and the
+  cleaner reports such a copy, which may land beyond the end of the running pass.
+- The manifest survives damage to one copy, but nothing rewrote that copy on an idle node.
+
+Still open: damage to a payload that is imported or moved while the search passes it waits for the next pass.
+
+## Measured
+
+| Commit | Nodes | Faults | Result |
+|---|---|---|---|
+| 7950af8 | 3, and 5 | 9, and 15 | Passed, but only 4 quarantines in each. A rollback's 3 s included the copy, so most restored the current state. They now start after the copy. |
+| 809b1d5 | 3 | 9 | Passed: all 3,799,380 records of 1,899,690 exchanges were read again |
+| 809b1d5 | 5 | 15 | **Failed** at the last fault, as above |
+| bce5131, with the scrub | 3, and 5 | 9, and 15 | No violation; 6 and 10 quarantines. The second read was stopped after 90 s, at 2.5 and 2.4 million records. |
+
+Every bit flip of these runs ended in a quarantine, because one of a node's 8 flips hit the store or the replayed part of the log. `ScrubClusterTest` and
+`ScrubTest` cover the repair of records.
+
+`TableVerifierTest` flips one bit at a time, every 499 bytes of a table and every 7 of its end. That was to check whether RocksDB's verification covers the
+partitions of the filter and the footer; each flip was found.
+
+The simulator used to allow no lost disk after a bit flip. It now allows one as soon as a pass that began after the flip is complete. Its first run failed 20 of
+302 seeds, because each pass incremented a counter, and an idle cluster must increment none. Counters are for recoveries, so that one went.
