@@ -82,6 +82,9 @@ public interface SharedLog {
   /** Returns the free space above the reserve, or 0. */
   long getHeadroomBytes();
 
+  /** Returns the space that the log can still take, including its reserve. */
+  long getFreeBytes();
+
   /** Returns whether half of the reserve is used, so that payloads from peers must wait too. */
   boolean isReserveLow();
 

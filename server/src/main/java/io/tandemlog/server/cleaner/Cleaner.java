@@ -41,7 +41,7 @@ public final class Cleaner {
     void checkpointNode(Runnable onDurable);
   }
 
-  /** {@code maxCopyBytes} bounds what one run moves, and must fit the disk's reserve. */
+  /** {@code maxCopyBytes} bounds what one run moves. So does the free space. */
   public Cleaner(LoopContext context, LogOwner logOwner, long intervalNanos, long maxCopyBytes) {
     this.context = context;
     this.logOwner = logOwner;

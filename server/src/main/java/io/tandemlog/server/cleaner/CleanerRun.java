@@ -25,6 +25,9 @@ final class CleanerRun {
   private static final int COPY_COST_WHEN_FULL = 2;
   private static final int MAX_PAGE_COPY_BYTES = 4 << 20;
 
+  /** Copies take space before any is freed, and the log buffer needs the rest of the reserve. */
+  private static final int FREE_BYTES_PER_COPIED_BYTE = 8;
+
   private final LoopContext context;
   private final LogReleaser releaser;
   private final long maxCopyBytes;
@@ -113,7 +116,10 @@ final class CleanerRun {
   private void chooseRelease() {
     long bestEnd =
         usage.findBestEnd(context.log().isNearlyFull() ? COPY_COST_WHEN_FULL : COPY_COST);
-    releasePosition = usage.limitEnd(bestEnd, maxCopyBytes);
+    releasePosition =
+        usage.limitEnd(
+            bestEnd,
+            Math.min(maxCopyBytes, context.log().getFreeBytes() / FREE_BYTES_PER_COPIED_BYTE));
     hasMoreToFree = releasePosition < bestEnd;
     if (usage.hasLiveBytesBefore(releasePosition)) {
       context.counters().increment("cleaner.moved_records");

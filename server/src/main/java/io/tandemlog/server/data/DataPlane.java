@@ -57,7 +57,7 @@ public final class DataPlane {
   /** Starts to free log space. Called on loop 0, once its replicas are open. */
   public void startCleaner(Cleaner.LogOwner logOwner) {
     LoopContext context = requireNonNull(partitions).context;
-    // The disk's reserve is a multiple of the node's memory, and so is the admission budget.
+    // The admission budget grows with the node's memory, and so with its rate of writes.
     long maxCopyBytes = 4 * settings.admissionBytes();
     new Cleaner(context, logOwner, settings.maintenanceInterval().toNanos(), maxCopyBytes).start();
   }

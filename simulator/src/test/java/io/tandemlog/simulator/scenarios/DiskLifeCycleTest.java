@@ -16,6 +16,7 @@ import io.tandemlog.server.replication.ReplicationSettings;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
+import io.tandemlog.storage.memory.MemoryStorage;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -119,6 +120,21 @@ class DiskLifeCycleTest {
     cluster.waitUntilReplicated();
     cluster.waitUntilQuiescent();
     assertRecords("a", 0, recordCount);
+  }
+
+  @Test
+  void cleanerCopiesNoMoreThanANearlyFullDiskHasLeft() {
+    for (int round = 0; round < 300; round++) {
+      appendRecords("kept", round, round + 1);
+      appendRecords("trimmed", 2 * round, 2 * (round + 1));
+    }
+    cluster.waitFor(client.trim("trimmed", 600));
+    cluster.waitUntilQuiescent();
+    MemoryStorage storage = cluster.getNode(0).getDisk().getStorage();
+    storage.setCapacityBytes(storage.getDiskUsage().usedBytes() + (2 << 20));
+
+    cluster.waitUntil("free space", () -> storage.getDiskUsage().usedBytes() < 6 << 20);
+    assertRecords("kept", 0, 300);
   }
 
   @Test

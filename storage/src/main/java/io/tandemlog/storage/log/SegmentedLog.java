@@ -310,6 +310,11 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
   }
 
   @Override
+  public long getFreeBytes() {
+    return files.getUnallocatedBytes();
+  }
+
+  @Override
   public boolean isReserveLow() {
     return files.getUnallocatedBytes() < settings.reserveBytes() / 2;
   }
