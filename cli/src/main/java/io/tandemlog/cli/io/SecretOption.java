@@ -2,6 +2,7 @@ package io.tandemlog.cli.io;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tandemlog.json.Utf8;
 import io.tandemlog.server.security.Tokens;
 import java.io.IOException;
 import java.io.InputStream;
@@ -25,7 +26,7 @@ public final class SecretOption {
     return secretFile == null || secretFile.isEmpty() ? null : Path.of(secretFile);
   }
 
-  /** Returns the content of {@code file} without surrounding whitespace. */
+  /** Returns the content of {@code file} without a byte order mark or surrounding whitespace. */
   public static String readSecretFile(Path file) {
     return readCredentialFile("--secret-file", file);
   }
@@ -33,10 +34,14 @@ public final class SecretOption {
   static String readCredentialFile(String option, Path file) {
     try (InputStream input = Files.newInputStream(file)) {
       byte[] content = input.readNBytes(MAX_SECRET_BYTES + 1);
-      String secret = new String(content, UTF_8).strip();
+      String secret = new String(content, UTF_8).replace("\uFEFF", "").strip();
       if (secret.isEmpty() || content.length > MAX_SECRET_BYTES) {
         throw new BadInputException(
             option + " " + file + " must have 1 to " + MAX_SECRET_BYTES + " bytes");
+      } else if (!Utf8.isValid(content, 0, content.length)) {
+        // Decoding would make all invalid bytes equal, and the secret weaker.
+        throw new BadInputException(
+            option + " " + file + " is not UTF-8 text; encode random bytes with base64");
       }
       return secret;
     } catch (IOException e) {
