@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 public final class ReplayThrottle {
   private static final double MIN_BUSY_UTILIZATION = 0.25;
   private static final double MAX_REPLAY_UTILIZATION = 0.85;
-  private static final int JOBS_PER_SPARE_UTILIZATION = 12;
+  private static final int JOBS_PER_SPARE_UTILIZATION = 4;
   private static final long MIN_LOG_BYTES_PER_SECOND = 2 << 20;
   private static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
