@@ -28,6 +28,9 @@ public final class Scrubber {
   /** The store is read this much faster after a start, because a rolling restart waits for it. */
   private static final int FIRST_STORE_RATE_FACTOR = 4;
 
+  /** Apart from that, the scrub works at most an eighth of the time. */
+  private static final int MIN_PAUSE_PER_WORK = 7;
+
   private static final long QUARANTINE_POLL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final LoopContext context;
@@ -125,11 +128,13 @@ public final class Scrubber {
           } else if (remainingBytes == 0) {
             onDone.run();
           } else {
-            // A disk that is slow or busy is left to the log for at least half of the time.
+            // Steps take longer on a slow disk or a busy node, where the scrub must back off.
             long workNanos = loop.getNanos() - startNanos;
             long periodNanos = (long) (step.readBytes * 1e9 / bytesPerSecond);
             loop.schedule(
-                Math.max(periodNanos - workNanos, workNanos),
+                Math.max(
+                    periodNanos - workNanos,
+                    (state == State.VERIFYING_STORE ? 1 : MIN_PAUSE_PER_WORK) * workNanos),
                 () -> runSteps(() -> requireNonNull(step.verifier), bytesPerSecond, onDone));
           }
         });
