@@ -28,12 +28,13 @@ final class Election {
   private boolean hasYielded;
   private int attemptCount;
   private long deadlineNanos;
+  private long abstentionEndNanos = Long.MIN_VALUE;
 
   Election(MemberState state, Runnable onElected) {
     this.state = state;
     this.environment = state.environment;
     this.onElected = onElected;
-    int rank = Math.max(0, state.log.getConfiguration().voters().indexOf(state.id));
+    int rank = getRank();
     boolean isNewGroup = state.getTerm() <= 1;
     long delayNanos =
         rank * Timing.RANK_DELAY_NANOS
@@ -51,6 +52,12 @@ final class Election {
 
   long getDeadlineNanos() {
     return deadlineNanos;
+  }
+
+  void abstainAfterRestart() {
+    if (state.getTerm() > 1) {
+      abstentionEndNanos = environment.getNanos() + Timing.RESTART_ABSTENTION_NANOS;
+    }
   }
 
   /** Returns whether this member may yet win the current term. */
@@ -80,6 +87,7 @@ final class Election {
       }
       return;
     }
+    abstentionEndNanos = Long.MIN_VALUE;
     if (leaderId != senderId) {
       becomeFollower(senderId);
       attemptCount = 0;
@@ -134,6 +142,8 @@ final class Election {
       // Only a leader's entries can make this member eligible, and they restore the trust in it.
       role = Role.FOLLOWER;
       deadlineNanos = Raft.NO_DEADLINE;
+    } else if (isAbstaining()) {
+      deadlineNanos = abstentionEndNanos + getRank() * Timing.RANK_DELAY_NANOS;
     } else if (environment.isAlive(state.id)) {
       startPreVote();
     } else {
@@ -152,7 +162,7 @@ final class Election {
       suspectLeader(senderId);
     }
     boolean isGranted =
-        leaderId == Raft.NO_MEMBER && request.term() > state.getTerm() && isUpToDate(request);
+        leaderId == Raft.NO_MEMBER && request.term() > state.getTerm() && canVoteFor(request);
     environment.send(
         senderId, new VoteResponse(isGranted ? request.term() : state.getTerm(), true, isGranted));
     if (isGranted) {
@@ -169,7 +179,7 @@ final class Election {
   /** Handles a request of the current term. */
   void onVoteRequest(int senderId, VoteRequest request) {
     int votedFor = state.hardState.votedFor();
-    if ((votedFor != Raft.NO_MEMBER && votedFor != senderId) || !isUpToDate(request)) {
+    if ((votedFor != Raft.NO_MEMBER && votedFor != senderId) || !canVoteFor(request)) {
       environment.send(senderId, new VoteResponse(request.term(), false, false));
       return;
     }
@@ -213,8 +223,19 @@ final class Election {
     }
   }
 
-  private boolean isUpToDate(VoteRequest request) {
-    return request.lastEntry().compareTo(state.log.getLastEntry()) >= 0
+  private int getRank() {
+    return Math.max(0, state.log.getConfiguration().voters().indexOf(state.id));
+  }
+
+  /** The only voter of a group has nobody to wait for. */
+  private boolean isAbstaining() {
+    return environment.getNanos() < abstentionEndNanos
+        && state.log.getConfiguration().voters().size() > 1;
+  }
+
+  private boolean canVoteFor(VoteRequest request) {
+    return !isAbstaining()
+        && request.lastEntry().compareTo(state.log.getLastEntry()) >= 0
         && request.lastEntry().compareTo(state.hardState.voteFloor()) >= 0;
   }
 

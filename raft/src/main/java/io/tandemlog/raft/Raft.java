@@ -46,6 +46,14 @@ public final class Raft {
     this.election = new Election(state, () -> leadership = new Leadership(state));
   }
 
+  /**
+   * Keeps a member that has just been restored from voting and campaigning, until it hears a leader
+   * or the others have had time to elect one. Its disk may lack its last acknowledged entries.
+   */
+  public void abstainAfterRestart() {
+    election.abstainAfterRestart();
+  }
+
   public Role getRole() {
     return election.getRole();
   }

@@ -47,6 +47,24 @@ class ElectionTest {
   }
 
   @Test
+  void restartedMemberGrantsNoVoteUntilTheOthersCouldHaveElectedALeader() {
+    group.partition(3);
+    third.restart();
+    third.raft.abstainAfterRestart();
+    group.runMillis(900);
+    assertThat(third.raft.getRole()).isEqualTo(Role.FOLLOWER);
+    third.raft.onMessage(2, new VoteRequest(9, true, new EntryId(8, 8)));
+    third.raft.onMessage(2, new VoteRequest(9, false, new EntryId(8, 8)));
+    third.sync();
+    assertThat(third.hardState.votedFor()).isEqualTo(Raft.NO_MEMBER);
+
+    group.runMillis(200);
+    third.raft.onMessage(2, new VoteRequest(10, false, new EntryId(8, 8)));
+    third.sync();
+    assertThat(third.hardState.votedFor()).isEqualTo(2);
+  }
+
+  @Test
   void syncForAnEarlierTermSendsNothingForTheCurrentOne() {
     long term = third.raft.getTerm();
     third.raft.onMessage(1, new RaftMessage.TimeoutNow(term));

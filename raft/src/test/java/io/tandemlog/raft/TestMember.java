@@ -16,7 +16,7 @@ final class TestMember implements RaftEnvironment {
   boolean isStorageFull;
   private final TestGroup group;
   private final List<Runnable> durableTasks = new ArrayList<>();
-  private HardState hardState = HardState.INITIAL;
+  HardState hardState = HardState.INITIAL;
   private HardState syncedHardState;
   private List<Entry> syncedEntries;
 

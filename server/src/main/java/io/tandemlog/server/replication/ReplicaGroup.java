@@ -56,6 +56,9 @@ final class ReplicaGroup {
       host.markDirty(state);
     }
     GroupMember opened = state.isRemoved ? null : startMember();
+    if (opened != null) {
+      opened.raft.abstainAfterRestart();
+    }
     Runnable load =
         () -> {
           if (opened != null) {

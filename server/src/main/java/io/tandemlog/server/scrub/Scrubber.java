@@ -45,6 +45,9 @@ public final class Scrubber {
   private long remainingBytes;
   private long passStartNanos;
 
+  /** False while the repair only checks again a range whose records it has already replaced. */
+  private boolean hasNewDamage;
+
   /** The start of the last pass that has read everything. */
   private @Nullable Long scannedNanos;
 
@@ -61,7 +64,7 @@ public final class Scrubber {
     this.context = context;
     this.settings = settings;
     this.target = target;
-    repair = new LogRepair(context, target, () -> verifiedNanos = scannedNanos);
+    repair = new LogRepair(context, target, this::onRepaired);
   }
 
   public void start() {
@@ -69,13 +72,17 @@ public final class Scrubber {
         .messenger()
         .register(
             DataMessages.DAMAGE_NOTICE,
-            (_, _, body) -> repair.addRange(body.readLong(), body.readLong()));
+            (_, _, body) -> {
+              hasNewDamage = true;
+              repair.addRange(body.readLong(), body.readLong());
+            });
     startPass(FIRST_STORE_RATE_FACTOR * (double) settings.bytesPerSecond());
   }
 
   public ScrubStatus getStatus() {
+    boolean isRepairing = repair.isActive() && (hasNewDamage || repair.getDamagedRecordCount() > 0);
     return new ScrubStatus(
-        state == State.VERIFIED && repair.isActive() ? State.REPAIRING_LOG : state,
+        state == State.VERIFIED && isRepairing ? State.REPAIRING_LOG : state,
         remainingBytes,
         verifiedNanos == null
             ? ScrubStatus.NEVER_VERIFIED
@@ -150,9 +157,15 @@ public final class Scrubber {
     }
   }
 
+  private void onRepaired() {
+    verifiedNanos = scannedNanos;
+    hasNewDamage = false;
+  }
+
   private void onDamagedLog(long start, long end) {
     if (!reportedRanges.overlaps(start, 1)) {
       reportedRanges.addRange(start, end);
+      hasNewDamage = true;
       LOGGER.warn("The log is damaged between positions {} and {}", start, end);
       context.counters().increment("scrub.damaged_log");
     }

@@ -17,21 +17,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Faults that destroy synced data, within what P1 promises: one disk at a time. A rollback happens
- * while every other node is reachable. One that no witness may have seen also leaves the other
- * replicas time to agree, as {@code docs/cluster.md} requires.
+ * while every other node is reachable, because the design excludes a recent rollback together with
+ * an unreachable replica.
  */
 final class DiskLossFaults {
   private static final long SNAPSHOT_OUTAGE_NANOS = 11 * SECOND;
-
-  /** A witness has seen the log beyond an older backup, even if it has restarted since. */
-  private static final long MAX_UNWITNESSED_NANOS = 1100 * MILLISECOND;
 
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
   private final RandomGenerator random;
   private final TransientFaults transientFaults;
   private final Map<SimulatedNode, MemoryStorage> backups = new LinkedHashMap<>();
-  private long backupNanos;
   private boolean isRebuildPending;
 
   /** A damaged disk counts as lost until a scrub that began after the damage is complete. */
@@ -91,7 +87,6 @@ final class DiskLossFaults {
   void backUpOrRestore(SimulatedNode node) {
     if (backups.isEmpty()) {
       scheduler.trace(() -> "backup of " + node);
-      backupNanos = scheduler.getNanos();
       backups.put(node, node.getDisk().getStorage().copy());
       return;
     }
@@ -102,8 +97,7 @@ final class DiskLossFaults {
     victim.allowQuarantine();
     victim.kill();
     victim.getDisk().getStorage().restore(requireNonNull(backups.remove(victim)));
-    boolean isWitnessed = scheduler.getNanos() - backupNanos > MAX_UNWITNESSED_NANOS;
-    scheduler.runFor((isWitnessed ? 0 : SECOND) + random.nextLong(SECOND));
+    scheduler.runFor(random.nextLong(SECOND));
     victim.start();
     scheduler.runFor(SECOND);
     cluster.waitUntilReplicated();

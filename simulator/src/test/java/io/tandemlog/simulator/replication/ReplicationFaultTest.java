@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
  */
 class ReplicationFaultTest {
   private static final long FIRST_SEED = Long.getLong("replication.firstSeed", 0);
-  private static final long SEED_COUNT = Long.getLong("replication.seedCount", 30);
+  private static final long SEED_COUNT = Long.getLong("replication.seedCount", 80);
   private static final int FAULT_COUNT = 40;
 
   @Test
@@ -37,7 +37,7 @@ class ReplicationFaultTest {
                 throw new AssertionError("seed " + seed + " failed", e);
               }
             });
-    if (SEED_COUNT >= 30) {
+    if (SEED_COUNT >= 80) {
       assertThat(totals)
           .containsKeys(
               "raft.log_truncated",
