@@ -190,7 +190,13 @@ final class CatchUpScheduler {
       this.isUrgent = isUrgent;
       knownTailOffset = subscription.tailOffset;
       offset = follow.nextOffset;
-      maxRecords = Math.min(follow.recordCredit, MAX_FETCH_RECORDS);
+      // The smallest fetch can hold many more records than a small credit lets through.
+      int usefulRecords =
+          follow.isHeadersOnly || follow.byteCredit >= MIN_FETCH_BYTES
+              ? MAX_FETCH_RECORDS
+              : MARGIN_RECORDS
+                  + follow.byteCredit / Math.max(1, follow.owner.catchUpQueue.estimatedRecordBytes);
+      maxRecords = Math.min(follow.recordCredit, usefulRecords);
       // The margin covers larger records, and those that a busy stream gains meanwhile.
       long backlog = Math.min(subscription.tailOffset - offset, maxRecords);
       long recordCount = backlog + Math.min(backlog, MARGIN_RECORDS + backlog / 4);

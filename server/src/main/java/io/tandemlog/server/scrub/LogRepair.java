@@ -101,10 +101,23 @@ final class LogRepair {
 
     void searchPartition(int partitionId) {
       if (partitionId == context.cluster().getPartitionCount()) {
-        finishRound(this);
+        flushAndFinish();
       } else {
         searchPage(partitionId, new DamageSearch(context, partitionId, ranges));
       }
+    }
+
+    /** Without the flush, a crash would point the index at the damage again. */
+    private void flushAndFinish() {
+      context
+          .loop()
+          .runBlocking(
+              NodeLoop.WorkClass.MAINTENANCE,
+              () -> {
+                context.store().flush();
+                return true;
+              },
+              _ -> finishRound(this));
     }
 
     private void searchPage(int partitionId, DamageSearch search) {

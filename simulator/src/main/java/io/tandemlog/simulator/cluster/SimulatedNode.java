@@ -213,7 +213,15 @@ public final class SimulatedNode {
     } else {
       return false;
     }
-    scheduler.schedule(scheduler.drawDelay(100 * Scheduler.MILLISECOND), this::start);
+    SimulatedProcess failedProcess = getProcess();
+    scheduler.schedule(
+        scheduler.drawDelay(100 * Scheduler.MILLISECOND),
+        () -> {
+          // A fault may have started the node meanwhile, and a later one may need it to stay down.
+          if (failedProcess.equals(process)) {
+            start();
+          }
+        });
     return true;
   }
 
