@@ -66,4 +66,5 @@ In that workload a paused observer with 40,000 follows wakes up in the same seco
 
 - Most of the remaining CPU is the kernel's, for one blocking read per record. Batched submission, by `io_uring`
   or Linux AIO, would save the context switches.
-- One stream alone still reads at a queue depth of 1. Its fetch could be split over several jobs.
+
+The pause of change 3 has since been removed, and large fetches are read in parallel: see [catch-up-convergence.md](catch-up-convergence.md).

@@ -37,3 +37,14 @@ message would remove many of them, for about 1.8 cores at 50 exchanges a second 
 
 The simulator's loops always count as idle, so every seed takes this path. Without the comparison
 (`--remove-rule EARLY_DELIVERY_BELOW_CLOCK`), 24 of the first 153 seeds showed one record at two offsets.
+
+## Removed
+
+Seeds with `partition recover --accept-data-loss` found a wrong answer in 3 of 2,000 runs (421, 717 and 788, at 2c7a11c with a majority
+lost in every run). A leader delivered early on the other partition's yes vote, and died before its `DECIDE` was replicated. The other
+partition lost its `PREPARE` in the recovery, so the transaction aborted. The follow had then seen a record that never existed, on a
+partition that had lost nothing, and skipped the real record at that offset without `HISTORY_CHANGED`.
+
+"The outcome is a fact as soon as the votes meet" holds only while no vote can be lost. Telling such follows needs a change to both
+clients. For a gain of at most 1 ms on an idle cluster that was not worth it, so a11be3a reverts dc4529d. The sections above describe
+that commit. Stored `ADVANCE_CLOCK` operations still apply.

@@ -31,3 +31,18 @@ a replica peer's position or any node's start count causes a save, so writes end
 Every case (old, replaced, corrupt) throws `CorruptionException`, and the host quarantines the data and starts
 a new node. Resetting a running node in place would have needed a shutdown path in every state machine, used
 only in the rarest case.
+
+## A node that is back before the election
+
+Seed 26742 lost acknowledged records. A leader's disk went back by 88 ms, less than the interval of the stamps. The node was back 6 ms
+after its kill, and won with the vote of the replica that lacked the entries, although the replica that held them was reachable.
+
+| Option | Verdict |
+|---|---|
+| State the window, and keep such a node down for 1 s in the simulator; a real JVM takes longer to start | Committed, and reverted within minutes. It made the test weaker to fit the product. |
+| A stamp in every write to a session | Not built. It closes the window, but costs bytes and a comparison on the hot path. |
+| Ask every reachable replica for its last entry, and use that as the floor for votes | Not built. It needs a new message, and a timeout in case that replica dies. |
+| A restarted replica neither votes nor campaigns until it hears a leader or 1 s has passed | Chosen. A restart of one node loses nothing by it, and a restart of all takes 1 s longer. |
+
+The window is narrower, not closed: [cluster.md](../docs/cluster.md) states what is left. The change shifts every seed with a restart,
+so that seed's passing proves little; `ElectionTest` checks the rule.

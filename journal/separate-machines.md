@@ -224,7 +224,7 @@ So the p99 of 50 ms is missed by a factor of two. Even the median is above it: a
 least 1 ms, and waits for coalescing on three of them, because shorter holds saturate these machines. The median is also 6 ms
 higher than in the run of [slow-nodes.md](slow-nodes.md), an earlier build on other hosts. The nodes' delays were not recorded here.
 
-**Not explained.**
+**Not explained at the time.** The first two have one cause, and the second is misattributed: see [catch-up-convergence.md](catch-up-convergence.md).
 
 - The ten bad windows were 25 to 80 s into the 10 minutes. Acknowledgements stayed normal, so follows with over 1% of the
   records were behind, by up to 24 s. A very busy stream whose follow left the live path after a client or a leader moved, and then
