@@ -42,10 +42,10 @@ of 9 MB/s at one sample, so the link between those two machines is the likely li
 
 `stalled-followers` at 60,000/s on one machine, three alternating runs each. The host disturbed the first pair, so these are the other two.
 
-| Throttle | 40,000 replays and a paused observer are done after | Other follows' p99 in the first 10 s of it; before it |
+| Throttle | The run ends, with 40,000 replays and a paused observer caught up, after | Other follows' p99 in the replay's first 10 s; before it |
 |---|---|---|
-| One job, half of the time (7ba0ea7) | About 25 s | 32 to 38 ms; 31 ms |
-| 8 to 1 jobs | About 15 s, the end of the load | 37 to 47 ms; 31 ms |
+| One job, half of the time (7ba0ea7) | 59 and 61 s | 32 to 38 ms; 31 ms |
+| 8 to 1 jobs | 51 s | 37 to 47 ms; 31 ms |
 
 The reads slowed the log's writes from 140 to about 500 µs. The urgent fetches are what makes a follow converge, so the others went back
 to 3 to 1 jobs. [performance.md](../docs/performance.md) has the result.
