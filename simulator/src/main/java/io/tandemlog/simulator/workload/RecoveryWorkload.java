@@ -12,7 +12,9 @@ import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
+import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.simulator.runtime.SimulatedHost;
+import io.tandemlog.storage.SharedLog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,6 +78,16 @@ public final class RecoveryWorkload {
       exchange.streams.forEach(stream -> durableLengths.merge(stream, 1L, Long::sum));
     }
     cluster.waitUntilQuiescent();
+    // A follower can apply an entry before its own disk has it.
+    for (SimulatedNode node : cluster.getNodes()) {
+      if (node.isServing()) {
+        SharedLog log = node.getDisk().getStorage().getLog();
+        long endPosition = log.getEndPosition();
+        log.requestSync();
+        cluster.waitUntil(
+            "a sync of " + node, () -> !node.isServing() || log.getSyncedPosition() >= endPosition);
+      }
+    }
   }
 
   /** Submits exchanges that overlap, and returns while the last ones are in flight. */
