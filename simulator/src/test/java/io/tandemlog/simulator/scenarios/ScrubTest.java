@@ -52,6 +52,22 @@ class ScrubTest {
   }
 
   @Test
+  void repairsSurviveAPowerLossOnceTheNodeIsVerified() {
+    appendRecords(400);
+    scenario.runFor(PASS_NANOS);
+    first.getDisk().setExtraSyncDelayNanos(SECOND / 10);
+    flipBits(first, 1);
+    cluster.waitUntil("a repair", () -> scenario.getCount("record.repaired") > 0);
+    cluster.waitUntil("the last repair", () -> getState(first) == State.VERIFIED);
+    long damagedCount = scenario.getCount("scrub.damaged_record");
+
+    first.powerOff();
+    first.start();
+    scenario.runFor(PASS_NANOS);
+    assertThat(scenario.getCount("scrub.damaged_record")).isEqualTo(damagedCount);
+  }
+
+  @Test
   void unrepairedRecordsMakeTheClusterUnhealthy() {
     appendRecords(50);
     scenario.runFor(PASS_NANOS);
