@@ -53,7 +53,7 @@ classes are in `simulator.scenarios`.
 | NATS 7549, 7556 | Damage on one replica spread to the others | `NodeFaultTest.damagedPreferredLeaderLosesNoRecord` (log, store); `storage.RedundantFileTest` (manifest, metadata); `DiskLifeCycleTest.damagedRecordIsNeverServedAndIsRepaired` |
 | NATS 7545 | Membership changes during a partition lost writes | `NodeFaultTest.replicasMoveThroughKillsAndPartitions` |
 | Jepsen, TigerBeetle | One failed node raised latency; retries never ended | `NodeFaultTest.frozenFollowerDelaysNoCommit`, `deadlineWithoutAnAnswerReportsAnUnknownOutcome` |
-| The same | Upgrades crashed nodes | Not testable until there is a second release. `NodeFaultTest.rollingRestartUnderLoadDelaysNoCommitForLong` runs the procedure with one version. |
+| The same | Upgrades crashed nodes | An upgrade under load is not testable until there is a second release. `NodeFaultTest.rollingRestartUnderLoadDelaysNoCommitForLong` runs the procedure with one version, `cluster.UpgradeTest` the format levels, and `cli.DataFormatTest` opens an earlier build's data. |
 | Jepsen, etcd | A paused lock holder still wrote; position zero was special | `examples.AgentHostTest.fencesAPausedHostThatResumes`; `cli.JavaClientClusterTest.followsAndReadsFromEveryPosition` |
 | etcd 17529 | A starved watch skipped compacted events | `FollowRecoveryTest.trimPastAStalledFollowOnAFullConnectionIsAnError` |
 | etcd 15271, 20221 | A resumed watch went backwards | `FollowRecoveryTest.followThatResumesOnALaggingNodeRepeatsNothing` |

@@ -46,8 +46,16 @@ The recovered partition R has lost a suffix of its log, and Q is intact.
 The last rule first failed in 5 of 12 seeds: it skipped ids with an attempt in memory, and Q's own repeated vote
 creates one.
 
-Not done: a partition with no survivor cannot be restarted empty, and the seeded fault runs never lose a
-majority, so recovery is covered only by `RecoveryTest`, without further faults during it.
+Not done: a partition with no survivor cannot be restarted empty.
+
+One seed in ten ends with a recovery, with power losses of survivors during it. That found three things which
+`RecoveryTest` had not:
+
+| Finding | Result |
+|---|---|
+| A node that joined after a recovery took its first leader change for a new epoch, and ended its follows | The epoch is now recorded when a partition's first follow attaches |
+| A follow of an intact partition kept a record that then aborted | [Early delivery](early-delivery.md) was removed |
+| A commit that completed just before the loss, and whose result was lost with its gateway, returned offsets of lost records | Unchanged, and the manual now says so. A result can be delayed for any time, so this is an acknowledged commit in all but timing. |
 
 ## Format levels
 

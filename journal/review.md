@@ -86,11 +86,18 @@ were where it does not look: heap retention, real addresses, file modes and othe
 | The data directory had the umask's mode | Any local user could read all records without a token, unless systemd had created the directory | Mode 700, for new data | `DataDirectoryTest.onlyTheOwnerCanReachTheRecords` |
 | Messages between nodes changed, and the handshake had no version for them | A rolling upgrade from data format 1 would have stopped nodes at the first vote | The handshake refuses; that upgrade needs a stop of all nodes | `SocketSessionTest.peerWithoutAMessageVersionIsRefused` |
 
+Fixed later:
+
+- A first connection ended for good if the last server tried refused it and the others were merely down. The client
+  now gives up only once every given server has refused (`ClientConnectionTest`).
+- A gateway whose cluster time was over a day behind answered `EXPIRED`, which is final for a repeated transmission. It
+  needs a node that restarts with such a clock and hears only one peer. Such a gateway now refuses, and the client moves
+  (`NodeFaultTest`). Refusing every time would not do: a submit time that really is ahead must end, so the gateway
+  says `EXPIRED` once its two middle clocks agree. It still tells new clients its wrong time, and their commits
+  retry until a third clock is heard.
+
 Not fixed:
 
-- A first connection ends for good if the last server tried refuses it and the others are merely down.
-- A gateway whose cluster time is over a day behind answers `EXPIRED`. For a repeated transmission that is final,
-  with an unknown outcome. It needs a node that restarts with such a clock and hears only one peer.
 - Without any network interface but loopback, Netty warns once per command that it has no hardware address.
 
 **Libraries.** RocksDB promises that a crash keeps a prefix of the writes without its log only with atomic flush

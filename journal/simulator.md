@@ -15,8 +15,7 @@ windows rarely, and cannot repeat them. [docs/testing.md](../docs/testing.md) de
 | Start a burst, wait up to two commit times, then inject | Faults at random times under steady load | A seed affords about 320 commits, so a fault at a random time would mostly hit an idle cluster. |
 | One process-wide mutation switch | A switch per run | The production code reads a constant. The price is one JVM per rule, so the mutation check is not part of `bin/test`. |
 
-A seed averages 55,000 events and 12 simulated seconds. 8,000 seeds took 109 s on 10 threads of a shared
-machine, which is 0.14 s per seed; under other load it was up to three times that.
+A seed averages 73,000 events and 14 simulated seconds.
 
 The checker never knows the true contents of a stream. It rebuilds them from every record and result
 that anyone saw, and allows gaps only where a trim removed records unseen. Each read is then checked
@@ -40,7 +39,7 @@ seed.
 | 5141, 8129 | 1/5,000 | Leaders refuse a client's timestamp for ever | After a disk replacement, one wrong clock counted under two node ids and became the median. |
 | many | 1/4 | `session.malformed_frame` is counted | A late answer for a closed tunnel opened a new one. Harmless, and seen only in the coverage report. |
 
-No seed has lost, duplicated, split or reordered a transaction with all rules in force.
+With all rules in force, only seed 26742 ([below](#what-the-new-faults-found)) has lost or duplicated a transaction.
 
 The first fix for seed 188 confirmed leadership before a follow's first fetch. Seed 624 then failed the
 same way, 1 in 10,000: the deposed leader applied an old entry and pushed it as a live record. So a new
@@ -66,21 +65,21 @@ follow now resolves its start through the leader, whatever its kind, and only a 
 
 ## Removing the rules
 
-At 809b1d5, with `bin/simulate --remove-rule RULE --seeds 1..8000 --max-failures 1`:
+At bdb6294, with `bin/simulate --remove-rule RULE --seeds 1..4000 --max-failures 1`:
 
 | Rule | Failing seed | Failure |
 |---|---|---|
-| `DECIDE_ADVANCES_CLOCK` | 5 | P3, unsorted stream |
-| `PUBLISH_WAITS_FOR_LOWER_PROPOSALS` | 1 | P5, duplicate |
-| `ACKNOWLEDGE_AFTER_ALL_PUBLISHED` | 1 | P1, a result contradicts the records |
-| `REPORT_ONLY_LOGGED_ABORT` | 3035 | P5, duplicate |
-| `SUCCESSOR_ABOVE_PREDECESSOR` | 1 | P3, sender order |
-| `RELEASE_ONLY_WAITING_SUCCESSOR` | 503 | P5, duplicate |
-| `FORGET_ONLY_SETTLED` | 1, 7 | P1; P2, half visible |
-| `NEVER_LOG_OBSOLETE_ID` | 30 | P3, one transaction with two timestamps |
-| `DUPLICATE_ONLY_AFTER_SETTLE` | 34 | P1, a result contradicts the records |
-| `EXPECTED_OFFSET_RESERVES_STREAM` | 1 | P2, condition ignored |
-| `SYNC_BEFORE_ACKNOWLEDGE` | 54 | P3, one transaction with two timestamps |
+| `DECIDE_ADVANCES_CLOCK` | 94, 95 | P3, unsorted stream; P2, torn snapshot |
+| `PUBLISH_WAITS_FOR_LOWER_PROPOSALS` | 3 | P3, unsorted stream |
+| `ACKNOWLEDGE_AFTER_ALL_PUBLISHED` | 6 | P1, a result contradicts the records |
+| `REPORT_ONLY_LOGGED_ABORT` | 1556 | P5, duplicate |
+| `SUCCESSOR_ABOVE_PREDECESSOR` | 6 | P3, sender order |
+| `RELEASE_ONLY_WAITING_SUCCESSOR` | 91 | P5, duplicate |
+| `FORGET_ONLY_SETTLED` | 5 | P5, duplicate |
+| `NEVER_LOG_OBSOLETE_ID` | 12 | P3, one transaction with two timestamps |
+| `DUPLICATE_ONLY_AFTER_SETTLE` | 1 | P1, a result contradicts the records |
+| `EXPECTED_OFFSET_RESERVES_STREAM` | 13 | P2, condition ignored |
+| `SYNC_BEFORE_ACKNOWLEDGE` | 14 | Replicas differ |
 | `EMPTY_DISK_IS_NEW_MEMBER` | 6 | P1, lost |
 
 `REPORT_ONLY_LOGGED_ABORT` and `RELEASE_ONLY_WAITING_SUCCESSOR` need a range of several thousand to be sure of a failure.
@@ -101,30 +100,64 @@ a repeated publication. With that separated, it produces the duplicate that the 
 
 ## Coverage
 
-100,000 seeds at 809b1d5 reached 101 of the server's counters. The rarest, and three that 10,000 earlier seeds had missed:
+100,000 seeds at bdb6294 reached 115 of the 116 counted paths. The other is `security.tls_failed`: TLS is Netty's, so
+`TlsClusterTest.invalidAndUnfinishedHandshakesEndOnlyTheirConnections` asserts that counter. No path was dead code.
+
+The report takes the names from the string constants of the classes that count. A list would go stale with every new
+counter. A search of the sources, which gave the earlier figure of eight unreached paths, cannot see names that are
+concatenated, such as `connection.evicted.output_limit`.
 
 | Counter | Events | Seeds | Fault that was added for it |
 |---|---|---|---|
-| `connection.evicted.input_stalled` | 1 | 1 | |
-| `replication.waited_for_disk_space` | 6 | 2 | |
-| `session.tunnel_gap` | 15 | 15 | `RELAY_RESETS` |
-| `replication.replica_rebuilt` | 23 | 22 | |
-| `replication.snapshot_abandoned` | 453 | 210 | `INTERRUPTED_REBUILD` |
-| `session.hard_limit` | 12,221 | 965 | `LOW_SESSION_LIMIT` |
+| `commit.submit_time_ahead` | 154 | 10 | |
+| `session.tunnel_gap` | 13 | 13 | `RELAY_RESETS` |
+| `replication.replica_rebuilt` | 34 | 29 | |
+| `replication.snapshot_log_released` | 173 | 168 | `OBSTRUCTED_SNAPSHOT` |
+| `replication.snapshot_abandoned` | 410 | 206 | `INTERRUPTED_REBUILD` |
+| `replication.waited_for_disk_space` | 662 | 304 | `FULL_DISK` down to half of the reserve; 2 seeds before |
+| `connection.evicted.input_stalled` | 792 | 438 | `PARTIAL_FRAMES`; 1 seed before |
+| `replication.snapshot_damaged` | 976 | 472 | `OBSTRUCTED_SNAPSHOT` |
+| `session.hard_limit` | 6,485 | 643 | `LOW_SESSION_LIMIT` |
+| `connection.evicted.output_limit` | 8,396 | 821 | `UNREAD_RESPONSES` |
+| `commit.coordinator_lost` | 4,728 | 1,750 | `MAJORITY_LOSS` |
+| `follow.fetch_throttled` | 16,555 | 1,896 | `BUSY_LOOPS`, `LOAD_SPIKE` |
+| `security.credential_refused` | 25,067 | 2,484 | `WRONG_SECRET` |
+| `follow.open_throttled` | 7,364 | 2,683 | The same two, and bursts of follows |
+| `session.malformed_frame` | 13,518 | 6,006 | `CORRUPT_FRAMES`. The count must equal that of the corrupted frames. |
+| `follow.history_changed` | 63,985 | 10,559 | `MAJORITY_LOSS` |
+| `cluster.group_restarted` | 31,789 | 10,694 | `MAJORITY_LOSS` |
+
+Nodes were added in 7,181 of these seeds, drained in 6,060, removed in 7,317 and lost in 5,850. Those count attempts; a cluster
+with no node to spare skips the last three.
 
 A permanently low hard limit was the first attempt. A fetch response above it can never be sent, so 5 of 2,000 seeds
 hung; the limit is now a fault that ends.
 
-| Never reached | Reason |
-|---|---|
-| `cluster.group_restarted`, `commit.coordinator_lost`, `follow.history_changed` | They need `recover --accept-data-loss`, which gives up the promises that a seed checks. `RecoveryTest` runs that command. |
-| `follow.fetch_throttled`, `follow.open_throttled` | They need a busy loop and 2 MiB of log a second |
-| `security.credential_refused`, `security.tls_failed` | Seeds use neither tokens nor TLS |
-| `session.malformed_frame` | It fails a seed |
+A recovery gives up the promises that the history's checker tests. Teaching the checker which records may be lost
+would have weakened it for every seed, so the loss comes after that check, with a small workload of its own.
+
+### What the new faults found
+
+| Seed | Rate | Symptom | Cause and fix |
+|---|---|---|---|
+| 500, 421 | 1/100 and 1/600 recoveries | A false `HISTORY_CHANGED`; a follow with a record that aborted | See [recovery.md](recovery.md) |
+| 211041, 212206 | 1/1,500 | A node exits on a full disk | The cleaner's copies were limited by memory, not by free space. A run now copies about an eighth of what is free. |
+| 26742 | 1/100,000 | **Records lost, and a transaction committed twice** | A rollback that no witness saw; see [old-disks.md](old-disks.md). The first proposal was to keep such a node down for longer in the simulator, which would only have hidden it. |
+| 81323 | 1/100,000 | The only survivor cannot export its snapshot | The scrub reported `verified` before its repair was durable, and a kill undid it. It now flushes the store first. |
+| 33409 and five more | 1/17,000 | A read takes over 90 s | A follow with a credit of a few hundred bytes fetched 4 KB in parallel parts for every two records, on the slowest disk. It now asks for few records. With those settings forced, 0 of 800 seeds time out. |
+
+Three failures were the harness's. A restart that an earlier fault had scheduled revived a lost node. A record counted
+as on every replica when a follower had applied it, but not synced it. The time of the loss was taken from a
+cluster time that still lagged.
+
+### Cost
+
+A profile of 1,200 seeds is flat: 36% is the JIT compiler, which long runs amortize, and no method of the simulator
+has over 2.3%. Nothing was changed for speed. A sweep takes 0.17 s of a core per seed on average.
 
 ## 100,000 seeds
 
-A seed takes 0.13 to 0.21 s of one core, depending on the machine.
+A seed takes 0.12 to 0.23 s of one core, depending on the machine.
 
 | Commit | Seeds | Failed | Causes |
 |---|---|---|---|
@@ -132,13 +165,19 @@ A seed takes 0.13 to 0.21 s of one core, depending on the machine.
 | 7950af8 | 100,100 | 6 | A disk's reserve ran out (4); a key expired and cluster time then went back (2) |
 | Before 0a24477, with its fixes | 60,000 | 1 | A replica was created twice ([follower-limits.md](follower-limits.md)) |
 | 809b1d5 | 100,000 | 2 | Seeds 25748 and 98762, below |
+| 6a5bc82 | 33,000 | 1 | Seed 26742, above |
+| 5bfea19 | 66,416 | 8 | Slow reads (6), seed 81323, and the harness (1), above |
+| bdb6294 | 100,000 | 1 | Seed 49824, below |
 
+- **Seed 49824** gave no wrong answer. Busy peers refused the scrub's fetches, and its delay between rounds doubled to a minute
+  although the rounds made progress. The last record was repaired after 63 s, but `status` stayed unhealthy beyond the 90 s.
+  A round that finds fewer damaged records now resets the delay (`ScrubTest`).
 - **Seed 25748.** A replaced disk's successor took the controller seat of a third node, and the cluster then shrank.
   The controller kept the dead voter, because it waited for a successor that it already had.
 - **Seed 98762** was the checker's. Two commits set one cursor at one timestamp, and one had no record and so no visible id.
   The checker assumed an order. It now accepts either value, until a condition shows which one holds.
 
-Both seeds pass on 809b1d5 with the two fixes. The range was not run again: the first changes only a run that
+Seeds 25748 and 98762 pass on 809b1d5 with the two fixes. The range was not run again: the first changes only a run that
 reaches that state, and the second changes no run.
 
 In the two key seeds the duplicates' timestamps were less than the key window apart. In the one that was traced, the real times were

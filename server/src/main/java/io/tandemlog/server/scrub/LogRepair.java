@@ -72,10 +72,15 @@ final class LogRepair {
   }
 
   private void finishRound(Round round) {
+    boolean hasProgress = round.foundCount < damagedRecordCount;
     damagedRecordCount = round.foundCount;
     if (round.foundCount > 0 || !round.isCheckpointed) {
       nextRanges.addAll(round.ranges);
-      roundDelayNanos = Math.min(2 * roundDelayNanos, MAX_ROUND_DELAY_NANOS);
+      // The backoff is for records that no peer has, not for peers that are busy.
+      roundDelayNanos =
+          hasProgress
+              ? MIN_ROUND_DELAY_NANOS
+              : Math.min(2 * roundDelayNanos, MAX_ROUND_DELAY_NANOS);
     } else {
       roundDelayNanos = MIN_ROUND_DELAY_NANOS;
     }

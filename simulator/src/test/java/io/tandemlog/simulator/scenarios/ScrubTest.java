@@ -68,6 +68,29 @@ class ScrubTest {
   }
 
   @Test
+  void repairRoundsStopBackingOffOnceTheyMakeProgress() {
+    appendRecords(400);
+    scenario.runFor(PASS_NANOS);
+    List<SimulatedNode> peers = List.of(second, third);
+    peers.forEach(SimulatedNode::kill);
+    flipBits(first, 100);
+    scenario.runFor(3 * PASS_NANOS);
+    long damagedCount = first.getNode().getScrubStatus().damagedRecordCount();
+    peers.forEach(SimulatedNode::start);
+    cluster.waitUntil("a repair", () -> scenario.getCount("record.repaired") > 0);
+    peers.forEach(SimulatedNode::kill);
+    cluster.waitUntil(
+        "a round with fewer damaged records",
+        () -> first.getNode().getScrubStatus().damagedRecordCount() < damagedCount);
+    assertThat(getState(first)).isEqualTo(State.REPAIRING_LOG);
+
+    peers.forEach(SimulatedNode::start);
+    assertThat(
+            cluster.getScheduler().runUntil(() -> getState(first) == State.VERIFIED, 20 * SECOND))
+        .isTrue();
+  }
+
+  @Test
   void unrepairedRecordsMakeTheClusterUnhealthy() {
     appendRecords(50);
     scenario.runFor(PASS_NANOS);
