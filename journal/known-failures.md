@@ -92,7 +92,7 @@ Each `SafetyRule` was removed in turn. The scenario that is named after the rule
 other five rules have no row above, and no held-message or node fault scenario detects their removal; seeds do
 ([simulator.md](simulator.md)).
 
-The crash sweep passed at every step (`-Dsweep.stride=1`). That took 144 s on two busy cores, so the default
+The crash sweep passed at every step (`-Dsweep.stride=1`). That took 179 s on a busy machine at bdb6294, so the default
 run samples the chain's steps. Jazzer ran 160,000 inputs of client frames in 7 minutes without a finding. That
 was after the first fix above, and before the target also required every transaction to finish.
 

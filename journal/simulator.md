@@ -65,7 +65,7 @@ follow now resolves its start through the leader, whatever its kind, and only a 
 
 ## Removing the rules
 
-At bdb6294, with `bin/simulate --remove-rule RULE --seeds 1..4000 --max-failures 1`:
+Found at bdb6294 with `bin/simulate --remove-rule RULE --seeds 1..4000 --max-failures 1`, and replayed at 23f7e17:
 
 | Rule | Failing seed | Failure |
 |---|---|---|
@@ -154,6 +154,11 @@ cluster time that still lagged.
 
 A profile of 1,200 seeds is flat: 36% is the JIT compiler, which long runs amortize, and no method of the simulator
 has over 2.3%. Nothing was changed for speed. A sweep takes 0.17 s of a core per seed on average.
+
+## 1,000 nodes
+
+`ClusterSizeTest` with `-Dsize.nodeCount=1000` passes at bdb6294: 4,000 exchanges through a kill of the controller's leader,
+and 123 frames per idle node and second. It took 23 minutes and 10 GB on one shared core. It checks content and order only.
 
 ## 100,000 seeds
 
