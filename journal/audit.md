@@ -19,12 +19,13 @@ The author is a model, like the authors of the code.
 - **On separate machines the faults come from outside**, and are logged in a file. An injector inside the audit
   would need a remote shell and a way to cut power, both specific to one environment. The recorder does not know
   when a partition comes, so it sends 20 commits a second to every node throughout.
-- **Small limits** (3 s checkpoints, 8 cached streams, 4 MiB segments, 1 MiB admission) bring checkpoints,
-  cache misses and overload into three minutes at 250 transactions a second.
+- **Small limits** (3 s checkpoints, 8 cached streams, 4 MiB segments, 1 MiB admission, a scrub every second) bring
+  checkpoints, cache misses, overload and scrubs into four minutes at 250 transactions a second.
 
 The faults: kill of one node and of all, graceful restart, a pause of 1 to 4 s and one of 12 s, a pause with a
 kill of another node, a minority partition, all outgoing or all incoming packets of a node dropped, one link
-cut, overload, a wiped disk, a rolled-back disk, damaged records, and join, drain and remove. Clients also
+cut, overload, a wiped disk, a rolled-back disk, damaged records on a stopped node, the same records damaged on every
+running node in turn, a running node's store damaged, and join, drain and remove. Clients also
 crash and reconnect at random. The cluster must be healthy within 90 s after each fault.
 
 ## Promises and rules
@@ -33,6 +34,8 @@ crash and reconnect at random. The cluster must be healthy within 90 s after eac
 |---|---|
 | P1: acknowledged records survive a minority of crashes and lost disks, and power loss on all nodes | `P1.lost`: each acknowledgement's offsets and timestamp are in the log. `P1.divergent`, `P1.final_state`: nothing that was seen changes or disappears. |
 | A damaged record is never served | `P1.corrupt`: each delivery has the stream, sender and checksum that a client sent |
+| The scrub repairs a damaged record before it reports `verified` | `damage-all` damages every copy of 30 early transactions on one node, waits for a pass that began afterwards, and goes on to the next node. It then kills all nodes to empty their caches. The final read must return the records, and no node may change its id. |
+| A damaged store is rebuilt | `damage-store` overwrites bytes of every table of a running node. The tables must be gone within 90 s, without the process's exit. A compaction may find the damage before the scrub does. |
 | P2: all streams or none; no uncommitted data; "failed" means never written | `P2.partial`, `P2.uncommitted` |
 | P2: once anyone has seen a record, a read of any of its streams includes it | `P2.stale_read`, `P2.cursor_read`: acknowledgements, deliveries and earlier reads bound each `STAT` |
 | P2: a read of several streams is one snapshot | `P2.snapshot`: each end is the stream's end at the snapshot's timestamp. For the Python client and HTTP, that of the newest record read. |
@@ -46,7 +49,7 @@ crash and reconnect at random. The cluster must be healthy within 90 s after eac
 | P6: one connection per client and per node pair | `P6.connections`, from `/proc` twice a second: no two sockets coexist for 3 s, and without a fault there are never several for 3 s |
 | P6: a follow gets no more than its credit | `P6.credit` |
 | P7: a stalled follow or client holds up no other | `P7.progress`: with 27 follows out of credit and a client that does not read, every commit ends and every other follow reaches the tail. The stalled client then catches up. |
-| P8: a minority never commits, and refuses within 2 s | `P8.minority`, `P8.refusal`: a client ignores `GOAWAY` and sends 20 commits a second to each cut-off node |
+| P8: a minority never commits, and refuses within 2 s | `P8.minority`, `P8.refusal`: a client ignores `GOAWAY` and sends 20 commits a second to each cut-off node. The report counts the commits that each fault's rule examined. |
 | The rest of the cluster goes on while one node or link is faulty, or one clock is wrong | `availability`: no commit of the Java or Python client waits for 5 s. The documents give timeouts, not a bound; 5 s is several of the longest. |
 | Errors under faults and overload are retryable | `P8.not_retryable`; a burst beyond the window is retried until each key commits |
 | Expected offsets and cursors | `condition.offset`, `condition.cursor`; `condition.untrue` for a refusal's actual value |
@@ -63,7 +66,9 @@ crash and reconnect at random. The cluster must be healthy within 90 s after eac
 - A failing fsync; retention; expiry of the key and retry windows. The simulator and the storage tests cover them.
 - Memory per follow, bounds on queues, and P7 as a latency. The run is small; `tandem bench` measures these.
 - WebSockets, record headers, `ordered: false`, five replicas, and zones.
-- On separate machines, a node's exit is noticed only as ill health.
+- On separate machines, a node's exit is noticed only as ill health, and no file was damaged.
+- The two windows of an unnoticed disk fault, and `partition recover`. The simulator covers the rollback and the recovery.
+- The log's space during a rebuild, and the pace of catch-up. They need the soak's load.
 
 ## Does it detect anything?
 
@@ -83,6 +88,11 @@ crash and reconnect at random. The cluster must be healthy within 90 s after eac
 The control for power loss was a cluster with buffered I/O whose `fdatasync` did nothing. It failed: after the first
 power loss of all nodes each found its data damaged, and the cluster never returned. A second control, at 809b1d5,
 had `SYNC_BEFORE_ACKNOWLEDGE` removed. It failed in both of its runs, the last with 472 `P1.lost` and 4,677 `P1.divergent`.
+With the final fault plan it failed twice more: with 5 `P1.lost` at 2c7a11c, and at bdb6294 with 20 `P1.divergent` and a stream
+that had become 4 records shorter than its follow, which ended that run before its final read.
+
+The control for the scrub was `damage-all` with passes a day apart, and 3 s instead of the wait for `verified`. It failed:
+the records were lost on all three nodes, and the cluster stayed unhealthy.
 
 ## Findings
 
@@ -100,12 +110,45 @@ had `SYNC_BEFORE_ACKNOWLEDGE` removed. It failed in both of its runs, the last w
 | Two of four runs at 809b1d5 **failed** on rules that `docs/protocol.md` omitted. `GOAWAY` can come instead of `WELCOME`, which stopped one recorder. A refusal by the whole gateway tells the client to move; the other recorder stayed at a removed node until its timeout. | Both product clients already followed both rules. They are now documented, and the recorder follows them (`test_client.py`). |
 | With TLS, a clock outside a certificate's validity has an effect, although the documents said that a wrong clock has none | Documented. From reading; the runs stayed within the validity. |
 | Netty logs the warning "Last write attempt timed out" when a TLS connection closes with unsent bytes | Not fixed; harmless |
+| The recorder lacked a third documented rule: to lower a submit time that came from a clock over a day ahead | Found by reading, and added before a run needed it (`test_client.py`) |
+| On separate machines, a minority's interval began when the fault was logged, which was 1.2 s after the cut. So the earlier runs checked P8 after about 3.2 s, not 2 s. | The nodes now exchange a datagram every 10 ms beside the product, and the interval begins 30 ms after the last one that arrived. |
+| The guarantees said that an unnoticed rollback is safe while the other two replicas reach each other. If they restart too, they abstain for the same second. They also spoke of most clocks, where a node's median has only its replica peers. | Both sentences are corrected. From reading. |
+| Two nodes with damaged stores in one replica set block each other's quarantine | Intended; `docs/operations.md` now says what to do |
+| The status page has no column for the scrub | Not fixed. A problem that it finds appears in the page's banner. |
+
+### From using it as a new user
+
+About 70 mistaken commands, requests and Python calls, and 42 runs on files saved in other ways. No variant of a file was
+silently misread. Each fix has a regression test.
+
+| Finding | Action |
+|---|---|
+| **`retention set --max-age 7` meant 7 seconds**, for all streams, and had trimmed the test's records within a second. `key-window = 24` was 24 seconds too. | A duration needs a unit, except in `--timeout` and `bench` |
+| Bytes of an argument that are not UTF-8 became U+FFFD. Only `append`'s names and data were checked, so two keys or prefixes could become one. | Every argument is checked |
+| The same in an HTTP query: `stream=caf%E9` read another stream, which was empty | 400 |
+| The same in a secret file of raw random bytes, which weakened it. A byte order mark became part of a token. | Such a file is refused, and the mark is ignored |
+| A repeated `--header` name replaced the first value | Refused, as in JSON |
+| The Python client waited 1 s for a silent gateway where the Java client waits 0.6 s. It also closed for good when one server refused it and the others were down. | It has the Java client's rules |
+| `follow`'s delay at exit had no test. The first test passed with half of the fix removed, because the process ended before its watcher had entered `poll`. | The test idles first, and fails without either half (348 and 1,044 ms; the limit is 200) |
+| A client that is given the HTTP port reports "frame length is 1213486160", once per attempt | Not fixed |
+| The Python client raises `AttributeError`, not `TypeError`, for a header value or a transaction of the wrong type | Not fixed |
+
+## The other checks, at 23f7e17
+
+| Claim | Check |
+|---|---|
+| A missing, wrong, revoked or out-of-scope credential is refused on every interface | `TokenClusterTest` (10 tests: commands and the Java client), `CredentialTest` (17: HTTP, events, WebSocket, status page), `test_security.py` (6), and `access.py` in each run |
+| A node with a foreign certificate cannot join | `TlsClusterTest` (8), also with a forged issuer name |
+| The status page, and a WebSocket with 40,000 follows | `BrowserTest` in headless Chromium. Its screenshots, taken at bdb6294, show markup as text, and a dead node. |
+| It installs in an empty directory | From a `file://` clone and from the archive: `tandem demo` passed with 41,187 exchanges. A Python caller and a Java responder, written from the two client pages, exchanged 200 keyed requests exactly once across the responder's restart. `curl` committed, repeated a key, read and followed, on three nodes. |
+| Its data stays readable | `release-0.1.0.zip` was written by this commit, in format 2. `data-format-2.zip` stays, because it was written while early delivery existed. |
 
 ## Runs
 
 ### One machine
 
 Every run had 0 violations. Seeds 1 to 10 ran on an overloaded machine, and later ones on an idle one with 8 cores. Seed 3 was a short run of the long pause alone.
+Seeds 41 and 42 shared 10 cores with other jobs.
 
 | Seed | Product | Nodes | Faults | Committed | Deliveries |
 |---|---|---|---|---|---|
@@ -124,11 +167,48 @@ Every run had 0 violations. Seeds 1 to 10 ran on an overloaded machine, and late
 | 14 | 809b1d5 | 5 | All | 28,746 | 556,733 |
 | 15 | 809b1d5 | 3 | All, at `--rate 40` | 5,743 | 140,939 |
 | 16 | 809b1d5 | 5 | All | 29,618 | 573,834 |
+| 41 | bdb6294 | 3 | All 17, with damage to running nodes | 32,297 | 631,947 |
+| 42 | 23f7e17 | 3 | All 17 | 32,283 | 628,947 |
 
 In the ten minority faults of seeds 1, 2 and 4, the cut-off side's first refusal came within 0.9 s, and each fault
 had 33 to 148 commits in the interval that `P8.refusal` checks.
 
-### Separate machines
+### Separate machines, at bdb6294
+
+The final code, 23f7e17, differs only in the delay between the scrub's repair rounds. Each node had a virtual machine with 2 cores,
+the joining one 1, and each recorder one with 3. TLS and tokens were on. Four clusters got the same faults at the same time,
+over 330 s. Each fault waited up to 17 s for a healthy cluster, except for the repeated power losses.
+
+| Nodes | Log | Committed | Deliveries | Violations, the nodes' socket logs included |
+|---|---|---|---|---|
+| 5 | Direct | 95,725 | 1,823,706 | 0 |
+| 5 | Buffered | 97,419 | 1,848,914 | 0 |
+| 3 | Direct | 85,187 | 1,633,118 | 0 |
+| 3 | Buffered | 88,428 | 1,696,440 | 0 |
+
+| Fault | Longest commit of the Java or Python client, over the four clusters |
+|---|---|
+| Power loss on one node, noticed at once or silent | 1.1 s |
+| Power loss on all nodes, twice | 12.2 s, with the restart |
+| The same four times in 41 s, at 150 disk operations a second and 1% packet loss, once during the recovery | 35.8 s |
+| A minority of one node | 3.2 s on 3 nodes and 1.6 s on 5, a second after the cluster was healthy again from the power loss on all. Why this took longer than the other cuts was not traced. |
+| A minority of two of five nodes | 9.0 s: partitions with two replicas there wait for the whole fault |
+| A node that cannot send, or cannot receive | 1.2 s |
+| One cut link | 0.6 s |
+| A pause of about 2 s, and one of 12 s | 1.2 s |
+| A disk at 10 operations a second | 0.5 s |
+| A disk below its reserve for 7 s, and then filled to its last byte | 8.2 s. Writes got `DISK_FULL`, and went on once that node had exited. |
+| One clock 3 days ahead and then 3 days behind, with a restart each time | 1.0 s |
+| A wiped and a rolled-back disk | 1.1 s. Each rejoined under a new id. |
+| A join, a drain with a power loss on another node, and a removal | 5.4 s |
+
+In the 14 minority faults, 1,303 commits reached only the minority from 2 s after the cut on. None was written: 1,301 were
+refused, and the client of the other two crashed first. A single node acknowledged nothing that was sent after the cut. A minority of
+two did so in one cluster, for 0.52 s.
+
+A rehearsal at 2c7a11c had passed on 5 nodes with direct I/O and on 3 with buffered I/O. No run was repeated.
+
+### Separate machines, earlier
 
 Each node had a virtual machine with 2 cores, and each recorder one with 3. TLS and tokens were on. Four clusters
 got the same faults at the same time, over 450 s:
@@ -165,8 +245,6 @@ the other faults, or check the nodes' socket logs, which had passed under load i
 | 809b1d5 | 5 | Buffered | 67,120 | 1,273,831 | Passed |
 | 809b1d5 | 3 | Direct | 57,800 | 1,105,699 | Passed |
 | 809b1d5 | 3 | Buffered | 60,832 | 1,163,465 | Passed |
-
-Changes after 809b1d5 were read, but not audited by a run.
 
 After power loss on all nodes, commits waited for 6 to 8 s, and up to 14 s with the slow disks. That includes
 about a second until the restart and the start of the JVM. The full disk stopped its node, as documented.

@@ -62,7 +62,7 @@ class DataFormatTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"data-format-1.zip", "data-format-2.zip"})
+  @ValueSource(strings = {"data-format-1.zip", "data-format-2.zip", "release-0.1.0.zip"})
   void readsTheDataOfAnEarlierRelease(String archiveName) throws IOException {
     try (FileSystem archive =
         FileSystems.newFileSystem(Path.of("src/test/resources", archiveName))) {
