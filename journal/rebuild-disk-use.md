@@ -89,10 +89,41 @@ The shared disk is now the limit: it is 100% busy, and reads about 7 bytes for e
 1 KB or a receipt of 100 bytes costs a block or two. Sorting the reads was considered and not built: a window of 4 MB holds 7% of
 a partition's records, so few of them are neighbours. An export in log order would merge the records of an entry, but needs another snapshot format.
 
-The first attempt to reproduce the problem wiped the node at 65 s. No log had been released by then, so the node was rebuilt from entries, in 39 s, with no snapshot.
+The first attempt to reproduce the problem wiped the node at 65 s. No log had been released by then, so the node was rebuilt from
+entries, in 39 s, with no snapshot.
 
 ## The soak as one command
 
 `bin/soak` replaces the script of the first run. That run skipped 8 of its 12 disk faults, because the cluster was not healthy at
 their time. A disk fault now waits for a healthy moment while later faults pass it. The kinds are drawn as permutations, so each
 occurs in every 13 faults, and the faults are applied strictly one after another: a slow copy for a rollback used to overlap the next fault.
+
+Three runs of 3 to 4 minutes passed, with seeds 1 to 3. The full run was made once, at bdb6294, on 22 cores and one disk:
+
+```
+bin/soak --server-cpus 0-14 --client-cpus 15-21
+```
+
+All 57.8 million exchanges were acknowledged, 32,005/s within the 30 minutes, with no violation in 141.5 million checked records.
+It applied 124 faults: 31 kills, 22 stops, 32 pauses, 22 cuts, 6 wipes, 6 rollbacks and 5 bit flips. 27 of them hit several nodes.
+
+| In minutes | 0-5 | 5-10 | 10-15 | 15-20 | 20-25 | 25-30 |
+|---|---|---|---|---|---|---|
+| Acknowledged per second | 32,013 | 29,665 | 34,344 | 29,703 | 34,315 | 31,990 |
+| Memory of the largest node, MiB | 2,064 | 2,351 | 2,432 | 2,266 | 2,334 | 2,235 |
+| Descriptors, the most on a node | 167 | 189 | 187 | 172 | 185 | 182 |
+| Disk of the largest node, MiB | 5,999 | 6,496 | 6,965 | 6,575 | 7,404 | 7,994 |
+| Disk of the cluster, mean, MiB | 19,176 | 21,872 | 23,318 | 21,930 | 23,050 | 23,560 |
+| Disk of the cluster, highest, MiB | 28,769 | 29,022 | 28,572 | 27,094 | 26,924 | 28,806 |
+
+The cluster's figures were sampled every 5 s, and include the copy for a rollback.
+
+- **Disk use has no trend in total, but a node's peaks reach 3 GB above its usual 4.5 to 5 GB.** The two highest came last. The
+  highest was on a node that was stopped, killed and cut off within 31 s, during the longest rebuild; what held its log was not examined. In the last
+  minute every node was at 4.4 to 5.0 GiB. The first soak had three times the retention, so the two do not compare directly.
+- **A rebuild took 41 to 170 s**, from the fault until the old member had left the metadata, with a median of about 90 s. Without other faults
+  it takes 36 s. A transfer still starts again when its leader changes or either node restarts; resuming one was not built.
+- **The cluster was healthy in only 10% of the samples**, so it was almost always rebuilding or catching up. A fault on a second
+  node then stops the partitions that the two share. Delivery took 1.2 s at p50, 51 s at p99 and 143 s at most. Nothing committed for at most 11 s at a time.
+- **Not checked:** retention kept 15,949 of 136,199 streams out of the comparison of sums, and the second read covered 51,222 streams. The last
+  rollback was still being repaired when the run ended. A node's counters end with its process, so the run does not show whether the readers' budget was ever reached.
