@@ -141,6 +141,7 @@ silently misread. Each fix has a regression test.
 | A node with a foreign certificate cannot join | `TlsClusterTest` (8), also with a forged issuer name |
 | The status page, and a WebSocket with 40,000 follows | `BrowserTest` in headless Chromium. Its screenshots, taken at bdb6294, show markup as text, and a dead node. |
 | It installs in an empty directory | From a `file://` clone and from the archive: `tandem demo` passed with 41,187 exchanges. A Python caller and a Java responder, written from the two client pages, exchanged 200 keyed requests exactly once across the responder's restart. `curl` committed, repeated a key, read and followed, on three nodes. |
+| One Python process runs 6,250 agents and 40,000 follows | `agent_load.py --duration 20`, once: 5,477 exchanges a second through two kills, with no violation |
 | Its data stays readable | `release-0.1.0.zip` was written by this commit, in format 2. `data-format-2.zip` stays, because it was written while early delivery existed. |
 
 ## Runs

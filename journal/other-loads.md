@@ -43,4 +43,23 @@ two waits after the last record had arrived:
 - The JVM waits 300 ms at exit for a thread in native code, here the `poll` that watches for a closed pipe. It now returns every 50 ms.
 
 After the fix `follow` took 0.77 to 0.91 s for one record and `read` 0.84 to 0.97 s, in three alternating runs on a busier machine.
-What remains is a command's start, about 0.55 s ([launcher.md](launcher.md)), and Python's 25 µs per commit. The WebSocket was not timed.
+What remains is a command's start, about 0.55 s ([launcher.md](launcher.md)), and Python's 25 µs per commit.
+
+The same at 23f7e17, in one run while another cluster used 10 of the 32 cores. Server-sent events follow only one stream.
+
+| Records | 1 of 100 B | 100,000 of 100 B | The same in 40,000 streams | 30,000 of 2 KiB | 100 of 1 MiB |
+|---|---|---|---|---|---|
+| `commit` | 793 | 1,623 | 1,661 | 1,379 | 1,471 |
+| `read` | 802 | 1,226 | 1,747 | 1,537 | 1,257 |
+| `read --json` | 694 | 1,359 | 1,851 | 1,694 | 1,175 |
+| `follow` | 740 | 1,142 | 1,269 | 1,149 | 1,289 |
+| HTTP commit | 229 | 1,255 | 832 | 721 | 1,183 |
+| HTTP read | 34 | 595 | 1,309 | 641 | 688 |
+| SSE follow | 18 | 1,356 |  |  | 576 |
+| WebSocket follow | 28 | 447 | 498 | 273 | 465 |
+| Python commit | 20 | 3,425 | 3,724 | 1,268 | 378 |
+| Python read | 23 | 1,063 | 4,238 | 623 | 348 |
+| Python follow | 5 | 1,049 | 2,057 | 192 | 356 |
+
+`follow` now ends as fast as `read`. The widest gap left is Python's read of 40,000 streams, at 2.4 times the command's; it was
+1.8 times above, and was not investigated.
