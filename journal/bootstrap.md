@@ -91,6 +91,21 @@ not measured. The 262 MiB of an earlier 48-node run came from giving each node a
 `ClusterSizeTest` with `-Dsize.nodeCount=1000` passed 4,000 exchanges through a kill of the controller's
 leader, in about 10 minutes and 9 GB. It checks content and order, not the whole history as the seeded runs do.
 
+The table was measured again at `23f7e17`, once, with the same options, 10 to 18 s after the cluster was healthy. Another cluster
+kept 10 of the 32 CPUs busy. Figures are medians per node.
+
+| Nodes | 3 | 48 | 200 | 229 on separate machines, with defaults | 1,000, simulated |
+|---|---|---|---|---|---|
+| Healthy after | 3.7 s | 8.1 s | 35 s | 24 s | |
+| Idle CPU, % of a core | 3.5 | 4.2 | 4.0 | 5.3 | |
+| Resident MiB, of which private | 108, 76 | 109, 77 | 107, 72 | 622 | |
+| Connections | 2 | 47 | 199 | 228 | |
+| Data packets sent per second; frames if simulated | 26 | 116 | 117 | 118 | 123 |
+
+The 200 nodes then ran `large-cluster.json`: 6,751 exchanges at 290/s, a delivery p99 of 28 ms, one connection per pair, at most
+118 MiB per node, and no violation in a complete check. The simulated figure is of `bdb6294`, where `ClusterSizeTest` passed again.
+The simulator has no figures for CPU and memory.
+
 ## A gap that stays
 
 An emptied node with no `--join` address, which its old cluster has not reached yet, has exactly the state

@@ -107,7 +107,71 @@ node stopped, and then received half of that node's partitions at once, with no 
 node now prefers a follower that has been alive for 15 s, and under load a move waits for such a successor. The price is an uneven
 cluster for a while: after three restarts in 20 s, one node led all 48 partitions.
 
-**Not explained.** Each growth run has one stall of about 0.9 s. In the two without kills the gateways refused 107 and 161
-transactions as `UNAVAILABLE`, which is about one partition's traffic for that long. The guess was a new leader that still had to
-apply its backlog, but the change above did not remove the stall. The length fits the peer timeout, or a leadership transfer
-that times out and is followed by an election.
+## The stall of 0.9 s
+
+Each growth run above has one stall of about 0.9 s. The first guesses were a new leader that still had to apply its backlog, the
+peer timeout, and a transfer that times out. The report refuted all three: the p99 of that second was normal, so under 30
+transactions were late, and a stopped partition would have delayed over 100. The counters had no `raft.transfer_timed_out`, but they
+had `commit.recovery_timeout`, which fires after 800 to 900 ms.
+
+A log line at that timeout showed the order of events:
+
+1. A coordinator aborts, answers its client, and sends its no vote to the participant's leader, which is just handing over.
+2. The new leader inherits the prepared transaction and queries the coordinator. The query leaves from the partition's loop, and so
+   overtakes the leader's claim, which passes through the control loop.
+3. The coordinator repeats its no vote, to the old route. When the claim arrives, it repeats the messages of its unfinished
+   transactions, but an aborted one is finished.
+
+Usually the client sends the transaction again, which repeats the vote. Here it had its answer. The same order follows a kill, so
+this was a defect of every failover. `StaleRouteTest` took 805 to 825 ms in six of six seeds.
+
+| Option | Verdict |
+|---|---|
+| Answer a query to the node that sent it | Not built. It misses a no vote that is sent after its `FENCE` is applied, or in answer to a vote. |
+| A new leader queries again after 100 ms | Not built. It shortens the stall, and doubles the queries of every failover. |
+| A leader keeps its no votes for 800 ms, at most 1,024, and repeats them when the route changes | Chosen. It restores the rule that a route reset repeats whatever may be lost. |
+
+A repeated `SETTLED` is lost in the same way, and is asked for again after about 7 s. No client waits for it, so it was left.
+
+## At 15,000 exchanges a second
+
+One run each, with the machine to itself. None had a violation or a failed transaction. The hypervisor withheld up to 3.6 cores.
+
+| `grow` | Data | Growing, shrinking | Windows with a p99 above 100 ms | Worst delivery |
+|---|---|---|---|---|
+| One loop per node, before the fix above | One disk | 41 s, 63 s; the load ended first | 160, 166 ms | 553 ms |
+| Three loops | One disk | 28 s, 62 s | 203, 117, 111, 182 ms | 336 ms |
+| Three loops | tmpfs | 9 s, 15 s | 166, 102 ms | 324 ms |
+| The same, with paced transfers | tmpfs | 13 s, 16 s | 123 ms | 297 ms |
+
+- **Catch-up saturates a shared disk.** It read 650 to 1,050 MB/s, and a flush took 2.7 ms instead of 0.15. A partition's entries are
+  small and lie between those of 47 others, so each probably costs a block or two. `catch-up-rate` counts only their own bytes. Left as it is.
+- **Transfers came in bursts.** A leader whose replica moves hands over as soon as the new voter is in place: 40 transfers in 1.5 s,
+  some partitions twice. Each costs its partition about 100 ms, and 1% of a window is about ten of them. Under load a node now
+  makes about one such transfer a second. A drain under load takes that much longer. The gain rests on one pair of runs, which also differ in other commits.
+- **The rehearsal stopped early.** `status` is healthy between two batches of moves, and the second and fourth runs began to shrink
+  after about 86 of 108 moves. The script now waits for even replica counts, so these times of growth are too short.
+
+A rolling restart delayed no transaction by more than 174 ms, and the loss of a zone none by more than 197 ms, both on the disk.
+
+## The four scenarios at `23f7e17`
+
+One run each, with no violation and no failed transaction. Another cluster kept 10 of the 32 CPUs busy, 6 of which the nodes also
+used, so these are not the figures of a quiet machine.
+
+| Scenario | Rate, data | 5 s windows with a delivery p99 above 100 ms | Worst delivery |
+|---|---|---|---|
+| `grow`: 30 s to grow, 15 s to shrink | 3,000/s, disk | 106 and 128 ms, of 18; the run's p99 is 61 ms | 252 ms |
+| `grow`: 48 s, 28 s | 15,000/s, tmpfs | 211, 135 and 705 ms, of 18 | 1.5 s |
+| `rolling-restart` | 15,000/s, disk | 128 ms | 202 ms; acknowledgement 206 ms |
+| `zone-loss` | 15,000/s, disk | 101 and 119 ms | 197 ms at the kill, 249 ms at the return |
+| `grow-with-kills`, on a separate machine of 8 cores | 3,000/s, disk | 16 of 18, up to 4.6 s | 6.6 s |
+
+So the stall of 0.9 s is gone at 3,000/s, but growth does not keep every window's p99 within 100 ms. The slow seconds are those in which
+nine JVMs start and catch up, and the first two after nine `node remove` commands start together. Earlier runs began that removal
+with about 12 leaders on the nine nodes, and these with about 35. The pace of transfers is per node, so nine nodes still make nine a second.
+A limit for the whole cluster would be the next thing to try. Which part of the 705 ms is due to that, and which to the shared CPUs, is not known.
+
+**Starved of CPU, a growing cluster did not recover.** At `bdb6294`, `grow-with-kills` ran on 10 CPUs that other clusters also used, at
+a load average of 100. Once the nine nodes started, the rate fell to a few hundred a second, election terms passed 30, and the cluster was not
+healthy after 120 s. The delivered records had no violation; the run ended before its final check. `peer-timeout` had its default.

@@ -291,3 +291,35 @@ session. The 60 nodes whose logs were read had opened about 39 relayed sessions 
 At saturation the server has 20% of the core, the host withholds 22%, and the tunnel and the client take the rest. An exchange
 costs 22 packets, including TCP's acknowledgements: two nodes exchange about one message a second, so none shares a packet.
 The goal needs 150/s per machine, and these carry 90 to 140.
+
+### 229 machines of one core
+
+One run at `23f7e17` with default settings, and `fleet.json`'s traffic with 300 agents and one client per machine. Of 240 machines, 11
+had lost links before any node started, and were left out. The clock estimate's error bound was 64 ms.
+
+The cluster was healthy 24 s after the start of the processes. Ten seconds later the median server used 5.3% of its core (the
+busiest 9.4%, the median machine 18%) and 622 MiB, and sent 118 data packets a second.
+
+| Offered | Committed | Delivery p50 | p99 of the 5 s windows | Worst delivery |
+|---|---|---|---|---|
+| 11,450/s, which is 50 per machine | 11,700/s | 100 ms | 692 ms, in the first window | 4.8 s |
+| The same, the next 5 s | 11,400/s | 95 ms | 342 ms | 0.7 s |
+| The same, with a kill, a pause of 3 s and the kill of the controller's leader, 10 s apart | 11,300 to 11,500/s | 69 to 90 ms | 287 to 733 ms | 5.4 s |
+| 22,900/s | 22,300/s | 148 to 169 ms | 1.5 and 7.2 s | 25 s |
+| 34,350/s | 24,100 to 25,800/s | 0.7 to 2.2 s | 9 to 12 s | 20 s |
+
+All 1,372,089 exchanges were acknowledged, and the check, with a complete second read, found no violation. The goal of 150/s per
+machine at 250 ms is missed as before: these carry about 110, and at 50 the median machine was 79% busy, of which the server had 19.
+Right after the overload, `status` listed 34 nodes that did not know every leader.
+
+**Sessions per pair.** A session is an outgoing connection of exactly one server process, so counting those on all machines
+leaves out the clients. Each machine took two samples, 5 to 8 s apart.
+
+| When | Pairs with one connection, of 26,106 | With two or three | With two that were in both samples | Most sessions that a node reported |
+|---|---|---|---|---|
+| Idle | 26,106 | 0 | 0 | 228 |
+| 11,450/s, after the faults | 25,945 | 5 | 0 | 227 |
+| 34,350/s | 26,068 | 19 | 0 | 228 |
+
+All 24 surplus cases involve one of the two restarted nodes, which then had 4 and 18 relayed sessions. They are probably dials that
+waited for a handshake on a saturated machine; 708 or more such handshakes timed out. So a pair can briefly have more than one socket.

@@ -22,7 +22,8 @@ The collector was suspected first, because G1 reports 38 MB of its own. Most of 
 
 So stalled readers now fit, and transactions of 16 MB do not: one is held several times over in direct memory, beside a log
 buffer of 32 MiB. The choice was to document that, not to refuse large transactions on small nodes, because every replica must
-accept what any leader does. The 9,000 connections were not run again. `tandem cluster start` has its own options for small nodes.
+accept what any leader does. A second look found no simple fix: a later build with native memory tracking had 184 MiB with stalled readers and
+peaked at 245, so even a single copy of one frame would exceed 200 MB. The 9,000 connections were not run again. `tandem cluster start` has its own options for small nodes.
 
 ## 3,000,000 followed streams
 
@@ -30,6 +31,15 @@ This had been measured only with `-Xmx1200m`. With the defaults of a 2 GB contai
 `bench follows --follows 3000000 --scenarios live` gave 1.12 to 1.15 GB resident and 271 MB of live heap on each node, a restart
 in 1.4 s, and 0.67 cores in all. That CPU figure is six times the earlier one; the machine was shared, and the cause was not examined.
 A machine without a limit still gives a node a far larger heap.
+
+At `23f7e17` two runs gave 0.82 to 0.89 GB resident, restarts in 2.4 and 2.7 s, and **1.84 and 3.15 cores**, above the goal of one.
+A third, on CPUs that were shared, gave up to 1.16 GB and 0.90 cores. The sample lasts 5 s and comes about 20 s after the restart.
+Measured by thread, the event loops then took 0.2 cores in all, the scrub 0.1, G1's marking 0.9, and maintenance threads 1.9. Their stacks show
+the cleaner's walk over the whole index, which every start triggers, in case the process stopped between a trim and its cleaning.
+The walk is not paced, and lasted at least 30 s. With 1,000,000 streams the sample shows 0.10 cores. The CPU of 3,000,000 streams after that
+walk was not measured. Pacing the walk, or skipping it where nothing was ever trimmed, is still to do.
+
+In one run, 40,000 follows opened in 0.19 to 0.40 s (ten rounds), and resumed in 0.18 to 0.21 s.
 
 ## Ten times the work
 
@@ -49,3 +59,15 @@ The history grew 6.5 times and not ten, because the command rounds the backlog u
 
 Opening follows took 0.8 to 1.5 s for 100,000, and 7.8 to 12.9 s for 1,000,000, on one such machine. Resuming them took 0.5 to
 0.7 s, and 5.1 to 9.5 s. The medians grew 9.5 and 10.5 times.
+
+The check was repeated at `23f7e17`, once, on machines of 8 cores, with exactly ten times the history.
+
+| Work | Restart, s | Server heap per follow, bytes | Largest resident size, MB | Median time to open, resume, resume on another node, s |
+|---|---|---|---|---|
+| 100,000 streams and follows | 2.8 | 262 | 425 | 0.58, 0.46, 0.46 |
+| 1,000,000 | 2.6 | 257 | 783 | 6.99, 4.87, 4.44 |
+| 0.33 GB behind 40,000 stalled follows | 2.8 | 251 | 446 | |
+| 3.3 GB | 2.7 | 251 | 463 | |
+
+Idle CPU was 0.10 cores at both sizes. Resuming grew 10.5 and 9.6 times. Opening grew 12 times, which is more than the work; the
+cause was not examined. At `bdb6294`, 400,000 stalled follows behind 3.3 GB took 265 bytes each on the servers, and 187 in the client.
