@@ -173,6 +173,7 @@ A seed takes 0.12 to 0.23 s of one core, depending on the machine.
 | 6a5bc82 | 33,000 | 1 | Seed 26742, above |
 | 5bfea19 | 66,416 | 8 | Slow reads (6), seed 81323, and the harness (1), above |
 | bdb6294 | 100,000 | 1 | Seed 49824, below |
+| 23f7e17 | 100,000 | 0 | None. 31.7 million commits, and the same 115 of 116 paths. |
 
 - **Seed 49824** gave no wrong answer. Busy peers refused the scrub's fetches, and its delay between rounds doubled to a minute
   although the rounds made progress. The last record was repaired after 63 s, but `status` stayed unhealthy beyond the 90 s.
