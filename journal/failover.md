@@ -24,6 +24,17 @@ version also has other work of the same day, such as a longer loop cadence, whic
 So the worst deliveries meet their goals. A p99 under 50 ms during catch-up does not hold in every run: two nodes alone
 run at about 42 ms. The paused node wakes inside the window after its pause, which costs a second peak.
 
+At 23f7e17, on an idle machine, in ms:
+
+| Run | Kill: worst delivery | p99 of the two windows of catch-up | Pause: worst delivery | p99 of the next two windows |
+|---|---|---|---|---|
+| 50,000/s | 332 | 51, 42 | 1,286 | 120, 48 |
+| 50,000/s | 334 | 49, 48 | 1,221 | 82, 35 |
+| 75,000/s | 475 | 64, 61 | 635 | 239, 408; a write took 6 ms in the second |
+
+In `client-crash` at 50,000/s the worst delivery was 74, 49 and 63 ms in the windows of the crashes, and 45, 74 and 51 ms in the others.
+Two earlier runs had 1.6 and 2.0 s after the pause ([scrub.md](scrub.md#cost)).
+
 Other numbers here are single runs on a shared machine, where equal runs differ by a factor of two. They come from temporary
 counters that each process logged every 10 ms, beside the JVM's deoptimization log and a profile of the same interval.
 

@@ -17,6 +17,31 @@ The rates are each file's own, and are not limits. No run had a violation.
 
 Only churn is above 50 ms, and its profile has no single cause: no method that opens or closes follows has more than 0.5%.
 
+The same at 23f7e17, without a profiler, and the loads of the other goals. One run each on an idle machine with 32 cores, none with a violation.
+
+| Workload, scored seconds | Exchanges/s | Delivery p50, p99 (ms) | p99 of each window |
+|---|---|---|---|
+| `small-records`, 10 | 100,000 | 24, 34 | 35, 33 |
+| `mebibyte-records`, 10 | 121 | 11, 25 | 21, 25 |
+| `heavy-tailed-sizes`, 10 | 40,000 | 22, 36 | 37, 36 |
+| `wide-transactions`, 10 | 2,000 | 25, 35 | 37, 34 |
+| `bursts`, 10 | 50,000 | 22, 33 | 33, 33 |
+| `stream-churn`, 10 | 50,000 | 22, 43 | 43, 41 |
+| `idle`, 10 | 50 | 2.8, 6.3 | 5, 7 |
+| `hot-inbox`, 15 | 67,400 of 70,000 | 34, 2,277 | 65, 72, 2,589 |
+| `hot-inbox`, 15 | 95,200 of 100,000 | 52, 3,686 | 987, 3,588, 3,801 |
+| `stalled-followers`, 30 | 75,000 | 27, 202 | 47, 42, 35, 58, 241, 213 |
+| `stalled-followers-control`, 30 | 75,000 | 23, 35 | 34, 40, 33, 33, 32, 31 |
+| `peak-keyed` with 100 million keys stored, 20 | 70,000 | 25, 49 | 55, 54, 34, 40 |
+| The same | 87,100 of 100,000 | 42, 5,571 | 135, 72, 2,966, 6,291 |
+
+- This machine's disk slowed down under long loads: a write took 9 ms in the last window of the last row. Its latency was not kept for the other rows. So it is
+  open whether the disk or the product caused the late windows of `hot-inbox` and `stalled-followers`. The latter are far worse than the 61 ms of 809b1d5, and
+  fall in the replay, whose reads have become more parallel since.
+- The keyed runs began while the nodes were probably still [verifying](scrub.md) their 5 GB stores, which may have cost their first windows.
+- **Overload.** Of 300,000/s offered for 20 s, the windows acknowledged 152,000, 152,000, 80,000 and 77,000/s. The largest node stayed at 2,486 to 2,490 MiB.
+- **Cold replay.** After `bursts`, `--reread 8s` read and checked 915,672 records of random streams, 114,000/s.
+
 ## Interfaces
 
 `bin/time-interfaces`, one run on 3 new nodes, with other jobs on the machine. Times are in ms, and a command's includes

@@ -54,8 +54,11 @@ Still open: damage to a payload that is imported or moved while the search passe
 | 809b1d5 | 3 | 9 | Passed: all 3,799,380 records of 1,899,690 exchanges were read again |
 | 809b1d5 | 5 | 15 | **Failed** at the last fault, as above |
 | bce5131, with the scrub | 3, and 5 | 9, and 15 | No violation; 6 and 10 quarantines. The second read was stopped after 90 s, at 2.5 and 2.4 million records. |
+| bdb6294, in tmpfs, on 10 cores with a load average near 100 | 3 | 9 | Passed: all records were read again |
+| The same | 5 | 14 of 15 | **Failed**: repairs took about twice as long, and the load ended before the last fault. No violation; all records were read again. |
+| 23f7e17, in tmpfs, on the same cores with less other load | 3, and 5 | 9, and 15 | Passed: 6 and 10 quarantines, and all 3,799,380 records were read again. Delivery p99 was 0.35 and 6.3 s; the latter was not traced. |
 
-Every bit flip of these runs ended in a quarantine, because one of a node's 8 flips hit the store or the replayed part of the log. `ScrubClusterTest` and
+All but one of these rounds of bit flips ended in a quarantine, presumably because one of a node's 8 flips hit the store or the replayed part of the log. `ScrubClusterTest` and
 `ScrubTest` cover the repair of records.
 
 `TableVerifierTest` flips one bit at a time, every 499 bytes of a table and every 7 of its end. That was to check whether RocksDB's verification covers the
@@ -63,3 +66,18 @@ partitions of the filter and the footer; each flip was found.
 
 The simulator used to allow no lost disk after a bit flip. It now allows one as soon as a pass that began after the flip is complete. Its first run failed 20 of
 302 seeds, because each pass incremented a counter, and an idle cluster must increment none. Counters are for recoveries, so that one went.
+Longer sweeps found two real defects. A repair's update of the index was not flushed, so a kill could undo it after the status said `verified` (seed 81323).
+And the delay between rounds doubled even after progress (seed 49824).
+
+## Cost
+
+`peak` at 50,000/s for 20 s, alternately, with no pass running and with `--scrub-interval 1s`, which made the three nodes read 190 MB/s:
+
+| | Delivery p99, ms | Exchanges per CPU-s |
+|---|---|---|
+| No pass | 30.7, 31.6, 30.6 | 12,412; 11,349; 12,712 |
+| Continuous passes | 31.7, 30.5, 30.6 | 11,700; 12,625; 12,157 |
+
+The difference is below the noise. In `failover`, where the killed node scrubs after its restart, one run had a worst delivery of 2.0 s after the pause and a p99
+above 600 ms in the next two windows. One with `--scrub-rate 1MiB` had 1.6 s, and then 95 and 32 ms. That proves little, but the scrub then worked up to half of
+the time however slow the disk was. It now works an eighth, which was not measured apart; [failover.md](failover.md) has the later runs.

@@ -90,6 +90,9 @@ In the two undisturbed rounds TLS kept 79.6 and 80.6% of the rate with 16 KiB, a
 goal is reached with no margin, and the setting gains about 2%, which is within the noise. The rate falls by more than
 the profile's 13% because only the loops are saturated, and perhaps because the copies evict the cache.
 
+At 23f7e17, with 240,000/s offered in the same way, three alternating rounds had 162,300, 162,393 and 173,275/s plain, and 129,311, 128,970 and
+142,610/s with TLS. That is 79.7, 79.4 and 82.3%: 80.5% together, and just under the goal in two rounds.
+
 TLS 1.3 in BoringSSL has no choice of cipher, and it picks the fastest one. The handler comes from
 `SslContext.newHandler`, which decrypts all records of a read into one buffer. Kernel TLS would save the copies in and
 out of BoringSSL, but Netty does not support it, and it was not tried.
