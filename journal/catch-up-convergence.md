@@ -60,3 +60,7 @@ to 3 to 1 jobs. [performance.md](../docs/performance.md) has the result.
 - A follow that runs out of credit loses its urgency for one turn.
 - If live records alone fill a connection's link, no fetch starts.
 - Retention by size gives each partition an equal share, so the busiest stream of that run was kept for only about 20 s.
+- On 48 machines the lag fell from 24 s to 5 s, but is not gone ([separate-machines.md](separate-machines.md)).
+- With 3 to 1 jobs, one run of `stalled-followers` at 75,000/s ended with windows of 241 and 213 ms, where the old throttle once had 61 ms. The last
+  window of the alternating runs above had 115 to 118 ms before and 29 or 322 ms after, and each high one had slow log writes. Whether the replay's reads
+  or the host's throttle slow that disk was not separated.

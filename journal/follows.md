@@ -93,3 +93,9 @@ was 2.5 to 4.8 GB at 400,000 follows, around a live heap of under 90 MB.
 - **A full collection leaves dead space**, which the histogram counts as filler arrays. `MarkSweepDeadRatio=0` removes it.
 - **`jcmd` on the calling JVM deadlocks on a pipe**, because the reader is stopped while the histogram is written.
 - **A stream that was just written is in its leader's cache**, which would hide half of the cost. Hence the restart.
+
+## Idle CPU after a start
+
+`bench follows` samples the idle CPU soon after its restart, and at `23f7e17` it reported 1.8 and 3.2 cores for 3,000,000 follows, mostly for the cleaner's
+walk of the index. On a machine of 8 cores, with the benchmark paused for a minute after that restart, the three nodes used 3.2, 0.85 and 0.24 cores
+in successive samples of 5 s, and then fell to 0.07. With the follows open they idled at 0.11 cores, in 0.77 to 1.14 GB each. The walk is not paced.

@@ -323,3 +323,53 @@ leaves out the clients. Each machine took two samples, 5 to 8 s apart.
 
 All 24 surplus cases involve one of the two restarted nodes, which then had 4 and 18 relayed sessions. They are probably dials that
 waited for a handshake on a saturated machine; 708 or more such handshakes timed out. So a pair can briefly have more than one socket.
+
+## After the catch-up changes
+
+All at `23f7e17`. [catch-up-convergence.md](catch-up-convergence.md) has the changes.
+
+### 48 machines of 4 cores
+
+The same run as above. All 110.3 million submitted exchanges were acknowledged, with no violation. The clock estimate's error bound was 27 ms.
+
+| Offered | Committed | Delivery p50 | p99 of the 5 s windows | Worst delivery |
+|---|---|---|---|---|
+| 150,000/s for 10 minutes | 150,000/s | 54 ms | Median 91 ms, lowest 77 ms; 6 of 120 windows had 2.4 to 4.9 s, and 4 had 0.3 to 0.8 s | 5.2 s |
+| The same, one node killed | 150,000/s | 56 ms | 150 ms | 0.53 s |
+| The same, one node paused for 3 s | 150,000/s | 55 ms | 676 ms, then 98 ms | 1.52 s |
+| 250,000/s for 15 s | 158,000 to 221,000/s | 0.1 to 3.3 s | 5 to 37 s | 49 s |
+| 450,000/s for 15 s | 284,000 to 318,000/s | 4 to 16 s | 32 to 40 s | 42 s |
+
+The six bad windows are one episode, 545 to 575 s in. It began with 10 s in which acknowledgements took 0.8 s at p99, for an unknown reason. Follows then
+lagged by up to 5 s and caught up 20 s later. So falling behind now ends, but still takes long for the busiest streams. One follow was ended by
+retention, with 221,582 undelivered records. Every window of the 10 minutes had a worst delivery far below the 20 s that retention keeps, so that was probably in the overload. The earlier run carried 250,000/s, and this one
+did not. The median server used 1.1 cores at 150,000/s, and two machines lost over half a core to steal time.
+
+### 6, 12 and 24 machines, twice
+
+The first runs used the machines of the 48, after their 12 minutes of writing, and the second new ones. The load was on 3, 3 and 6 further machines.
+No run had a violation. Each cell has the median p50 and the range of the p99 of three windows.
+
+| Machines | Run | 3,000/s per node | About 6,000/s per node | Highest 5 s |
+|---|---|---|---|---|
+| 6 | 1 | 38 ms; 108 to 291 ms | 250 ms; 3.7 to 5.3 s | 62,000/s |
+| 6 | 2 | 37 ms; 95 to 107 ms | 44 ms; 197 to 729 ms | 51,000/s |
+| 12 | 1 | 38 ms; 62 to 332 ms | 47 ms; 0.2 to 16 s | 95,000/s |
+| 12 | 2 | 45 ms; 79 to 122 ms | 101 ms; 18 to 50 s | 66,000/s |
+| 24 | 1 | 44 ms; 74 to 80 ms | 62 ms; 165 to 905 ms | 232,000/s |
+| 24 | 2 | 47 ms; 109 to 336 ms | 71 ms; 2.7 to 8.8 s | 203,000/s |
+
+Kafka ran on the same 6 machines after each, with 6 partitions per topic, 2 producer groups and a commit every 20 ms. At 18,000/s its p50 was 177 to 299 ms and
+its p99 0.6 to 1.1 s, and it saturated near 55,000/s. That is far worse than its earlier runs, with a commit every 50 ms, so it is not Kafka at its best.
+
+Most of these are worse than at `809b1d5`, and the unthrottled urgent fetches were the obvious suspect. So two sets of 12 machines ran both builds, in opposite order.
+
+| Machines | Build | p99 of the windows at 72,000/s | Committed of 100,000/s |
+|---|---|---|---|
+| Set A | `7ba0ea7`, first | 0.1, 1.2, 17, 17 s | 69,000/s |
+| Set A | `23f7e17` | 0.1, 0.1, 0.3, 5 s | 65,000/s |
+| Set B | `23f7e17`, first | 279, 228, 162, 98 ms | 100,000/s |
+| Set B | `7ba0ea7` | 63, 61, 94, 85 ms | 100,000/s |
+
+The machines decide whether a rate is carried, and the build does not. On both sets the second run had the lower latency, so a smaller difference
+between the builds is neither shown nor excluded.
