@@ -64,3 +64,5 @@ to 3 to 1 jobs. [performance.md](../docs/performance.md) has the result.
 - With 3 to 1 jobs, one run of `stalled-followers` at 75,000/s ended with windows of 241 and 213 ms, where the old throttle once had 61 ms. The last
   window of the alternating runs above had 115 to 118 ms before and 29 or 322 ms after, and each high one had slow log writes. Whether the replay's reads
   or the host's throttle slow that disk was not separated.
+  Three alternating pairs at 75,000/s did not settle it. The host withheld up to 8 cores, and five of the six runs ended with a p99 of 6 to 10 s
+  and slow writes: two of `7ba0ea7` and all three of `23f7e17`, where it began earlier in two. Faster replays may well exhaust a throttled disk sooner.

@@ -87,6 +87,6 @@ wrong way. Reports now carry the disk's statistics for each window.
 In several runs its own lag reached 2 to 8 s, on an idle machine as well. Its collector's log showed why: ZGC let the heap grow to
 7 GB before its third collection, and touching that much new memory stopped the allocating threads. With a young collection every
 second the heap stays at 1 GB, and in the next run the worst lag was 9 ms. The figures above were taken before this change, from runs
-without such a stall, except the first run of 9c68097, whose lag reached 1 s.
+without such a stall, except the first run of 9402a6a, whose lag reached 1 s.
 
 The work on CPU time continues in [cpu-per-exchange.md](cpu-per-exchange.md).
