@@ -127,3 +127,7 @@ The cluster's figures were sampled every 5 s, and include the copy for a rollbac
   node then stops the partitions that the two share. Delivery took 1.2 s at p50, 51 s at p99 and 143 s at most. Nothing committed for at most 11 s at a time.
 - **Not checked:** retention kept 15,949 of 136,199 streams out of the comparison of sums, and the second read covered 51,222 streams. The last
   rollback was still being repaired when the run ended. A node's counters end with its process, so the run does not show whether the readers' budget was ever reached.
+
+The same command at `23f7e17`, beside a build and test run on the other CPUs, passed too: 32,005/s, the same 124 faults, and no violation. Delivery took
+0.1 s at p50 and 28 s at p99. The highest disk use of any node in each 5 minutes was 6,128, 6,525, 6,447, 6,709, 7,223 and 7,419 MiB. So the peaks rose in
+both runs. They had the same seed, which leaves open whether the late faults or a slow growth are the cause.
