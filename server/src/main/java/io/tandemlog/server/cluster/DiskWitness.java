@@ -1,7 +1,6 @@
 package io.tandemlog.server.cluster;
 
 import io.tandemlog.server.controller.ClusterMetadata;
-import io.tandemlog.server.core.SafetyRule;
 import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.NodeStorage;
 import java.util.BitSet;
@@ -82,9 +81,7 @@ final class DiskWitness {
    * @throws CorruptionException if this disk is behind its own past
    */
   void checkOwnDisk(int witnessId, DiskStamp remembered) {
-    if (remembered.runId() != recovered.runId()
-        && remembered.isAheadOf(recovered)
-        && !SafetyRule.EMPTY_DISK_IS_NEW_MEMBER.isRemoved()) {
+    if (remembered.runId() != recovered.runId() && remembered.isAheadOf(recovered)) {
       context.counters().increment("cluster.old_disk_detected");
       throw new CorruptionException(
           "the disk of node %d is older than its past: it has start count %d and log position %d,"

@@ -9,7 +9,6 @@ import io.tandemlog.server.controller.NodeState;
 import io.tandemlog.server.controller.Placement;
 import io.tandemlog.server.core.AdminService;
 import io.tandemlog.server.core.ClusterView;
-import io.tandemlog.server.core.SafetyRule;
 import io.tandemlog.server.core.Targets;
 import java.util.List;
 import java.util.function.Function;
@@ -106,9 +105,6 @@ final class MemberCommands implements CommandHandler {
   private JsonObject registerNode(NodeDescription node) {
     ClusterMetadata current = metadata.getMetadata();
     NodeRecord record = current.findNode(other -> other.diskId() == node.diskId());
-    if (record == null && SafetyRule.EMPTY_DISK_IS_NEW_MEMBER.isRemoved()) {
-      record = current.findNodeAt(node.address());
-    }
     JsonObject answer = describeSelf();
     if (record == null) {
       controller.requestAdmission(node);

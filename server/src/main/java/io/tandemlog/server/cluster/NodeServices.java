@@ -13,6 +13,7 @@ import java.util.function.Supplier;
  * What a node has before it belongs to a cluster.
  *
  * @param counters one element for each loop
+ * @param startId a random number, never 0, that tells this start of the node from all others
  * @param authenticator knows the tokens, and what this node presents to other nodes
  */
 public record NodeServices(
@@ -20,6 +21,7 @@ public record NodeServices(
     List<Counters> counters,
     NodeStorage storage,
     NodeDescription self,
+    long startId,
     TokenAuthenticator authenticator,
     Supplier<ScrubStatus> scrubStatus) {
 

@@ -236,6 +236,7 @@ public final class Node {
             storage,
             new NodeDescription(
                 disk.identity().diskId(), settings.advertisedAddress(), settings.zone()),
+            controlLoop.getRandom().nextLong(1, Long.MAX_VALUE),
             authenticator,
             this::getScrubStatus);
     ClusterMetadata storedMetadata = disk.metadata();

@@ -3,7 +3,6 @@ package io.tandemlog.server.partition;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Limits;
-import io.tandemlog.server.core.SafetyRule;
 import io.tandemlog.server.operation.CursorChange;
 import io.tandemlog.server.operation.StreamWrite;
 import io.tandemlog.server.stream.StreamName;
@@ -34,10 +33,7 @@ final class Conditions {
       String problem = "has " + pending.size() + " unpublished transactions";
       return createError(ErrorCode.OVERLOADED, stream, problem, "", pending.size());
     }
-    if (pending != null
-        && pending.isReserved()
-        && write.hasRecords()
-        && !SafetyRule.EXPECTED_OFFSET_RESERVES_STREAM.isRemoved()) {
+    if (pending != null && pending.isReserved() && write.hasRecords()) {
       return createConflict(stream, "expected_offset");
     }
     if (!write.hasConditionsOrCursors()) {

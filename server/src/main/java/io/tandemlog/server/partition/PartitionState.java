@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
-import io.tandemlog.server.core.SafetyRule;
 import io.tandemlog.server.key.KeyResult;
 import io.tandemlog.server.key.KeyTable;
 import io.tandemlog.server.operation.Entry;
@@ -144,7 +143,7 @@ public final class PartitionState {
   }
 
   private boolean isNewId(TransactionId id, long submitMicros) {
-    boolean isNew = transactions.find(id) == null && !transactions.isBarred(id, submitMicros);
+    boolean isNew = transactions.find(id) == null && !transactions.isObsolete(id, submitMicros);
     if (!isNew) {
       observer.onIgnored(id);
     }
@@ -250,7 +249,7 @@ public final class PartitionState {
       return;
     }
     // Once it has stopped waiting its vote may have left, and a participant may have committed.
-    if (transaction.isWaiting || SafetyRule.RELEASE_ONLY_WAITING_SUCCESSOR.isRemoved()) {
+    if (transaction.isWaiting) {
       transaction.setAbortReason(PREDECESSOR_ABORTED);
       decide(transaction, Operation.ABORT);
     }
@@ -275,9 +274,7 @@ public final class PartitionState {
   private void setOutcome(Transaction transaction, long outcome) {
     transaction.outcome = outcome;
     transaction.isWaiting = false;
-    if (!SafetyRule.DECIDE_ADVANCES_CLOCK.isRemoved()) {
-      clock = Math.max(clock, outcome);
-    }
+    clock = Math.max(clock, outcome);
     PendingWrite[] writes = transaction.writes;
     if (transaction.isAborted()) {
       for (PendingWrite write : writes) {
@@ -307,10 +304,8 @@ public final class PartitionState {
           successor.setAbortReason(PREDECESSOR_ABORTED);
         } else {
           successor.isWaiting = false;
-          if (!SafetyRule.SUCCESSOR_ABOVE_PREDECESSOR.isRemoved()) {
-            successor.proposal = Math.max(successor.proposal, predecessor.outcome + 1);
-            reorderWrites(successor);
-          }
+          successor.proposal = Math.max(successor.proposal, predecessor.outcome + 1);
+          reorderWrites(successor);
         }
       }
       Transaction sibling = successor.nextSibling;
@@ -338,11 +333,6 @@ public final class PartitionState {
   private void publishStreams(PendingWrite[] changedWrites) {
     for (PendingWrite changed : changedWrites) {
       Stream stream = changed.stream;
-      if (SafetyRule.PUBLISH_WAITS_FOR_LOWER_PROPOSALS.isRemoved()
-          && changed.transaction.outcome > 0
-          && changed.offset == PendingWrite.UNPUBLISHED) {
-        publishWrite(changed);
-      }
       while (stream.pending != null && stream.pending.peek().transaction.isDecided()) {
         publishWrite(stream.pending.peek());
       }
@@ -378,9 +368,6 @@ public final class PartitionState {
   private void onPublished(Transaction transaction) {
     if (transaction.getPrepare().peers().length > 0) {
       observer.onProgress(transaction);
-      if (SafetyRule.FORGET_ONLY_SETTLED.isRemoved() && !transaction.getPrepare().isCoordinator()) {
-        settle(transaction, Transaction.NO_OFFSETS);
-      }
       return;
     }
     long[] offsets = new long[transaction.writes.length];

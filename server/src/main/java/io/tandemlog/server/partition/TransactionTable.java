@@ -3,7 +3,6 @@ package io.tandemlog.server.partition;
 import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.server.core.CacheWarmer;
-import io.tandemlog.server.core.SafetyRule;
 import io.tandemlog.server.operation.Operation;
 import io.tandemlog.server.operation.TransactionId;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -56,11 +55,6 @@ public final class TransactionTable {
   /** Returns the transactions that are neither aborted nor settled, oldest first. */
   public List<Transaction> getUnfinished() {
     return unfinished.toList();
-  }
-
-  /** Returns whether an unknown id may have been forgotten, so that it must never be logged. */
-  public boolean isBarred(TransactionId id, long submitMicros) {
-    return isObsolete(id, submitMicros) && !SafetyRule.NEVER_LOG_OBSOLETE_ID.isRemoved();
   }
 
   /** Returns a number above the ordinal of every transaction so far. */

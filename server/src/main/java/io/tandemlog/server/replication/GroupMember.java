@@ -9,7 +9,6 @@ import io.tandemlog.raft.Raft;
 import io.tandemlog.raft.RaftEnvironment;
 import io.tandemlog.raft.RaftMessage;
 import io.tandemlog.raft.RaftMessage.Append;
-import io.tandemlog.server.core.SafetyRule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -182,18 +181,13 @@ final class GroupMember implements RaftEnvironment {
 
   @Override
   public void runWhenDurable(Runnable task) {
-    Runnable guardedTask =
+    group.writer.runWhenDurable(
         () -> {
           if (!isClosed) {
             task.run();
             scheduleUpdate();
           }
-        };
-    if (SafetyRule.SYNC_BEFORE_ACKNOWLEDGE.isRemoved()) {
-      host.loop.deferWork(guardedTask);
-    } else {
-      group.writer.runWhenDurable(guardedTask);
-    }
+        });
   }
 
   @Override

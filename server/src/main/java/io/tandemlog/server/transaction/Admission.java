@@ -9,14 +9,12 @@ import io.tandemlog.protocol.Limits;
 import io.tandemlog.server.core.ClusterView;
 import io.tandemlog.server.core.LoopContext;
 import io.tandemlog.server.core.NodeLoop;
-import io.tandemlog.server.core.SafetyRule;
 import io.tandemlog.server.key.KeyResult;
 import io.tandemlog.server.key.KeyTable;
 import io.tandemlog.server.operation.IdempotencyKey;
 import io.tandemlog.server.operation.Operation;
 import io.tandemlog.server.operation.Prepare;
 import io.tandemlog.server.partition.PartitionState;
-import io.tandemlog.server.partition.Transaction;
 import io.tandemlog.server.replication.Replica;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
@@ -248,7 +246,7 @@ final class Admission {
   private boolean tryCheckKey(Waiter waiter, IdempotencyKey key) {
     Attempt holder = claims.get(waiter.keyHash);
     if (holder != null) {
-      refuseKey(waiter.attempt, key, findUnsettledResult(holder));
+      refuseKey(waiter.attempt, key, null);
       return true;
     }
     KeyTable keys = state.getKeys();
@@ -285,17 +283,5 @@ final class Admission {
       String message = "a transaction with the same idempotency key is in progress";
       attempt.localRefusal = new ErrorDetail(ErrorCode.CONFLICT, message, "", "idempotency_key", 0);
     }
-  }
-
-  /** Until the original settles its other offsets may be unknown or unpublished, so it is null. */
-  private static @Nullable KeyResult findUnsettledResult(Attempt holder) {
-    Transaction transaction = holder.transaction;
-    if (!SafetyRule.DUPLICATE_ONLY_AFTER_SETTLE.isRemoved()
-        || transaction == null
-        || !transaction.isPublished()) {
-      return null;
-    }
-    long digest = requireNonNull(transaction.getPrepare().key()).contentDigest();
-    return new KeyResult(transaction.getOutcome(), digest, holder.collectOffsets(transaction));
   }
 }

@@ -9,7 +9,6 @@ import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.core.CacheWarmer;
 import io.tandemlog.server.core.LoopContext;
-import io.tandemlog.server.core.SafetyRule;
 import io.tandemlog.server.core.WarmableSet;
 import io.tandemlog.server.operation.Operation;
 import io.tandemlog.server.operation.Prepare;
@@ -303,9 +302,6 @@ public final class CommitDriver {
     if (remoteVote == Transaction.UNDECIDED) {
       return;
     }
-    if (attempt.remoteRefusal != null && SafetyRule.REPORT_ONLY_LOGGED_ABORT.isRemoved()) {
-      messages.sendAborted(attempt, attempt.remoteRefusal);
-    }
     if (!attempt.isDecideLogged) {
       attempt.isDecideLogged = true;
       // A failed condition is reported only from here, where this partition's key check has passed.
@@ -324,11 +320,9 @@ public final class CommitDriver {
     }
     long[] offsets = attempt.collectOffsets(transaction);
     boolean isComplete = attempt.haveAllPeersPublished();
-    if (isComplete || SafetyRule.ACKNOWLEDGE_AFTER_ALL_PUBLISHED.isRemoved()) {
+    if (isComplete) {
       messages.sendOffsets(attempt, CommitStatus.COMMITTED, transaction.getOutcome(), offsets);
-      if (isComplete) {
-        logSettle(attempt, transaction, offsets);
-      }
+      logSettle(attempt, transaction, offsets);
     } else if (attempt.remoteRefusal != null) {
       // That peer will never publish, because it lost its part in a recovery. The result waits for
       // the log.
@@ -381,7 +375,7 @@ public final class CommitDriver {
       finish(attempt, finished);
       return true;
     }
-    if (transactions.isBarred(attempt, submitMicros)) {
+    if (transactions.isObsolete(attempt, submitMicros)) {
       finishBarred(attempt);
       return true;
     }

@@ -2,10 +2,8 @@ package io.tandemlog.simulator.run;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tandemlog.server.core.SafetyRule;
 import io.tandemlog.simulator.runtime.Scheduler;
 import java.io.PrintStream;
-import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -55,12 +53,6 @@ public final class SimulateCommand implements Callable<Integer> {
   private @Nullable Integer nodeCount;
 
   @Option(
-      names = "--remove-rule",
-      paramLabel = "RULE",
-      description = "Remove a SafetyRule, which should make seeds fail.")
-  private @Nullable String removedRule;
-
-  @Option(
       names = "--without-faults",
       paramLabel = "FAULT",
       split = ",",
@@ -99,7 +91,7 @@ public final class SimulateCommand implements Callable<Integer> {
     if (isTracing && lastSeed > firstSeed) {
       throw createUsageError("--trace needs a single seed, but --seeds is " + seeds);
     }
-    removeRule();
+
     System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", isTracing ? "debug" : "off");
     System.setProperty("org.slf4j.simpleLogger.log.io.netty", "warn");
     System.setProperty("org.slf4j.simpleLogger.showThreadName", "false");
@@ -142,20 +134,6 @@ public final class SimulateCommand implements Callable<Integer> {
         scheduler,
         allowedFaults,
         nodeCount == null ? OptionalInt.empty() : OptionalInt.of(nodeCount));
-  }
-
-  /** Sets the property before the first use of {@link SafetyRule}, which reads it once. */
-  private void removeRule() {
-    if (removedRule != null) {
-      System.setProperty("tandem.unsafe.removedRule", removedRule);
-      if (Arrays.stream(SafetyRule.values()).noneMatch(SafetyRule::isRemoved)) {
-        throw createUsageError(
-            "--remove-rule is "
-                + removedRule
-                + "; expected one of "
-                + Arrays.toString(SafetyRule.values()));
-      }
-    }
   }
 
   private ParameterException createUsageError(String message) {

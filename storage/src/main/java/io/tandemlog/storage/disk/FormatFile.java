@@ -13,7 +13,7 @@ import java.util.zip.CRC32C;
  * damaged digit is not taken for a newer version.
  */
 final class FormatFile {
-  static final int VERSION = 2;
+  static final int VERSION = 3;
 
   static final String NAME = "format";
   static final String TEMPORARY_NAME = "format.new";
