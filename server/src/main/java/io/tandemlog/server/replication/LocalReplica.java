@@ -74,6 +74,11 @@ final class LocalReplica implements Replica {
   }
 
   @Override
+  public long getExpiredTimestamp(long minAgeMicros) {
+    return Math.max(0, host.cluster.getClusterMicros() - minAgeMicros);
+  }
+
+  @Override
   public boolean propose(ByteBuf operations, ByteBuf payload) {
     if (!hasProposalCapacity()) {
       isProposerWaiting = true;

@@ -16,6 +16,13 @@ public interface Replica {
   long getAppliedIndex();
 
   /**
+   * Returns the highest timestamp that is certainly at least {@code minAgeMicros} old, or 0 if
+   * there is none. Whatever has a timestamp at or below it may expire. Only an active leader may
+   * call it.
+   */
+  long getExpiredTimestamp(long minAgeMicros);
+
+  /**
    * Appends one entry, a copy of the readable bytes of both buffers, and starts to replicate it.
    * Returns false if this is not an active leader, or if the log's buffer or the window of
    * uncommitted entries is full or leadership is being transferred; {@link
