@@ -74,7 +74,7 @@ function formatQuantile(counts, upperBoundsSeconds, quantile) {
 }
 
 function showCluster(status, rates) {
-  showProblems(status.healthy ? "healthy" : "degraded", status.problems);
+  showProblems(status.state, status.healthy ? [] : [status.summary, ...status.problems]);
   getElement("identity").textContent =
     status.cluster_id ? `node ${status.node_id} of cluster ${status.cluster_id}` : "";
   const showShare = (id, items, predicate) => {

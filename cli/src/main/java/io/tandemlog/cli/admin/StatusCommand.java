@@ -59,8 +59,9 @@ public final class StatusCommand implements Callable<Integer> {
   }
 
   private static void writeSummary(ResultWriter writer, JsonNode status) {
+    String summary = TerminalText.escape(formatField(status, "summary"));
     if (!status.hasNonNull("cluster_id")) {
-      writer.writeLine("The cluster is not initialized; run 'tandem cluster init'.");
+      writer.writeLine(summary);
       return;
     }
     writer.writeLine(
@@ -68,11 +69,12 @@ public final class StatusCommand implements Callable<Integer> {
             "Cluster %s is %s: %d nodes, %s partitions, %s replicas, %s transactions in doubt"
                 .formatted(
                     formatField(status, "cluster_id"),
-                    status.path("healthy").asBoolean(false) ? "healthy" : "NOT healthy",
+                    formatField(status, "state"),
                     status.path("nodes").size(),
                     formatField(status, "partition_count"),
                     formatField(status, "replication_factor"),
                     formatField(status, "in_doubt"))));
+    writer.writeLine(summary);
     JsonNode controller = status.path("controller");
     writer.writeLine(
         TerminalText.escape(

@@ -69,56 +69,6 @@ final class ClusterStatus {
     return counts;
   }
 
-  /** Returns why the group is not healthy, or null. */
-  @Nullable String findGroupProblem(Placement placement) {
-    int groupId = placement.groupId();
-    ReplicaReport leader = getReplica(groupId, getLeader(groupId));
-    if (leader == null) {
-      return "no leader";
-    }
-    for (int nodeId : placement.target()) {
-      if (!reports.containsKey(nodeId)) {
-        return "no answer from the replica on node " + nodeId;
-      }
-    }
-    if (placement.isMoving()
-        || !ReplicaManager.matchesTarget(leader.configuration(), placement.target())) {
-      return "a replica move in progress";
-    }
-    boolean isCaughtUp =
-        placement.target().intStream().allMatch(nodeId -> isCaughtUp(groupId, nodeId));
-    return isCaughtUp ? null : "a replica that is catching up";
-  }
-
-  /** Returns why the cluster is not healthy, one line per cause. */
-  List<String> findProblems() {
-    List<String> problems = new ArrayList<>();
-    Map<String, List<Integer>> partitionsByProblem = new TreeMap<>();
-    for (Placement placement : metadata.placements()) {
-      String problem = findGroupProblem(placement);
-      if (problem != null && placement.groupId() == Targets.CONTROLLER_GROUP) {
-        problems.add("the controller has " + problem);
-      } else if (problem != null) {
-        partitionsByProblem
-            .computeIfAbsent(problem, _ -> new ArrayList<>())
-            .add(placement.groupId());
-      }
-    }
-    partitionsByProblem.forEach(
-        (problem, ids) -> problems.add(formatProblem(problem, "partition", ids)));
-
-    Map<String, List<Integer>> nodesByProblem = new TreeMap<>();
-    reports.forEach(
-        (nodeId, report) -> {
-          String problem = findNodeProblem(report, problems.isEmpty());
-          if (problem != null) {
-            nodesByProblem.computeIfAbsent(problem, _ -> new ArrayList<>()).add(nodeId);
-          }
-        });
-    nodesByProblem.forEach((problem, ids) -> problems.add(formatProblem(problem, "node", ids)));
-    return problems;
-  }
-
   /** Returns whether every member that should be up has verified all its data since its start. */
   boolean isVerified() {
     return metadata.nodes().values().stream()
@@ -177,26 +127,9 @@ final class ClusterStatus {
     return nodeId == getLeader(groupId) || isCaughtUp(groupId, nodeId);
   }
 
-  private boolean isCaughtUp(int groupId, int nodeId) {
+  boolean isCaughtUp(int groupId, int nodeId) {
     ReplicaReport replica = getReplica(groupId, nodeId);
     return replica != null && replica.isCaughtUp();
-  }
-
-  private @Nullable String findNodeProblem(NodeReport report, boolean areGroupsHealthy) {
-    if (report.disk().equals(NodeReport.DISK_STALLED)) {
-      return "a stalled disk";
-    } else if (!report.isAcceptingWrites()) {
-      return "writes refused (starting, stopping or cut off)";
-    } else if (report.scrub().state() == ScrubStatus.State.STORE_DAMAGED) {
-      return "a damaged store, to be rebuilt once the node is safe to stop";
-    } else if (report.scrub().isStoreSuspect()) {
-      return "a store that has not been verified since the start";
-    } else if (report.scrub().damagedRecordCount() > 0) {
-      return "damaged records that have not been repaired";
-    } else if (areGroupsHealthy && report.unroutedCount() > 0) {
-      return "leaders not known yet";
-    }
-    return null;
   }
 
   /** Returns the reports of the group's replicas, by ascending node id. */
@@ -205,13 +138,6 @@ final class ClusterStatus {
   }
 
   private static String formatProblem(String problem, String noun, List<Integer> ids) {
-    List<String> shown = ids.stream().limit(8).map(String::valueOf).toList();
-    return "%s: %s%s %s%s"
-        .formatted(
-            problem,
-            noun,
-            ids.size() == 1 ? "" : "s",
-            String.join(", ", shown),
-            ids.size() > shown.size() ? " and " + (ids.size() - shown.size()) + " more" : "");
+    return problem + ": " + ProblemList.formatIds(noun, ids);
   }
 }

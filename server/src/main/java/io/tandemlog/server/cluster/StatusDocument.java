@@ -18,11 +18,14 @@ final class StatusDocument {
 
   /** Describes the nodes that wait for {@code init}. */
   static JsonObject describeRoster(List<NodeDescription> roster) {
-    return new JsonObject()
-        .put("cluster_id", null)
-        .put("healthy", false)
+    ProblemList problems = new ProblemList();
+    problems.add(
+        Problem.ofUnavailable(
+            "this node belongs to no cluster yet",
+            "start its cluster's other nodes, or form a new cluster"));
+    return problems
+        .writeTo(new JsonObject().put("cluster_id", null))
         .put("verified", false)
-        .put("problems", List.of("this node belongs to no cluster yet"))
         .put("nodes", roster.stream().map(node -> describeNode(0, "joining", node, 0, 0)).toList())
         .put("partitions", List.of());
   }
@@ -30,11 +33,14 @@ final class StatusDocument {
   static JsonObject describeCluster(
       ClusterStatus status, int localNodeId, boolean includesCounters) {
     ClusterMetadata metadata = status.getMetadata();
+    HealthCheck health = new HealthCheck(status);
     List<JsonObject> partitions = new ArrayList<>();
     int[] replicaCounts = new int[metadata.nextNodeId()];
     long inDoubtCount = 0;
     for (Placement placement : metadata.placements().subList(0, metadata.getPartitionCount())) {
-      JsonObject partition = describePartition(status, placement);
+      JsonObject partition =
+          describePartition(status, placement)
+              .put("healthy", health.findGroupProblem(placement) == null);
       inDoubtCount += partition.getLong("in_doubt");
       partitions.add(partition);
       placement.streamHosts().forEach(nodeId -> replicaCounts[nodeId]++);
@@ -52,20 +58,22 @@ final class StatusDocument {
               replicaCounts[node.id()]);
       nodes.add(addReport(description, report, includesCounters));
     }
-    // A removed node has no sessions, so it would report the whole cluster as down.
-    List<String> problems =
-        metadata.isRetired(localNodeId)
-            ? List.of(
-                "node "
-                    + localNodeId
-                    + ", which answered, was removed and reaches no member; ask another node")
-            : status.findProblems();
-    return new JsonObject()
-        .put("cluster_id", metadata.formatClusterId())
-        .put("node_id", localNodeId)
-        .put("healthy", problems.isEmpty())
+    ProblemList problems = new ProblemList();
+    if (metadata.isRetired(localNodeId)) {
+      // A removed node has no sessions, so it would report the whole cluster as down.
+      problems.add(
+          Problem.ofUnavailable(
+              "node " + localNodeId + ", which answered, was removed and reaches no member",
+              "ask another node"));
+    } else {
+      health.addProblems(problems);
+    }
+    return problems
+        .writeTo(
+            new JsonObject()
+                .put("cluster_id", metadata.formatClusterId())
+                .put("node_id", localNodeId))
         .put("verified", status.isVerified())
-        .put("problems", problems)
         .put("metadata_version", metadata.version())
         .put("format_level", metadata.formatLevel())
         .put(
@@ -129,8 +137,7 @@ final class StatusDocument {
         .put("target", placement.target())
         .put("lag", leader == null ? 0 : leader.lag())
         .put("in_doubt", leader == null ? 0L : (long) leader.inDoubtCount())
-        .put("published", leader == null ? 0 : leader.publishedCount())
-        .put("healthy", status.findGroupProblem(placement) == null);
+        .put("published", leader == null ? 0 : leader.publishedCount());
   }
 
   private static String formatState(NodeState state, boolean hasAnswered) {

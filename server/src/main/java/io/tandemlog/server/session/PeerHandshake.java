@@ -27,7 +27,7 @@ record PeerHandshake(
   static final long PROBE = 0;
 
   /** The version of the message bodies. A node stops at a body that it cannot decode. */
-  private static final int MESSAGE_VERSION = 2;
+  private static final int MESSAGE_VERSION = 3;
 
   static PeerHandshake read(ByteBuf input) {
     PeerHandshake handshake =
@@ -47,7 +47,8 @@ record PeerHandshake(
               + " has message version "
               + messageVersion
               + ", expected "
-              + MESSAGE_VERSION);
+              + MESSAGE_VERSION
+              + "; these releases cannot run in one cluster, so stop and upgrade all nodes");
     }
     if (handshake.sourceNodeId == 0 || handshake.sourceNodeId == handshake.targetNodeId) {
       throw new MalformedFrameException(

@@ -221,7 +221,7 @@ class SocketSessionTest {
   void peerWithoutAMessageVersionIsRefused() throws Exception {
     byte[] identity = createPeerHandshake(2).toHello(CLUSTER_ID, SECRET).identity();
     Hello hello = Hello.ofPeer(CLUSTER_ID, SECRET, Arrays.copyOf(identity, identity.length - 1));
-    assertRefused(sendHello(hello), ErrorCode.MALFORMED_FRAME, "message version 1, expected 2");
+    assertRefused(sendHello(hello), ErrorCode.MALFORMED_FRAME, "message version 1, expected 3");
   }
 
   private PeerHandshake createPeerHandshake(int targetNodeId) {

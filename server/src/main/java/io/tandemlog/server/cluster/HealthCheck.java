@@ -1,0 +1,99 @@
+package io.tandemlog.server.cluster;
+
+import io.tandemlog.server.controller.ClusterMetadata;
+import io.tandemlog.server.controller.Placement;
+import io.tandemlog.server.scrub.ScrubStatus;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the problems that the reports of one status round show. */
+final class HealthCheck {
+  private final ClusterStatus status;
+  private final ClusterMetadata metadata;
+
+  /** The next step for a problem that nodes without a report cause. */
+  private final String restartStep;
+
+  HealthCheck(ClusterStatus status) {
+    this.status = status;
+    metadata = status.getMetadata();
+    List<Integer> downIds =
+        metadata.nodes().keySet().stream()
+            .filter(nodeId -> !hasAnswered(nodeId) && !metadata.isRetired(nodeId))
+            .toList();
+    restartStep =
+        downIds.isEmpty()
+            ? "start a node with an empty disk for each lost one"
+            : "start or reconnect " + ProblemList.formatIds("node", downIds);
+  }
+
+  void addProblems(ProblemList problems) {
+    boolean areGroupsHealthy = true;
+    for (Placement placement : metadata.placements()) {
+      Problem problem = findGroupProblem(placement);
+      if (problem != null) {
+        problems.addForGroup(placement.groupId(), problem);
+        areGroupsHealthy = false;
+      }
+    }
+    for (int nodeId : metadata.nodes().keySet()) {
+      NodeReport report = status.getReport(nodeId);
+      Problem problem = report == null ? null : findNodeProblem(report, areGroupsHealthy);
+      if (problem != null) {
+        problems.addForNode(nodeId, problem);
+      }
+    }
+  }
+
+  /** Returns why the group is not healthy, or null. */
+  @Nullable Problem findGroupProblem(Placement placement) {
+    int groupId = placement.groupId();
+    ReplicaReport leader = status.getReplica(groupId, status.getLeader(groupId));
+    long answerCount = placement.target().intStream().filter(this::hasAnswered).count();
+    if (leader == null) {
+      return Problem.ofUnavailable(
+          "no leader",
+          2 * answerCount > placement.target().size()
+              ? "wait for the election"
+              : restartStep + ", or see \"tandem partition recover --help\" if the disks are lost");
+    } else if (answerCount < placement.target().size()) {
+      int nodeId =
+          placement.target().intStream().filter(id -> !hasAnswered(id)).findFirst().orElseThrow();
+      return Problem.ofDegraded("no answer from the replica on node " + nodeId, restartStep);
+    } else if (placement.isMoving()
+        || !ReplicaManager.matchesTarget(leader.configuration(), placement.target())) {
+      return Problem.ofDegraded("a replica move in progress", "wait for the move to finish");
+    } else if (!placement.target().intStream().allMatch(id -> status.isCaughtUp(groupId, id))) {
+      return Problem.ofDegraded("a replica that is catching up", "wait for it to catch up");
+    }
+    return null;
+  }
+
+  private static @Nullable Problem findNodeProblem(NodeReport report, boolean areGroupsHealthy) {
+    if (report.disk().equals(NodeReport.DISK_STALLED)) {
+      return Problem.ofDegraded("a stalled disk", "check or replace the device");
+    } else if (!report.isAcceptingWrites()) {
+      return Problem.ofDegraded(
+          "writes refused (starting, stopping or cut off)",
+          "if this lasts, check that node's log and network");
+    } else if (report.scrub().state() == ScrubStatus.State.STORE_DAMAGED) {
+      return Problem.ofDegraded(
+          "a damaged store, to be rebuilt once the node is safe to stop",
+          "keep the other nodes running");
+    } else if (report.scrub().isStoreSuspect()) {
+      return Problem.ofDegraded(
+          "a store that has not been verified since the start", "wait for the scrub");
+    } else if (report.scrub().damagedRecordCount() > 0) {
+      return Problem.ofDegraded(
+          "damaged records that have not been repaired", "keep the other nodes running");
+    } else if (areGroupsHealthy && report.unroutedCount() > 0) {
+      return Problem.ofDegraded(
+          "leaders not known yet", "if this lasts, check the network between the nodes");
+    }
+    return null;
+  }
+
+  private boolean hasAnswered(int nodeId) {
+    return status.getReport(nodeId) != null;
+  }
+}
