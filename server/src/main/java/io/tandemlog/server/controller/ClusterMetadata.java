@@ -6,6 +6,7 @@ import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.core.Targets;
+import io.tandemlog.server.retention.RetentionPolicy;
 import io.tandemlog.server.security.TokenTable;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -18,7 +19,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One immutable version of the cluster's membership, placement and tokens.
+ * One immutable version of the cluster's membership, placement, tokens and retention rules.
  *
  * <p>Each record carries the version that last changed it, so any node can compute the delta from
  * any older version without keeping a history. The delta from version 0 is the whole metadata.
@@ -36,14 +37,24 @@ public record ClusterMetadata(
     SortedMap<Integer, NodeRecord> nodes,
     List<Placement> placements,
     TokenTable tokens,
-    int formatLevel) {
+    int formatLevel,
+    RetentionPolicy retention) {
 
   /** The format level of a new cluster. */
   public static final int FIRST_FORMAT_LEVEL = 1;
 
   /** The state before version 1, to which a whole copy is applied as a delta. */
   public static final ClusterMetadata EMPTY =
-      new ClusterMetadata(0, 0, 0, 1, Collections.emptySortedMap(), List.of(), TokenTable.EMPTY, 0);
+      new ClusterMetadata(
+          0,
+          0,
+          0,
+          1,
+          Collections.emptySortedMap(),
+          List.of(),
+          TokenTable.EMPTY,
+          0,
+          RetentionPolicy.UNMIGRATED);
 
   private static final int FORMAT_VERSION = 2;
 
@@ -115,6 +126,7 @@ public record ClusterMetadata(
     changedPlacements.forEach(placement -> placement.write(output));
     tokens.writeDelta(output, baseVersion);
     Wire.writeVarint(output, formatLevel);
+    retention.write(output);
     return ByteBufUtil.getBytes(output);
   }
 
@@ -167,7 +179,8 @@ public record ClusterMetadata(
         newNodes,
         newPlacements,
         tokens.applyDelta(input),
-        input.isReadable() ? Wire.readVarintAsInt(input) : FIRST_FORMAT_LEVEL);
+        input.isReadable() ? Wire.readVarintAsInt(input) : FIRST_FORMAT_LEVEL,
+        input.isReadable() ? RetentionPolicy.read(input) : RetentionPolicy.UNMIGRATED);
   }
 
   /** Decodes the result of {@code encodeDelta(0)}. */

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.server.replication.Replica;
 import io.tandemlog.server.replication.StateMachine;
+import io.tandemlog.server.retention.RetentionPolicy;
 import io.tandemlog.server.security.TokenRecord;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -57,6 +58,14 @@ public final class Controller implements StateMachine {
     return metadata;
   }
 
+  /**
+   * Passes metadata that includes every change committed before this call to {@code consumer},
+   * unless this leadership ends first. Requires {@link #isActive}.
+   */
+  public void readMetadata(Consumer<ClusterMetadata> consumer) {
+    replica.confirmLeadership(() -> consumer.accept(metadata));
+  }
+
   /** Admits a disk that was just seen to answer at its address. */
   public void addNode(NodeDescription description) {
     addEdit("add " + description.address(), editor -> editor.addNode(description));
@@ -84,6 +93,13 @@ public final class Controller implements StateMachine {
   /** Creates or revokes a token, unless the change conflicts with the table. */
   public void changeToken(TokenRecord change) {
     addEdit("token " + change.hash(), editor -> editor.changeToken(change));
+  }
+
+  /** Replaces the retention policy if it still equals {@code expected}. */
+  public void replaceRetention(RetentionPolicy expected, RetentionPolicy replacement) {
+    addEdit(
+        "retention " + replacement.version(),
+        editor -> editor.replaceRetention(expected, replacement));
   }
 
   /** Retires nodes whose data is gone for good. */

@@ -2,6 +2,7 @@ package io.tandemlog.server.controller;
 
 import io.tandemlog.server.core.ClusterView;
 import io.tandemlog.server.core.Targets;
+import io.tandemlog.server.retention.RetentionPolicy;
 import io.tandemlog.server.security.TokenTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntImmutableList;
@@ -83,7 +84,8 @@ public final class InitialPlacement {
         nodes,
         List.of(placements),
         TokenTable.EMPTY,
-        ClusterMetadata.FIRST_FORMAT_LEVEL);
+        ClusterMetadata.FIRST_FORMAT_LEVEL,
+        RetentionPolicy.EMPTY);
   }
 
   /** Orders the nodes so that each zone's members are evenly spaced. */

@@ -1,5 +1,6 @@
 package io.tandemlog.server.controller;
 
+import io.tandemlog.server.retention.RetentionPolicy;
 import io.tandemlog.server.security.TokenRecord;
 import io.tandemlog.server.security.TokenTable;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -15,6 +16,7 @@ final class MetadataEditor {
   private final TreeMap<Integer, NodeRecord> nodes;
   private final List<Placement> placements;
   private TokenTable tokens;
+  private RetentionPolicy retention;
   private int nextNodeId;
   private int formatLevel;
   private boolean isChanged;
@@ -26,6 +28,7 @@ final class MetadataEditor {
     placements = new ArrayList<>(base.placements());
     nextNodeId = base.nextNodeId();
     tokens = base.tokens();
+    retention = base.retention();
     formatLevel = base.formatLevel();
   }
 
@@ -40,7 +43,8 @@ final class MetadataEditor {
             nodes,
             placements,
             tokens,
-            formatLevel)
+            formatLevel,
+            retention)
         : base;
   }
 
@@ -90,6 +94,14 @@ final class MetadataEditor {
     TokenTable changed = tokens.applyChange(change, version);
     isChanged |= !changed.equals(tokens);
     tokens = changed;
+  }
+
+  /** Replaces the retention policy, unless it differs from {@code expected}. */
+  void replaceRetention(RetentionPolicy expected, RetentionPolicy replacement) {
+    if (retention.equals(expected)) {
+      retention = replacement;
+      isChanged = true;
+    }
   }
 
   void setTarget(int groupId, IntList target) {
