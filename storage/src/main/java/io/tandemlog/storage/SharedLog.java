@@ -43,7 +43,8 @@ public interface SharedLog {
 
   /**
    * Appends the range to {@code output}, from memory or disk. Blocks. Returns false if the range
-   * was released. The caller verifies its own checksum of the range.
+   * was released. The caller verifies its own checksum of the range. A block that the disk cannot
+   * read, or whose file is missing, reads as zeros.
    */
   boolean read(long position, int length, ByteBuf output);
 
@@ -55,21 +56,29 @@ public interface SharedLog {
   boolean readRecord(long position, int length, ByteBuf output);
 
   /**
-   * Passes each intact record at or after {@code fromPosition} to {@code visitor}, discards a torn
-   * tail, syncs what remains and enables appends. Blocks; called once, before any append.
+   * Passes each intact record at or after {@code fromPosition} to {@code visitor}, also those after
+   * damage, discards a torn tail, syncs what remains and enables appends. Blocks; called once,
+   * before any append.
    *
    * @param fromPosition 0, a record's position or an earlier value of {@link #getEndPosition} that
    *     was synced
-   * @throws CorruptionException if data that had been synced is damaged or missing
+   * @param syncedPosition a position that the caller knows to have been synced. An invalid batch
+   *     that starts below it is damaged, not torn.
+   * @throws CorruptionException if either position is outside the log's segments
    */
-  void recover(long fromPosition, RecordVisitor visitor);
+  void recover(long fromPosition, long syncedPosition, RecordVisitor visitor);
+
+  /** Recovers for a caller that knows of no synced position above {@code fromPosition}. */
+  default void recover(long fromPosition, RecordVisitor visitor) {
+    recover(fromPosition, fromPosition, visitor);
+  }
 
   /** Reads a synced range as {@link #read} does, but from disk even if it is in memory. */
   boolean readUncached(long position, int length, ByteBuf output);
 
   /**
    * Returns a verifier of the synced log, which reports damaged frames to {@code inspector} and
-   * goes on. It throws {@link CorruptionException} only for a missing or short file. Blocks.
+   * goes on. Blocks.
    */
   Verifier openVerifier(DamageInspector inspector);
 
@@ -100,5 +109,14 @@ public interface SharedLog {
   /** Receives records during recovery. {@code record} is valid until the call returns. */
   interface RecordVisitor {
     void visitRecord(long position, ByteBuf record);
+
+    /**
+     * Reports, in order with the records, that any records from {@code start} to {@code end}
+     * (exclusive) are lost. By default this ends the recovery, and leaves the log unchanged.
+     */
+    default void visitDamage(long start, long end) {
+      throw new CorruptionException(
+          "the log is damaged from position " + start + " to position " + end);
+    }
   }
 }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -176,8 +177,11 @@ public final class LocalDirectory implements BlockDirectory {
                 path + " ends before offset " + (next + buffer.remaining()));
           }
         }
-      } catch (IOException e) {
+      } catch (ClosedChannelException e) {
         throw translateFailure("read", path, e);
+      } catch (IOException e) {
+        throw new CorruptionException(
+            "cannot read " + path + " at offset " + offset + ": " + e.getMessage(), e);
       }
     }
 

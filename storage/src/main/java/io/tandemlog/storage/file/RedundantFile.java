@@ -85,7 +85,11 @@ public final class RedundantFile {
 
   /** Reads a copy into the buffer, and returns its value's length, or -1 if it is damaged. */
   private int loadCopy(BlockFile file, int copy) {
-    file.read((long) copy * copyBytes, buffer.clear());
+    try {
+      file.read((long) copy * copyBytes, buffer.clear());
+    } catch (CorruptionException _) {
+      return -1;
+    }
     int length = buffer.getInt(4);
     return length >= 0
             && length <= copyBytes - HEADER_BYTES

@@ -55,8 +55,7 @@ final class ChunkCache {
       slot.bytes = reader.allocateBuffer(chunkBytes);
     }
     if (!slot.isLoaded) {
-      reader.readBlocks(slot.chunkStart, slot.bytes);
-      slot.isLoaded = true;
+      slot.isLoaded = reader.readBlocks(slot.chunkStart, slot.bytes) == SegmentReader.ALL_READABLE;
     }
     return slot.bytes;
   }

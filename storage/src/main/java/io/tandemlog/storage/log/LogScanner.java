@@ -1,16 +1,15 @@
 package io.tandemlog.storage.log;
 
 import io.netty.buffer.Unpooled;
-import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.SharedLog;
 import java.nio.ByteBuffer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads and verifies the log, and in recovery tells a torn tail from corruption. A batch counts
- * only if all of it is intact, so the log resumes on a block boundary and no synced block is
- * rewritten.
+ * Reads and verifies the log, and in recovery tells a torn tail from damage. A torn batch is
+ * dropped whole, so the log resumes on a block boundary and no synced block is rewritten. A damaged
+ * batch loses only the records that fail their checksums.
  */
 final class LogScanner {
   static final long DAMAGED = -1;
@@ -24,6 +23,7 @@ final class LogScanner {
   private long windowStart;
   private long windowEnd;
   private long highestMark;
+  private long unreadableEnd;
 
   /** Creates a scanner that reads into {@code window}, unless a record needs more room. */
   LogScanner(SegmentReader reader, FrameFormat format, Manifest manifest, ByteBuffer window) {
@@ -34,23 +34,26 @@ final class LogScanner {
     this.highestMark = Math.max(manifest.generationStart(), manifest.startPosition());
   }
 
-  /** Visits the records of all intact batches from {@code start}, and returns where they end. */
-  long scan(long start, SharedLog.RecordVisitor visitor) {
-    long position = start;
-    for (long end = verifyBatch(position); end != DAMAGED; end = verifyBatch(position)) {
-      visitBatch(position, visitor);
-      position = end;
-    }
-    if (position == start && start > highestMark && !isBatchBoundary(start)) {
-      throw new CorruptionException("the log has no intact batch at synced position " + start);
-    }
+  /**
+   * Visits the records and the damage from {@code start}, and returns where the log ends.
+   *
+   * @param minEnd an aligned position, at least {@code start}, up to which the log was synced
+   */
+  long scan(long start, long minEnd, SharedLog.RecordVisitor visitor) {
+    long position = visitIntactBatches(start, visitor);
     findMarksAfter(position);
-    if (position < highestMark) {
-      throw new CorruptionException(
-          "the log is damaged in the batch at position "
-              + position
-              + ", but had been synced up to position "
-              + highestMark);
+    if (position == start && start == minEnd && start > highestMark && readTrailer(start) == null) {
+      visitor.visitDamage(start - format.blockBytes(), start);
+    }
+    // An unreadable block may hold a mark, and may become readable again, so it is not overwritten.
+    long retainedEnd = Math.max(Math.max(highestMark, minEnd), unreadableEnd);
+    while (position < retainedEnd) {
+      long end = findBatchEnd(position, manifest.getAllocatedEnd());
+      if (readTrailer(end) == null) {
+        end = retainedEnd;
+      }
+      visitBatch(position, end, visitor);
+      position = visitIntactBatches(end, visitor);
     }
     return position;
   }
@@ -85,7 +88,7 @@ final class LogScanner {
         FrameFormat.Trailer trailer = readTrailer(end);
         return trailer != null && trailer.sealBytes() == end - position ? end : DAMAGED;
       }
-      if (!isIntactRecord(position, length)
+      if (!isIntactRecord(position, length, manifest.getAllocatedEnd())
           || !isIntactPayload.test(load(position + FrameFormat.HEADER_BYTES, length))) {
         return DAMAGED;
       }
@@ -93,10 +96,10 @@ final class LogScanner {
     }
   }
 
-  private boolean isIntactRecord(long position, int length) {
+  private boolean isIntactRecord(long position, int length, long limit) {
     if (length < 0
         || length > SharedLog.MAX_RECORD_BYTES
-        || position + FrameFormat.HEADER_BYTES + length > manifest.getAllocatedEnd()
+        || position + FrameFormat.HEADER_BYTES + length > limit
         || !isCurrent(
             position, FrameFormat.getGeneration(load(position, FrameFormat.HEADER_BYTES)))) {
       return false;
@@ -105,26 +108,44 @@ final class LogScanner {
     return format.isIntactRecord(position, frame, frame.slice(FrameFormat.HEADER_BYTES, length));
   }
 
-  private void visitBatch(long start, SharedLog.RecordVisitor visitor) {
-    for (long position = start; ; ) {
-      int length = load(position, Integer.BYTES).getInt();
-      if (length == FrameFormat.SEAL_MARKER) {
-        return;
+  private long visitIntactBatches(long start, SharedLog.RecordVisitor visitor) {
+    long position = start;
+    for (long end = verifyBatch(position); end != DAMAGED; end = verifyBatch(position)) {
+      visitBatch(position, end, visitor);
+      position = end;
+    }
+    return position;
+  }
+
+  /** Verifies each record, even of a verified batch: one larger than the window is read twice. */
+  private void visitBatch(long start, long end, SharedLog.RecordVisitor visitor) {
+    FrameFormat.Trailer trailer = readTrailer(end);
+    long recordsEnd = trailer == null ? end : end - trailer.sealBytes();
+    for (long position = start; position < recordsEnd; ) {
+      long recordPosition = findIntactRecord(position, recordsEnd);
+      if (recordPosition > position) {
+        visitor.visitDamage(position, recordPosition);
+        position = recordPosition;
+      } else {
+        int length = load(position, Integer.BYTES).getInt();
+        ByteBuffer payload = load(position + FrameFormat.HEADER_BYTES, length);
+        visitor.visitRecord(position, Unpooled.wrappedBuffer(payload));
+        position += FrameFormat.HEADER_BYTES + length;
       }
-      // A batch larger than the window is read twice, and the second read may differ.
-      if (!isIntactRecord(position, length)) {
-        throw new CorruptionException("the record at position " + position + " changed on reread");
-      }
-      ByteBuffer payload = load(position + FrameFormat.HEADER_BYTES, length);
-      visitor.visitRecord(position, Unpooled.wrappedBuffer(payload));
-      position += FrameFormat.HEADER_BYTES + length;
     }
   }
 
-  private boolean isBatchBoundary(long position) {
-    return position == format.alignDown(position)
-        && position <= manifest.getAllocatedEnd()
-        && readTrailer(position) != null;
+  /**
+   * Returns the position of the first intact record from {@code start}, or {@code limit}. A payload
+   * cannot imitate a record, because the checksum covers the salt and the position.
+   */
+  private long findIntactRecord(long start, long limit) {
+    for (long position = start; position + FrameFormat.HEADER_BYTES <= limit; position++) {
+      if (isIntactRecord(position, load(position, Integer.BYTES).getInt(), limit)) {
+        return position;
+      }
+    }
+    return limit;
   }
 
   private void findMarksAfter(long position) {
@@ -148,9 +169,10 @@ final class LogScanner {
 
   /** Rejects the intact frames that an earlier recovery discarded with a torn tail. */
   private boolean isCurrent(long position, int generation) {
-    return position < manifest.generationStart()
-        ? generation < manifest.generation()
-        : generation == manifest.generation() && generation > 0;
+    return generation > 0
+        && (position < manifest.generationStart()
+            ? generation < manifest.generation()
+            : generation == manifest.generation());
   }
 
   /** Returns a view of the range, which is valid until the next call. */
@@ -168,8 +190,9 @@ final class LogScanner {
       long readAheadEnd = windowEnd + (long) BLOCKS_PER_READ * format.blockBytes();
       long limit = Math.min(windowStart + window.capacity(), manifest.getAllocatedEnd());
       long readEnd = Math.min(limit, Math.max(format.alignUp(end), readAheadEnd));
-      reader.readBlocks(
-          windowEnd, window.slice((int) (windowEnd - windowStart), (int) (readEnd - windowEnd)));
+      ByteBuffer blocks =
+          window.slice((int) (windowEnd - windowStart), (int) (readEnd - windowEnd));
+      unreadableEnd = Math.max(unreadableEnd, reader.readBlocks(windowEnd, blocks));
       windowEnd = readEnd;
     }
     return window.slice((int) (position - windowStart), length);

@@ -1,6 +1,5 @@
 package io.tandemlog.storage.log;
 
-import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.SharedLog;
 import io.tandemlog.storage.Verifier;
 
@@ -40,15 +39,8 @@ final class LogVerifier implements Verifier {
     long partStart = Math.max(position, getStartPosition());
     long partEnd = Math.min(endPosition, partStart + partBytes);
     position = partStart;
-    try {
-      while (position < partEnd && position >= getStartPosition()) {
-        verifyBatch();
-      }
-    } catch (CorruptionException e) {
-      // The file of a released segment may be gone.
-      if (position >= getStartPosition()) {
-        throw e;
-      }
+    while (position < partEnd && position >= getStartPosition()) {
+      verifyBatch();
     }
     return position - partStart;
   }

@@ -1,6 +1,5 @@
 package io.tandemlog.storage.log;
 
-import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.StorageSettings;
 import io.tandemlog.storage.file.BlockDirectory;
 import io.tandemlog.storage.file.BlockFile;
@@ -8,17 +7,22 @@ import io.tandemlog.storage.file.RedundantFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The life cycle of the segment files, and the manifest that lists them. Segment {@code i} holds
  * the positions from {@code i * segmentBytes}. A file is durable before the manifest lists it, and
- * unlisted before it is recycled, so a listed file that is missing is always corruption.
+ * unlisted before it is recycled, so a listed file that is missing is always damage.
  */
 final class SegmentFiles {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SegmentFiles.class);
   private static final String SUFFIX = ".segment";
   private static final int MAX_POOLED_SEGMENTS = 16;
 
@@ -28,6 +32,9 @@ final class SegmentFiles {
 
   /** Released files, which keep their old names until they are reused. */
   private final ArrayDeque<String> pool = new ArrayDeque<>();
+
+  /** Listed segments that are missing, short or have failed a read. They are not recycled. */
+  private final Set<Long> unreadableSegments = new HashSet<>();
 
   private volatile Manifest manifest;
   private volatile long unallocatedBytes;
@@ -82,6 +89,11 @@ final class SegmentFiles {
     }
   }
 
+  /** Notes a failed read. Returns whether it is the first one of a segment that is not released. */
+  synchronized boolean markUnreadable(long segment) {
+    return segment >= manifest.getStartSegment() && unreadableSegments.add(segment);
+  }
+
   /** Rewrites the manifest if one of its copies is damaged. */
   synchronized void repairManifest() {
     runChange(manifestFile::repairCopies);
@@ -96,7 +108,11 @@ final class SegmentFiles {
     long firstReleased = manifest.getStartSegment();
     updateManifest(current -> current.withStartPosition(position));
     for (long segment = firstReleased; segment < manifest.getStartSegment(); segment++) {
-      pool.add(getFileName(segment));
+      if (unreadableSegments.remove(segment)) {
+        directory.deleteFile(getFileName(segment));
+      } else {
+        pool.add(getFileName(segment));
+      }
     }
   }
 
@@ -192,12 +208,10 @@ final class SegmentFiles {
     for (long segment = manifest.getStartSegment(); segment < manifest.endSegment(); segment++) {
       String name = getFileName(segment);
       Long size = sizes.remove(name);
-      if (size == null) {
-        throw new CorruptionException("log segment " + name + " is missing");
-      }
-      if (size != manifest.segmentBytes()) {
-        throw new CorruptionException(
-            "log segment " + name + " has " + size + " bytes, expected " + manifest.segmentBytes());
+      if (size == null || size != manifest.segmentBytes()) {
+        LOGGER.warn(
+            "Log segment {} is missing or does not have {} bytes", name, manifest.segmentBytes());
+        unreadableSegments.add(segment);
       }
     }
     String startName = getFileName(manifest.getStartSegment());

@@ -1,5 +1,6 @@
 package io.tandemlog.storage.log;
 
+import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.file.BlockDirectory;
 import io.tandemlog.storage.file.BlockFile;
 import java.nio.ByteBuffer;
@@ -8,9 +9,14 @@ import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Reads ranges of the log from its files, through a bounded cache of descriptors. Thread-safe. */
 final class SegmentReader implements AutoCloseable {
+  static final long ALL_READABLE = 0;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(SegmentReader.class);
   private static final int MAX_OPEN_FILES = 128;
 
   /** At least the number of reading threads, or a read would map and fault in a new buffer. */
@@ -75,22 +81,53 @@ final class SegmentReader implements AutoCloseable {
     idleBuffers.offer(buffer);
   }
 
-  /** Fills the aligned {@code buffer} from the aligned {@code position}. */
-  void readBlocks(long position, ByteBuffer buffer) {
+  /**
+   * Fills the aligned {@code buffer} from the aligned {@code position}. An unreadable block reads
+   * as zeros, which fail every checksum. Returns the end of the last such block, or {@link
+   * #ALL_READABLE}.
+   */
+  long readBlocks(long position, ByteBuffer buffer) {
+    long unreadableEnd = ALL_READABLE;
     for (int index = 0; index < buffer.limit(); ) {
-      long segment = (position + index) / segmentBytes;
-      long offset = (position + index) % segmentBytes;
-      int bytes = (int) Math.min(buffer.limit() - index, segmentBytes - offset);
-      SharedFile shared = acquireFile(segment);
+      long start = position + index;
+      int bytes = (int) Math.min(buffer.limit() - index, segmentBytes - start % segmentBytes);
       try {
-        shared.file.read(offset, buffer.slice(index, bytes));
-      } catch (RuntimeException e) {
-        discardFile(segment, shared);
-        throw e;
-      } finally {
-        shared.releaseReference();
+        readFromSegment(start, buffer.slice(index, bytes));
+      } catch (CorruptionException e) {
+        if (files.markUnreadable(start / segmentBytes)) {
+          LOGGER.warn("A part of the log is unreadable: {}", e.getMessage());
+        }
+        unreadableEnd = Math.max(unreadableEnd, readEachBlock(start, buffer.slice(index, bytes)));
       }
       index += bytes;
+    }
+    return unreadableEnd;
+  }
+
+  private long readEachBlock(long position, ByteBuffer buffer) {
+    int blockBytes = format.blockBytes();
+    long unreadableEnd = ALL_READABLE;
+    for (int index = 0; index < buffer.limit(); index += blockBytes) {
+      try {
+        readFromSegment(position + index, buffer.slice(index, blockBytes));
+      } catch (CorruptionException _) {
+        buffer.put(index, new byte[blockBytes]);
+        unreadableEnd = position + index + blockBytes;
+      }
+    }
+    return unreadableEnd;
+  }
+
+  private void readFromSegment(long position, ByteBuffer buffer) {
+    long segment = position / segmentBytes;
+    SharedFile shared = acquireFile(segment);
+    try {
+      shared.file.read(position % segmentBytes, buffer);
+    } catch (RuntimeException e) {
+      discardFile(segment, shared);
+      throw e;
+    } finally {
+      shared.releaseReference();
     }
   }
 

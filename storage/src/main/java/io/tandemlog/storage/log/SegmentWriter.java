@@ -1,5 +1,6 @@
 package io.tandemlog.storage.log;
 
+import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.file.BlockFile;
 import java.nio.ByteBuffer;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -37,6 +38,17 @@ final class SegmentWriter implements AutoCloseable {
       if ((segment + 1) * segmentBytes <= end) {
         openFiles.remove(segment);
         file.close();
+      }
+    }
+  }
+
+  /** Syncs the segments that overlap the range, other than those whose files are missing. */
+  void syncRecoveredRange(long start, long end) {
+    for (long segment = start / segmentBytes; segment * segmentBytes < end; segment++) {
+      try (BlockFile file = files.openSegment(segment)) {
+        file.sync();
+      } catch (CorruptionException _) {
+        files.markUnreadable(segment);
       }
     }
   }

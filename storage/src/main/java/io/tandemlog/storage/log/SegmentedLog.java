@@ -60,7 +60,7 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
    *
    * @param ringMemory an aligned buffer of {@code settings.ringBytes()}
    * @param syncRequestListener runs on the requesting thread, once per {@link #writeBatch} needed
-   * @throws CorruptionException if the manifest or a segment is missing
+   * @throws CorruptionException if the manifest has no intact copy
    */
   public SegmentedLog(
       BlockDirectory directory,
@@ -89,7 +89,7 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
   }
 
   @Override
-  public void recover(long fromPosition, RecordVisitor visitor) {
+  public void recover(long fromPosition, long knownSyncedPosition, RecordVisitor visitor) {
     Manifest manifest = files.getManifest();
     if (ring != null) {
       throw new IllegalStateException("the log has already been recovered");
@@ -98,11 +98,19 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
       throw new CorruptionException(
           "fromPosition " + fromPosition + " is below the log's start " + manifest.startPosition());
     }
+    long minEnd = format.alignUp(Math.max(fromPosition, knownSyncedPosition));
+    if (minEnd > Math.max(manifest.getAllocatedEnd(), manifest.startPosition())) {
+      throw new CorruptionException(
+          "the log had been synced up to position "
+              + minEnd
+              + ", but its segments end at "
+              + manifest.getAllocatedEnd());
+    }
     ByteBuffer window = ringMemory.slice(0, Math.min(ringMemory.capacity(), RECOVERY_WINDOW_BYTES));
     LogScanner scanner = new LogScanner(reader, format, manifest, window);
-    long end = scanner.scan(Math.max(fromPosition, manifest.startPosition()), visitor);
+    long end = scanner.scan(Math.max(fromPosition, manifest.startPosition()), minEnd, visitor);
     if (scanner.getHighestMark() < end) {
-      writer.syncRange(scanner.getHighestMark(), end);
+      writer.syncRecoveredRange(scanner.getHighestMark(), end);
     }
     files.startGeneration(end);
     writtenPosition = end;

@@ -63,12 +63,22 @@ public final class MemoryDirectory implements BlockDirectory {
     int remaining = blockCount == 0 ? 0 : random.nextInt(blockCount);
     for (MemoryFile file : files.values()) {
       if (remaining < file.countWrittenBlocks()) {
-        file.flipBit(remaining, random.nextInt(BLOCK_BYTES * 8));
+        file.flipBit(file.findWrittenBlock(remaining), random.nextInt(BLOCK_BYTES * 8));
         return true;
       }
       remaining -= file.countWrittenBlocks();
     }
     return false;
+  }
+
+  /** Flips the lowest bit of the byte at {@code offset}. */
+  public synchronized void flipBit(String name, long offset) {
+    getFile(name).flipBit((int) (offset / BLOCK_BYTES), (int) (offset % BLOCK_BYTES) * 8);
+  }
+
+  /** Makes reads of the block that contains {@code offset} fail, until it is written again. */
+  public synchronized void makeUnreadable(String name, long offset) {
+    getFile(name).makeUnreadable((int) (offset / BLOCK_BYTES));
   }
 
   /** Returns an independent directory in which the current contents are all synced. */
@@ -139,7 +149,9 @@ public final class MemoryDirectory implements BlockDirectory {
 
   @Override
   public synchronized void deleteFile(String name) {
-    applyChange(new Change(name, null, getFile(name)));
+    if (files.containsKey(name)) {
+      applyChange(new Change(name, null, getFile(name)));
+    }
   }
 
   @Override

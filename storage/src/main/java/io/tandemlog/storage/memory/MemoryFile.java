@@ -5,6 +5,7 @@ import static io.tandemlog.storage.memory.MemoryDirectory.BLOCK_BYTES;
 import io.tandemlog.storage.CorruptionException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 
@@ -16,6 +17,7 @@ final class MemoryFile {
 
   private byte[][] blocks;
   private boolean isSizeDurable;
+  private final BitSet unreadableBlocks = new BitSet();
 
   /** The durable contents of each block that has been written since the last sync. */
   private final TreeMap<Integer, byte[]> durableBlocks = new TreeMap<>();
@@ -34,6 +36,9 @@ final class MemoryFile {
       throw new CorruptionException("a read at offset " + offset + " passes the end of the file");
     }
     for (int index = getFirstBlock(offset, buffer); buffer.hasRemaining(); index++) {
+      if (unreadableBlocks.get(index)) {
+        throw new CorruptionException("injected read error in block " + index);
+      }
       buffer.put(blocks[index]);
     }
   }
@@ -43,6 +48,7 @@ final class MemoryFile {
       durableBlocks.putIfAbsent(index, blocks[index]);
       blocks[index] = new byte[BLOCK_BYTES];
       buffer.get(blocks[index]);
+      unreadableBlocks.clear(index);
     }
   }
 
@@ -78,21 +84,29 @@ final class MemoryFile {
     return (int) Arrays.stream(blocks).filter(MemoryFile::isWritten).count();
   }
 
-  /** Flips a bit in the written block with the given rank. */
-  void flipBit(int rank, int bitIndex) {
+  /** Returns the index of the written block with the given rank. */
+  int findWrittenBlock(int rank) {
     for (int index = 0, remaining = rank; ; index++) {
       if (isWritten(blocks[index]) && remaining-- == 0) {
-        blocks[index] = blocks[index].clone();
-        blocks[index][bitIndex / 8] ^= (byte) (1 << (bitIndex % 8));
-        return;
+        return index;
       }
     }
+  }
+
+  void flipBit(int blockIndex, int bitIndex) {
+    blocks[blockIndex] = blocks[blockIndex].clone();
+    blocks[blockIndex][bitIndex / 8] ^= (byte) (1 << (bitIndex % 8));
+  }
+
+  void makeUnreadable(int blockIndex) {
+    unreadableBlocks.set(blockIndex);
   }
 
   MemoryFile copy() {
     MemoryFile copy = new MemoryFile(0);
     copy.blocks = blocks.clone();
     copy.isSizeDurable = true;
+    copy.unreadableBlocks.or(unreadableBlocks);
     return copy;
   }
 

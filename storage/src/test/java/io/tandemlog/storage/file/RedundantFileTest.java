@@ -11,6 +11,19 @@ class RedundantFileTest {
   private static final int VALUE_BYTES = 1000;
 
   @Test
+  void eitherCopyMayBeUnreadable() {
+    for (int copy = 0; copy < 2; copy++) {
+      MemoryDirectory directory = new MemoryDirectory();
+      RedundantFile.create(directory, "value", VALUE_BYTES, new byte[] {7});
+      long copyBytes = directory.listFiles().firstEntry().getValue() / 2;
+      directory.makeUnreadable("value", copy * copyBytes);
+      RedundantFile.open(directory, "value", VALUE_BYTES).repairCopies();
+      directory.makeUnreadable("value", (1 - copy) * copyBytes);
+      assertThat(RedundantFile.open(directory, "value", VALUE_BYTES).getValue()).containsExactly(7);
+    }
+  }
+
+  @Test
   void consecutiveCrashesLeaveTheOldOrTheNewValue() {
     SplittableRandom random = new SplittableRandom(1);
     MemoryDirectory directory = new MemoryDirectory();

@@ -4,15 +4,46 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.storage.CorruptionException;
+import io.tandemlog.storage.SharedLog;
 import io.tandemlog.storage.TestRecords;
 import io.tandemlog.storage.memory.MemoryDirectory;
+import java.nio.ByteBuffer;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LogDamageTest {
+  private static final String FIRST_SEGMENT = "0000000000000000.segment";
+
   private final LogFixture fixture = new LogFixture();
+
+  /** A recovery that continues after damage. */
+  private static final class Recovery implements SharedLog.RecordVisitor {
+    final Map<Long, ByteBuffer> records = new TreeMap<>();
+    final Map<Long, Long> damagedRanges = new TreeMap<>();
+    final SegmentedLog log;
+
+    Recovery(MemoryDirectory directory, long syncedPosition) {
+      log = LogFixture.openLog(directory);
+      log.recover(0, syncedPosition, this);
+    }
+
+    @Override
+    public void visitRecord(long position, ByteBuf record) {
+      records.put(position, ByteBuffer.wrap(ByteBufUtil.getBytes(record)));
+    }
+
+    @Override
+    public void visitDamage(long start, long end) {
+      damagedRanges.put(start, end);
+    }
+  }
 
   @Test
   void flipInAnyMarkedByteIsDetectedUnlessItIsPadding() {
@@ -34,8 +65,9 @@ class LogDamageTest {
         detectedCount++;
       }
     }
-    int sealBytes = Integer.BYTES + FrameFormat.TRAILER_BYTES;
-    assertThat(detectedCount).isEqualTo(2 * 307 + 6 * FrameFormat.HEADER_BYTES + 3 * sealBytes);
+    // The trailer shows where the records end, so a damaged seal marker hides nothing.
+    assertThat(detectedCount)
+        .isEqualTo(2 * 307 + 6 * FrameFormat.HEADER_BYTES + 3 * FrameFormat.TRAILER_BYTES);
   }
 
   @Test
@@ -108,17 +140,85 @@ class LogDamageTest {
   }
 
   @Test
-  void missingOrShortLastSegmentIsCorruption() {
-    fixture.appendSynced(10_000);
-    fixture.appendSynced(10_000);
+  void flipInAnyByteOfARecordLosesOnlyThatRecord() {
+    fixture.records.append(fixture.log, 40);
+    long position = fixture.records.append(fixture.log, 300);
+    long nextPosition = fixture.appendSynced(7);
+    fixture.appendSynced(100);
+    fixture.records.getAll().remove(position);
+    for (long address = position; address < nextPosition; address++) {
+      MemoryDirectory damaged = fixture.directory.copy();
+      LogFixture.damageLog(damaged, address, 1 << (address % 8));
+      Recovery recovery = new Recovery(damaged, 0);
+      assertThat(recovery.records).isEqualTo(fixture.records.getAll());
+      assertThat(recovery.damagedRanges).isEqualTo(Map.of(position, nextPosition));
+    }
+  }
+
+  @Test
+  void unreadableBlockLosesOnlyTheRecordsInIt() {
+    fixture.records.append(fixture.log, 40);
+    long position = fixture.records.append(fixture.log, 1000);
+    long nextPosition = fixture.appendSynced(7);
+    fixture.syncMark();
+    fixture.directory.makeUnreadable(FIRST_SEGMENT, position + 500);
+    fixture.records.getAll().remove(position);
+
+    Recovery recovery = new Recovery(fixture.directory, 0);
+
+    assertThat(recovery.records).isEqualTo(fixture.records.getAll());
+    assertThat(recovery.damagedRanges).isEqualTo(Map.of(position, nextPosition));
+    assertThatThrownBy(() -> recovery.log.readRecord(position, 1000, Unpooled.buffer()))
+        .isInstanceOf(CorruptionException.class);
+    assertThat(TestRecords.readRecord(recovery.log, nextPosition, 7))
+        .isEqualTo(fixture.records.getAll().get(nextPosition));
+  }
+
+  @Test
+  void unreadableLastBatchIsDamageAndIsNotOverwritten() {
+    long position = fixture.appendSynced(100);
+    long end = fixture.log.getEndPosition();
+    fixture.directory.makeUnreadable(FIRST_SEGMENT, position);
+
+    Recovery recovery = new Recovery(fixture.directory, 0);
+
+    assertThat(recovery.damagedRanges).isEqualTo(Map.of(position, end));
+    assertThat(recovery.log.getEndPosition()).isEqualTo(end);
+  }
+
+  @Test
+  void unmarkedBatchThatTheCallerKnowsAsSyncedIsNotTorn() {
+    long position = fixture.records.append(fixture.log, 100);
+    long nextPosition = fixture.appendSynced(1000);
+    LogFixture.damageLog(fixture.directory, position + 50, 1);
+
+    Recovery recovery = new Recovery(fixture.directory, position + 1);
+
+    assertThat(recovery.records).containsOnlyKeys(nextPosition);
+    assertThat(recovery.damagedRanges).isEqualTo(Map.of(position, nextPosition));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void missingOrShortLastSegmentIsDamageAndIsNotRecycled(boolean isShort) {
+    long intactPosition = fixture.appendSynced(10_000);
+    long lostPosition = fixture.appendSynced(10_000);
     fixture.directory.deleteFile("0000000000000001.segment");
-    assertThatThrownBy(fixture::restart)
-        .isInstanceOf(CorruptionException.class)
-        .hasMessageContaining("is missing");
-    fixture.directory.createFile("0000000000000001.segment", 1024).close();
-    assertThatThrownBy(fixture::restart)
-        .isInstanceOf(CorruptionException.class)
-        .hasMessageContaining("has 1024 bytes");
+    if (isShort) {
+      fixture.directory.createFile("0000000000000001.segment", 1024).close();
+    }
+
+    Recovery recovery = new Recovery(fixture.directory, 0);
+
+    assertThat(recovery.records).containsOnlyKeys(intactPosition);
+    assertThat(recovery.damagedRanges)
+        .isEqualTo(Map.of(lostPosition, 2L * LogFixture.SETTINGS.segmentBytes()));
+    fixture.log = recovery.log;
+    for (int count = 0; count < 10; count++) {
+      fixture.log.releaseBefore(fixture.appendSynced(10_000));
+    }
+    assertThat(fixture.restart())
+        .isEqualTo(fixture.records.getAll().tailMap(fixture.log.getStartPosition()));
   }
 
   @Test
