@@ -1,6 +1,5 @@
 package io.tandemlog.server.controller;
 
-import io.netty.buffer.ByteBufUtil;
 import io.tandemlog.server.core.StoreKeys;
 import io.tandemlog.server.core.Targets;
 import io.tandemlog.server.replication.Replica;
@@ -31,15 +30,15 @@ public final class ControllerStorage implements StateMachine.Factory {
   @Override
   public StateMachine.SnapshotExporter openExporter(
       int groupId, KeyValueReader store, SharedLog log) {
-    return (_, output, _) -> {
-      output.writeBytes(readState(store));
+    return part -> {
+      part.addValue(getKey(), readState(store));
       return false;
     };
   }
 
   @Override
   public StateMachine.SnapshotImporter openImporter(int groupId) {
-    return (chunk, _, batch) -> batch.put(getKey(), ByteBufUtil.getBytes(chunk));
+    return (_, _, _) -> {}; // The snapshot has no log data.
   }
 
   static StateMachine.Checkpoint createCheckpoint(ClusterMetadata metadata) {

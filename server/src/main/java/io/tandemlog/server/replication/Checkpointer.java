@@ -121,6 +121,7 @@ final class Checkpointer {
     EntryLocations applied =
         state.entries.locations.copyRange(state.checkpointIndex + 1, state.appliedIndex + 1);
     boolean hasStaleTables = state.hasStaleTables;
+    long importPosition = state.importPosition;
     Runnable finish =
         () -> {
           state.checkpointPosition = checkpoint.getLowestNeededPosition();
@@ -147,7 +148,12 @@ final class Checkpointer {
               loop,
               () ->
                   writeToStore(
-                      state.groupId, hasStaleTables, checkpoint, applied, machineCheckpoint),
+                      state.groupId,
+                      hasStaleTables,
+                      importPosition,
+                      checkpoint,
+                      applied,
+                      machineCheckpoint),
               finish);
         });
   }
@@ -155,6 +161,7 @@ final class Checkpointer {
   private void writeToStore(
       int groupId,
       boolean hasStaleTables,
+      long importPosition,
       GroupCheckpoint checkpoint,
       EntryLocations applied,
       StateMachine.@Nullable Checkpoint machineCheckpoint) {
@@ -164,6 +171,11 @@ final class Checkpointer {
         batch -> {
           if (hasStaleTables) {
             ReplicationTables.deleteGroupTables(batch, groupId);
+            if (importPosition == GroupState.NO_IMPORT) {
+              StagedTables.deleteTables(batch, groupId);
+            } else {
+              ReplicationTables.putImportPosition(batch, groupId, importPosition);
+            }
           }
           releasedKeys.forEach(batch::delete);
           ReplicationTables.putLocations(batch, groupId, applied);

@@ -8,6 +8,8 @@ import io.tandemlog.raft.RaftLog;
 
 /** A group's persistent state, as its last checkpoint and its later log records define it. */
 final class GroupState {
+  static final long NO_IMPORT = Long.MAX_VALUE;
+
   private static final int MAX_TERM_COUNT = 64;
 
   final int groupId;
@@ -36,6 +38,12 @@ final class GroupState {
 
   /** Whether the group's tables hold discarded state, which the next checkpoint deletes. */
   boolean hasStaleTables;
+
+  /**
+   * Where the log data of the installed snapshot starts, as long as its tables are in {@link
+   * StagedTables}, and otherwise {@link #NO_IMPORT}.
+   */
+  long importPosition = NO_IMPORT;
 
   GroupState(int groupId, Operations.Budget budget) {
     this(groupId, budget, GroupCheckpoint.ofSnapshot(HardState.INITIAL, 0, RaftLog.Image.EMPTY));
@@ -70,7 +78,10 @@ final class GroupState {
       if (type != RecordType.VOTE) {
         discardLog(type == RecordType.REMOVAL);
       }
-    } else if (type != RecordType.SNAPSHOT_CHUNK) {
+    } else if (type == RecordType.SNAPSHOT) {
+      Wire.readVarint(record.skipBytes(1));
+      installSnapshot(Wire.readVarint(record), SnapshotHeader.read(record));
+    } else if (type != RecordType.SNAPSHOT_DATA) {
       throw new IllegalStateException(
           "log record at position " + position + " has unknown type " + type);
     }
@@ -99,17 +110,23 @@ final class GroupState {
   void discardLog(boolean isRemoval) {
     replaceLog(RaftLog.Image.EMPTY);
     isRemoved = isRemoval;
-    hasStaleTables = true;
+    importPosition = NO_IMPORT;
+  }
+
+  void installSnapshot(long dataPosition, SnapshotHeader header) {
+    replaceLog(header.image());
+    importPosition = dataPosition;
   }
 
   /** Replaces the log by one with no entries, whose base is applied and checkpointed. */
-  void replaceLog(RaftLog.Image image) {
+  private void replaceLog(RaftLog.Image image) {
     entries.removeFrom(entries.locations.getFirstIndex());
     entries = new EntryTable(new EntryLocations(image.lastIndex() + 1), budget);
     raftLog = new RaftLog(image);
     commitIndex = image.lastIndex();
     appliedIndex = commitIndex;
     checkpointIndex = commitIndex;
+    hasStaleTables = true;
   }
 
   GroupCheckpoint captureCheckpoint() {

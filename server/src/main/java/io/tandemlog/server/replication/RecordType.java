@@ -20,8 +20,11 @@ final class RecordType {
   /** A hard state; the replica does not exist from here on. */
   static final int REMOVAL = 6;
 
-  /** A chunk of a snapshot. Recovery skips it: only the store refers to it. */
-  static final int SNAPSHOT_CHUNK = 7;
+  /** The log data of a part of a snapshot. Recovery skips it: only the store refers to it. */
+  static final int SNAPSHOT_DATA = 7;
+
+  /** An import position and a {@link SnapshotHeader}; the staged snapshot replaces the replica. */
+  static final int SNAPSHOT = 8;
 
   static final int FIRST_FOREIGN = 128;
 

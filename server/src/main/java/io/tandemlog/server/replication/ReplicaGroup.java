@@ -3,22 +3,24 @@ package io.tandemlog.server.replication;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.tandemlog.raft.EntryId;
-import io.tandemlog.raft.RaftLog;
 import io.tandemlog.raft.RaftMessage;
-import io.tandemlog.raft.RaftMessage.Append;
 import io.tandemlog.raft.RaftMessage.LeaderQuery;
 import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.storage.SharedLog;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The life cycle of one group on this node. A removal, a rebuild or a snapshot ends the current
  * {@link GroupMember} and its state machine, and starts a new generation.
  *
- * <p>Discarding a replica takes one log record, which also raises its vote floor. The tables are
- * deleted only once that record is durable, and a new state machine is loaded only after that. So a
- * crash at any step leaves the old replica, or an empty one that remembers how far it had got.
+ * <p>Discarding a replica takes one log record, which also raises its vote floor. So does replacing
+ * it by a snapshot that is complete in the {@link StagedTables}, without the floor. The old tables
+ * are deleted only once that record is durable, and a new state machine is loaded only after that.
+ * So a crash at any step leaves either the old replica or its successor.
  */
 final class ReplicaGroup {
   final GroupState state;
@@ -59,12 +61,12 @@ final class ReplicaGroup {
     if (opened != null) {
       opened.raft.abstainAfterRestart();
     }
+    // Imported records stay pinned until the group's own tables refer to them.
+    Runnable unpin = host.importPins.pinPosition(state.importPosition);
     Runnable load =
-        () -> {
-          if (opened != null) {
-            loadStateMachine(opened, () -> {});
-          }
-        };
+        opened == null
+            ? unpin
+            : () -> installTables(opened, StagedTables.getStartKey(state.groupId), unpin);
     if (state.hasStaleTables) {
       host.checkpointer.checkpointGroup(this, load);
     } else {
@@ -105,26 +107,21 @@ final class ReplicaGroup {
   }
 
   void onMessage(int sourceNodeId, RaftMessage message, ByteBuf entries) {
-    if (receiver != null
-        && message instanceof Append append
-        && append.term() >= state.hardState.term()
-        && append.previousIndex() == 0
-        && entries.isReadable()) {
-      abandonImport();
-    }
     requireNonNull(member).onMessage(sourceNodeId, message, entries);
   }
 
   void abandonImport() {
     host.counters.increment("replication.import_abandoned");
-    reset();
+    closeReceiver();
+    HostServices.runMaintenance(
+        host.loop, () -> StagedTables.discardImport(host.store, state.groupId), () -> {});
   }
 
   void onSnapshotChunk(int sourceNodeId, SnapshotChunk chunk) {
     if (!requireNonNull(member).acceptLeader(sourceNodeId, chunk.term())) {
       return;
     }
-    EntryId lastEntry = chunk.image().base();
+    EntryId lastEntry = chunk.header().image().base();
     if (lastEntry.index() <= state.commitIndex
         || state.raftLog.containsEntry(lastEntry.index(), lastEntry.term())) {
       SnapshotReply.ofEnd(chunk.transferId()).send(host, sourceNodeId, state.groupId);
@@ -133,20 +130,26 @@ final class ReplicaGroup {
     } else if (chunk.sequence() > 0) {
       SnapshotReply.ofEnd(chunk.transferId()).send(host, sourceNodeId, state.groupId);
     } else {
-      discardLog(RecordType.RESET);
-      startMember().acceptLeader(sourceNodeId, chunk.term());
-      receiver = new SnapshotReceiver(host, this, sourceNodeId, chunk);
+      if (receiver != null) {
+        abandonImport();
+      }
+      receiver = new SnapshotReceiver(host, requireNonNull(member), sourceNodeId, chunk);
       receiver.onChunk(chunk);
     }
   }
 
-  /** Switches to the imported state, which is durable in the store. */
-  void activateSnapshot(RaftLog.Image image, long importPosition) {
-    // The imported records stay pinned until a state machine can account for them.
-    Runnable unpin = host.importPins.pinPosition(importPosition);
+  /** Replaces the replica by the staged, flushed snapshot. Returns false if the log is full. */
+  boolean installSnapshot(SnapshotHeader header, long importPosition) {
+    ByteBuf record = Unpooled.buffer();
+    RaftCodec.writeFields(record, RecordType.SNAPSHOT, state.groupId, importPosition);
+    header.write(record);
+    if (writer.append(record) == SharedLog.BUFFER_FULL) {
+      return false;
+    }
     closeGeneration();
-    state.replaceLog(image);
-    loadStateMachine(startMember(), unpin);
+    state.installSnapshot(importPosition, header);
+    open();
+    return true;
   }
 
   private GroupMember startMember() {
@@ -175,27 +178,47 @@ final class ReplicaGroup {
       member.close();
       member = null;
     }
+    closeReceiver();
+  }
+
+  private void closeReceiver() {
     if (receiver != null) {
       receiver.close();
       receiver = null;
     }
   }
 
-  /** Loads on the maintenance worker, so that no deletion or import can overlap the reads. */
-  private void loadStateMachine(GroupMember target, Runnable onFinished) {
+  /** Moves an installed snapshot's tables from {@code startKey} on, if any, and then loads. */
+  private void installTables(GroupMember target, byte @Nullable [] startKey, Runnable unpin) {
     if (target.isClosed()) {
-      onFinished.run();
-      return;
+      // A crash would undo the record that has replaced the snapshot.
+      writer.runWhenDurable(unpin);
+    } else if (startKey == null || state.importPosition == GroupState.NO_IMPORT) {
+      state.importPosition = GroupState.NO_IMPORT;
+      unpin.run();
+      loadStateMachine(target);
+    } else {
+      host.loop.runBlocking(
+          NodeLoop.WorkClass.MAINTENANCE,
+          () -> Optional.ofNullable(StagedTables.installPage(host.store, state.groupId, startKey)),
+          nextKey -> installTables(target, nextKey.orElse(null), unpin));
     }
+  }
+
+  /** Loads on the maintenance worker, so that no deletion or import can overlap the reads. */
+  private void loadStateMachine(GroupMember target) {
     StateMachine.Factory factory = host.factories.apply(state.groupId);
     host.loop.runBlocking(
         NodeLoop.WorkClass.MAINTENANCE,
-        () -> factory.load(state.groupId, host.store),
+        () -> {
+          StagedTables.discardImport(host.store, state.groupId);
+          return factory.load(state.groupId, host.store);
+        },
         constructor -> {
           if (!target.isClosed()) {
             target.replica.attachStateMachine(constructor);
+            advanceImport();
           }
-          onFinished.run();
         });
   }
 
@@ -204,8 +227,12 @@ final class ReplicaGroup {
       member.raft.onStorageReady();
       member.scheduleUpdate();
     }
+    advanceImport();
+  }
+
+  private void advanceImport() {
     if (receiver != null) {
-      receiver.importChunks();
+      receiver.advanceImport();
     }
   }
 }

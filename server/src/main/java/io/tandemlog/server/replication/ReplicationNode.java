@@ -47,7 +47,9 @@ public final class ReplicationNode {
         store,
         (groupId, checkpoint) -> {
           LoopSlot slot = getSlot(groupId);
-          slot.recovered.put(groupId, new GroupState(groupId, slot.budget, checkpoint));
+          GroupState state = new GroupState(groupId, slot.budget, checkpoint);
+          state.importPosition = ReplicationTables.readImportPosition(store, groupId);
+          slot.recovered.put(groupId, state);
         });
     long replayPosition = ReplicationTables.readReplayPosition(store);
     log.recover(replayPosition, this::replayRecord);
@@ -55,6 +57,7 @@ public final class ReplicationNode {
     for (LoopSlot slot : slots) {
       for (GroupState state : slot.recovered.values()) {
         recoveryPosition = Math.min(recoveryPosition, state.checkpointPosition);
+        recoveryPosition = Math.min(recoveryPosition, state.importPosition);
         checkRecoveredGroup(state, log, store);
       }
     }
@@ -169,7 +172,7 @@ public final class ReplicationNode {
               + ", but the log ends at "
               + log.getEndPosition());
     }
-    // Tables without an applied entry are the remains of an unfinished snapshot import.
+    // Tables without an applied entry are the remains of an unfinished import of release 0.1.0.
     if (state.appliedIndex == 0 && ReplicationTables.hasGroupTables(store, state.groupId)) {
       state.hasStaleTables = true;
       state.isDirty = true;

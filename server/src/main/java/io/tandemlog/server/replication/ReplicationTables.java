@@ -20,6 +20,9 @@ final class ReplicationTables {
   /** In each group: the locations of applied entries, in chunks keyed by their last index. */
   private static final int LOCATION_TABLE = 1;
 
+  /** In each group: the value of {@link GroupState#importPosition}, unless it has none. */
+  private static final int IMPORT_TABLE = 2;
+
   private static final int ENTRIES_PER_CHUNK = 1024;
 
   private ReplicationTables() {}
@@ -54,6 +57,21 @@ final class ReplicationTables {
 
   static void putCheckpoint(KeyValueStore.Batch batch, int groupId, GroupCheckpoint checkpoint) {
     batch.put(getCheckpointKey(groupId), checkpoint.encode());
+  }
+
+  static long readImportPosition(KeyValueReader store, int groupId) {
+    byte[] value = store.get(StoreKeys.getTableStart(groupId, IMPORT_TABLE));
+    return value == null ? GroupState.NO_IMPORT : ByteBuffer.wrap(value).getLong();
+  }
+
+  static void putImportPosition(KeyValueStore.Batch batch, int groupId, long position) {
+    batch.put(
+        StoreKeys.getTableStart(groupId, IMPORT_TABLE),
+        ByteBuffer.allocate(Long.BYTES).putLong(position).array());
+  }
+
+  static void deleteImportPosition(KeyValueStore.Batch batch, int groupId) {
+    batch.delete(StoreKeys.getTableStart(groupId, IMPORT_TABLE));
   }
 
   static boolean hasGroupTables(KeyValueReader store, int groupId) {

@@ -3,7 +3,6 @@ package io.tandemlog.server.replication;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.tandemlog.raft.RaftLog;
 import io.tandemlog.server.core.Lane;
 
 /**
@@ -11,11 +10,18 @@ import io.tandemlog.server.core.Lane;
  *
  * @param transferId a random number that tells this transfer from earlier ones
  * @param sequence counts the transfer's chunks from 0
- * @param image the snapshot's last entry and configuration, as a log with no entries
- * @param data the state machine's bytes, which may be none
+ * @param isNeededForQuorum false if a majority without the receiver keeps up with the leader
  */
 record SnapshotChunk(
-    long term, long transferId, int sequence, boolean isLast, RaftLog.Image image, ByteBuf data) {
+    long term,
+    long transferId,
+    int sequence,
+    boolean isNeededForQuorum,
+    SnapshotHeader header,
+    Fragment fragment) {
+
+  /** A bounded range of the bytes of one {@link SnapshotPart}. */
+  record Fragment(boolean endsPart, boolean endsSnapshot, ByteBuf data) {}
 
   /** Reads a chunk, with a copy of its data. */
   static SnapshotChunk read(ByteBuf input) {
@@ -24,16 +30,20 @@ record SnapshotChunk(
         input.readLong(),
         input.readInt(),
         input.readBoolean(),
-        RaftCodec.readLogImage(input),
-        Unpooled.wrappedBuffer(ByteBufUtil.getBytes(input)));
+        SnapshotHeader.read(input),
+        new Fragment(
+            input.readBoolean(),
+            input.readBoolean(),
+            Unpooled.wrappedBuffer(ByteBufUtil.getBytes(input))));
   }
 
   void send(HostServices host, int nodeId, int groupId) {
     ByteBuf output =
         host.messenger.begin(nodeId, Lane.BULK, HostServices.SNAPSHOT_CHUNK_MESSAGE, groupId);
-    output.writeLong(term).writeLong(transferId).writeInt(sequence).writeBoolean(isLast);
-    RaftCodec.writeLogImage(output, image);
-    output.writeBytes(data, data.readerIndex(), data.readableBytes());
+    output.writeLong(term).writeLong(transferId).writeInt(sequence).writeBoolean(isNeededForQuorum);
+    header.write(output);
+    output.writeBoolean(fragment.endsPart).writeBoolean(fragment.endsSnapshot);
+    output.writeBytes(fragment.data, fragment.data.readerIndex(), fragment.data.readableBytes());
     host.messenger.end();
   }
 }

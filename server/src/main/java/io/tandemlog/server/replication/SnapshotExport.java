@@ -1,21 +1,20 @@
 package io.tandemlog.server.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.tandemlog.raft.EntryId;
-import io.tandemlog.raft.RaftLog;
-import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.KeyValueStore;
-import java.util.ArrayList;
+import io.tandemlog.storage.StoreDamageException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads one group's checkpoint from an immutable view of the store. The chunks are laid out in
+ * Reads one group's checkpoint from an immutable view of the store. The parts are laid out in
  * order, one at a time. Their records are scattered over the log and cost one disk read each, so
- * several chunks are then filled in parallel.
+ * several parts are then filled in parallel.
  */
 final class SnapshotExport {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotExport.class);
@@ -27,25 +26,24 @@ final class SnapshotExport {
   private final KeyValueStore.Snapshot view;
 
   private StateMachine.@Nullable SnapshotExporter exporter;
-  private RaftLog.Image image = RaftLog.Image.EMPTY;
+  private @Nullable SnapshotHeader header;
   private volatile boolean isCancelled;
 
-  /** Why a chunk cannot be sent. */
+  /** Why a part cannot be sent. */
   enum Failure {
     DAMAGED,
     LOG_RELEASED
   }
 
-  /** One chunk. It belongs to a worker during each of its two jobs, and otherwise to the loop. */
-  static final class Chunk {
-    final ByteBuf data;
+  /** One part. It belongs to a worker during each of its two jobs, and otherwise to the loop. */
+  static final class PendingPart {
+    final SnapshotPart content;
     boolean isLast;
     boolean isFilled;
     @Nullable Failure failure;
-    private final List<Runnable> reads = new ArrayList<>();
 
-    private Chunk(int capacityBytes) {
-      data = Unpooled.buffer(capacityBytes);
+    private PendingPart(int targetBytes) {
+      content = new SnapshotPart(targetBytes);
     }
   }
 
@@ -59,33 +57,29 @@ final class SnapshotExport {
     this.view = host.store.openSnapshot();
   }
 
-  /** Returns the next chunk, without its log data. Blocks; calls must not overlap. */
-  Chunk layOutChunk() {
-    Chunk chunk = new Chunk(host.settings.chunkBytes());
-    runStep(
-        chunk,
-        () ->
-            chunk.isLast =
-                !openExporter()
-                    .exportChunk(host.settings.chunkBytes(), chunk.data, chunk.reads::add));
-    return chunk;
+  /** Returns the next part, without its deferred reads. Blocks; calls must not overlap. */
+  PendingPart layOutPart() {
+    PendingPart part = new PendingPart(host.settings.chunkBytes());
+    runStep(part, () -> part.isLast = !openExporter().exportPart(part.content));
+    return part;
   }
 
-  /** Reads the chunk's log data, and returns all its bytes. Blocks. */
-  ByteBuf fillChunk(Chunk chunk) {
+  /** Runs the part's deferred reads, and returns all its bytes. Blocks. */
+  ByteBuf fillPart(PendingPart part) {
+    List<Runnable> reads = part.content.deferredReads;
     runStep(
-        chunk,
+        part,
         () -> {
-          for (int i = 0; i < chunk.reads.size() && !isCancelled; i++) {
-            chunk.reads.get(i).run();
+          for (int i = 0; i < reads.size() && !isCancelled; i++) {
+            reads.get(i).run();
           }
         });
-    return isCancelled ? Unpooled.EMPTY_BUFFER : chunk.data;
+    return isCancelled ? Unpooled.EMPTY_BUFFER : part.content.encode();
   }
 
-  /** Returns the snapshot's last entry and configuration, once a chunk has been laid out. */
-  RaftLog.Image getImage() {
-    return image;
+  /** Returns the snapshot's header, once a part has been laid out. */
+  SnapshotHeader getHeader() {
+    return requireNonNull(header);
   }
 
   /** Skips the reads that have not started. */
@@ -101,29 +95,26 @@ final class SnapshotExport {
 
   private StateMachine.SnapshotExporter openExporter() {
     if (exporter == null) {
-      GroupCheckpoint checkpoint = ReplicationTables.readCheckpoint(view, groupId);
-      RaftLog raftLog = new RaftLog(checkpoint.logImage());
-      long index = checkpoint.getAppliedIndex();
-      image =
-          RaftLog.Image.ofSnapshot(
-              new EntryId(raftLog.getTerm(index), index), raftLog.getConfigurationAt(index));
+      header = SnapshotHeader.ofCheckpoint(ReplicationTables.readCheckpoint(view, groupId));
       exporter = factory.openExporter(groupId, view, host.log);
     }
     return exporter;
   }
 
-  private void runStep(Chunk chunk, Runnable step) {
+  private void runStep(PendingPart part, Runnable step) {
     try {
       step.run();
-    } catch (CorruptionException e) {
-      LOGGER.warn("The snapshot of group {} cannot be exported: {}", groupId, e.getMessage());
-      chunk.failure = Failure.DAMAGED;
+    } catch (StoreDamageException e) {
+      throw e; // The host repairs the store.
     } catch (LogReleasedException e) {
       LOGGER.warn(
           "The snapshot of group {} starts again, because the disk has no room to keep its records: {}",
           groupId,
           e.getMessage());
-      chunk.failure = Failure.LOG_RELEASED;
+      part.failure = Failure.LOG_RELEASED;
+    } catch (RuntimeException e) {
+      LOGGER.warn("The snapshot of group {} cannot be exported: {}", groupId, e.toString());
+      part.failure = Failure.DAMAGED;
     }
   }
 }

@@ -1,16 +1,17 @@
 package io.tandemlog.server.replication;
 
 import io.netty.buffer.ByteBuf;
-import io.tandemlog.raft.RaftLog;
+import io.netty.buffer.Unpooled;
+import io.tandemlog.raft.EntryId;
+import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.SharedLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Imports one snapshot into a replica that has just been reset. The stored replica stays empty,
- * whatever its tables hold, until one write of its checkpoint switches it to the snapshot.
+ * Imports one snapshot into the log and the group's {@link StagedTables}. The old replica runs on
+ * unchanged until all of the snapshot is durable.
  */
 final class SnapshotReceiver {
   private static final long TICK_NANOS = 1_000_000_000;
@@ -22,70 +23,86 @@ final class SnapshotReceiver {
 
   private final HostServices host;
   private final ReplicaGroup group;
+  private final GroupMember member;
   private final int groupId;
   private final int leaderId;
-  private final long transferId;
-  private final StateMachine.Factory factory;
+  private final StateMachine.SnapshotImporter importer;
   private final long startPosition;
   private final Runnable unpin;
 
-  /** The chunks that are not imported yet. The sender's window bounds them. */
-  private final ArrayDeque<SnapshotChunk> chunks = new ArrayDeque<>();
+  /** If the old replica's log changes, a leader sends it entries instead of this snapshot. */
+  private final EntryId oldLastEntry;
 
-  private StateMachine.@Nullable SnapshotImporter importer;
-  private int importedCount;
+  /** The fragments of the part that is not complete yet. */
+  private final List<ByteBuf> fragments = new ArrayList<>();
+
+  /** The complete parts that are not imported yet. The sender's window bounds them. */
+  private final ArrayDeque<Part> parts = new ArrayDeque<>();
+
+  private SnapshotChunk latestChunk;
+  private int receivedCount;
   private int stalledTickCount;
-  private boolean isBusy = true;
+  private boolean hasLoggedData;
+  private boolean isBusy;
+  private boolean isDurable;
   private boolean isClosed;
 
-  private record LoggedChunk(SnapshotChunk chunk, long dataPosition) {}
+  private record Part(ByteBuf encoded, int lastSequence, boolean isLast) {}
 
-  SnapshotReceiver(HostServices host, ReplicaGroup group, int leaderId, SnapshotChunk firstChunk) {
+  private record LoggedPart(Part part, long dataPosition) {}
+
+  SnapshotReceiver(HostServices host, GroupMember member, int leaderId, SnapshotChunk firstChunk) {
     this.host = host;
-    this.group = group;
+    this.member = member;
+    this.group = member.group;
     this.groupId = group.state.groupId;
     this.leaderId = leaderId;
-    this.transferId = firstChunk.transferId();
-    this.factory = host.factories.apply(groupId);
+    this.latestChunk = firstChunk;
+    this.importer = host.factories.apply(groupId).openImporter(groupId);
     this.startPosition = host.log.getEndPosition();
     this.unpin = host.importPins.pinPosition(startPosition);
+    this.oldLastEntry = group.state.raftLog.getLastEntry();
     host.loop.schedule(TICK_NANOS, this::onTick);
-    host.checkpointer.checkpointGroup(
-        group,
-        () -> {
-          isBusy = false;
-          importChunks();
-        });
   }
 
   long getTransferId() {
-    return transferId;
+    return latestChunk.transferId();
   }
 
   void onChunk(SnapshotChunk chunk) {
-    if (chunk.sequence() == importedCount + chunks.size()) {
-      chunks.add(chunk);
-      importChunks();
+    latestChunk = chunk;
+    if (chunk.sequence() != receivedCount) {
+      sendProgress();
+      return;
+    }
+    receivedCount++;
+    fragments.add(chunk.fragment().data());
+    if (chunk.fragment().endsPart()) {
+      ByteBuf encoded = Unpooled.wrappedBuffer(fragments.toArray(ByteBuf[]::new));
+      fragments.clear();
+      parts.add(new Part(encoded, chunk.sequence(), chunk.fragment().endsSnapshot()));
+      advanceImport();
     } else {
       sendProgress();
     }
   }
 
-  /**
-   * Imports all queued chunks in one job, because each job may wait for a checkpoint or a flush.
-   */
-  void importChunks() {
-    if (isBusy || isClosed || chunks.isEmpty() || !group.writer.hasDiskSpace()) {
+  /** Takes the next step, unless it must wait for a job, the log or the disk. */
+  void advanceImport() {
+    // Until the state machine is loaded, the staged tables may hold the previous snapshot.
+    if (isBusy || isClosed || !member.replica.isLoaded()) {
       return;
     }
-    List<LoggedChunk> logged = appendChunks();
-    if (logged.isEmpty()) {
-      return;
+    if (isObsolete()) {
+      group.abandonImport();
+    } else if (isDurable) {
+      if (group.installSnapshot(latestChunk.header(), startPosition)) {
+        host.counters.increment("replication.snapshot_installed");
+        SnapshotReply.ofEnd(getTransferId()).send(host, leaderId, groupId);
+      }
+    } else if (!parts.isEmpty() && group.writer.hasDiskSpace()) {
+      importParts();
     }
-    isBusy = true;
-    stalledTickCount = 0;
-    HostServices.runMaintenance(
-        host.loop, () -> logged.forEach(this::writeChunk), () -> onChunksWritten(logged));
   }
 
   void close() {
@@ -93,92 +110,90 @@ final class SnapshotReceiver {
     unpin.run();
   }
 
-  private List<LoggedChunk> appendChunks() {
-    List<LoggedChunk> logged = new ArrayList<>();
-    for (SnapshotChunk chunk : chunks) {
+  private boolean isObsolete() {
+    return !group.state.raftLog.getLastEntry().equals(oldLastEntry);
+  }
+
+  /** Imports all queued parts in one job, because each job may wait for a checkpoint or a flush. */
+  private void importParts() {
+    List<LoggedPart> logged = new ArrayList<>();
+    for (Part part : parts) {
+      ByteBuf data = SnapshotPart.sliceLogData(part.encoded);
       ByteBuf header = host.headerBuffer.clear();
-      RaftCodec.writeFields(header, RecordType.SNAPSHOT_CHUNK, groupId);
-      long position = group.writer.append(header, chunk.data());
+      RaftCodec.writeFields(header, RecordType.SNAPSHOT_DATA, groupId);
+      long position = data.isReadable() ? group.writer.append(header, data) : 0;
       if (position == SharedLog.BUFFER_FULL) {
         break;
       }
-      logged.add(new LoggedChunk(chunk, position + header.readableBytes()));
+      hasLoggedData |= data.isReadable();
+      logged.add(new LoggedPart(part, position + header.readableBytes()));
     }
-    return logged;
-  }
-
-  private void writeChunk(LoggedChunk logged) {
-    StateMachine.SnapshotImporter target =
-        importer != null ? importer : factory.openImporter(groupId);
-    importer = target;
-    ByteBuf data = logged.chunk.data();
-    if (data.isReadable()) {
-      host.store.write(batch -> target.importChunk(data, logged.dataPosition, batch));
+    if (!logged.isEmpty()) {
+      isBusy = true;
+      stalledTickCount = 0;
+      HostServices.runMaintenance(
+          host.loop, () -> logged.forEach(this::writePart), () -> onPartsWritten(logged));
     }
   }
 
-  private void onChunksWritten(List<LoggedChunk> logged) {
-    SnapshotChunk last = logged.getLast().chunk;
-    if (last.isLast()) {
-      host.checkpointer.submit(onDone -> installSnapshot(last.image(), onDone));
-    } else if (!isClosed) {
-      isBusy = false;
-      logged.forEach(_ -> chunks.removeFirst());
-      importedCount += logged.size();
-      sendProgress();
-      importChunks();
+  private void writePart(LoggedPart logged) {
+    ByteBuf data = SnapshotPart.sliceLogData(logged.part.encoded);
+    host.store.write(
+        batch -> {
+          KeyValueStore.Batch staged = StagedTables.redirectBatch(batch);
+          SnapshotPart.storeValues(logged.part.encoded, staged);
+          if (data.isReadable()) {
+            importer.importLogData(data, logged.dataPosition, staged);
+          }
+        });
+  }
+
+  private void onPartsWritten(List<LoggedPart> logged) {
+    if (isClosed) {
+      return;
     }
+    if (logged.getLast().part.isLast) {
+      HostServices.runMaintenance(
+          host.loop,
+          host.store::flush,
+          () -> {
+            isBusy = false;
+            isDurable = true;
+            advanceImport();
+          });
+      return;
+    }
+    isBusy = false;
+    logged.forEach(_ -> parts.removeFirst());
+    sendProgress();
+    advanceImport();
   }
 
   private void onTick() {
-    GroupMember member = group.getMember();
-    if (isClosed || member == null) {
+    if (isClosed) {
       return;
     }
     boolean hasLostSender =
         member.raft.getLeaderId() != leaderId || !host.cluster.isPeerAlive(leaderId);
-    // The space that the import waits for may be garbage behind its own pin.
-    boolean isWaitingForSpace = importedCount > 0 && host.log.isReserveLow();
+    // The space that the import waits for may be garbage behind its own pin, or the old replica.
+    boolean mayDiscardReplica =
+        oldLastEntry.index() > 0 && !hasLostSender && !latestChunk.isNeededForQuorum();
+    boolean isWaitingForSpace = (hasLoggedData || mayDiscardReplica) && host.log.isReserveLow();
     stalledTickCount = !isBusy && (hasLostSender || isWaitingForSpace) ? stalledTickCount + 1 : 0;
-    if (stalledTickCount == ABANDON_TICK_COUNT) {
-      group.abandonImport();
-    } else {
+    if (stalledTickCount < ABANDON_TICK_COUNT && !isObsolete()) {
       host.loop.schedule(TICK_NANOS, this::onTick);
+    } else if (mayDiscardReplica && !isObsolete()) {
+      // The disk has no room for both copies, and a majority without this one is up to date.
+      host.counters.increment("replication.import_abandoned");
+      group.reset();
+    } else {
+      group.abandonImport();
     }
   }
 
-  /**
-   * Flushes the store before the replica accepts entries, because a replay could not attach them to
-   * an empty log. A reset meanwhile is a later log record, so it wins in a replay too.
-   */
-  private void installSnapshot(RaftLog.Image image, Runnable onDone) {
-    GroupCheckpoint checkpoint =
-        GroupCheckpoint.ofSnapshot(group.state.hardState, group.state.endPosition, image);
-    group.writer.runWhenDurable(
-        () -> {
-          if (isClosed) {
-            onDone.run();
-            return;
-          }
-          HostServices.runMaintenance(
-              host.loop,
-              () -> {
-                host.store.write(
-                    batch -> ReplicationTables.putCheckpoint(batch, groupId, checkpoint));
-                host.store.flush();
-              },
-              () -> {
-                if (!isClosed) {
-                  host.counters.increment("replication.snapshot_installed");
-                  group.activateSnapshot(image, startPosition);
-                  SnapshotReply.ofEnd(transferId).send(host, leaderId, groupId);
-                }
-                onDone.run();
-              });
-        });
-  }
-
+  /** Withholds the last chunk of a part until the part is imported, which limits the sender. */
   private void sendProgress() {
-    new SnapshotReply(transferId, importedCount, false).send(host, leaderId, groupId);
+    int acceptedCount = parts.isEmpty() ? receivedCount : parts.getFirst().lastSequence;
+    new SnapshotReply(getTransferId(), acceptedCount, false).send(host, leaderId, groupId);
   }
 }

@@ -1,5 +1,7 @@
 package io.tandemlog.server.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tandemlog.raft.Progress;
 import io.tandemlog.raft.Raft;
 import io.tandemlog.server.core.Lane;
@@ -35,10 +37,10 @@ final class SnapshotSender {
   private final int groupId;
   private final long term;
   private final long transferId;
-  private final List<SnapshotChunk> unacknowledged = new ArrayList<>();
+  private final List<SnapshotChunk.Fragment> unacknowledged = new ArrayList<>();
 
-  /** The chunks that are laid out but not yet in {@link #unacknowledged}, in order. */
-  private final ArrayDeque<SnapshotExport.Chunk> reading = new ArrayDeque<>();
+  /** The parts that are laid out but not yet in {@link #unacknowledged}, in order. */
+  private final ArrayDeque<SnapshotExport.PendingPart> reading = new ArrayDeque<>();
 
   private @Nullable SnapshotExport export;
   private long nextEntryPosition = NO_POSITION;
@@ -82,11 +84,9 @@ final class SnapshotSender {
       return;
     }
     while (!isSuspended
-        && sentCount < acknowledgedCount + unacknowledged.size()
+        && sentCount < acknowledgedCount + Math.min(unacknowledged.size(), WINDOW_CHUNK_COUNT)
         && !host.messenger.isCongested(follower.getMemberId(), Lane.BULK)) {
-      unacknowledged
-          .get(sentCount++ - acknowledgedCount)
-          .send(host, follower.getMemberId(), groupId);
+      sendChunk(sentCount++);
     }
     SnapshotExport source = export;
     if (canLayOut
@@ -95,7 +95,7 @@ final class SnapshotSender {
       canLayOut = false;
       runningJobCount++;
       host.loop.runBlocking(
-          NodeLoop.WorkClass.READ, source::layOutChunk, chunk -> onChunkLaidOut(source, chunk));
+          NodeLoop.WorkClass.READ, source::layOutPart, part -> onPartLaidOut(source, part));
     }
   }
 
@@ -135,12 +135,24 @@ final class SnapshotSender {
     }
   }
 
+  private void sendChunk(int sequence) {
+    new SnapshotChunk(
+            term,
+            transferId,
+            sequence,
+            member.isNeededForQuorum(follower),
+            requireNonNull(export).getHeader(),
+            unacknowledged.get(sequence - acknowledgedCount))
+        .send(host, follower.getMemberId(), groupId);
+  }
+
   /**
    * Checkpoints first, so that the snapshot covers the entry that could not be sent. The leader
    * need not be active: its first entry may commit only after this transfer.
    */
   private void startExport() {
-    if (host.exportCount == MAX_EXPORTS_PER_LOOP) {
+    // Until the state machine is loaded, its tables may hold only a part of an imported snapshot.
+    if (host.exportCount == MAX_EXPORTS_PER_LOOP || !member.replica.isLoaded()) {
       return;
     }
     host.exportCount++;
@@ -166,44 +178,40 @@ final class SnapshotSender {
         : host.log.getEndPosition();
   }
 
-  private void onChunkLaidOut(SnapshotExport source, SnapshotExport.Chunk chunk) {
-    if (!finishStep() || endOnFailure(chunk)) {
+  private void onPartLaidOut(SnapshotExport source, SnapshotExport.PendingPart part) {
+    if (!finishStep() || endOnFailure(part)) {
       return;
     }
-    canLayOut = !chunk.isLast;
-    reading.add(chunk);
+    canLayOut = !part.isLast;
+    reading.add(part);
     runningJobCount++;
     host.bulkScheduler.submit(
-        member.isNeededForQuorum(follower),
-        () -> source.fillChunk(chunk),
-        _ -> onChunkFilled(source, chunk));
+        member.isNeededForQuorum(follower), () -> source.fillPart(part), _ -> onPartFilled(part));
   }
 
-  private void onChunkFilled(SnapshotExport source, SnapshotExport.Chunk chunk) {
-    if (!finishStep() || endOnFailure(chunk)) {
+  private void onPartFilled(SnapshotExport.PendingPart part) {
+    if (!finishStep() || endOnFailure(part)) {
       return;
     }
-    chunk.isFilled = true;
+    part.isFilled = true;
     while (!reading.isEmpty() && reading.getFirst().isFilled) {
-      SnapshotExport.Chunk next = reading.removeFirst();
-      int sequence = acknowledgedCount + unacknowledged.size();
-      unacknowledged.add(
-          new SnapshotChunk(term, transferId, sequence, next.isLast, source.getImage(), next.data));
+      SnapshotExport.PendingPart next = reading.removeFirst();
+      unacknowledged.addAll(next.content.splitIntoFragments(next.isLast));
     }
   }
 
-  /** Ends the transfer if {@code chunk} cannot be sent, and returns whether it did. */
-  private boolean endOnFailure(SnapshotExport.Chunk chunk) {
-    if (chunk.failure == SnapshotExport.Failure.LOG_RELEASED) {
+  /** Ends the transfer if {@code part} cannot be sent, and returns whether it did. */
+  private boolean endOnFailure(SnapshotExport.PendingPart part) {
+    if (part.failure == SnapshotExport.Failure.LOG_RELEASED) {
       host.counters.increment("replication.snapshot_log_released");
       endTransfer();
-    } else if (chunk.failure == SnapshotExport.Failure.DAMAGED) {
+    } else if (part.failure == SnapshotExport.Failure.DAMAGED) {
       host.counters.increment("replication.snapshot_damaged");
       close();
       member.raft.transferLeadership(Raft.NO_MEMBER);
       host.loop.schedule(DAMAGE_RETRY_TICK_COUNT * TICK_NANOS, this::endTransfer);
     }
-    return chunk.failure != null;
+    return part.failure != null;
   }
 
   /** Ends a checkpoint or a job of the export, and returns whether the transfer goes on. */
@@ -231,7 +239,7 @@ final class SnapshotSender {
       // A reply may have been lost. One repeated chunk fetches another.
       if (sentCount > acknowledgedCount
           && !host.messenger.isCongested(follower.getMemberId(), Lane.BULK)) {
-        unacknowledged.getFirst().send(host, follower.getMemberId(), groupId);
+        sendChunk(acknowledgedCount);
       }
     }
     member.scheduleUpdate();

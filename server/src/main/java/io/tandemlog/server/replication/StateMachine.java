@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.SharedLog;
-import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** The replicated state of one Raft group. Called only on the group's loop. */
@@ -52,28 +51,19 @@ public interface StateMachine {
     /** Starts to export the checkpoint in {@code store} with the log data that it refers to. */
     SnapshotExporter openExporter(int groupId, KeyValueReader store, SharedLog log);
 
-    /** Starts to import a snapshot into the group's empty tables. */
+    /** Starts to import a snapshot. Does not block. */
     SnapshotImporter openImporter(int groupId);
   }
 
-  /** Produces the chunks of a snapshot in order. */
+  /** Produces the parts of a snapshot in order. */
   interface SnapshotExporter {
-    /**
-     * Appends the next chunk, about {@code targetBytes} long. Returns false after the last one.
-     *
-     * @param deferRead takes tasks that fill ranges of {@code output} from the log. They run later,
-     *     in parallel with the calls and tasks for other chunks, and must not use the store. They
-     *     may throw {@link LogReleasedException}.
-     */
-    boolean exportChunk(int targetBytes, ByteBuf output, Consumer<Runnable> deferRead);
+    /** Adds to {@code part} until it is full. Returns false after the last part. */
+    boolean exportPart(SnapshotPart part);
   }
 
-  /** Consumes the chunks of a snapshot in order. */
+  /** Consumes the log data of a snapshot's parts in order. */
   interface SnapshotImporter {
-    /**
-     * Stores one chunk, which the caller has appended to the shared log at {@code chunkPosition},
-     * so that index entries can refer to the records in it.
-     */
-    void importChunk(ByteBuf chunk, long chunkPosition, KeyValueStore.Batch batch);
+    /** Stores the index entries for {@code data}, which is in the log at {@code position}. */
+    void importLogData(ByteBuf data, long position, KeyValueStore.Batch batch);
   }
 }

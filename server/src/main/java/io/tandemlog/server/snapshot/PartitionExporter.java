@@ -6,6 +6,7 @@ import io.tandemlog.server.core.StoreKeys;
 import io.tandemlog.server.leader.FetchServer;
 import io.tandemlog.server.partition.PayloadLocation;
 import io.tandemlog.server.replication.LogReleasedException;
+import io.tandemlog.server.replication.SnapshotPart;
 import io.tandemlog.server.replication.StateMachine;
 import io.tandemlog.server.stream.IndexChunk;
 import io.tandemlog.server.stream.PartitionKeys;
@@ -15,16 +16,12 @@ import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.SharedLog;
 import java.util.ArrayDeque;
-import java.util.function.Consumer;
 
 /**
- * Turns a partition's checkpoint into items that hold no position of this node's log. The last item
- * is the partition's state, so that an unfinished import never looks like a checkpoint.
+ * Turns a partition's checkpoint into values, and items of log data, that hold no position of this
+ * node's log.
  */
 public final class PartitionExporter implements StateMachine.SnapshotExporter {
-  /** {@code table:u8 key_suffix:bytes value:bytes}, stored as it is. */
-  static final int VALUE_ITEM = 1;
-
   /** {@code name first_offset count:u32}, then {@code timestamp:i64 stored_record:bytes} each. */
   static final int RECORDS_ITEM = 2;
 
@@ -57,52 +54,37 @@ public final class PartitionExporter implements StateMachine.SnapshotExporter {
   }
 
   @Override
-  public boolean exportChunk(int targetBytes, ByteBuf output, Consumer<Runnable> deferRead) {
-    int limitIndex = output.writerIndex() + targetBytes;
-    store.scan(
-        nextKey, endKey, (key, value) -> exportEntry(key, value, output, limitIndex, deferRead));
-    while (output.writerIndex() < limitIndex && !payloads.isEmpty()) {
-      exportPayload(payloads.remove(), output);
+  public boolean exportPart(SnapshotPart part) {
+    store.scan(nextKey, endKey, (key, value) -> exportEntry(key, value, part));
+    while (!part.isFull() && !payloads.isEmpty()) {
+      exportPayload(payloads.remove(), part.getLogData());
     }
-    if (output.writerIndex() >= limitIndex) {
+    if (part.isFull()) {
       return true;
     }
     byte[] stateKey = StoreKeys.getTableStart(partitionId, PartitionKeys.STATE_TABLE);
     byte[] state = store.get(stateKey);
     if (state != null) {
-      exportValue(stateKey, state, output);
+      part.addValue(stateKey, state);
     }
     return false;
   }
 
-  private boolean exportEntry(
-      byte[] key, byte[] value, ByteBuf output, int limitIndex, Consumer<Runnable> deferRead) {
+  private boolean exportEntry(byte[] key, byte[] value, SnapshotPart part) {
     boolean isComplete = true;
     if (PartitionKeys.getTable(key) == PartitionKeys.CHUNK_TABLE) {
       IndexChunk chunk = IndexChunk.decode(PartitionKeys.getChunkEndOffset(key), value);
-      isComplete =
-          exportRecords(PartitionKeys.getChunkStream(key), chunk, output, limitIndex, deferRead);
+      isComplete = exportRecords(PartitionKeys.getChunkStream(key), chunk, part);
     } else {
-      exportValue(key, value, output);
+      part.addValue(key, value);
     }
     nextKey = isComplete ? PartitionKeys.getSuccessor(key) : key;
-    return output.writerIndex() < limitIndex;
+    return !part.isFull();
   }
 
-  private static void exportValue(byte[] key, byte[] value, ByteBuf output) {
-    Wire.writeBytes(
-        output.writeByte(VALUE_ITEM).writeByte(PartitionKeys.getTable(key)),
-        PartitionKeys.getSuffix(key));
-    Wire.writeBytes(output, value);
-  }
-
-  /** Exports the chunk's untrimmed records until the output is full. Returns whether all fit. */
-  private boolean exportRecords(
-      StreamName name,
-      IndexChunk chunk,
-      ByteBuf output,
-      int limitIndex,
-      Consumer<Runnable> deferRead) {
+  /** Exports the chunk's untrimmed records until the part is full. Returns whether all fit. */
+  private boolean exportRecords(StreamName name, IndexChunk chunk, SnapshotPart part) {
+    ByteBuf output = part.getLogData();
     long trimmedOffset = PartitionKeys.readFirstOffset(store, partitionId, name);
     long startOffset = Math.max(chunk.getFirstOffset(), Math.max(trimmedOffset, resumeOffset));
     resumeOffset = 0;
@@ -120,9 +102,9 @@ public final class PartitionExporter implements StateMachine.SnapshotExporter {
       long recordOffset = offset;
       int recordIndex = output.writerIndex();
       output.ensureWritable(length).writerIndex(recordIndex + length);
-      deferRead.accept(
+      part.deferRead(
           () -> readRecord(name, chunk, recordOffset, output.slice(recordIndex, length).clear()));
-    } while (++offset < chunk.getEndOffset() && output.writerIndex() < limitIndex);
+    } while (++offset < chunk.getEndOffset() && !part.isFull());
     output.setInt(countIndex, (int) (offset - startOffset));
     resumeOffset = offset < chunk.getEndOffset() ? offset : 0;
     return offset == chunk.getEndOffset();

@@ -5,15 +5,12 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.partition.PayloadLocation;
 import io.tandemlog.server.replication.StateMachine;
 import io.tandemlog.server.stream.IndexChunk;
-import io.tandemlog.server.stream.PartitionKeys;
 import io.tandemlog.server.stream.StreamName;
 import io.tandemlog.storage.KeyValueStore;
 import java.util.ArrayList;
 import java.util.List;
 
-/**
- * Stores the items of a {@link PartitionExporter}, with index entries that point into the chunks.
- */
+/** Stores the index entries for the records and payloads of a {@link PartitionExporter}. */
 public final class PartitionImporter implements StateMachine.SnapshotImporter {
   private final int partitionId;
   private final List<PayloadLocation> payloads = new ArrayList<>();
@@ -23,26 +20,21 @@ public final class PartitionImporter implements StateMachine.SnapshotImporter {
   }
 
   @Override
-  public void importChunk(ByteBuf chunk, long chunkPosition, KeyValueStore.Batch batch) {
-    ByteBuf input = chunk.slice();
-
+  public void importLogData(ByteBuf data, long dataPosition, KeyValueStore.Batch batch) {
+    ByteBuf input = data.slice();
     int earlierPayloadCount = payloads.size();
     while (input.isReadable()) {
       int itemType = input.readByte();
       switch (itemType) {
-        case PartitionExporter.VALUE_ITEM ->
-            batch.put(
-                PartitionKeys.getKey(partitionId, input.readByte(), Wire.readBytes(input)),
-                Wire.readBytes(input));
         case PartitionExporter.RECORDS_ITEM -> {
           StreamName name = StreamName.read(input);
-          IndexChunk records = readRecords(input, chunkPosition);
+          IndexChunk records = readRecords(input, dataPosition);
           records.store(batch, partitionId, name);
         }
         case PartitionExporter.PAYLOAD_ITEM -> {
           long ordinal = Wire.readVarint(input);
           int length = Wire.readLength(input);
-          payloads.add(new PayloadLocation(ordinal, chunkPosition + input.readerIndex(), length));
+          payloads.add(new PayloadLocation(ordinal, dataPosition + input.readerIndex(), length));
           input.skipBytes(length);
         }
         default -> throw new IllegalStateException("unknown snapshot item type " + itemType);
@@ -53,12 +45,12 @@ public final class PartitionImporter implements StateMachine.SnapshotImporter {
     }
   }
 
-  private static IndexChunk readRecords(ByteBuf input, long chunkPosition) {
+  private static IndexChunk readRecords(ByteBuf input, long dataPosition) {
     IndexChunk records = new IndexChunk(Wire.readVarint(input), input.readInt());
     for (long offset = records.getFirstOffset(); offset < records.getEndOffset(); offset++) {
       long timestamp = input.readLong();
       int length = Wire.readLength(input);
-      records.set(offset, chunkPosition + input.readerIndex(), length, timestamp);
+      records.set(offset, dataPosition + input.readerIndex(), length, timestamp);
       input.skipBytes(length);
     }
     return records;

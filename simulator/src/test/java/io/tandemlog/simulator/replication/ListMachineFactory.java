@@ -8,7 +8,6 @@ import io.tandemlog.server.core.LoopContext;
 import io.tandemlog.server.core.StoreKeys;
 import io.tandemlog.server.replication.Replica;
 import io.tandemlog.server.replication.StateMachine;
-import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.SharedLog;
@@ -24,6 +23,11 @@ record ListMachineFactory(TestCluster cluster, TestNode node, LoopContext contex
 
   /** Few, so that a short list takes more chunks than one window holds. */
   private static final int VALUES_PER_CHUNK = 16;
+
+  /** Returns the key of an optional value that only snapshots use. */
+  static byte[] getLargeValueKey(int groupId) {
+    return StoreKeys.getTableStart(groupId, TABLE + 1);
+  }
 
   static void putValue(KeyValueStore.Batch batch, int groupId, int offset, long value) {
     batch.put(
@@ -54,14 +58,18 @@ record ListMachineFactory(TestCluster cluster, TestNode node, LoopContext contex
   public StateMachine.SnapshotExporter openExporter(
       int groupId, KeyValueReader store, SharedLog log) {
     if (cluster.damagedExporters.contains(node)) {
-      throw new CorruptionException("injected damage in group " + groupId);
+      throw new IllegalStateException("injected failure in group " + groupId);
     }
     long startPosition = log.getStartPosition();
+    byte[] largeValue = store.get(getLargeValueKey(groupId));
     Iterator<Long> values = readValues(store, groupId).iterator();
-    return (_, output, _) -> {
+    return part -> {
       assertThat(log.getStartPosition()).as("start of a pinned log").isEqualTo(startPosition);
       for (int i = 0; i < VALUES_PER_CHUNK && values.hasNext(); i++) {
-        output.writeLong(values.next());
+        part.getLogData().writeLong(values.next());
+      }
+      if (!values.hasNext() && largeValue != null) {
+        part.addValue(getLargeValueKey(groupId), largeValue);
       }
       return values.hasNext();
     };
@@ -69,7 +77,6 @@ record ListMachineFactory(TestCluster cluster, TestNode node, LoopContext contex
 
   @Override
   public StateMachine.SnapshotImporter openImporter(int groupId) {
-    assertThat(readValues(context.store(), groupId).size()).as("values before an import").isZero();
     int[] nextOffset = {0};
     return (chunk, chunkPosition, batch) -> {
       ByteBuf logged = Unpooled.buffer();

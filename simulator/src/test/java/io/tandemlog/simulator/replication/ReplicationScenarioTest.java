@@ -141,22 +141,6 @@ class ReplicationScenarioTest {
   }
 
   @Test
-  void crashDuringAnImportLeavesAnEmptyReplica() {
-    startSnapshotToThirdNode();
-    cluster.waitUntil(
-        "the import is under way",
-        () -> ListMachineFactory.readValues(third.storage.getStore(), GROUP).size() > 100);
-    third.storage.getStore().flush();
-    third.powerOff();
-    cluster.network.isolateNode(third);
-    third.start();
-    cluster.scheduler.runFor(SECOND);
-    assertThat(third.machines.get(GROUP).values.size()).isZero();
-    cluster.network.heal();
-    cluster.awaitConvergence();
-  }
-
-  @Test
   void rebuiltReplicaDoesNotElectAVoterThatLacksWhatItAcknowledged() {
     third.kill();
     cluster.commitValues(GROUP, 10);

@@ -27,6 +27,7 @@ final class TestNetwork {
   private final List<TestNode> nodes;
   private final Map<List<Integer>, Link> links = new HashMap<>();
   long messageCount;
+  int maxMessageBytes;
 
   /** One direction between two nodes. */
   private static final class Link {
@@ -83,6 +84,7 @@ final class TestNetwork {
   private void transmit(
       TestNode source, TestNode destination, Lane lane, int bytes, Runnable delivery) {
     messageCount++;
+    maxMessageBytes = Math.max(maxMessageBytes, bytes);
     Link link = getLink(source, destination);
     int session = link.session;
     int laneIndex = LANES.indexOf(lane);

@@ -1,0 +1,83 @@
+package io.tandemlog.server.replication;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.replication.SnapshotChunk.Fragment;
+import io.tandemlog.storage.KeyValueStore;
+import io.tandemlog.storage.SharedLog;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The output of one step of an export. Values go to the receiver's store, and may have any size.
+ * Log data goes to its log, as one record. A part travels in fragments of bounded size.
+ */
+public final class SnapshotPart {
+  /** A part usually exceeds {@code targetBytes} a little, and should still be one fragment. */
+  private static final int MAX_FRAGMENT_FACTOR = 2;
+
+  final List<Runnable> deferredReads = new ArrayList<>();
+  private final int targetBytes;
+
+  /** {@code length:u32}, then {@code key:bytes value:bytes} each. The log data follows. */
+  private final ByteBuf values = Unpooled.buffer().writeInt(0);
+
+  private final ByteBuf logData;
+
+  SnapshotPart(int targetBytes) {
+    this.targetBytes = targetBytes;
+    this.logData = Unpooled.buffer(targetBytes, SharedLog.MAX_RECORD_BYTES - Long.BYTES);
+  }
+
+  /** Adds an entry of the group's tables, which the receiver stores unchanged. */
+  public void addValue(byte[] key, byte[] value) {
+    Wire.writeBytes(values, key);
+    Wire.writeBytes(values, value);
+  }
+
+  /** Returns the buffer for the bytes that {@link StateMachine.SnapshotImporter} receives. */
+  public ByteBuf getLogData() {
+    return logData;
+  }
+
+  /**
+   * Adds a task that fills a range of {@link #getLogData} from the log. It runs later, in parallel
+   * with the export of other parts, and must not use the store. It may throw {@link
+   * LogReleasedException}.
+   */
+  public void deferRead(Runnable task) {
+    deferredReads.add(task);
+  }
+
+  public boolean isFull() {
+    return values.writerIndex() + logData.writerIndex() >= targetBytes;
+  }
+
+  ByteBuf encode() {
+    return Unpooled.wrappedUnmodifiableBuffer(
+        values.setInt(0, values.writerIndex() - Integer.BYTES), logData);
+  }
+
+  List<Fragment> splitIntoFragments(boolean isLastPart) {
+    List<Fragment> fragments = new ArrayList<>();
+    for (ByteBuf input = encode(); input.isReadable(); ) {
+      ByteBuf data =
+          input.readSlice(Math.min(input.readableBytes(), MAX_FRAGMENT_FACTOR * targetBytes));
+      fragments.add(new Fragment(!input.isReadable(), isLastPart && !input.isReadable(), data));
+    }
+    return fragments;
+  }
+
+  static ByteBuf sliceLogData(ByteBuf encoded) {
+    ByteBuf input = encoded.slice();
+    return input.skipBytes(input.readInt()).slice();
+  }
+
+  static void storeValues(ByteBuf encoded, KeyValueStore.Batch batch) {
+    ByteBuf input = encoded.slice(Integer.BYTES, encoded.getInt(0));
+    while (input.isReadable()) {
+      batch.put(Wire.readBytes(input), Wire.readBytes(input));
+    }
+  }
+}
