@@ -223,3 +223,13 @@ async def test_resolves_an_expired_transaction_through_its_key(cluster, client):
     await assert_error(future, ErrorCode.EXPIRED, False)
     cluster.on_commit = lambda commit: commit.answer_offset(4, DUPLICATE)
     assert (await client.commit(transaction)).offsets == [4]
+
+
+async def test_reports_unknown_for_a_denied_transaction_whose_key_was_not_checked(cluster, client):
+    denial = encode_error(ErrorCode.PERMISSION_DENIED)
+    cluster.on_commit = lambda commit: commit.answer(REFUSED, denial)
+    keyed = create_transaction("x", idempotency_key="k")
+    await assert_error(client.commit(keyed), ErrorCode.PERMISSION_DENIED, False)
+    await assert_error(client.commit(create_transaction("y")), ErrorCode.PERMISSION_DENIED)
+    cluster.on_commit = lambda commit: commit.answer_offset(4, DUPLICATE)
+    assert (await client.commit(keyed)).offsets == [4]

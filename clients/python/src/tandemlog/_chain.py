@@ -20,6 +20,8 @@ UNRESOLVED = 2
 ABORTED = 3
 
 _MAX_WINDOW = 1 << 29
+# The final errors that precede the check of a key, which an earlier copy may have committed.
+_KEY_UNCHECKED_CODES = (ErrorCode.EXPIRED, ErrorCode.PERMISSION_DENIED)
 
 
 class Waiter(NamedTuple):
@@ -64,8 +66,13 @@ class PendingCommit:
         """Returns whether it failed so that a new submission cannot write a second copy."""
         return isinstance(self.outcome, TandemError) and (
             self.outcome.is_outcome_known
-            or (self.content.is_keyed and self.outcome.code == ErrorCode.EXPIRED)
+            or (self.content.is_keyed and self.outcome.code in _KEY_UNCHECKED_CODES)
         )
+
+    def is_failure_proven_by(self, code: ErrorCode) -> bool:
+        """Returns whether a final error shows that no copy of the transaction was written."""
+        is_key_unchecked = self.content.is_keyed and code in _KEY_UNCHECKED_CODES
+        return code != ErrorCode.HISTORY_CHANGED and not is_key_unchecked
 
     def create_abandon_error(self, cause: TandemError) -> TandemError:
         """A keyed transaction stays unknown, because an earlier run may have committed its key."""

@@ -6,6 +6,7 @@ from collections import deque
 
 from . import _wire as wire
 from ._chain import IN_FLIGHT, PendingCommit, SenderChain, Waiter
+from ._commit_future import CommitFuture
 from ._connection import GatewayConnection
 from ._limits import COMMIT_OVERHEAD_BYTES
 from ._retries import RetryScheduler
@@ -43,7 +44,7 @@ class CommitPipeline:
         self._close_reason: TandemError | None = None
 
     def submit(self, transaction: Transaction, timeout: float) -> asyncio.Future[CommitResult]:
-        waiter = Waiter(self._loop.create_future(), timeout, self._loop.time() + timeout)
+        waiter = Waiter(CommitFuture(loop=self._loop), timeout, self._loop.time() + timeout)
         try:
             commit = self._get_submission(transaction)
         except TandemError as error:
@@ -139,7 +140,10 @@ class CommitPipeline:
         """Abandons everything. No sequence is sent again, so a last FINISHED covers them all."""
         self._close_reason = reason
         for commit in self._list_commits():
-            self._finish_commit(commit, commit.create_abandon_error(reason))
+            error = commit.create_abandon_error(reason)
+            # The parent process still sends the transactions that were unsent at the fork.
+            error.is_outcome_known &= not self._gateway.ownership.is_forked
+            self._finish_commit(commit, error)
         self._sequences.send_report()
 
     def _on_offsets(
@@ -188,7 +192,7 @@ class CommitPipeline:
 
     def _on_aborted(self, commit: PendingCommit, error: TandemError) -> None:
         if not error.is_retryable:
-            error.is_outcome_known = error.code != ErrorCode.HISTORY_CHANGED
+            error.is_outcome_known = commit.is_failure_proven_by(error.code)
             self._finish_with_answer(commit, error)
             return
         chain = commit.chain

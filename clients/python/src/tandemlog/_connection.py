@@ -12,6 +12,7 @@ from typing import Protocol, cast
 from . import _wire as wire
 from ._addresses import GatewayAddresses, parse_address
 from ._clock import ClusterClock, get_backoff_seconds
+from ._ownership import FORK_MESSAGE, Ownership
 from ._silence import TICKS_PER_TIMEOUT, SilenceDetector
 from ._wire import MalformedFrameError, Reader
 from .errors import ErrorCode, TandemError
@@ -41,7 +42,7 @@ class ConnectionListener(Protocol):
         """Adds pending frames to the batch that is about to be written."""
 
     def on_rejected(self, error: TandemError) -> None:
-        """The credential is revoked, or every server refused the first connection for good."""
+        """The credential is revoked, every server refused for good, or the process is a fork."""
 
 
 class GatewayConnection:
@@ -49,6 +50,7 @@ class GatewayConnection:
         self, servers: str | Iterable[str], settings: Settings, listener: ConnectionListener
     ) -> None:
         self.loop = asyncio.get_running_loop()
+        self.ownership = Ownership(self.loop)
         self.clock = ClusterClock()
         self.statistics = Statistics()
         # The highest commit timestamp that the client has seen.
@@ -126,8 +128,14 @@ class GatewayConnection:
         self.loop.call_later(_CLOSE_TIMEOUT_SECONDS, attempt.abort)
         return attempt.closed
 
+    def _close_if_forked(self) -> None:
+        """Ends the work that a child process has inherited, if it runs the inherited loop."""
+        if self.ownership.is_forked:
+            self._listener.on_rejected(TandemError(ErrorCode.CLIENT_CLOSED, FORK_MESSAGE))
+
     def _flush_output(self) -> None:
         self._is_flush_deferred = False
+        self._close_if_forked()
         if self.is_ready:
             self._listener.on_flush()
         if self._output and self._attempt and self._attempt.transport:
@@ -268,6 +276,7 @@ class GatewayConnection:
         self._listener.on_connected(commit_window_bytes)
 
     def _on_tick(self) -> None:
+        self._close_if_forked()
         if not self._is_closed:
             self.loop.call_later(self._tick_seconds, self._on_tick)
             if self._attempt:
@@ -319,6 +328,7 @@ class _Attempt(asyncio.Protocol):
         if self._is_aborted:
             self.transport.abort()
         else:
+            self._owner.ownership.latest_socket = transport.get_extra_info("socket")
             self.silence.on_opened()
             self._owner.on_opened()
 

@@ -34,8 +34,9 @@ _STREAMS_PER_STAT = 10_000
 
 
 class Client:
-    """Keeps one connection. It belongs to the running event loop, and is not thread-safe.
+    """Keeps one connection. It belongs to the running event loop.
 
+    A call from another loop, another thread or a forked process raises RuntimeError.
     It connects in the background and accepts calls at once; `connect` also waits and closes.
     """
 
@@ -43,16 +44,22 @@ class Client:
         self, servers: str | Iterable[str] = DEFAULT_SERVERS, **settings: Unpack[SettingsArguments]
     ) -> None:
         self.settings = Settings(**settings)
-        self._core = ClientCore(servers, self.settings)
+        self._unchecked_core = ClientCore(servers, self.settings)
+
+    @property
+    def _core(self) -> ClientCore:
+        """Every operation starts here, so a refused caller has changed no state."""
+        self._unchecked_core.gateway.ownership.check_caller()
+        return self._unchecked_core
 
     @property
     def gateway_address(self) -> str | None:
         """The node that the client is connected to, if any."""
-        return self._core.gateway.get_address()
+        return self._unchecked_core.gateway.get_address()
 
     @property
     def statistics(self) -> Statistics:
-        return self._core.gateway.statistics
+        return self._unchecked_core.gateway.statistics
 
     async def wait_connected(self) -> None:
         """Waits for a node of an initialized cluster, for up to `connect_timeout`."""
@@ -69,6 +76,8 @@ class Client:
 
     async def close(self) -> None:
         """Fails unfinished commits, requests and follows with CLIENT_CLOSED, and disconnects."""
+        if self._unchecked_core.gateway.ownership.is_forked:
+            return
         if closed := self._core.close(TandemError(ErrorCode.CLIENT_CLOSED, "the client is closed")):
             await closed
 
@@ -79,6 +88,7 @@ class Client:
 
         Committing the same object again is a retry, never a second copy. Cancelling the future
         does not withdraw the transaction. A full submission buffer fails it with OVERLOADED.
+        `asyncio.create_task` also accepts the future.
         """
         if timeout is None:
             timeout = self.settings.commit_timeout
