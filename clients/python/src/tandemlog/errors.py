@@ -34,6 +34,7 @@ class ErrorCode(IntEnum):
     TIMEOUT = 19
     CLIENT_CLOSED = 20
     HISTORY_CHANGED = 21
+    STREAM_NOT_FOUND = 22
 
     @classmethod
     def _missing_(cls, value: object) -> ErrorCode:

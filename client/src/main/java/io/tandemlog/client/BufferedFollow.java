@@ -21,6 +21,8 @@ abstract class BufferedFollow implements Follow {
   private static final int MAX_WINDOW = 16_384;
   private static final int HEADERS_ONLY_FLAG = 1;
   private static final int RESUMED_FLAG = 2;
+  private static final int CAUGHT_UP_FLAG = 4;
+  private static final int SNAPSHOT_FLAG = 8;
 
   /** A follow is slow if its queue would take more than this many stall checks to drain. */
   private static final int MAX_BACKLOG_CHECKS = 8;
@@ -88,8 +90,8 @@ abstract class BufferedFollow implements Follow {
   /** Tells the consumer to call {@link #take} until it returns null. */
   abstract void wakeConsumer(Executor executor);
 
-  /** Returns whether the start offset comes from a linearizable read, so that it needs no other. */
-  boolean isStartResolved() {
+  /** Returns whether it delivers the records of a read, whose snapshot gave the start offset. */
+  boolean isSnapshot() {
     return false;
   }
 
@@ -230,7 +232,9 @@ abstract class BufferedFollow implements Follow {
     Wire.writeString(output, stream);
     int flags =
         (options.isHeadersOnly() ? HEADERS_ONLY_FLAG : 0)
-            | (nextOffset >= 0 || isStartResolved() ? RESUMED_FLAG : 0);
+            | (nextOffset >= 0 ? RESUMED_FLAG : 0)
+            | (caughtUpOffset != Long.MAX_VALUE ? CAUGHT_UP_FLAG : 0)
+            | (isSnapshot() ? RESUMED_FLAG | SNAPSHOT_FLAG : 0);
     output.writeByte(flags).writeByte(start.kind);
     Wire.writeVarint(output, start.value);
     Wire.writeString(output, start.cursorName);
@@ -309,10 +313,11 @@ abstract class BufferedFollow implements Follow {
     boolean isSlow = takenCount < queuedRecordCount / (double) MAX_BACKLOG_CHECKS;
     isSlow &= !isWaitingForThread();
     checksWithoutProgress = isSlow && takenCount == 0 ? checksWithoutProgress + 1 : 0;
-    // The first check may come just after the records arrived, so it takes two.
+    // The first check may come just after the records arrived, so it takes two. The records of
+    // an ended follow cannot be fetched again, so only pressure drops them.
     boolean isStalled =
         (isSlow && wasSlowAtLastCheck && isUnderPressure)
-            || checksWithoutProgress > MAX_CHECKS_WITHOUT_PROGRESS;
+            || (checksWithoutProgress > MAX_CHECKS_WITHOUT_PROGRESS && error == null);
     wasSlowAtLastCheck = isSlow && !isStalled;
     if (isStalled) {
       dropRecords();
@@ -344,6 +349,12 @@ abstract class BufferedFollow implements Follow {
   }
 
   private void dropRecords() {
+    // STREAM_DELETED tells the consumer that it has had every record.
+    if (head != null && error != null && error.getCode() == ErrorCode.STREAM_DELETED) {
+      error =
+          TandemException.ofFailure(
+              ErrorDetail.ofDeletedUnread(stream, nextOffset, getReceiveOffset()));
+    }
     table.budget.release(queuedRecordCount, queuedBytes);
     head = null;
     tail = null;

@@ -139,22 +139,8 @@ final class DefaultClient implements TandemClient {
   public CompletableFuture<Snapshot> read(
       List<String> streams, Position start, long limitPerStream, Consumer<StreamRecord> consumer) {
     ClientBuilder.checkAtLeast("limitPerStream", limitPerStream, 0);
-    CompletableFuture<Snapshot> future = new CompletableFuture<>();
-    CompletableFuture<Snapshot> snapshot = requests.takeSnapshot(streams);
-    var unused =
-        snapshot
-            .thenAcceptAsync(
-                states ->
-                    new SnapshotReader(
-                            core.follows, states, start, limitPerStream, consumer, future)
-                        .start(requestTimeoutNanos),
-                context.handlerExecutor)
-            .exceptionally(
-                error -> {
-                  future.completeExceptionally(TandemException.unwrap(error));
-                  return null;
-                });
-    return future;
+    var query = new ReadCall.Query(List.copyOf(streams), start, limitPerStream);
+    return new ReadCall(requests, core.follows, requestTimeoutNanos, query, consumer).start();
   }
 
   @Override

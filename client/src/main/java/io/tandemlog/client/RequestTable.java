@@ -30,8 +30,10 @@ final class RequestTable {
     private final Function<ByteBuf, T> decoder;
     private long deadlineNanos;
     private int failureCount;
-    private boolean wasSent;
     private @Nullable ErrorDetail lastError;
+
+    /** The transmissions that no final error has answered. Each may take effect, even later. */
+    private int unresolvedSendCount;
 
     Request(int frameType, byte[] body, Function<ByteBuf, T> decoder) {
       this.frameType = frameType;
@@ -44,7 +46,8 @@ final class RequestTable {
     }
 
     private boolean mayHaveTakenEffect() {
-      return wasSent && (isAdmin() || frameType == FrameType.TRIM || frameType == FrameType.DELETE);
+      return unresolvedSendCount > 0
+          && (isAdmin() || frameType == FrameType.TRIM || frameType == FrameType.DELETE);
     }
   }
 
@@ -133,7 +136,7 @@ final class RequestTable {
     }
     // Only an operator's action ends NOT_INITIALIZED, so the operator has to see it at once.
     if (!error.code().isRetryable() || error.code() == ErrorCode.NOT_INITIALIZED) {
-      request.wasSent = false;
+      request.unresolvedSendCount--;
       fail(request, error);
       return;
     }
@@ -161,7 +164,7 @@ final class RequestTable {
     while (iterator.hasNext() && inFlight.size() < Limits.MAX_REQUESTS_PER_CONNECTION) {
       Request<?> request = iterator.next();
       iterator.remove();
-      request.wasSent = true;
+      request.unresolvedSendCount++;
       inFlight.put(nextRequestId, request);
       ByteBuf output = gateway.getOutput();
       int startIndex = Wire.beginFrame(output, request.frameType);

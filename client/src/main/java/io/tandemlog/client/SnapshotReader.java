@@ -53,7 +53,7 @@ final class SnapshotReader implements Runnable {
     }
 
     @Override
-    boolean isStartResolved() {
+    boolean isSnapshot() {
       return true;
     }
 
@@ -68,7 +68,7 @@ final class SnapshotReader implements Runnable {
   /**
    * Plans the read of {@code snapshot}, whose record count is ignored.
    *
-   * @throws TandemException if a start offset is trimmed
+   * @throws TandemException if a start offset is trimmed or negative
    */
   SnapshotReader(
       FollowTable table,
@@ -84,9 +84,9 @@ final class SnapshotReader implements Runnable {
     for (Map.Entry<String, StreamState> entry : snapshot.states().entrySet()) {
       StreamState state = entry.getValue();
       long offset = state.resolveStart(start.kind, start.value, start.cursorName);
-      if (offset < state.firstOffset()) {
-        throw TandemException.ofFailure(
-            ErrorDetail.ofTrimmed(entry.getKey(), offset, state.firstOffset()));
+      ErrorDetail error = state.checkStart(entry.getKey(), offset, start.cursorName);
+      if (error != null) {
+        throw TandemException.ofFailure(error);
       }
       long recordCount = Math.min(limitPerStream, state.nextOffset() - offset);
       if (recordCount > 0) {

@@ -31,6 +31,8 @@ public enum ErrorCode {
   CLIENT_CLOSED(20, false),
   /** A partition was recovered with data loss, so its records may differ from those seen before. */
   HISTORY_CHANGED(21, false),
+  /** The stream to delete has never had a record or a cursor. */
+  STREAM_NOT_FOUND(22, false),
   /** A code that this version does not know. */
   UNKNOWN(0, false);
 

@@ -37,6 +37,24 @@ public record ErrorDetail(
         ErrorCode.STREAM_DELETED, "stream \"" + stream + "\" is deleted", stream, "", 0);
   }
 
+  /** Returns the error that ends a follow at {@code offset}, before its deleted stream's end. */
+  public static ErrorDetail ofDeletedUnread(String stream, long offset, long endOffset) {
+    String message =
+        "stream \""
+            + stream
+            + "\" was deleted before offsets "
+            + offset
+            + " to "
+            + (endOffset - 1)
+            + " were delivered";
+    return new ErrorDetail(ErrorCode.OFFSET_TRIMMED, message, stream, "", endOffset);
+  }
+
+  public static ErrorDetail ofNotFound(String stream) {
+    String message = "no such stream: \"" + stream + "\" has never had a record or a cursor";
+    return new ErrorDetail(ErrorCode.STREAM_NOT_FOUND, message, stream, "", 0);
+  }
+
   public static ErrorDetail read(ByteBuf input) {
     return new ErrorDetail(
         ErrorCode.fromWireCode(Wire.readVarintAsInt(input)),

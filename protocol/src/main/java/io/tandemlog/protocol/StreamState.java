@@ -3,6 +3,7 @@ package io.tandemlog.protocol;
 import io.netty.buffer.ByteBuf;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** A stream's offsets and cursors. A stream with no record has both offsets at 0. */
 public record StreamState(
@@ -30,6 +31,29 @@ public record StreamState(
           Wire.writeString(output, name);
           output.writeLong(value);
         });
+  }
+
+  /**
+   * Returns why a follow or read cannot start at {@code offset}, from {@link #resolveStart}, or
+   * null.
+   */
+  public @Nullable ErrorDetail checkStart(String stream, long offset, String cursorName) {
+    if (offset < 0) {
+      String message =
+          "cursor \""
+              + cursorName
+              + "\" of stream \""
+              + stream
+              + "\" is "
+              + offset
+              + ", which is no offset";
+      return new ErrorDetail(ErrorCode.INVALID_REQUEST, message, stream, "", offset);
+    } else if (offset >= firstOffset) {
+      return null;
+    }
+    return isDeleted
+        ? ErrorDetail.ofDeletedUnread(stream, offset, nextOffset)
+        : ErrorDetail.ofTrimmed(stream, offset, firstOffset);
   }
 
   /** Returns the offset at which a follow or read with this {@link StartKind} starts. */

@@ -49,16 +49,20 @@ public final class DataMessages {
   /** Names up to the end; the result is {@code next_offset is_deleted:u8} for each. */
   public static final int SUBSCRIBE = 80;
 
-  /** {@code name}; the result is {@code clock:i64 state}. */
+  /** {@code name [is_snapshot:u8]}; the result is {@code clock:i64 state}. */
   public static final int STAT = 81;
 
-  /** {@code name timestamp:i64 known_next_offset}; the result is the state at that timestamp. */
+  /**
+   * {@code name timestamp:i64 known_next_offset}; the result is the state at that timestamp, or
+   * empty if the leader does not have it.
+   */
   public static final int STAT_AT = 82;
 
   /**
-   * {@code name offset max_records max_bytes [is_urgent:u8]}; the result is {@code first_offset
-   * next_offset is_deleted:u8}, then {@code timestamp:i64 stored_record:bytes} for each record. The
-   * record that would exceed {@code max_bytes} ends the result after its length.
+   * {@code name offset max_records max_bytes [is_urgent:u8 accepts_trimmed:u8]}; the result is
+   * {@code first_offset next_offset is_deleted:u8}, then {@code timestamp:i64 stored_record:bytes}
+   * for each record. The record that would exceed {@code max_bytes} ends the result after its
+   * length.
    */
   public static final int FETCH = 83;
 

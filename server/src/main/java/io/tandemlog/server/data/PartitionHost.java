@@ -12,6 +12,8 @@ import io.tandemlog.server.key.KeyPolicy;
 import io.tandemlog.server.leader.FetchServer;
 import io.tandemlog.server.leader.PartitionLeader;
 import io.tandemlog.server.leader.Responder;
+import io.tandemlog.server.leader.StreamHistory;
+import io.tandemlog.server.leader.UndoQueue;
 import io.tandemlog.server.partition.PartitionState;
 import io.tandemlog.server.partition.StateCodec;
 import io.tandemlog.server.partition.StreamCache;
@@ -52,6 +54,8 @@ final class PartitionHost
     DataMessages.RETENTION
   };
 
+  private static final long MAX_UNDO_BYTES = 32 << 20;
+
   private static final int[] WARMED_MESSAGE_TYPES = {
     DataMessages.PREPARE, DataMessages.VOTE, DataMessages.PUBLISHED, DataMessages.SETTLED
   };
@@ -61,6 +65,7 @@ final class PartitionHost
   final LoopContext context;
   final CacheWarmer cacheWarmer = new CacheWarmer();
   final LeaderSettings leaderSettings;
+  final UndoQueue undoQueue;
   private final DataSettings settings;
   private final int loopCount;
   private final Int2ObjectLinkedOpenHashMap<PartitionMachine> machines =
@@ -83,6 +88,9 @@ final class PartitionHost
             settings.admissionBytes(),
             settings.clientBufferBytes() / loopCount,
             settings.maintenanceInterval().toNanos());
+    undoQueue =
+        new UndoQueue(
+            context.loop(), Math.min(leaderSettings.deliveryBudgetBytes() / 4, MAX_UNDO_BYTES));
     fetches = new FetchServer(context, leaderSettings.deliveryBudgetBytes(), this::onDamagedRecord);
   }
 
@@ -244,7 +252,8 @@ final class PartitionHost
     PartitionMachine machine = machines.get(partitionId);
     if (machine != null) {
       Responder responder = Responder.read(context.messenger(), sourceNodeId, partitionId, body);
-      fetches.onFetch(machine.state, responder, body);
+      StreamHistory history = machine.leader == null ? null : machine.leader.getHistory();
+      fetches.onFetch(machine.state, history, responder, body);
     } else {
       context.cluster().reportMisrouted(sourceNodeId, partitionId);
     }

@@ -77,7 +77,7 @@ final class PartitionMachine implements StateMachine {
 
   @Override
   public void onLeaderStart() {
-    leader = new PartitionLeader(host.context, replica, state, host.leaderSettings);
+    leader = new PartitionLeader(host.context, replica, state, host.leaderSettings, host.undoQueue);
     leader.start();
   }
 

@@ -216,7 +216,7 @@ final class CatchUpScheduler {
       Wire.writeVarint(output, offset);
       Wire.writeVarint(output, maxRecords);
       Wire.writeVarint(output, maxBytes);
-      output.writeBoolean(isUrgent);
+      output.writeBoolean(isUrgent).writeBoolean(follow.acceptsTrimmed());
     }
 
     @Override
@@ -227,8 +227,9 @@ final class CatchUpScheduler {
       long firstOffset = Wire.readVarint(result);
       long nextOffset = Wire.readVarint(result);
       boolean isDeleted = result.readBoolean();
+      boolean hasRecords = result.isReadable();
       offerRecords(result);
-      if (!isDeleted && follow.nextOffset < firstOffset) {
+      if (!hasRecords && !isDeleted && follow.nextOffset < firstOffset) {
         owner.end(
             follow, ErrorDetail.ofTrimmed(subscription.toString(), follow.nextOffset, firstOffset));
       }

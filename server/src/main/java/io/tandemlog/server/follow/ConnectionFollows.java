@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 public final class ConnectionFollows {
   private static final int HEADERS_ONLY_FLAG = 1;
   private static final int RESUMED_FLAG = 2;
+  private static final int CAUGHT_UP_FLAG = 4;
+  private static final int SNAPSHOT_FLAG = 8;
 
   /** Bounds the queue of a client that opens and closes faster than the loop attaches. */
   private static final int MAX_CLOSED_OPENINGS = 1024;
@@ -59,7 +61,12 @@ public final class ConnectionFollows {
   private boolean isClosed;
 
   private record Opening(
-      Follow follow, StreamName name, int startKind, long startValue, String cursorName) {}
+      Follow follow,
+      StreamName name,
+      int startKind,
+      long startValue,
+      String cursorName,
+      boolean isResumed) {}
 
   ConnectionFollows(FollowService service, ClientOutput output, Access access) {
     this.access = access;
@@ -88,12 +95,20 @@ public final class ConnectionFollows {
       return;
     }
     follows.add(follow);
-    // A new follow asks the leader even for an offset: a deposed one would serve trimmed records.
-    if (startKind == StartKind.OFFSET && (flags & RESUMED_FLAG) != 0) {
+    boolean isResumed = startKind == StartKind.OFFSET && (flags & RESUMED_FLAG) != 0;
+    if (isResumed && (flags & SNAPSHOT_FLAG) != 0) {
+      follow.markSnapshot();
+    } else if (isResumed && (flags & CAUGHT_UP_FLAG) != 0) {
+      follow.markCaughtUp();
+    }
+    // Any other follow needs a linearizable read: a deposed leader has a stale first offset and
+    // tail.
+    if (follow.hasCaughtUp()) {
       follow.nextOffset = startValue;
     }
+    follow.setStarting(startKind != StartKind.OFFSET);
     String cursor = startKind == StartKind.CURSOR ? new String(cursorName, UTF_8) : "";
-    openings.enqueue(new Opening(follow, name, startKind, startValue, cursor));
+    openings.enqueue(new Opening(follow, name, startKind, startValue, cursor, isResumed));
     if (!isOpenJobSubmitted) {
       isOpenJobSubmitted = true;
       service.context.bulkWork().submit(this::runOpenStep);
@@ -193,6 +208,9 @@ public final class ConnectionFollows {
     follow.recordCredit--;
     follow.byteCredit -= cost;
     deliveryCredit -= cost;
+    if (!follow.hasCredit()) {
+      follow.setStarting(false);
+    }
   }
 
   /** Takes the next step that the follow's position, credit and stream call for. */
@@ -205,28 +223,30 @@ public final class ConnectionFollows {
       return;
     }
     if (follow.getPhase() == Follow.Phase.OPENING) {
-      byte historyId =
-          HistoryEpochs.getHistoryId(
-              service.context.cluster().getHistoryEpoch(subscription.partitionId));
-      if (follow.historyId != 0 && follow.historyId != historyId) {
-        endWithHistoryChange(follow, subscription);
+      if (endIfHistoryChanged(follow, subscription)) {
         return;
       }
       follow.setPhase(Follow.Phase.IDLE);
       ByteBuf frame = output.beginFrame(FrameType.FOLLOW_OPENED);
       Wire.writeVarint(frame, follow.id);
       Wire.writeVarint(frame, follow.nextOffset);
-      frame.writeByte(historyId);
+      frame.writeByte(getHistoryId(subscription));
       output.endFrame();
     }
     if (subscription.isDeleted) {
-      end(follow, ErrorDetail.ofDeleted(subscription.toString()));
+      String stream = subscription.toString();
+      end(
+          follow,
+          follow.nextOffset < subscription.tailOffset
+              ? ErrorDetail.ofDeletedUnread(stream, follow.nextOffset, subscription.tailOffset)
+              : ErrorDetail.ofDeleted(stream));
     } else if (follow.nextOffset < subscription.tailOffset) {
       if (follow.getPhase() == Follow.Phase.IDLE && follow.hasCredit()) {
         service.catchUp.enqueue(follow, /* isUrgent= */ false);
       }
-    } else if (!follow.hasCaughtUp) {
-      follow.hasCaughtUp = true;
+    } else if (!follow.hasCaughtUp()) {
+      follow.markCaughtUp();
+      follow.setStarting(false);
       sendEvent(FrameType.FOLLOW_CAUGHT_UP, follow.id);
     }
   }
@@ -257,6 +277,19 @@ public final class ConnectionFollows {
     requests.remove(follow.id);
   }
 
+  private byte getHistoryId(Subscription subscription) {
+    return HistoryEpochs.getHistoryId(
+        service.context.cluster().getHistoryEpoch(subscription.partitionId));
+  }
+
+  private boolean endIfHistoryChanged(Follow follow, Subscription subscription) {
+    boolean isChanged = follow.historyId != 0 && follow.historyId != getHistoryId(subscription);
+    if (isChanged) {
+      endWithHistoryChange(follow, subscription);
+    }
+    return isChanged;
+  }
+
   private @Nullable ErrorDetail checkOpen(
       StreamName name, int startKind, long startValue, byte[] cursorName) {
     if (follows.size() >= Limits.MAX_FOLLOWS_PER_CONNECTION) {
@@ -280,9 +313,7 @@ public final class ConnectionFollows {
    */
   private boolean runOpenStep() {
     isOpenJobSubmitted = attachFollows();
-    if (isOpenJobSubmitted
-        && openings.first().follow.nextOffset == Follow.UNRESOLVED
-        && service.throttle.shouldYield()) {
+    if (isOpenJobSubmitted && !openings.first().isResumed && service.throttle.shouldYield()) {
       service.context.counters().increment("follow.open_throttled");
       attachFollows();
       service
@@ -325,18 +356,14 @@ public final class ConnectionFollows {
           @Override
           protected void onResult(ByteBuf result) {
             completeRequest(follow);
-            StreamState state = StreamState.read(result.skipBytes(Long.BYTES));
-            long offset = state.resolveStart(startKind, startValue, cursorName);
-            if (offset < 0) {
-              String message =
-                  "cursor \"" + cursorName + "\" is " + offset + ", which is no offset";
-              end(follow, ErrorDetail.of(ErrorCode.INVALID_REQUEST, message));
+            if (endIfHistoryChanged(follow, subscription)) {
               return;
             }
-            if (offset < state.firstOffset() && !state.isDeleted()) {
-              end(
-                  follow,
-                  ErrorDetail.ofTrimmed(subscription.toString(), offset, state.firstOffset()));
+            StreamState state = StreamState.read(result.skipBytes(Long.BYTES));
+            long offset = state.resolveStart(startKind, startValue, cursorName);
+            ErrorDetail error = state.checkStart(subscription.toString(), offset, cursorName);
+            if (error != null) {
+              end(follow, error);
               return;
             }
             follow.nextOffset = offset;

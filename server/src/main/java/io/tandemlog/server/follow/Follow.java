@@ -17,6 +17,9 @@ final class Follow extends FollowId {
   }
 
   static final long UNRESOLVED = -1;
+  private static final int CAUGHT_UP_FLAG = 1;
+  private static final int SNAPSHOT_FLAG = 2;
+  private static final int STARTING_FLAG = 4;
   private static final int PHASE_BITS = 3;
   private static final int PHASE_MASK = (1 << PHASE_BITS) - 1;
   private static final int MAX_STORED_RECORD_BYTES =
@@ -30,7 +33,7 @@ final class Follow extends FollowId {
   long nextOffset = UNRESOLVED;
   int recordCredit;
   int byteCredit;
-  boolean hasCaughtUp;
+  private byte flags;
 
   /** The history that the client has seen, as in FOLLOW_OPENED, or 0 for none. */
   byte historyId;
@@ -63,6 +66,33 @@ final class Follow extends FollowId {
   void setLargeRecordBytes(int bytes) {
     int exponent = Integer.SIZE - Integer.numberOfLeadingZeros(bytes);
     packedState = (byte) ((exponent << PHASE_BITS) | (packedState & PHASE_MASK));
+  }
+
+  /** Returns whether the client needs no further FOLLOW_CAUGHT_UP. */
+  boolean hasCaughtUp() {
+    return (flags & CAUGHT_UP_FLAG) != 0;
+  }
+
+  void markCaughtUp() {
+    flags |= CAUGHT_UP_FLAG;
+  }
+
+  /** Marks a follow that delivers the records of a read. */
+  void markSnapshot() {
+    flags |= SNAPSHOT_FLAG | CAUGHT_UP_FLAG;
+  }
+
+  /**
+   * A follow whose start the gateway chose is starting until it reaches the tail or uses up its
+   * credit.
+   */
+  void setStarting(boolean isStarting) {
+    flags = (byte) (isStarting ? flags | STARTING_FLAG : flags & ~STARTING_FLAG);
+  }
+
+  /** Returns whether it still gets records that were trimmed after its start was resolved. */
+  boolean acceptsTrimmed() {
+    return (flags & (SNAPSHOT_FLAG | STARTING_FLAG)) != 0;
   }
 
   boolean hasCredit() {

@@ -32,6 +32,9 @@ final class StatRequest {
   private long resultBytes;
   private int remainingCount;
 
+  /** Whether a leader no longer has a stream's state at {@code timestamp}. */
+  private boolean isTimestampTooOld;
+
   StatRequest(ClientRequest request, GatewayServices services, ByteBuf body, Access access)
       throws InvalidRequestException {
     this.request = request;
@@ -56,7 +59,10 @@ final class StatRequest {
       request.ask(
           services.getPartition(names[i]),
           DataMessages.STAT,
-          names[i]::writeName,
+          output -> {
+            names[index].writeName(output);
+            output.writeBoolean(isSnapshot);
+          },
           result -> {
             timestamp = Math.max(timestamp, result.readLong());
             collectState(index, result, next);
@@ -69,6 +75,7 @@ final class StatRequest {
 
   private void startSecondPhase() {
     startPhase();
+    isTimestampTooOld = false;
     for (int i = 0; i < names.length; i++) {
       int index = i;
       long knownNextOffset =
@@ -80,7 +87,10 @@ final class StatRequest {
             names[index].writeName(output);
             Wire.writeVarint(output.writeLong(timestamp), knownNextOffset);
           },
-          result -> collectState(index, result, this::sendResult));
+          result -> {
+            isTimestampTooOld |= !result.isReadable();
+            collectState(index, result, isTimestampTooOld ? this::start : this::sendResult);
+          });
     }
   }
 

@@ -17,6 +17,9 @@ final class Fetch {
   /** Whether the follow loses ground while it waits. Such a fetch is not throttled. */
   final boolean isUrgent;
 
+  /** Whether {@code offset} comes from a read that a recent trim may have followed. */
+  final boolean acceptsTrimmed;
+
   int maxBytes;
 
   /** Whether {@code maxBytes} is below the request, for lack of memory. */
@@ -32,6 +35,7 @@ final class Fetch {
     maxRecords = Wire.readVarintAsInt(request);
     maxBytes = Wire.readVarintAsInt(request);
     isUrgent = request.isReadable() && request.readBoolean();
+    acceptsTrimmed = request.isReadable() && request.readBoolean();
   }
 
   long getEndOffset() {

@@ -11,6 +11,7 @@ import io.tandemlog.server.partition.Stream;
 import io.tandemlog.server.partition.StreamCache;
 import io.tandemlog.server.stream.IndexChunk;
 import io.tandemlog.server.stream.StreamName;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves one loop's catch-up reads. Published records never change, so any replica may answer.
@@ -39,23 +40,41 @@ public final class FetchServer {
     this.damageListener = damageListener;
   }
 
-  public void onFetch(PartitionState partition, Responder responder, ByteBuf body) {
+  public void onFetch(
+      PartitionState partition,
+      @Nullable StreamHistory history,
+      Responder responder,
+      ByteBuf body) {
     Fetch fetch = new Fetch(responder, body);
     StreamCache streams = partition.getStreams();
     Stream stream = streams.pin(fetch.name);
     streams.whenLoaded(
         stream,
         () -> {
-          serve(fetch, partition, stream);
+          fetch.state = stream.getState();
+          if (isReadable(fetch, stream, history)) {
+            serve(fetch, partition, stream);
+          } else {
+            sendTrimmed(fetch);
+          }
           streams.unpin(stream);
         });
   }
 
+  private static boolean isReadable(Fetch fetch, Stream stream, @Nullable StreamHistory history) {
+    return fetch.offset >= stream.getFirstOffset()
+        || (fetch.acceptsTrimmed
+            && !stream.isDeleted()
+            && history != null
+            && history.isRecentlyTrimmed(stream, fetch.offset));
+  }
+
+  private static void sendTrimmed(Fetch fetch) {
+    fetch.responder.sendResult(Lane.DELIVERY, fetch::writeHeader);
+  }
+
   private void serve(Fetch fetch, PartitionState partition, Stream stream) {
-    fetch.state = stream.getState();
-    if (fetch.offset < stream.getFirstOffset()) {
-      fetch.responder.sendResult(Lane.DELIVERY, fetch::writeHeader);
-    } else if (fetch.offset >= stream.getNextOffset()) {
+    if (fetch.offset >= stream.getNextOffset()) {
       fetch.responder.sendError(ErrorCode.UNAVAILABLE, "this replica has not applied that offset");
     } else if (!fetch.responder.refuseIfCongested(Lane.BULK)) {
       int roomBytes = getRoomBytes(fetch, Lane.BULK);
@@ -122,7 +141,8 @@ public final class FetchServer {
     Fetch fetch = result.request;
     context.counters().increment("follow.fetch_from_disk");
     long damagedOffset = result.findDamagedOffset();
-    if (damagedOffset >= 0) {
+    // A trimmed record is missing because the cleaner has freed it, and needs no repair.
+    if (damagedOffset >= fetch.state.firstOffset()) {
       damageListener.onDamagedRecord(fetch.responder.partitionId(), fetch.name, damagedOffset);
     }
     int recordBytes = result.getPlannedBytes();
@@ -130,6 +150,8 @@ public final class FetchServer {
       refuseForMemory(fetch);
     } else if (result.hasResult()) {
       fetch.responder.sendLargeResult(Lane.BULK, result::writeResult);
+    } else if (fetch.offset < fetch.state.firstOffset()) {
+      sendTrimmed(fetch);
     } else {
       fetch.responder.sendError(ErrorCode.UNAVAILABLE, "the record is being moved or repaired");
     }

@@ -6,6 +6,7 @@ import io.tandemlog.server.core.CacheWarmer;
 import io.tandemlog.server.core.DataMessages;
 import io.tandemlog.server.core.Lane;
 import io.tandemlog.server.core.LoopContext;
+import io.tandemlog.server.operation.CursorChange;
 import io.tandemlog.server.operation.Operation;
 import io.tandemlog.server.operation.RetentionRule;
 import io.tandemlog.server.operation.TransactionId;
@@ -30,11 +31,16 @@ public final class PartitionLeader implements PartitionObserver {
   private final CommitDriver commits;
   private final LivePublisher publisher;
   private final StreamBarriers barriers;
+  private final StreamHistory history;
   private final StreamRequests requests;
   private final RetentionEnforcer retention;
 
   public PartitionLeader(
-      LoopContext context, Replica replica, PartitionState state, LeaderSettings settings) {
+      LoopContext context,
+      Replica replica,
+      PartitionState state,
+      LeaderSettings settings,
+      UndoQueue undoQueue) {
     this.context = context;
     this.replica = replica;
     this.state = state;
@@ -42,7 +48,8 @@ public final class PartitionLeader implements PartitionObserver {
     commits = new CommitDriver(context, replica, state, entries, settings);
     publisher = new LivePublisher(context, state, settings.deliveryBudgetBytes());
     barriers = new StreamBarriers(state, context.counters());
-    requests = new StreamRequests(context, replica, state, entries, barriers);
+    history = new StreamHistory(context.loop(), undoQueue, state.getClock());
+    requests = new StreamRequests(context, replica, state, entries, barriers, history);
     retention = new RetentionEnforcer(context, state, entries, settings.maintenanceIntervalNanos());
   }
 
@@ -63,6 +70,10 @@ public final class PartitionLeader implements PartitionObserver {
 
   public EntryWriter getEntries() {
     return entries;
+  }
+
+  public StreamHistory getHistory() {
+    return history;
   }
 
   /** Handles a message of one of the types in {@link DataMessages} that go to a partition. */
@@ -122,6 +133,16 @@ public final class PartitionLeader implements PartitionObserver {
   @Override
   public void onRecord(Stream stream, long offset, long timestamp, long position, int length) {
     publisher.publishRecord(stream, offset, timestamp, position, length);
+  }
+
+  @Override
+  public void beforeCursorChanges(Stream stream, long timestamp, List<CursorChange> changes) {
+    history.recordCursorChanges(stream, timestamp, changes);
+  }
+
+  @Override
+  public void beforeTrim(Stream stream) {
+    history.recordTrim(stream, state.getClock());
   }
 
   @Override

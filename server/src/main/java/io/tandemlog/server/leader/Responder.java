@@ -31,7 +31,11 @@ public record Responder(
 
   /** Sends an error. The gateway repeats the request later if the code is retryable. */
   void sendError(ErrorCode code, String message) {
-    ErrorDetail.of(code, message).write(begin(Lane.DELIVERY).writeBoolean(true));
+    sendError(ErrorDetail.of(code, message));
+  }
+
+  void sendError(ErrorDetail error) {
+    error.write(begin(Lane.DELIVERY).writeBoolean(true));
     messenger.end();
   }
 

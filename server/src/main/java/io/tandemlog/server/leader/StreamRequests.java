@@ -2,6 +2,7 @@ package io.tandemlog.server.leader;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.core.Lane;
@@ -19,30 +20,40 @@ import java.util.function.Consumer;
 
 /** Serves a leader's linearizable requests on single streams: stat, snapshot, trim and delete. */
 final class StreamRequests {
+  private static final long UNKNOWN_OFFSET = -1;
+
   private final LoopContext context;
   private final Replica replica;
   private final PartitionState state;
   private final EntryWriter entries;
   private final StreamBarriers barriers;
+  private final StreamHistory history;
 
   StreamRequests(
       LoopContext context,
       Replica replica,
       PartitionState state,
       EntryWriter entries,
-      StreamBarriers barriers) {
+      StreamBarriers barriers,
+      StreamHistory history) {
     this.context = context;
     this.replica = replica;
     this.state = state;
     this.entries = entries;
     this.barriers = barriers;
+    this.history = history;
   }
 
   void onStat(Responder responder, ByteBuf body) {
+    StreamName name = StreamName.read(body);
+    boolean isSnapshot = body.isReadable() && body.readBoolean();
     readLinearizably(
         responder,
-        StreamName.read(body),
+        name,
         stream -> {
+          if (isSnapshot) {
+            history.expectSnapshot();
+          }
           StreamState current = stream.getState();
           sendState(
               responder, current, output -> current.write(output.writeLong(state.getClock())));
@@ -91,6 +102,28 @@ final class StreamRequests {
 
   void onDelete(Responder responder, ByteBuf body) {
     StreamName name = StreamName.read(body);
+    barriers.whenLoaded(
+        name,
+        stream -> {
+          // Only the absence of a stream can be stale, because a stream never ceases to exist.
+          if (exists(stream)) {
+            deleteStream(responder, name, stream);
+          } else {
+            readLinearizably(responder, name, current -> deleteStream(responder, name, current));
+          }
+        });
+  }
+
+  private static boolean exists(Stream stream) {
+    StreamState current = stream.getState();
+    return current.nextOffset() > 0 || current.isDeleted() || !current.cursors().isEmpty();
+  }
+
+  private void deleteStream(Responder responder, StreamName name, Stream current) {
+    if (!exists(current)) {
+      responder.sendError(ErrorDetail.ofNotFound(name.toString()));
+      return;
+    }
     entries.append(new Operation.Delete(name));
     entries.whenApplied(() -> barriers.awaitPending(name, stream -> sendState(responder, stream)));
   }
@@ -107,10 +140,15 @@ final class StreamRequests {
   private void sendStateAt(
       Responder responder, Stream stream, long timestamp, long knownNextOffset) {
     StreamState current = stream.getState();
+    StreamState past = history.undoChangesAfter(stream, timestamp);
+    if (past == null) {
+      requestNewSnapshot(responder);
+      return;
+    }
     IndexChunk recent = state.findRecent(stream, knownNextOffset, current.nextOffset());
     long endOffset = findEndOffset(recent, timestamp);
     if (endOffset > recent.getFirstOffset() || recent.getFirstOffset() <= knownNextOffset) {
-      sendState(responder, truncateState(current, endOffset));
+      sendState(responder, truncateState(current, past, endOffset));
       return;
     }
     context.counters().increment("read.snapshot_end_from_store");
@@ -118,22 +156,46 @@ final class StreamRequests {
         .loop()
         .runBlocking(
             NodeLoop.WorkClass.READ,
-            () -> Math.min(endOffset, findStoredEndOffset(stream, knownNextOffset, timestamp)),
-            storedEndOffset -> sendState(responder, truncateState(current, storedEndOffset)));
+            () -> findStoredEndOffset(stream, knownNextOffset, endOffset, timestamp),
+            storedEndOffset -> {
+              if (storedEndOffset == UNKNOWN_OFFSET) {
+                requestNewSnapshot(responder);
+              } else {
+                sendState(responder, truncateState(current, past, storedEndOffset));
+              }
+            });
   }
 
-  private long findStoredEndOffset(StreamName name, long fromOffset, long timestamp) {
-    long[] endOffset = {fromOffset};
+  private void requestNewSnapshot(Responder responder) {
+    context.counters().increment("read.snapshot_too_old");
+    responder.sendResult(Lane.DELIVERY, _ -> {});
+  }
+
+  /**
+   * Returns the stream's end at {@code timestamp}, which is from {@code minOffset} to {@code
+   * maxOffset}, or {@link #UNKNOWN_OFFSET} if the cleaner has dropped an index entry that decides
+   * it.
+   */
+  private long findStoredEndOffset(
+      StreamName name, long minOffset, long maxOffset, long timestamp) {
+    long[] lowerBound = {minOffset};
+    long[] upperBound = {maxOffset};
     PartitionKeys.scanChunks(
         context.store(),
         state.getPartitionId(),
         name,
-        fromOffset,
+        minOffset,
         chunk -> {
-          endOffset[0] = findEndOffset(chunk, timestamp);
-          return endOffset[0] == chunk.getEndOffset();
+          long endOffset = findEndOffset(chunk, timestamp);
+          if (endOffset > chunk.getFirstOffset()) {
+            lowerBound[0] = endOffset;
+          }
+          if (endOffset < chunk.getEndOffset()) {
+            upperBound[0] = Math.min(endOffset, maxOffset);
+          }
+          return endOffset == chunk.getEndOffset();
         });
-    return endOffset[0];
+    return lowerBound[0] == upperBound[0] ? lowerBound[0] : UNKNOWN_OFFSET;
   }
 
   private static long findEndOffset(IndexChunk chunk, long timestamp) {
@@ -144,10 +206,13 @@ final class StreamRequests {
     return offset;
   }
 
-  private static StreamState truncateState(StreamState current, long endOffset) {
-    long nextOffset = Math.max(current.firstOffset(), endOffset);
-    return new StreamState(
-        current.firstOffset(), nextOffset, current.isDeleted(), current.cursors());
+  /**
+   * A deleted stream never changes, so one that differs from {@code current} was not deleted yet.
+   */
+  private static StreamState truncateState(StreamState current, StreamState past, long endOffset) {
+    boolean isDeleted =
+        current.isDeleted() && endOffset == current.nextOffset() && past.equals(current);
+    return new StreamState(past.firstOffset(), endOffset, isDeleted, past.cursors());
   }
 
   private static void sendState(Responder responder, Stream stream) {

@@ -76,8 +76,10 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
     }
     for (int slot : slots) {
       StreamState stream = changes.getState(slot, records.getRecordCount(slot));
+      // A running read may still need trimmed entries. The cleaner drops them.
+      long fromOffset = stream.isDeleted() ? stream.nextOffset() : 0;
       records
-          .getChunk(slot, stream.firstOffset(), stream.nextOffset())
+          .getChunk(slot, fromOffset, stream.nextOffset())
           .store(batch, partitionId, streams.get(slot));
     }
   }

@@ -1,7 +1,9 @@
 package io.tandemlog.server.partition;
 
 import io.tandemlog.server.core.CacheWarmer;
+import io.tandemlog.server.operation.CursorChange;
 import io.tandemlog.server.operation.TransactionId;
+import java.util.List;
 
 /**
  * Receives the effects of operations as they apply. A leader turns them into messages and further
@@ -22,6 +24,12 @@ public interface PartitionObserver {
 
   /** A record became visible. It is {@code length} bytes at {@code position} in the log. */
   default void onRecord(Stream stream, long offset, long timestamp, long position, int length) {}
+
+  /** A transaction that committed at {@code timestamp} is about to apply {@code changes}. */
+  default void beforeCursorChanges(Stream stream, long timestamp, List<CursorChange> changes) {}
+
+  /** The stream's first offset is about to rise. */
+  default void beforeTrim(Stream stream) {}
 
   /** The transaction's write to the stream was published or aborted. */
   default void onWriteResolved(Stream stream, Transaction transaction) {}

@@ -356,6 +356,7 @@ public final class PartitionState {
       position += length;
     }
     if (write.write.hasConditionsOrCursors()) {
+      observer.beforeCursorChanges(stream, transaction.outcome, write.write.cursors());
       stream.setCursors(write.write.cursors());
       streams.markDirty(stream);
     }
@@ -405,6 +406,7 @@ public final class PartitionState {
   private void trimStream(Stream stream, long firstOffset) {
     long newFirstOffset = Math.min(firstOffset, stream.nextOffset);
     if (newFirstOffset > stream.firstOffset) {
+      observer.beforeTrim(stream);
       stream.firstOffset = newFirstOffset;
       hasUnstoredTrims = true;
       streams.markDirty(stream);

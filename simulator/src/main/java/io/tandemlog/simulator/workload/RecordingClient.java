@@ -49,6 +49,7 @@ public final class RecordingClient {
           ErrorCode.CONDITION_FAILED,
           ErrorCode.KEY_MISMATCH,
           ErrorCode.STREAM_DELETED,
+          ErrorCode.STREAM_NOT_FOUND,
           ErrorCode.OFFSET_TRIMMED,
           ErrorCode.EXPIRED,
           ErrorCode.CLIENT_CLOSED);

@@ -1,0 +1,83 @@
+package io.tandemlog.client;
+
+import io.tandemlog.protocol.ErrorCode;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * One call of {@link TandemClient#read}. A leader serves a snapshot's records after a trim, but not
+ * after a delete or an election. The read then takes a new snapshot, unless it has delivered a
+ * record.
+ */
+final class ReadCall {
+  private static final int MAX_SNAPSHOT_COUNT = 8;
+
+  private final RequestSubmitter requests;
+  private final FollowTable table;
+  private final long timeoutNanos;
+  private final Query query;
+  private final Consumer<StreamRecord> consumer;
+  private final CompletableFuture<Snapshot> future = new CompletableFuture<>();
+  private volatile boolean hasDelivered;
+
+  record Query(List<String> streams, Position start, long limitPerStream) {}
+
+  ReadCall(
+      RequestSubmitter requests,
+      FollowTable table,
+      long timeoutNanos,
+      Query query,
+      Consumer<StreamRecord> consumer) {
+    this.requests = requests;
+    this.table = table;
+    this.timeoutNanos = timeoutNanos;
+    this.query = query;
+    this.consumer = consumer;
+  }
+
+  CompletableFuture<Snapshot> start() {
+    takeSnapshot(1);
+    return future;
+  }
+
+  private void takeSnapshot(int snapshotCount) {
+    var unused =
+        requests
+            .takeSnapshot(query.streams)
+            .thenAcceptAsync(
+                snapshot -> readRecords(snapshot, snapshotCount), table.context.handlerExecutor)
+            .exceptionally(
+                error -> {
+                  future.completeExceptionally(TandemException.unwrap(error));
+                  return null;
+                });
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // Each callback only completes a future.
+  private void readRecords(Snapshot snapshot, int snapshotCount) {
+    CompletableFuture<Snapshot> attempt = new CompletableFuture<>();
+    SnapshotReader reader =
+        new SnapshotReader(
+            table, snapshot, query.start, query.limitPerStream, this::deliverRecord, attempt);
+    future.whenComplete((result, error) -> attempt.cancel(false));
+    attempt.whenComplete(
+        (result, error) -> {
+          if (error == null) {
+            future.complete(result);
+          } else if (!hasDelivered
+              && snapshotCount < MAX_SNAPSHOT_COUNT
+              && TandemException.unwrap(error).getCode() == ErrorCode.OFFSET_TRIMMED) {
+            takeSnapshot(snapshotCount + 1);
+          } else {
+            future.completeExceptionally(error);
+          }
+        });
+    reader.start(timeoutNanos);
+  }
+
+  private void deliverRecord(StreamRecord record) {
+    hasDelivered = true;
+    consumer.accept(record);
+  }
+}
