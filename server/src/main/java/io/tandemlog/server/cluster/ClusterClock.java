@@ -1,101 +1,173 @@
 package io.tandemlog.server.cluster;
 
+import io.tandemlog.server.cluster.WallClockSamples.OffsetRange;
 import io.tandemlog.server.controller.ClusterMetadata;
-import io.tandemlog.server.core.NodeLoop;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.SequencedMap;
-import java.util.TreeMap;
+import io.tandemlog.server.core.ClusterTime;
+import java.util.BitSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * The median of this node's wall clock and its replica peers'. A node with few peers adds the nodes
- * that last answered a probe, so that its own clock alone never decides.
- *
- * <p>Samples are offsets from this node's monotonic clock, so they stay valid while their node is
- * down or this node's wall clock jumps.
+ * Corrects {@link ClusterTime} towards the wall clocks of a majority of the members: at a cold
+ * start, and after each period throughout which a majority differed from it. Runs on loop 0.
  */
 final class ClusterClock {
-  /** Smaller changes are not published, so that idle loops are not woken. */
-  private static final long RESOLUTION_MICROS = 2000;
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClusterClock.class);
+  private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_START_STEP_MICROS = TimeUnit.DAYS.toMicros(7);
+  private static final long MIN_LOGGED_MICROS = TimeUnit.SECONDS.toMicros(1);
 
-  /** With this node's clock that makes five, of which two may be wrong. */
-  private static final int MIN_SAMPLE_COUNT = 4;
+  /** The range of a tick without a majority. A period that contains it corrects nothing. */
+  private static final OffsetRange UNBOUNDED =
+      new OffsetRange(-ClusterTime.NO_MAX_OFFSET, ClusterTime.NO_MAX_OFFSET);
 
-  /** If the two middle clocks differ by more, one of them is wrong, and it may be the lower. */
-  private static final long MAX_CONFIRMED_SPREAD_MICROS = 3_600_000_000L;
-
-  private final NodeLoop loop;
+  private final ControlContext context;
+  private final ClusterTime time;
   private final LoopViews views;
-  private final Map<Integer, Long> peerOffsets = new TreeMap<>();
-  private final SequencedMap<Integer, Long> otherOffsets = new LinkedHashMap<>();
-  private long publishedOffsetMicros;
+  private final IntPredicate reachabilityTest;
+
+  /** A period is counted in ticks, so that a paused process cannot end one with few samples. */
+  private final long ticksPerPeriod;
+
+  private final WallClockSamples samples = new WallClockSamples();
+  private final BitSet memberIds = new BitSet();
   private boolean isConfirmed;
 
-  /** Publishes cluster time to {@code views}, now and after each change. */
-  ClusterClock(NodeLoop loop, LoopViews views) {
-    this.loop = loop;
+  /** Until then, a member's first sample repeats the step of a cold start. */
+  private long coldStartEndNanos;
+
+  private long maxStartMicros;
+  private long tickCount;
+  private long lowestOffsetMicros = Long.MAX_VALUE;
+  private long highestOffsetMicros = Long.MIN_VALUE;
+
+  ClusterClock(
+      ControlContext context,
+      ControlSettings settings,
+      ClusterTime time,
+      LoopViews views,
+      IntPredicate reachabilityTest) {
+    this.context = context;
+    this.time = time;
     this.views = views;
-    publishedOffsetMicros = toOffset(loop.getWallMicros());
-    publishTime();
+    this.reachabilityTest = reachabilityTest;
+    ticksPerPeriod = settings.clockPeriod().toNanos() / TICK_NANOS;
+    coldStartEndNanos = context.getNanos();
+    context.runPeriodically(TICK_NANOS, this::onTick);
   }
 
-  void recordPeerSample(int nodeId, long wallMicros) {
-    otherOffsets.remove(nodeId);
-    if (peerOffsets.put(nodeId, toOffset(wallMicros)) == null) {
-      updateMedian();
-    }
+  /** Returns whether this start has heard a majority's clocks, or a node that is confirmed. */
+  boolean isConfirmed() {
+    return isConfirmed;
   }
 
-  void recordProbeSample(int nodeId, long wallMicros) {
-    if (peerOffsets.size() < MIN_SAMPLE_COUNT && !peerOffsets.containsKey(nodeId)) {
-      otherOffsets.putLast(nodeId, toOffset(wallMicros));
-      updateMedian();
-    }
+  boolean isTimeKnown() {
+    return getMicros() != ClusterTime.UNKNOWN;
   }
 
-  void removePeer(int nodeId) {
-    Long offsetMicros = peerOffsets.remove(nodeId);
-    if (offsetMicros != null) {
-      otherOffsets.putFirst(nodeId, offsetMicros);
-    }
+  long getMicros() {
+    return time.getMicros(context.loop().readClockNanos());
   }
 
-  /** A host with a new disk has a new id, and its clock must not count twice. */
   void onMetadataChanged(ClusterMetadata metadata) {
-    peerOffsets.keySet().removeIf(metadata::isRetired);
-    otherOffsets.keySet().removeIf(metadata::isRetired);
-  }
-
-  void updateMedian() {
-    while (!otherOffsets.isEmpty() && peerOffsets.size() + otherOffsets.size() > MIN_SAMPLE_COUNT) {
-      otherOffsets.pollFirstEntry();
-    }
-    List<Long> offsets = new ArrayList<>(peerOffsets.values());
-    offsets.addAll(otherOffsets.values());
-    offsets.add(toOffset(loop.getWallMicros()));
-    offsets.sort(null);
-    // Of two middle values the lower is safer: only a clock that is ahead expires data.
-    long median = offsets.get((offsets.size() - 1) / 2);
-    boolean wasConfirmed = isConfirmed;
-    isConfirmed =
-        offsets.size() > 1
-            && offsets.get(offsets.size() / 2) - median <= MAX_CONFIRMED_SPREAD_MICROS;
-    if (Math.abs(median - publishedOffsetMicros) > RESOLUTION_MICROS
-        || isConfirmed != wasConfirmed) {
-      publishedOffsetMicros = median;
-      publishTime();
+    memberIds.clear();
+    metadata
+        .nodes()
+        .values()
+        .forEach(node -> memberIds.set(node.id(), node.state().isExpectedUp()));
+    samples.retainNodes(memberIds::get);
+    if (!isConfirmed) {
+      tryStartStep();
     }
   }
 
-  private void publishTime() {
-    long offsetMicros = publishedOffsetMicros;
-    boolean isTimeConfirmed = isConfirmed;
-    views.publishUpdate(view -> view.setClock(offsetMicros, isTimeConfirmed));
+  /**
+   * Handles the answer to a probe that left at {@code requestNanos}. The session has already raised
+   * the time to that of the sender.
+   */
+  void onProbeAnswer(int nodeId, long wallMicros, long requestNanos, boolean isSenderConfirmed) {
+    long nowNanos = context.loop().readClockNanos();
+    boolean isFirstSample =
+        memberIds.get(nodeId) && samples.recordSample(nodeId, wallMicros, requestNanos, nowNanos);
+    if (!isConfirmed && isSenderConfirmed) {
+      confirmTime();
+    } else if (!isConfirmed || (isFirstSample && nowNanos - coldStartEndNanos < 0)) {
+      tryStartStep();
+    }
   }
 
-  private long toOffset(long wallMicros) {
-    return wallMicros - loop.getNanos() / 1000;
+  private void tryStartStep() {
+    OffsetRange range = findMajorityRange();
+    if (range == null) {
+      return;
+    }
+    if (!isConfirmed) {
+      // The first majority may include a clock that is behind, which later answers outvote.
+      coldStartEndNanos = context.getNanos() + WallClockSamples.LIFETIME_NANOS;
+      maxStartMicros = isTimeKnown() ? getMicros() + MAX_START_STEP_MICROS : Long.MAX_VALUE;
+    }
+    long targetMicros = toMicros(range.lowMicros());
+    if (targetMicros <= maxStartMicros) {
+      time.raiseTo(Math.max(targetMicros, ClusterTime.UNKNOWN + 1));
+    }
+    if (!isConfirmed) {
+      confirmTime();
+    }
+  }
+
+  private void confirmTime() {
+    isConfirmed = true;
+    views.publishUpdate(LoopView::confirmClusterTime);
+  }
+
+  private void onTick() {
+    if (!isConfirmed) {
+      return;
+    }
+    OffsetRange found = findMajorityRange();
+    OffsetRange range = found == null ? UNBOUNDED : found;
+    lowestOffsetMicros = Math.min(lowestOffsetMicros, range.lowMicros());
+    highestOffsetMicros = Math.max(highestOffsetMicros, range.highMicros());
+    if (++tickCount >= ticksPerPeriod) {
+      correctTime();
+      tickCount = 0;
+      lowestOffsetMicros = Long.MAX_VALUE;
+      highestOffsetMicros = Long.MIN_VALUE;
+    }
+  }
+
+  private void correctTime() {
+    long targetMicros = toMicros(lowestOffsetMicros);
+    long lagMicros = targetMicros - getMicros();
+    long leadMicros = getMicros() - toMicros(highestOffsetMicros);
+    if (lagMicros >= MIN_LOGGED_MICROS) {
+      context.counters().increment("cluster.time_stepped");
+      LOGGER.warn("Cluster time steps {} ms forward, to most wall clocks", lagMicros / 1000);
+    } else if (leadMicros >= MIN_LOGGED_MICROS) {
+      context.counters().increment("cluster.time_slowed");
+      LOGGER.warn(
+          "Cluster time runs at half speed: it is {} ms ahead of most wall clocks",
+          leadMicros / 1000);
+    }
+    time.raiseTo(targetMicros);
+    time.setMaxOffset(highestOffsetMicros);
+  }
+
+  private @Nullable OffsetRange findMajorityRange() {
+    long beforeNanos = context.loop().readClockNanos();
+    long wallMicros = context.loop().getWallMicros();
+    long nowNanos = context.loop().readClockNanos();
+    if (memberIds.get(context.nodeId())) {
+      samples.recordSample(context.nodeId(), wallMicros, beforeNanos, nowNanos);
+    }
+    int upCount = (int) memberIds.stream().filter(reachabilityTest).count();
+    return samples.findMajorityRange(memberIds.cardinality(), upCount, nowNanos);
+  }
+
+  private long toMicros(long offsetMicros) {
+    return context.loop().readClockNanos() / 1000 + offsetMicros;
   }
 }

@@ -84,7 +84,14 @@ public final class ControlPlane {
     views =
         new LoopViews(
             services.loops().stream()
-                .map(loop -> new LoopView(loop, nodeId, membership.metadata(), this::onMisrouted))
+                .map(
+                    loop ->
+                        new LoopView(
+                            loop,
+                            nodeId,
+                            membership.metadata(),
+                            sessions.getClusterTime(),
+                            this::onMisrouted))
                 .toList());
     metadata =
         new MetadataService(
@@ -97,7 +104,7 @@ public final class ControlPlane {
         new RouteTable(
             membership.metadata().getPartitionCount(),
             changes -> views.publishUpdate(view -> view.setRoutes(changes)));
-    clock = new ClusterClock(context.loop(), views);
+    clock = new ClusterClock(context, settings, sessions.getClusterTime(), views, this::isUp);
     probes =
         new ProbeService(
             context,
@@ -107,7 +114,7 @@ public final class ControlPlane {
             clock,
             sessions::isConnected,
             this::onReachabilityChanged);
-    peers = new PeerMonitor(context, settings, views, metadata, witness, clock, this::onPeerSilent);
+    peers = new PeerMonitor(context, settings, views, metadata, witness, this::onPeerSilent);
     minority = new MinorityDetector(context, probes);
     delays = new DelayMonitor(context, views);
     probes.setRoundTripListener(delays::recordRoundTrip);
@@ -275,6 +282,10 @@ public final class ControlPlane {
     onReachabilityChanged();
   }
 
+  private boolean isUp(int nodeId) {
+    return probes.isUp(nodeId);
+  }
+
   private void onPeerSilent(int nodeId) {
     probes.onPeerSilent(nodeId);
     sessions.checkDirectLink(nodeId);
@@ -338,7 +349,11 @@ public final class ControlPlane {
             isServing && isDiskWorking, isStopping, services.storage().getLog().isNearlyFull()));
     ClusterMetadata current = metadata.getMetadata();
     boolean isAccepting =
-        isServing && !isStopping && !current.isRetired(context.nodeId()) && isInMajority;
+        isServing
+            && !isStopping
+            && !current.isRetired(context.nodeId())
+            && isInMajority
+            && clock.isTimeKnown();
     if (isAccepting != isAcceptingWrites) {
       isAcceptingWrites = isAccepting;
       if (!isAccepting && !isStopping) {

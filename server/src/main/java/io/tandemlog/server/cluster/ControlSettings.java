@@ -9,14 +9,19 @@ import java.time.Duration;
  * @param maxFormatLevel the highest supported format level; only tests of upgrades change it
  * @param diskTimeout how long a sync may be outstanding before this node is not alive
  * @param rebuildDelay how long a node may be down before its replicas are rebuilt elsewhere
+ * @param clockPeriod how long most wall clocks must differ from cluster time before it follows them
  */
 public record ControlSettings(
-    Duration peerTimeout, Duration diskTimeout, Duration rebuildDelay, int maxFormatLevel) {
+    Duration peerTimeout,
+    Duration diskTimeout,
+    Duration rebuildDelay,
+    Duration clockPeriod,
+    int maxFormatLevel) {
   /** The highest format level that this build reads and writes. */
   public static final int BUILD_FORMAT_LEVEL = 1;
 
   public ControlSettings(Duration peerTimeout, Duration diskTimeout, Duration rebuildDelay) {
-    this(peerTimeout, diskTimeout, rebuildDelay, BUILD_FORMAT_LEVEL);
+    this(peerTimeout, diskTimeout, rebuildDelay, Duration.ofMinutes(5), BUILD_FORMAT_LEVEL);
   }
 
   public static ControlSettings createDefault() {
@@ -25,10 +30,16 @@ public record ControlSettings(
   }
 
   public ControlSettings withRebuildDelay(Duration newRebuildDelay) {
-    return new ControlSettings(peerTimeout, diskTimeout, newRebuildDelay, maxFormatLevel);
+    return new ControlSettings(
+        peerTimeout, diskTimeout, newRebuildDelay, clockPeriod, maxFormatLevel);
+  }
+
+  public ControlSettings withClockPeriod(Duration newClockPeriod) {
+    return new ControlSettings(
+        peerTimeout, diskTimeout, rebuildDelay, newClockPeriod, maxFormatLevel);
   }
 
   public ControlSettings withMaxFormatLevel(int newLevel) {
-    return new ControlSettings(peerTimeout, diskTimeout, rebuildDelay, newLevel);
+    return new ControlSettings(peerTimeout, diskTimeout, rebuildDelay, clockPeriod, newLevel);
   }
 }

@@ -1,6 +1,7 @@
 package io.tandemlog.server.cluster;
 
 import io.tandemlog.server.controller.ClusterMetadata;
+import io.tandemlog.server.core.ClusterTime;
 import io.tandemlog.server.core.ClusterView;
 import io.tandemlog.server.core.NodeLoop;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -31,20 +32,26 @@ final class LoopView implements ClusterView {
   private final BitSet misrouteSenders = new BitSet();
   private final Int2LongOpenHashMap leadableSinceNanos = new Int2LongOpenHashMap();
   private final NodeDelays delays;
+  private final ClusterTime time;
   private ClusterMetadata metadata;
   private List<String> gatewayAddresses = List.of();
   private int assignmentCount;
-  private long clockOffsetMicros;
   private long recoveryEndNanos;
   private long electionEndNanos;
   private boolean isAcceptingWrites;
   private boolean isClockConfirmed;
 
   /** {@code misrouteHandler} is called on this loop, at most once per node and iteration. */
-  LoopView(NodeLoop loop, int localNodeId, ClusterMetadata metadata, IntConsumer misrouteHandler) {
+  LoopView(
+      NodeLoop loop,
+      int localNodeId,
+      ClusterMetadata metadata,
+      ClusterTime time,
+      IntConsumer misrouteHandler) {
     this.loop = loop;
     this.localNodeId = localNodeId;
     this.metadata = metadata;
+    this.time = time;
     this.misrouteHandler = misrouteHandler;
     delays = new NodeDelays(localNodeId);
     leaders = new int[metadata.placements().size()];
@@ -76,12 +83,17 @@ final class LoopView implements ClusterView {
 
   @Override
   public long getClusterMicros() {
-    return loop.getNanos() / 1000 + clockOffsetMicros;
+    return time.getMicros(loop.getNanos());
+  }
+
+  @Override
+  public void raiseClusterTime(long micros) {
+    time.raiseTo(micros);
   }
 
   @Override
   public boolean isClusterTimeConfirmed() {
-    return isClockConfirmed || getNodeCount() == 1;
+    return isClockConfirmed;
   }
 
   @Override
@@ -243,10 +255,8 @@ final class LoopView implements ClusterView {
     gatewayAddresses = addresses;
   }
 
-  /** Sets cluster time minus monotonic time. */
-  void setClock(long offsetMicros, boolean isConfirmed) {
-    clockOffsetMicros = offsetMicros;
-    isClockConfirmed = isConfirmed;
+  void confirmClusterTime() {
+    isClockConfirmed = true;
   }
 
   private void notifyListeners(Consumer<Listener> event) {

@@ -35,7 +35,6 @@ final class PeerMonitor {
   private final DiskWitness witness;
   private final IntConsumer silenceHandler;
   private final long timeoutNanos;
-  private final ClusterClock clock;
   private final Map<Integer, Peer> peers = new TreeMap<>();
   private BitSet requiredIds = new BitSet();
   private long lastTickNanos;
@@ -72,7 +71,6 @@ final class PeerMonitor {
       LoopViews views,
       MetadataService metadata,
       DiskWitness witness,
-      ClusterClock clock,
       IntConsumer silenceHandler) {
     this.context = context;
     this.views = views;
@@ -81,7 +79,6 @@ final class PeerMonitor {
     this.silenceHandler = silenceHandler;
     timeoutNanos = settings.peerTimeout().toNanos();
     lastTickNanos = context.getNanos();
-    this.clock = clock;
     context.messenger().register(MessageTypes.HEARTBEAT, this::onHeartbeat);
   }
 
@@ -121,7 +118,6 @@ final class PeerMonitor {
       if (!requiredIds.get(peer.nodeId) && nowNanos - peer.requestedNanos >= GUEST_NANOS) {
         onSessionLost(peer.nodeId);
         peers.remove(peer.nodeId);
-        clock.removePeer(peer.nodeId);
         continue;
       }
       if (peer.isResponsive && wasPaused) {
@@ -137,7 +133,6 @@ final class PeerMonitor {
       setSuspect(peer, peer.isResponsive && !wasPaused && peer.jitter.isOverdue(nowNanos));
       sendHeartbeat(peer);
     }
-    clock.updateMedian();
   }
 
   private void sendHeartbeat(Peer peer) {
@@ -149,7 +144,7 @@ final class PeerMonitor {
         MessageTypes.HEARTBEAT,
         body -> {
           body.writeByte(flags).writeLong(context.getNanos());
-          body.writeLong(peer.receivedNanos.orElse(0)).writeLong(context.loop().getWallMicros());
+          body.writeLong(peer.receivedNanos.orElse(0));
           ownCondition.write(body);
           Wire.writeVarint(body, metadata.getLatestVersion());
           witness.getOwnStamp().write(body);
@@ -160,7 +155,6 @@ final class PeerMonitor {
     int flags = body.readUnsignedByte();
     long sentNanos = body.readLong();
     long echoNanos = body.readLong();
-    long wallMicros = body.readLong();
     NodeCondition condition = NodeCondition.read(body);
     metadata.onVersionSeen(sourceId, Wire.readVarint(body));
     boolean isRequest = (flags & REQUESTS_HEARTBEATS) != 0;
@@ -187,7 +181,6 @@ final class PeerMonitor {
     if (echoAgeNanos >= 0
         && echoAgeNanos < peer.jitter.getTimeoutNanos(timeoutNanos) - 2 * INTERVAL_NANOS) {
       peer.isResponsive = true;
-      clock.recordPeerSample(sourceId, wallMicros);
     }
     publishState(peer);
     if (isFirstOfSession) {

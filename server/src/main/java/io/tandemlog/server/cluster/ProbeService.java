@@ -47,6 +47,7 @@ final class ProbeService {
   private static final int IS_ANSWER = 2;
   private static final int REQUESTS_CONNECTED_IDS = 4;
   private static final int HAS_CONNECTED_IDS = 8;
+  private static final int IS_TIME_CONFIRMED = 16;
 
   private final ControlContext context;
   private final RouteTable routes;
@@ -323,7 +324,8 @@ final class ProbeService {
         nodeId,
         MessageTypes.PROBE,
         body -> {
-          body.writeByte(flags).writeLong(context.getNanos());
+          body.writeByte(flags | (clock.isConfirmed() ? IS_TIME_CONFIRMED : 0));
+          body.writeLong(context.getNanos());
           body.writeLong(echoNanos).writeLong(context.loop().getWallMicros());
           Wire.writeVarint(body, metadata.getLatestVersion());
           witness.getStamp(nodeId).write(body);
@@ -374,9 +376,7 @@ final class ProbeService {
       long roundTripNanos = context.getNanos() - echoNanos;
       timeout.recordRoundTrip(roundTripNanos, contacts.size());
       roundTripListener.accept(roundTripNanos);
-      if (roundTripNanos < ProbeTimeout.MIN_NANOS) {
-        clock.recordProbeSample(sourceId, wallMicros);
-      }
+      clock.onProbeAnswer(sourceId, wallMicros, echoNanos, (flags & IS_TIME_CONFIRMED) != 0);
     }
     if ((flags & REQUESTS_ANSWER) != 0) {
       int answerFlags = IS_ANSWER | ((flags & REQUESTS_CONNECTED_IDS) != 0 ? HAS_CONNECTED_IDS : 0);

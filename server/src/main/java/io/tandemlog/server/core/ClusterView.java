@@ -18,10 +18,13 @@ public interface ClusterView {
     return 1;
   }
 
-  /** Returns the median of this node's clock and its replica peers' clocks. */
+  /** Returns the {@link ClusterTime}. It can step forward by years, so it measures no age. */
   long getClusterMicros();
 
-  /** Returns false while cluster time could be one wrong clock, because no majority outvotes it. */
+  /** Steps cluster time forward to {@code micros}, unless it is higher already. */
+  default void raiseClusterTime(long micros) {}
+
+  /** Returns false while this node has just started, and its time may be behind the cluster's. */
   default boolean isClusterTimeConfirmed() {
     return true;
   }

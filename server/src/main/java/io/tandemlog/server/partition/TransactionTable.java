@@ -68,6 +68,30 @@ public final class TransactionTable {
         .anyMatch(client -> client.getOldestSubmitMicros() < candidateMicros);
   }
 
+  /** Returns whether a client's last submit time is in {@code [startMicros, endMicros)}. */
+  public boolean hasLastSubmitBetween(long startMicros, long endMicros) {
+    return clients.values().stream()
+        .anyMatch(
+            client ->
+                client.lastSubmitMicros >= startMicros && client.lastSubmitMicros < endMicros);
+  }
+
+  public long getHorizonMicros() {
+    return horizonMicros;
+  }
+
+  /**
+   * Returns the lowest timestamp that an unpublished transaction, or one whose idempotency key is
+   * not stored yet, can commit with. Returns {@link Long#MAX_VALUE} if there is none.
+   */
+  public long findLowestPendingTimestamp() {
+    return unfinished.stream()
+        .filter(transaction -> !transaction.isPublished() || transaction.getPrepare().key() != null)
+        .mapToLong(Transaction::getOrderTimestamp)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
   public boolean hasClient(long clientId) {
     return clients.containsKey(clientId);
   }

@@ -1,9 +1,11 @@
 package io.tandemlog.server.partition;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,14 +50,12 @@ final class UnfinishedTransactions {
 
   /** Returns a copy in order of ordinal. */
   List<Transaction> toList() {
-    List<Transaction> list = new ArrayList<>(displaced.values());
-    for (Transaction transaction : ring) {
-      if (transaction != null) {
-        list.add(transaction);
-      }
-    }
-    list.sort(Comparator.comparingLong(Transaction::getOrdinal));
-    return list;
+    return stream().sorted(Comparator.comparingLong(Transaction::getOrdinal)).toList();
+  }
+
+  /** Returns the transactions in any order. */
+  Stream<Transaction> stream() {
+    return Stream.concat(displaced.values().stream(), Arrays.stream(ring).filter(Objects::nonNull));
   }
 
   private void growRing() {

@@ -26,6 +26,9 @@ final class PeerFrames {
   static final int ACCEPT = 139;
   static final int DECLINE = 140;
 
+  /** The sender's cluster time, which the receiver adopts if it is higher than its own. */
+  static final int TIME = 141;
+
   static final int MAX_BODY_BYTES = FrameSplitter.HANDSHAKE_FRAME_BYTES - 1;
 
   /** A message starts with {@code body_length:u32 type:u8 target:i32}. */

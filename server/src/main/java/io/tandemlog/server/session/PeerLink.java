@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.ConnectionHandler;
+import io.tandemlog.server.core.ClusterTime;
 import io.tandemlog.server.session.LinkListener.Cause;
 import java.util.Arrays;
 
@@ -14,6 +15,9 @@ final class PeerLink implements ConnectionHandler {
 
   /** From this size on, a write's cost is in its bytes, so holding it back gains nothing. */
   private static final int MAX_HELD_BYTES = 32 << 10;
+
+  /** The receiver of any frame has a cluster time at most this far below its sender's. */
+  private static final long TIME_RESOLUTION_MICROS = ClusterTime.MAX_TIMESTAMP_LEAD_MICROS / 2;
 
   private static final long NOT_HELD = Long.MAX_VALUE;
 
@@ -29,6 +33,7 @@ final class PeerLink implements ConnectionHandler {
   private boolean isFlushDeferred;
   private long holdEndNanos = NOT_HELD;
   private long lastWriteNanos = Long.MIN_VALUE / 2;
+  private long sentClusterMicros;
   private boolean isPingDue;
   private boolean isPongDue;
   private boolean isClosed;
@@ -117,6 +122,8 @@ final class PeerLink implements ConnectionHandler {
       inbound[frameType - PeerFrames.FRAGMENT].receiveFragment(body);
     } else if (frameType == PeerFrames.CREDIT) {
       receiveCredit(body.readUnsignedByte(), body.readInt());
+    } else if (frameType == PeerFrames.TIME) {
+      receiveTime(body.readLong());
     } else if (frameType == PeerFrames.PING) {
       isPongDue = true;
       requestFlush();
@@ -156,6 +163,16 @@ final class PeerLink implements ConnectionHandler {
     requestFlush();
   }
 
+  private void receiveTime(long clusterMicros) {
+    if (clusterMicros > getClusterMicros()) {
+      shard.layer.getClusterTime().raiseTo(clusterMicros);
+    }
+  }
+
+  private long getClusterMicros() {
+    return shard.layer.getClusterTime().getMicros(shard.loop.getNanos());
+  }
+
   private void sendPing() {
     isPingDue = true;
     requestFlush();
@@ -187,6 +204,11 @@ final class PeerLink implements ConnectionHandler {
   }
 
   private void writeControlFrames() {
+    long clusterMicros = getClusterMicros();
+    if (clusterMicros - sentClusterMicros >= TIME_RESOLUTION_MICROS) {
+      sentClusterMicros = clusterMicros;
+      output.writeHeader(PeerFrames.TIME, Long.BYTES).writeLong(clusterMicros);
+    }
     if (isPingDue) {
       isPingDue = false;
       output.writeHeader(PeerFrames.PING, 0);

@@ -1,5 +1,6 @@
 package io.tandemlog.server.session;
 
+import io.tandemlog.server.core.ClusterTime;
 import io.tandemlog.server.core.Counters;
 import io.tandemlog.server.core.Messenger;
 import io.tandemlog.server.core.NodeLoop;
@@ -19,6 +20,7 @@ public final class SessionLayer {
   final Authenticator authenticator;
   final LinkTable links = new LinkTable();
 
+  private final ClusterTime clusterTime;
   private final List<SessionShard> shards = new ArrayList<>();
 
   /** {@code counters} has one element for each loop. */
@@ -31,9 +33,15 @@ public final class SessionLayer {
     this.identity = identity;
     this.settings = settings;
     this.authenticator = authenticator;
+    clusterTime = new ClusterTime(loops.getFirst()::readClockNanos);
     for (int loopIndex = 0; loopIndex < loops.size(); loopIndex++) {
       shards.add(new SessionShard(this, loops, loopIndex, counters.get(loopIndex)));
     }
+  }
+
+  /** Returns this node's time, which every session raises to that of its peer. */
+  public ClusterTime getClusterTime() {
+    return clusterTime;
   }
 
   public Messenger getMessenger(int loopIndex) {

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Limits;
+import io.tandemlog.server.core.ClusterTime;
 import io.tandemlog.server.core.ClusterView;
 import io.tandemlog.server.core.LoopContext;
 import io.tandemlog.server.core.NodeLoop;
@@ -33,9 +34,6 @@ import org.jspecify.annotations.Nullable;
  * predecessor.
  */
 final class Admission {
-  /** How far ahead of cluster time a client may move this partition's clock. */
-  private static final long MAX_TIMESTAMP_LEAD_MICROS = TimeUnit.MINUTES.toMicros(1);
-
   private static final long NO_LOOKUP = -1;
 
   private final LoopContext context;
@@ -143,7 +141,7 @@ final class Admission {
       return createRefusal(ErrorCode.DISK_FULL, "a replica's disk is nearly full");
     }
     if (seenTimestamp > state.getClock()
-        && seenTimestamp > cluster.getClusterMicros() + MAX_TIMESTAMP_LEAD_MICROS) {
+        && seenTimestamp > cluster.getClusterMicros() + ClusterTime.MAX_TIMESTAMP_LEAD_MICROS) {
       String problem = "the client's timestamp " + seenTimestamp + " is far ahead of cluster time";
       return createRefusal(ErrorCode.UNAVAILABLE, problem);
     }
@@ -263,8 +261,7 @@ final class Admission {
       }
     }
     if (result != null
-        && result.timestamp()
-            >= context.cluster().getClusterMicros() - settings.keyWindowMicros()) {
+        && result.timestamp() > replica.getExpiredTimestamp(settings.keyWindowMicros())) {
       refuseKey(waiter.attempt, key, result);
     } else {
       claimKey(waiter.attempt, waiter.keyHash);

@@ -42,6 +42,7 @@ public final class CommitDriver {
   private final CommitMessages messages;
   private final Admission admission;
   private final Recovery recovery;
+  private final ExpiryDriver expiry;
   private final WarmableSet<Attempt> attempts = new WarmableSet<>(64, Hash.VERY_FAST_LOAD_FACTOR);
 
   public CommitDriver(
@@ -57,7 +58,8 @@ public final class CommitDriver {
     this.entries = entries;
     messages = new CommitMessages(context, state.getPartitionId());
     admission = new Admission(context, replica, state, entries, settings);
-    recovery = new Recovery(context, transactions, attempts, entries, messages, settings);
+    recovery = new Recovery(context, attempts, entries, messages);
+    expiry = new ExpiryDriver(context, replica, state, entries, settings);
   }
 
   /** Takes over the transactions that earlier leaders left unfinished. */
@@ -74,13 +76,14 @@ public final class CommitDriver {
       advance(attempt, transaction);
       recovery.queryPeers(attempt);
     }
-    recovery.start();
+    expiry.start();
   }
 
   public void close() {
     attempts.forEach(Attempt::detach);
     admission.close();
     recovery.close();
+    expiry.close();
   }
 
   public boolean isAnyDiskFull() {

@@ -3,13 +3,12 @@ package io.tandemlog.server.transaction;
 import io.tandemlog.server.core.LoopContext;
 import io.tandemlog.server.operation.Operation;
 import io.tandemlog.server.partition.Transaction;
-import io.tandemlog.server.partition.TransactionTable;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Finishes the transactions whose messages may have been lost, by asking the other partitions, and
- * advances the horizon. Its timeouts affect only how soon that happens, never the outcome's safety.
+ * Finishes the transactions whose messages may have been lost, by asking the other partitions. Its
+ * timeouts affect only how soon that happens, never the outcome's safety.
  */
 public final class Recovery {
   /** Lost sessions and elections start recovery at once. This covers a gateway that only hangs. */
@@ -22,46 +21,27 @@ public final class Recovery {
   private static final long TIMEOUT_NANOS_PER_BYTE = 100;
 
   private static final long SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long MAX_HORIZON_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private final LoopContext context;
-  private final TransactionTable transactions;
   private final Set<Attempt> attempts;
   private final EntryWriter entries;
   private final CommitMessages messages;
-  private final long retryWindowMicros;
 
   /** No attempt is due before this, so a scan until then visits none. */
   private long earliestDueNanos;
 
   private boolean isScanScheduled;
-  private boolean isClosed;
 
   Recovery(
-      LoopContext context,
-      TransactionTable transactions,
-      Set<Attempt> attempts,
-      EntryWriter entries,
-      CommitMessages messages,
-      LeaderSettings settings) {
+      LoopContext context, Set<Attempt> attempts, EntryWriter entries, CommitMessages messages) {
     this.context = context;
-    this.transactions = transactions;
     this.attempts = attempts;
     this.entries = entries;
     this.messages = messages;
     earliestDueNanos = context.loop().getNanos();
-    this.retryWindowMicros = settings.retryWindowMicros();
-  }
-
-  void start() {
-    long intervalNanos = TimeUnit.MICROSECONDS.toNanos(retryWindowMicros / 4);
-    context
-        .loop()
-        .schedule(Math.min(intervalNanos, MAX_HORIZON_INTERVAL_NANOS), this::advanceHorizon);
   }
 
   void close() {
-    isClosed = true;
     attempts.clear();
   }
 
@@ -167,17 +147,5 @@ public final class Recovery {
       context.counters().increment("commit.successor_released");
       entries.append(new Operation.Release(transaction.getOrdinal()));
     }
-  }
-
-  private void advanceHorizon() {
-    if (isClosed) {
-      return;
-    }
-    long horizonMicros = context.cluster().getClusterMicros() - retryWindowMicros;
-    if (transactions.hasStateBefore(horizonMicros)) {
-      context.counters().increment("commit.horizon_advanced");
-      entries.appendLazily(new Operation.AdvanceHorizon(horizonMicros));
-    }
-    start();
   }
 }

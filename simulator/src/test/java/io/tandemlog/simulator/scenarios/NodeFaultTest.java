@@ -297,11 +297,11 @@ class NodeFaultTest {
     CompletableFuture<CommitResult> first = pinnedClient.commit(appendToAll("first", "a").build());
     scenario.runFor(SECOND);
     scenario.network.heal();
-    cluster.waitFor(first.handle((result, _) -> result));
+    cluster.waitFor(first);
 
     scenario.commit(pinnedClient, appendToAll("second", "a"));
-    assertThat(scenario.readTexts("a")).endsWith("second");
-    assertThat(scenario.getCount("commit.submit_time_ahead")).isPositive();
+    assertThat(scenario.readTexts("a")).containsExactly("first", "second");
+    assertThat(scenario.getCount("commit.submit_time_ahead")).isZero();
   }
 
   @Test
@@ -318,12 +318,10 @@ class NodeFaultTest {
     scenario.network.heal();
     follower.getHost().setClockOffsetMicros(-TimeUnit.DAYS.toMicros(30));
     follower.start();
-    scenario.runFor(2 * SECOND);
-    assertThat(commit).isNotDone();
-    assertThat(scenario.getCount("commit.cluster_time_unconfirmed")).isPositive();
 
-    stoppedNode.start();
     assertThat(cluster.waitFor(commit).getOffsets()).containsExactly(0, 0);
+    assertThat(scenario.getCount("commit.submit_time_ahead")).isZero();
+    stoppedNode.start();
     committedTexts.add("t0");
   }
 }
