@@ -76,6 +76,7 @@ final class HttpCluster implements AutoCloseable {
                   ? plain
                   : new ServerSettings(
                       plain.dataDirectory(),
+                      plain.continuityDirectory(),
                       address,
                       plain.loopCount(),
                       plain.loopCadence(),

@@ -11,6 +11,7 @@ import io.tandemlog.server.core.NodeLoop;
 import io.tandemlog.server.node.NodeSettings;
 import io.tandemlog.server.runtime.ServerSettings;
 import io.tandemlog.server.security.SharedSecret;
+import io.tandemlog.storage.disk.ContinuityFile;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,6 +35,13 @@ final class ServerOptions {
       paramLabel = "DIR",
       description = "The node's data directory, created if needed. Required.")
   @Nullable Path dataDirectory;
+
+  @Option(
+      names = "--continuity-dir",
+      paramLabel = "DIR",
+      description =
+          "A tmpfs directory that outlives the process, so that a restart is told from a reboot. A container should mount its host's. Default: /dev/shm.")
+  Path continuityDirectory = ContinuityFile.DEFAULT_DIRECTORY;
 
   @Option(
       names = "--listen",
@@ -140,6 +148,7 @@ final class ServerOptions {
             secretFile == null ? "" : SecretOption.readSecretFile(secretFile), tls != null);
     return new ServerSettings(
         dataDirectory,
+        continuityDirectory,
         listenAddress,
         (int) Ranges.checkRange("--loops", loopCount, 1, NodeLoop.MAX_LOOP_COUNT),
         Ranges.checkMicros("--loop-cadence-micros", loopCadenceMicros),

@@ -8,24 +8,28 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Remembers how far other nodes' disks have been durable, and checks this node's disk against what
  * others remember of it.
  *
- * <p>The check has no false positive: a stamp is issued only for durable state, and is compared
- * only with the state that a later process recovered from the same disk. See {@code
- * journal/old-disks.md}.
+ * <p>Proof does not depend on it. It finds a rollback that included the machine's memory, and keeps
+ * an operator from vouching for a disk that is known to be old. See {@code journal/old-disks.md}.
  */
 final class DiskWitness {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DiskWitness.class);
   private static final long SAVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final ControlContext context;
   private final NodeStorage storage;
-  private final long diskId;
-  private final DiskStamp recovered;
+  private final Membership membership;
   private final Map<Integer, DiskStamp> stamps;
   private BitSet peerIds = new BitSet();
+  private long earlierStartCount;
+  private long lostStartCount;
+  private boolean isOld;
   private boolean isStartDurable;
   private boolean isDirty;
   private boolean isSaving;
@@ -34,30 +38,33 @@ final class DiskWitness {
     this.context = context;
     this.storage = storage;
     DiskIdentity identity = membership.identity();
-    diskId = identity.diskId();
-    long runId = context.loop().getRandom().nextLong();
-    recovered = new DiskStamp(identity.startCount(), runId, membership.recoveredPosition());
+    this.membership = membership;
+    earlierStartCount = identity.lastStart().startCount();
+    lostStartCount = identity.lastStart().lostStartCount();
+    isOld = identity.isOld();
     stamps = new TreeMap<>(identity.witnessedStamps());
+    if (membership.continuity().isDiskOld()) {
+      markDiskOld(earlierStartCount, "its continuity file shows a later position");
+    }
   }
 
-  /**
-   * Increments the stored start count. Only a disk that has passed the check may, or restarts would
-   * hide a rollback.
-   */
+  /** Stores this start on the disk. */
   void countStart(Runnable onDurable) {
     saveIdentity(
         () -> {
           isStartDurable = true;
+          membership.continuity().onStartStored(membership.recoveredPosition());
           context.runPeriodically(SAVE_INTERVAL_NANOS, this::saveIfDirty);
           onDurable.run();
         });
   }
 
   DiskStamp getOwnStamp() {
-    return isStartDurable
-        ? new DiskStamp(
-            recovered.startCount() + 1, recovered.runId(), storage.getLog().getSyncedPosition())
-        : DiskStamp.UNKNOWN;
+    return isStartDurable ? createStamp() : DiskStamp.UNKNOWN;
+  }
+
+  DiskReport createReport() {
+    return new DiskReport(membership.startId(), isOld, membership.hasContinuityMemory());
   }
 
   DiskStamp getStamp(int nodeId) {
@@ -77,17 +84,18 @@ final class DiskWitness {
   /**
    * Checks what {@code witnessId} remembers of this node. A witness that was unreachable at the
    * start is still believed later.
-   *
-   * @throws CorruptionException if this disk is behind its own past
    */
   void checkOwnDisk(int witnessId, DiskStamp remembered) {
-    if (remembered.runId() != recovered.runId() && remembered.isAheadOf(recovered)) {
-      context.counters().increment("cluster.old_disk_detected");
-      throw new CorruptionException(
-          "the disk of node %d is older than its past: it has start count %d and log position %d,"
-                  .formatted(context.nodeId(), recovered.startCount(), recovered.syncedPosition())
-              + " but node %d saw start count %d and log position %d"
-                  .formatted(witnessId, remembered.startCount(), remembered.syncedPosition()));
+    DiskStamp actual =
+        remembered.startId() == membership.startId()
+            ? createStamp()
+            : new DiskStamp(earlierStartCount, 0, membership.recoveredPosition(), lostStartCount);
+    if (remembered.isAheadOf(actual)) {
+      markDiskOld(
+          remembered.startCount(),
+          "node %d saw start %d at log position %d"
+              .formatted(witnessId, remembered.startCount(), remembered.syncedPosition()));
+      throw new CorruptionException("node " + witnessId + " has seen a later state of this disk");
     }
   }
 
@@ -96,7 +104,34 @@ final class DiskWitness {
     stamps.keySet().removeIf(metadata::isRetired);
   }
 
+  private DiskStamp createStamp() {
+    return new DiskStamp(
+        earlierStartCount + 1,
+        membership.startId(),
+        storage.getLog().getSyncedPosition(),
+        lostStartCount);
+  }
+
+  /** Continues with a start count above the lost ones, so that witnesses replace their stamps. */
+  private void markDiskOld(long seenStartCount, String evidence) {
+    LOGGER.warn(
+        "The disk of node {} has lost synced data: it had {} starts and log position {}, but {}. Its replicas count again once they have caught up",
+        context.nodeId(),
+        earlierStartCount,
+        membership.recoveredPosition(),
+        evidence);
+    context.counters().increment("cluster.old_disk_detected");
+    earlierStartCount = Math.max(earlierStartCount, seenStartCount);
+    lostStartCount = earlierStartCount;
+    isOld = true;
+    isDirty = true;
+  }
+
   private void saveIfDirty() {
+    if (isOld && membership.continuity().hasAllProofs()) {
+      isOld = false;
+      isDirty = true;
+    }
     if (isDirty && !isSaving) {
       saveIdentity(() -> {});
     }
@@ -111,7 +146,8 @@ final class DiskWitness {
         .limit(DiskIdentity.MAX_STAMP_COUNT)
         .forEach(nodeId -> saved.put(nodeId, getStamp(nodeId)));
     DiskIdentity identity =
-        new DiskIdentity(diskId, context.nodeId(), recovered.startCount() + 1, saved);
+        new DiskIdentity(
+            membership.identity().diskId(), context.nodeId(), createStamp(), isOld, saved);
     context.writeToDisk(
         () -> identity.writeTo(storage),
         _ -> {

@@ -10,7 +10,6 @@ import io.tandemlog.server.cluster.ControlPlane;
 import io.tandemlog.server.cluster.JsonObject;
 import io.tandemlog.server.cluster.Membership;
 import io.tandemlog.server.cluster.NodeServices;
-import io.tandemlog.server.controller.ClusterMetadata;
 import io.tandemlog.server.controller.NodeDescription;
 import io.tandemlog.server.core.AdminService;
 import io.tandemlog.server.core.ClusterView;
@@ -28,6 +27,7 @@ import io.tandemlog.server.security.TokenAuthenticator;
 import io.tandemlog.server.session.ConnectionAcceptor;
 import io.tandemlog.server.session.NodeIdentity;
 import io.tandemlog.server.session.SessionLayer;
+import io.tandemlog.storage.ContinuityMemory;
 import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.DiskUsage;
 import io.tandemlog.storage.NodeStorage;
@@ -61,6 +61,7 @@ public final class Node {
   private final List<? extends NodeLoop> loops;
   private final NodeLoop controlLoop;
   private final NodeStorage storage;
+  private final ContinuityMemory continuityMemory;
   private final NodeSettings settings;
   private final List<Counters> counters;
   private final List<DataPlane> dataPlanes;
@@ -79,7 +80,12 @@ public final class Node {
   private int openLoopCount;
   private boolean isStopping;
 
-  public Node(List<? extends NodeLoop> loops, NodeStorage storage, NodeSettings settings) {
+  public Node(
+      List<? extends NodeLoop> loops,
+      NodeStorage storage,
+      ContinuityMemory continuityMemory,
+      NodeSettings settings) {
+    this.continuityMemory = continuityMemory;
     this.loops = List.copyOf(loops);
     this.storage = storage;
     this.settings = settings;
@@ -239,13 +245,10 @@ public final class Node {
             controlLoop.getRandom().nextLong(1, Long.MAX_VALUE),
             authenticator,
             this::getScrubStatus);
-    ClusterMetadata storedMetadata = disk.metadata();
-    if (storedMetadata != null) {
-      long recoveredPosition = storage.getLog().getSyncedPosition();
-      startMember(
-          services,
-          disk.replication(),
-          new Membership(disk.identity(), storedMetadata, recoveredPosition));
+    if (disk.metadata() != null) {
+      runStartStep(
+          () -> disk.openMembership(storage, continuityMemory, services.startId()),
+          membership -> startMember(services, disk.replication(), membership));
       return;
     }
     ClusterJoiner joiner =

@@ -1,24 +1,37 @@
 package io.tandemlog.server.node;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tandemlog.server.cluster.DiskIdentity;
+import io.tandemlog.server.cluster.Membership;
 import io.tandemlog.server.cluster.StoredMetadata;
 import io.tandemlog.server.controller.ClusterMetadata;
 import io.tandemlog.server.core.ClusterView;
+import io.tandemlog.server.replication.Continuity;
 import io.tandemlog.server.replication.ReplicationNode;
 import io.tandemlog.server.replication.ReplicationSettings;
+import io.tandemlog.storage.ContinuityMemory;
 import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.NodeStorage;
-import java.util.Map;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What a starting node has read from its disk.
  *
  * @param metadata null if the node belongs to no cluster
+ * @param wasEmpty whether this start has created the disk's id
  */
 record RecoveredDisk(
-    DiskIdentity identity, ReplicationNode replication, @Nullable ClusterMetadata metadata) {
+    DiskIdentity identity,
+    ReplicationNode replication,
+    @Nullable ClusterMetadata metadata,
+    boolean wasEmpty) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RecoveredDisk.class);
 
   /**
    * Recovers the disk, and gives an empty one the id {@code newDiskId}. Blocks.
@@ -38,21 +51,42 @@ record RecoveredDisk(
         ReplicationNode.recover(storage.getLog(), store, loopCount, settings);
     DiskIdentity identity =
         storedIdentity == null
-            ? new DiskIdentity(newDiskId, ClusterView.NO_NODE, 0, Map.of()).writeTo(storage)
+            ? new DiskIdentity(newDiskId, ClusterView.NO_NODE).writeTo(storage)
             : DiskIdentity.decode(storedIdentity);
     if (identity.nodeId() == ClusterView.NO_NODE) {
-      return new RecoveredDisk(identity, replication, null);
+      return new RecoveredDisk(identity, replication, null, storedIdentity == null);
     } else if (metadata == null) {
       throw new CorruptionException(
           "the store of node " + identity.nodeId() + " has no cluster metadata");
     }
-    return new RecoveredDisk(identity, replication, metadata);
+    return new RecoveredDisk(identity, replication, metadata, false);
   }
 
   /** Stores a new membership. The identity is written last, and is the commit point. Blocks. */
   RecoveredDisk storeMembership(NodeStorage storage, int nodeId, ClusterMetadata newMetadata) {
     StoredMetadata.writeMetadata(storage.getStore(), newMetadata);
-    DiskIdentity member = new DiskIdentity(identity.diskId(), nodeId, 0, Map.of()).writeTo(storage);
-    return new RecoveredDisk(member, replication, newMetadata);
+    DiskIdentity member = new DiskIdentity(identity.diskId(), nodeId).writeTo(storage);
+    return new RecoveredDisk(member, replication, newMetadata, wasEmpty);
+  }
+
+  /** Decides which proofs the start of a member keeps. Blocks. */
+  Membership openMembership(NodeStorage storage, ContinuityMemory memory, long startId) {
+    int byteCount = Continuity.getByteCount(requireNonNull(metadata).getPartitionCount());
+    ByteBuffer bytes = null;
+    try {
+      bytes = memory.mapBytes(identity.diskId(), byteCount);
+    } catch (IOException e) {
+      LOGGER.warn(
+          "continuity-dir is unusable, so every restart of this node counts as a reboot: {}",
+          e.toString());
+    }
+    long position = storage.getLog().getSyncedPosition();
+    Continuity continuity =
+        new Continuity(
+            bytes != null ? bytes : ByteBuffer.allocate(byteCount),
+            new Continuity.DiskState(identity.lastStart().startId(), position, wasEmpty),
+            startId);
+    replication.setContinuity(continuity);
+    return new Membership(identity, metadata, position, startId, continuity, bytes != null);
   }
 }

@@ -37,6 +37,7 @@ final class HostServices {
   final LogSync logSync;
   final BulkScheduler bulkScheduler;
   final ReplicationNode node;
+  final Continuity continuity;
 
   /** What exports and lagging followers read. The cleaner overrides these to save the disk. */
   final LogPins readPins = new LogPins();
@@ -69,7 +70,8 @@ final class HostServices {
     this.settings = node.settings;
     this.factories = factories;
     this.listener = listener;
-    this.logSync = new LogSync(loop, log);
+    this.continuity = node.getContinuity();
+    this.logSync = new LogSync(loop, log, continuity);
     this.bulkScheduler =
         new BulkScheduler(loop, settings.catchUpBytesPerSecond() / node.getLoopCount());
     this.checkpointer = new Checkpointer(context, settings, groups.values(), node.rounds);

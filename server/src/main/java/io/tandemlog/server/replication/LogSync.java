@@ -15,6 +15,7 @@ final class LogSync {
 
   private final NodeLoop loop;
   private final SharedLog log;
+  private final Continuity continuity;
   private final Runnable flushTask = this::flush;
   private final Runnable completionTask = this::runCompletedTasks;
   private final List<Queue> waitingQueues = new ArrayList<>();
@@ -25,7 +26,8 @@ final class LogSync {
   /** Whoever sets it to the maximum also schedules {@link #runCompletedTasks}, which resets it. */
   private volatile long awaitedPosition = Long.MAX_VALUE;
 
-  LogSync(NodeLoop loop, SharedLog log) {
+  LogSync(NodeLoop loop, SharedLog log, Continuity continuity) {
+    this.continuity = continuity;
     this.loop = loop;
     this.log = log;
     log.addSyncListener(this::wakeIfSynced);
@@ -119,6 +121,7 @@ final class LogSync {
 
   private void runCompletedTasks() {
     long syncedPosition = log.getSyncedPosition();
+    continuity.recordSync(syncedPosition);
     int queueCount = waitingQueues.size();
     for (int i = 0; i < queueCount; i++) {
       ArrayDeque<Waiter> waiters = waitingQueues.get(i).waiters;

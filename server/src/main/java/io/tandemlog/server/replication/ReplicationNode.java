@@ -1,5 +1,7 @@
 package io.tandemlog.server.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.core.LoopContext;
@@ -22,6 +24,7 @@ public final class ReplicationNode {
   private final List<LoopSlot> slots = new ArrayList<>();
   private final SharedLog log;
   private volatile long unreferencedPosition;
+  private volatile @Nullable Continuity continuity;
 
   /** One loop's recovered groups and, once it has started, its services. */
   private static final class LoopSlot {
@@ -73,6 +76,15 @@ public final class ReplicationNode {
   public static ReplicationNode recover(
       SharedLog log, KeyValueStore store, int loopCount, ReplicationSettings settings) {
     return new ReplicationNode(log, store, loopCount, settings);
+  }
+
+  /** Sets the replicas' proofs. Called once, before {@link #startHost}. */
+  public void setContinuity(Continuity newContinuity) {
+    continuity = newContinuity;
+  }
+
+  Continuity getContinuity() {
+    return requireNonNull(continuity);
   }
 
   /**

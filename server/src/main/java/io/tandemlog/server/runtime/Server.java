@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tandemlog.protocol.transport.netty.TlsContexts;
 import io.tandemlog.server.core.NodeLoop;
 import io.tandemlog.server.node.Node;
+import io.tandemlog.storage.disk.ContinuityFile;
 import io.tandemlog.storage.disk.DataDirectory;
 import java.io.IOException;
 import java.time.Duration;
@@ -30,6 +31,7 @@ public final class Server implements AutoCloseable {
   private final ServerSettings settings;
   private final Consumer<Throwable> failureHandler;
   private final DataDirectory directory;
+  private final ContinuityFile continuityFile;
   private final @Nullable TlsContexts tls;
   private final ScheduledExecutorService tlsReloader =
       Executors.newSingleThreadScheduledExecutor(
@@ -42,6 +44,8 @@ public final class Server implements AutoCloseable {
     this.settings = settings;
     this.failureHandler = failureHandler;
     this.tls = settings.tls() == null ? null : new TlsContexts(settings.tls());
+    this.continuityFile =
+        new ContinuityFile(settings.continuityDirectory(), settings.dataDirectory());
     this.directory =
         DataDirectory.open(settings.dataDirectory(), settings.storage(), this::failPermanently);
   }
@@ -109,6 +113,7 @@ public final class Server implements AutoCloseable {
       }
       tlsReloader.shutdown();
       directory.close();
+      continuityFile.close();
     }
   }
 
@@ -135,7 +140,7 @@ public final class Server implements AutoCloseable {
             });
     Node node;
     try {
-      node = new Node(loops.getLoops(), directory, settings.node());
+      node = new Node(loops.getLoops(), directory, continuityFile, settings.node());
     } catch (RuntimeException e) {
       loops.close();
       throw e;
@@ -191,6 +196,13 @@ public final class Server implements AutoCloseable {
       current.stopped.countDown();
     }
     try {
+      // After a failed write or sync, the page cache can show the next start bytes that the disk
+      // lacks.
+      for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+        if (cause instanceof IOException) {
+          continuityFile.deleteFile();
+        }
+      }
       LOGGER.error(
           "the node has stopped after a failure in thread {}",
           Thread.currentThread().getName(),

@@ -4,6 +4,7 @@ import io.tandemlog.protocol.transport.netty.TlsFiles;
 import io.tandemlog.server.core.NodeLoop;
 import io.tandemlog.server.node.NodeSettings;
 import io.tandemlog.storage.StorageSettings;
+import io.tandemlog.storage.disk.ContinuityFile;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The settings of a node's process.
  *
+ * @param continuityDirectory a directory on a memory file system
  * @param listenAddress the HOST:PORT for clients and peers
  * @param loopCadence the interval between the iterations of a busy loop; 0 reacts to every event
  * @param stopTimeout how long a graceful stop may take to hand over leadership
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ServerSettings(
     Path dataDirectory,
+    Path continuityDirectory,
     String listenAddress,
     int loopCount,
     Duration loopCadence,
@@ -48,6 +51,7 @@ public record ServerSettings(
     long memoryBytes = 128 << 20;
     return new ServerSettings(
         dataDirectory,
+        ContinuityFile.DEFAULT_DIRECTORY,
         address,
         2,
         DEFAULT_LOOP_CADENCE,

@@ -13,6 +13,7 @@ import io.tandemlog.simulator.runtime.Scheduler;
 import io.tandemlog.simulator.runtime.SimulatedHost;
 import io.tandemlog.simulator.runtime.SimulatedProcess;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +31,7 @@ public final class SimulatedNode {
   private final ClusterSettings clusterSettings;
   private NodeSettings nodeSettings;
   private final Map<String, Long> earlierCounts = new TreeMap<>();
+  private final Map<Long, ByteBuffer> continuityFiles = new TreeMap<>();
   private @Nullable SimulatedProcess process;
   private @Nullable Node node;
   private int diskGeneration;
@@ -65,7 +67,13 @@ public final class SimulatedNode {
       process.setTaskListener(() -> traceCounters(tracedCounts));
     }
     disk.attach(process);
-    Node startedNode = new Node(process.getLoops(), disk.getStorage(), nodeSettings);
+    Node startedNode =
+        new Node(
+            process.getLoops(),
+            disk.getStorage(),
+            (diskId, byteCount) ->
+                continuityFiles.computeIfAbsent(diskId, _ -> ByteBuffer.allocate(byteCount)),
+            nodeSettings);
     node = startedNode;
     startedNode.start();
     process.listen(PORT, loop -> startedNode.createConnectionHandler(loop.getIndex()));
@@ -84,6 +92,7 @@ public final class SimulatedNode {
   public void powerOff() {
     scheduler.trace(() -> host + " loses power");
     getProcess().powerOff();
+    continuityFiles.clear();
     disk.getStorage().crash();
   }
 
@@ -206,6 +215,7 @@ public final class SimulatedNode {
     if (isSyncFailureExpected && failure instanceof UncheckedIOException) {
       isSyncFailureExpected = false;
       earlierCounts.merge("node.stopped_by_sync_failure", 1L, Long::sum);
+      continuityFiles.clear();
       kill();
     } else if (isQuarantineAllowed && Node.requiresQuarantine(failure)) {
       earlierCounts.merge("node.quarantined", 1L, Long::sum);

@@ -9,6 +9,7 @@ import io.tandemlog.server.core.LoopContext;
 import io.tandemlog.server.core.Messenger;
 import io.tandemlog.server.core.NodeLoop;
 import io.tandemlog.server.core.Targets;
+import io.tandemlog.server.replication.Continuity;
 import io.tandemlog.server.replication.ReplicaStatus;
 import io.tandemlog.server.replication.ReplicationHost;
 import io.tandemlog.server.replication.ReplicationListener;
@@ -21,6 +22,7 @@ import io.tandemlog.storage.StorageSettings;
 import io.tandemlog.storage.memory.MemoryStorage;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -42,6 +44,8 @@ final class TestNode {
   long damagedPosition;
 
   int replayedRecordCount;
+  private ByteBuffer continuityMemory;
+  private long startId;
   private final TestCluster cluster;
   private final SimulatedHost host;
   private final List<Loop> loops = new ArrayList<>();
@@ -75,6 +79,17 @@ final class TestNode {
     loops.clear();
     SharedLog log = interceptLog(storage.getLog());
     replication = ReplicationNode.recover(log, storage.getStore(), loopCount, cluster.settings);
+    if (continuityMemory == null) {
+      continuityMemory = ByteBuffer.allocate(Continuity.getByteCount(cluster.groupCount));
+    }
+    Continuity continuity =
+        new Continuity(
+            continuityMemory,
+            new Continuity.DiskState(startId, log.getSyncedPosition(), startId == 0),
+            startId + (1L << 32));
+    startId += 1L << 32;
+    continuity.onStartStored(log.getSyncedPosition());
+    replication.setContinuity(continuity);
     for (NodeLoop eventLoop : process.getLoops()) {
       loops.add(new Loop(eventLoop, log));
     }
@@ -99,6 +114,7 @@ final class TestNode {
 
   void powerOff() {
     process.powerOff();
+    continuityMemory = null;
     storage.crash();
   }
 

@@ -1,0 +1,18 @@
+package io.tandemlog.storage;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/**
+ * Memory that outlives a node's process, but not a reboot, and that no copy of its disk includes.
+ * It is the only witness that can prove that a restarted node has lost nothing.
+ */
+public interface ContinuityMemory {
+  /**
+   * Returns the bytes that the previous process with this disk and data directory left, or zeros. A
+   * write to them survives a kill at once. Blocks.
+   *
+   * @throws IOException if there is no such memory
+   */
+  ByteBuffer mapBytes(long diskId, int byteCount) throws IOException;
+}

@@ -1,0 +1,108 @@
+package io.tandemlog.storage.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.tandemlog.storage.ContinuityMemory;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * {@link ContinuityMemory} in a locked, mapped file on a memory file system. The file starts with
+ * the kernel's boot id, in case something saves and restores the directory.
+ */
+public final class ContinuityFile implements ContinuityMemory, AutoCloseable {
+  public static final Path DEFAULT_DIRECTORY = Path.of("/dev/shm");
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(ContinuityFile.class);
+  private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
+  private static final Set<String> MEMORY_FILE_SYSTEMS = Set.of("tmpfs", "ramfs");
+  private static final int BOOT_ID_BYTES = 64;
+
+  private final Path directory;
+  private final Path dataDirectory;
+  private @Nullable FileChannel channel;
+  private @Nullable Path path;
+
+  public ContinuityFile(Path directory, Path dataDirectory) {
+    this.directory = directory;
+    this.dataDirectory = dataDirectory;
+  }
+
+  @Override
+  public synchronized ByteBuffer mapBytes(long diskId, int byteCount) throws IOException {
+    close();
+    String type = Files.getFileStore(directory).type();
+    if (!MEMORY_FILE_SYSTEMS.contains(type)) {
+      throw new IOException(
+          directory + " is on a file system of type " + type + ", expected tmpfs");
+    }
+    UUID pathHash = UUID.nameUUIDFromBytes(dataDirectory.toRealPath().toString().getBytes(UTF_8));
+    FileChannel file = openFile(directory.resolve("tandem-%016x-%s".formatted(diskId, pathHash)));
+    ByteBuffer blank =
+        ByteBuffer.allocate(BOOT_ID_BYTES + byteCount).put(0, Files.readAllBytes(BOOT_ID_FILE));
+    ByteBuffer storedBootId = ByteBuffer.allocate(BOOT_ID_BYTES);
+    file.read(storedBootId, 0);
+    if (file.size() != blank.capacity()
+        || !storedBootId.flip().equals(blank.slice(0, BOOT_ID_BYTES))) {
+      // Writing allocates the pages. On a full file system, a store to a sparse mapping would
+      // fault.
+      file.truncate(0);
+      while (blank.hasRemaining()) {
+        file.write(blank, blank.position());
+      }
+    }
+    return file.map(FileChannel.MapMode.READ_WRITE, BOOT_ID_BYTES, byteCount);
+  }
+
+  /** Deletes the file, if this object has opened one, so that the next start has no proof. */
+  public synchronized void deleteFile() {
+    try {
+      if (path != null) {
+        Files.deleteIfExists(path);
+      }
+    } catch (IOException e) {
+      LOGGER.warn("Cannot delete the continuity file {}", path, e);
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    try {
+      if (channel != null) {
+        channel.close();
+      }
+    } catch (IOException e) {
+      LOGGER.warn("Cannot close the continuity file {}", path, e);
+    }
+  }
+
+  private FileChannel openFile(Path filePath) throws IOException {
+    FileChannel file =
+        FileChannel.open(
+            filePath,
+            Set.of(CREATE, READ, WRITE, NOFOLLOW_LINKS),
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    channel = file;
+    // Every user can create files in /dev/shm.
+    if (!Files.getOwner(filePath, NOFOLLOW_LINKS).equals(Files.getOwner(Path.of("/proc/self")))) {
+      throw new IOException(filePath + " belongs to another user");
+    } else if (file.tryLock() == null) {
+      throw new IOException(filePath + " is in use by another copy of this node");
+    }
+    path = filePath;
+    return file;
+  }
+}
