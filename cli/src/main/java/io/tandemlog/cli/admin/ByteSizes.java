@@ -27,7 +27,7 @@ public final class ByteSizes implements ITypeConverter<Long> {
       }
     }
     throw new TypeConversionException(
-        "'" + text + "' is not a positive size, such as 1000000, 512MiB or 10GB");
+        "'" + text + "' is not a positive size, such as 500B, 512MiB or 10GB");
   }
 
   static String formatSize(long byteCount) {
@@ -39,5 +39,17 @@ public final class ByteSizes implements ITypeConverter<Long> {
             "%.1f %ciB",
             byteCount / Math.pow(1024, exponent),
             PREFIXES.charAt(exponent - 1));
+  }
+
+  /** Requires a unit, because a limit of 500 that was meant as megabytes would delete records. */
+  public static final class WithUnit implements ITypeConverter<Long> {
+    @Override
+    public Long convert(String text) {
+      if (text.matches("[0-9. ]+")) {
+        throw new TypeConversionException(
+            "'" + text + "' is not a size with a unit, such as 500B, 512MiB or 10GB");
+      }
+      return new ByteSizes().convert(text);
+    }
   }
 }

@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
@@ -53,6 +54,10 @@ public final class JsonObject {
   JsonObject put(String name, @Nullable Object value) {
     fields.put(name, value);
     return this;
+  }
+
+  Set<String> getNames() {
+    return fields.keySet();
   }
 
   @Nullable Object get(String name) {

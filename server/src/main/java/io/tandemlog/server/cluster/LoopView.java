@@ -4,6 +4,7 @@ import io.tandemlog.server.controller.ClusterMetadata;
 import io.tandemlog.server.core.ClusterTime;
 import io.tandemlog.server.core.ClusterView;
 import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.server.retention.RetentionPolicy;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -74,6 +75,11 @@ final class LoopView implements ClusterView {
   @Override
   public int getNodeCount() {
     return metadata.nodes().size();
+  }
+
+  @Override
+  public RetentionPolicy getRetentionPolicy() {
+    return metadata.retention();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tandemlog.server.core;
 
+import io.tandemlog.server.retention.RetentionPolicy;
 import java.util.List;
 
 /** One loop's view of the cluster. It may be stale: safety never depends on it. */
@@ -12,6 +13,11 @@ public interface ClusterView {
   long getClusterId();
 
   int getPartitionCount();
+
+  /** Returns this node's copy of the retention policy. By itself it permits no trim. */
+  default RetentionPolicy getRetentionPolicy() {
+    return RetentionPolicy.EMPTY;
+  }
 
   /** Returns the number of members, whatever their state. */
   default int getNodeCount() {

@@ -18,6 +18,7 @@ public final class IndexWalk {
 
   private final KeyValueReader store;
   private final int partitionId;
+  private final byte[] endKey;
   private final Visitor visitor;
 
   /** The first offsets of the next streams. One scan costs far less than a lookup for each. */
@@ -38,20 +39,29 @@ public final class IndexWalk {
   }
 
   public IndexWalk(KeyValueReader store, int partitionId, Visitor visitor) {
+    this(
+        store,
+        partitionId,
+        StoreKeys.getTableStart(partitionId, PartitionKeys.CHUNK_TABLE),
+        StoreKeys.getTableStart(partitionId, PartitionKeys.CHUNK_TABLE + 1),
+        visitor);
+  }
+
+  /** Creates a walk over the chunk keys from {@code startKey} to {@code endKey} (exclusive). */
+  public IndexWalk(
+      KeyValueReader store, int partitionId, byte[] startKey, byte[] endKey, Visitor visitor) {
     this.store = store;
     this.partitionId = partitionId;
     this.visitor = visitor;
-    nextKey = StoreKeys.getTableStart(partitionId, PartitionKeys.CHUNK_TABLE);
+    this.endKey = endKey;
+    nextKey = startKey;
   }
 
   /** Visits the next page, and returns whether there may be more. Blocks. */
   public boolean visitPage() {
     pageChunkCount = 0;
     isPageCut = false;
-    store.scan(
-        nextKey,
-        StoreKeys.getTableStart(partitionId, PartitionKeys.CHUNK_TABLE + 1),
-        this::visitEntry);
+    store.scan(nextKey, endKey, this::visitEntry);
     return isPageCut;
   }
 

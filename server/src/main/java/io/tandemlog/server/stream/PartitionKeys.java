@@ -36,8 +36,11 @@ public final class PartitionKeys {
   /** Generation, 0 and ordinal to the hashes of idempotency keys. */
   public static final int KEY_HASH_TABLE = STATE_TABLE + 7;
 
-  /** The first id after a partition's tables. */
+  /** The first id after the tables that a snapshot copies. */
   public static final int END_TABLE = STATE_TABLE + 8;
+
+  /** The retention index, which each replica derives from its own streams and chunks. */
+  public static final int RETENTION_TABLE = END_TABLE;
 
   private static final int CHUNK_SUFFIX_BYTES = 1 + Long.BYTES;
 
