@@ -9,6 +9,7 @@ import io.tandemlog.server.controller.NodeIds;
 import io.tandemlog.server.controller.NodeRecord;
 import io.tandemlog.server.controller.NodeState;
 import io.tandemlog.server.controller.Placement;
+import io.tandemlog.server.core.ClusterView;
 import io.tandemlog.server.core.Targets;
 import io.tandemlog.server.security.TokenRecord;
 import java.util.HashSet;
@@ -56,10 +57,11 @@ final class ControllerService implements Controller.Environment {
     nextChangeNanos = context.getNanos();
     nextConfirmNanos = context.getNanos();
     registerRequest(
-        MessageTypes.ADD_NODE, (leader, _, body) -> verifyNode(leader, NodeDescription.read(body)));
+        MessageTypes.ADD_NODE,
+        (leader, _, body) -> verifyNode(NodeDescription.read(body), false, leader::addNode));
     registerRequest(
         MessageTypes.CONFIRM_NODE,
-        (leader, sourceId, body) -> leader.confirmNode(sourceId, NodeDescription.read(body)));
+        (leader, sourceId, body) -> confirmNode(leader, sourceId, NodeDescription.read(body)));
     registerRequest(
         MessageTypes.SET_NODE_STATE,
         (leader, _, body) ->
@@ -118,7 +120,9 @@ final class ControllerService implements Controller.Environment {
     long nowNanos = context.getNanos();
     NodeRecord record = metadata.getMetadata().getNode(context.nodeId());
     if (record != null
-        && (record.state() == NodeState.JOINING || !record.description().equals(services.self()))
+        && (record.state() == NodeState.JOINING
+            || record.state() == NodeState.DISPLACED
+            || !record.description().equals(services.self()))
         && nowNanos - nextConfirmNanos >= 0) {
       nextConfirmNanos = nowNanos + 2 * PeerMonitor.INTERVAL_NANOS;
       sendRequest(MessageTypes.CONFIRM_NODE, services.self()::write);
@@ -166,6 +170,11 @@ final class ControllerService implements Controller.Environment {
     return downSinceNanos != null && context.getNanos() - downSinceNanos > rebuildDelayNanos;
   }
 
+  @Override
+  public boolean hasLeader(int groupId) {
+    return routes.getLeader(groupId) != ClusterView.NO_NODE;
+  }
+
   private void trackJoiningNodes(ClusterMetadata current) {
     joiningSinceNanos.keySet().removeIf(nodeId -> !current.hasState(nodeId, NodeState.JOINING));
     for (NodeRecord node : current.nodes().values()) {
@@ -193,18 +202,27 @@ final class ControllerService implements Controller.Environment {
             });
   }
 
+  private void confirmNode(Controller leader, int nodeId, NodeDescription node) {
+    if (leader.getMetadata().hasState(nodeId, NodeState.DISPLACED)) {
+      verifyNode(node, true, verified -> leader.confirmNode(nodeId, verified));
+    } else {
+      leader.confirmNode(nodeId, node);
+    }
+  }
+
   /**
-   * Admits a node only if its disk answers at its address. Otherwise a delayed request, or a second
-   * process with the same advertised address, would replace a working member.
+   * Calls {@code onVerified} if the node's disk answers at its address. Otherwise a delayed
+   * request, or a second process with the same advertised address, would displace a working member.
    */
-  private void verifyNode(Controller leader, NodeDescription node) {
+  private void verifyNode(
+      NodeDescription node, boolean isMember, Consumer<NodeDescription> onVerified) {
     callOnce(
         node.address(),
         JoinProtocol.IDENTIFY,
         answer -> {
-          if (!answer.getBoolean(JoinProtocol.IS_MEMBER)
+          if (answer.getBoolean(JoinProtocol.IS_MEMBER) == isMember
               && JoinProtocol.decodeNode(answer).equals(node)) {
-            leader.addNode(node);
+            onVerified.accept(node);
           } else {
             context.counters().increment("controller.admission_refused");
           }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tandemlog.server.controller.ClusterMetadata;
 import io.tandemlog.server.controller.NodeIds;
 import io.tandemlog.server.controller.NodeRecord;
+import io.tandemlog.server.controller.NodeState;
 import io.tandemlog.server.controller.Placement;
 import io.tandemlog.server.core.ClusterView;
 import io.tandemlog.server.core.HistoryEpochs;
@@ -59,7 +60,12 @@ final class GroupRecovery {
     if (!status.isMetadataCurrent()) {
       throw CommandException.ofUnavailable("this node is fetching newer metadata");
     }
-    IntPredicate isLost = nodeId -> namedIds.contains(nodeId) || metadata.isRetired(nodeId);
+    IntPredicate isLost =
+        nodeId ->
+            namedIds.contains(nodeId)
+                || metadata.isRetired(nodeId)
+                || (metadata.hasState(nodeId, NodeState.DISPLACED)
+                    && status.getReport(nodeId) == null);
     List<LostGroup> lostGroups = new ArrayList<>();
     List<Integer> unrecoverableIds = new ArrayList<>();
     boolean isEveryGroupLed = true;
@@ -86,9 +92,14 @@ final class GroupRecovery {
         unrecoverableIds.add(groupId);
       }
     }
-    boolean areNodesRetired = namedIds.stream().allMatch(metadata::isRetired);
+    // A displaced disk may return until it is retired, and must not once a group has restarted.
+    List<Integer> lostIds =
+        lostGroups.isEmpty()
+            ? namedIds
+            : metadata.nodes().keySet().stream().filter(isLost::test).toList();
+    boolean areNodesRetired = lostIds.stream().allMatch(metadata::isRetired);
     if (acceptsDataLoss) {
-      takeNextStep(status, namedIds, lostGroups, isLost);
+      takeNextStep(status, lostIds, lostGroups, isLost);
     }
     return new JsonObject()
         .put("done", areNodesRetired && lostGroups.isEmpty() && isEveryGroupLed)
@@ -99,7 +110,7 @@ final class GroupRecovery {
 
   private void takeNextStep(
       ClusterStatus status,
-      List<Integer> namedIds,
+      List<Integer> lostIds,
       List<LostGroup> lostGroups,
       IntPredicate isLost) {
     ClusterMetadata metadata = status.getMetadata();
@@ -110,8 +121,8 @@ final class GroupRecovery {
           == metadata.version()) {
         requestRestart(group, isLost);
       }
-    } else if (!namedIds.stream().allMatch(metadata::isRetired)) {
-      controller.requestDeclareLost(namedIds);
+    } else if (!lostIds.stream().allMatch(metadata::isRetired)) {
+      controller.requestDeclareLost(lostIds);
     } else {
       lostGroups.forEach(group -> requestRestart(group, isLost));
     }

@@ -1,8 +1,10 @@
 package io.tandemlog.server.cluster;
 
 import io.tandemlog.server.controller.ClusterMetadata;
+import io.tandemlog.server.controller.NodeState;
 import io.tandemlog.server.controller.Placement;
 import io.tandemlog.server.scrub.ScrubStatus;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,14 +19,7 @@ final class HealthCheck {
   HealthCheck(ClusterStatus status) {
     this.status = status;
     metadata = status.getMetadata();
-    List<Integer> downIds =
-        metadata.nodes().keySet().stream()
-            .filter(nodeId -> !hasAnswered(nodeId) && !metadata.isRetired(nodeId))
-            .toList();
-    restartStep =
-        downIds.isEmpty()
-            ? "start a node with an empty disk for each lost one"
-            : "start or reconnect " + ProblemList.formatIds("node", downIds);
+    restartStep = describeRestartStep();
   }
 
   void addProblems(ProblemList problems) {
@@ -91,6 +86,24 @@ final class HealthCheck {
           "leaders not known yet", "if this lasts, check the network between the nodes");
     }
     return null;
+  }
+
+  private String describeRestartStep() {
+    List<Integer> downIds = new ArrayList<>();
+    List<Integer> displacedIds = new ArrayList<>();
+    for (int nodeId : metadata.nodes().keySet()) {
+      if (!hasAnswered(nodeId) && !metadata.isRetired(nodeId)) {
+        (metadata.hasState(nodeId, NodeState.DISPLACED) ? displacedIds : downIds).add(nodeId);
+      }
+    }
+    if (!downIds.isEmpty()) {
+      return "start or reconnect " + ProblemList.formatIds("node", downIds);
+    }
+    return displacedIds.isEmpty()
+        ? "start a node with an empty disk for each lost one"
+        : "if the data of "
+            + ProblemList.formatIds("node", displacedIds)
+            + " still exists, mount it and restart the server at that address";
   }
 
   private boolean hasAnswered(int nodeId) {

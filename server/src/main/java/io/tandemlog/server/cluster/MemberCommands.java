@@ -6,7 +6,6 @@ import io.tandemlog.server.controller.ClusterMetadata;
 import io.tandemlog.server.controller.NodeDescription;
 import io.tandemlog.server.controller.NodeRecord;
 import io.tandemlog.server.controller.NodeState;
-import io.tandemlog.server.controller.Placement;
 import io.tandemlog.server.core.AdminService;
 import io.tandemlog.server.core.ClusterView;
 import io.tandemlog.server.core.Targets;
@@ -160,7 +159,7 @@ final class MemberCommands implements CommandHandler {
     NodeRecord node = requireNonNull(current.getNode(nodeId));
     long baseVersion = arguments.getBaseVersion();
     boolean isProgressOnly = arguments.getBoolean("progress_only");
-    if (node.state() == state
+    if (node.assignedState() == state
         && (isProgressOnly || (baseVersion > 0 && node.version() > baseVersion))) {
       reply.succeed(describeProgress(status, nodeId, state).toString());
       return;
@@ -172,7 +171,7 @@ final class MemberCommands implements CommandHandler {
     } else if (isProgressOnly) {
       throw CommandException.ofInvalid(
           "a later command has changed the state of node " + nodeId + " to " + node.state());
-    } else if (node.state() != state) {
+    } else if (node.assignedState() != state && !node.state().isDiskLost()) {
       checkCapacity(current, nodeId, state);
     }
     if (node.version() != baseVersion) {
@@ -219,10 +218,9 @@ final class MemberCommands implements CommandHandler {
     List<NodeRecord> others =
         current.nodes().values().stream().filter(node -> node.id() != nodeId).toList();
     long stayingCount = others.stream().filter(node -> !node.state().isVacating()).count();
-    int requiredCount = current.getPlacement(0).target().size();
-    Placement controllerPlacement = current.getPlacement(Targets.CONTROLLER_GROUP);
-    if (controllerPlacement.isHostedBy(nodeId)) {
-      requiredCount = Math.max(requiredCount, Math.min(3, controllerPlacement.target().size()));
+    int requiredCount = current.getMinReplicaCount(0);
+    if (current.getPlacement(Targets.CONTROLLER_GROUP).isHostedBy(nodeId)) {
+      requiredCount = Math.max(requiredCount, current.getMinReplicaCount(Targets.CONTROLLER_GROUP));
     }
     if (state.isVacating() && stayingCount < requiredCount) {
       throw CommandException.ofInvalid(

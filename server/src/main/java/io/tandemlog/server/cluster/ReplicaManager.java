@@ -252,7 +252,7 @@ final class ReplicaManager {
     List<Integer> surplus = new ArrayList<>(configuration.voters());
     surplus.removeAll(target);
     surplus.sort(
-        Comparator.comparing((Integer id) -> !view.getMetadata().isRetired(id))
+        Comparator.comparing((Integer id) -> !view.getMetadata().isLost(id))
             .thenComparing(view::isPeerAlive)
             .thenComparing(id -> id == nodeId));
     boolean isOversized = configuration.voters().size() > target.size();
@@ -264,7 +264,8 @@ final class ReplicaManager {
           // only down goes last, or the loss of one of the two that remain would do the same.
           boolean isReplacingLostVoter =
               !surplus.isEmpty()
-                  && view.getMetadata().isRetired(surplus.getFirst())
+                  && (view.isRetired(surplus.getFirst())
+                      || view.getMetadata().hasState(surplus.getFirst(), NodeState.DISPLACED))
                   && configuration.voters().size() == target.size();
           return isReplacingLostVoter
               ? host.removeMember(groupId, surplus.getFirst())

@@ -143,7 +143,7 @@ final class StatusDocument {
   private static String formatState(NodeState state, boolean hasAnswered) {
     return switch (state) {
       case JOINING -> "joining";
-      case REPLACED -> "replaced";
+      case RETIRED, DISPLACED -> "replaced";
       case REMOVING -> "removing";
       case ACTIVE -> hasAnswered ? "up" : "down";
       case DRAINING, DRAINING_LEADERS -> hasAnswered ? "draining" : "down";

@@ -71,6 +71,18 @@ public record ClusterMetadata(
     return placements.get(getGroupIndex(groupId, getPartitionCount()));
   }
 
+  /**
+   * Returns the size below which no drain or removal may take the group. Only a group that is below
+   * its replication factor may shrink, and a controller as far as 3 members.
+   */
+  public int getMinReplicaCount(int groupId) {
+    int size = getPlacement(groupId).target().size();
+    if (groupId == Targets.CONTROLLER_GROUP) {
+      return Math.min(3, size);
+    }
+    return size < replicationFactor ? 1 : size;
+  }
+
   public @Nullable NodeRecord getNode(int nodeId) {
     return nodes.get(nodeId);
   }
@@ -83,21 +95,28 @@ public record ClusterMetadata(
   /** Returns whether the id was assigned and no longer stands for a member. */
   public boolean isRetired(int nodeId) {
     return nodeId < nextNodeId
-        && (!nodes.containsKey(nodeId) || hasState(nodeId, NodeState.REPLACED));
+        && (!nodes.containsKey(nodeId) || hasState(nodeId, NodeState.RETIRED));
   }
 
-  /** Returns the first member that matches {@code predicate} and has not been replaced. */
+  /** Returns whether the node is retired, displaced, or has been down for the rebuild delay. */
+  public boolean isLost(int nodeId) {
+    NodeRecord node = nodes.get(nodeId);
+    return isRetired(nodeId) || (node != null && node.presence() != Presence.PRESENT);
+  }
+
+  /** Returns the first member that matches {@code predicate} and is not retired. */
   public @Nullable NodeRecord findNode(Predicate<NodeDescription> predicate) {
-    for (NodeRecord node : nodes.values()) {
-      if (node.state() != NodeState.REPLACED && predicate.test(node.description())) {
-        return node;
-      }
-    }
-    return null;
+    return findRecord(
+        node -> node.state() != NodeState.RETIRED && predicate.test(node.description()));
   }
 
+  /** Returns the member whose disk is at {@code address} now. */
   public @Nullable NodeRecord findNodeAt(String address) {
-    return findNode(description -> description.address().equals(address));
+    return findRecord(node -> !node.state().isDiskLost() && node.getAddress().equals(address));
+  }
+
+  private @Nullable NodeRecord findRecord(Predicate<NodeRecord> predicate) {
+    return nodes.values().stream().filter(predicate).findFirst().orElse(null);
   }
 
   /** Returns the cluster id as users see it. */

@@ -71,6 +71,7 @@ public final class Controller implements StateMachine {
     addEdit("add " + description.address(), editor -> editor.addNode(description));
   }
 
+  /** Records that the node runs. A displaced disk must just have answered at its address. */
   public void confirmNode(int nodeId, NodeDescription description) {
     addEdit("confirm " + nodeId, editor -> editor.confirmNode(nodeId, description));
   }
@@ -106,7 +107,7 @@ public final class Controller implements StateMachine {
   public void declareLost(List<Integer> nodeIds) {
     addEdit(
         "lost " + nodeIds,
-        editor -> nodeIds.forEach(id -> editor.setNodeState(id, NodeState.REPLACED)));
+        editor -> nodeIds.forEach(id -> editor.setNodeState(id, NodeState.RETIRED)));
   }
 
   /** Raises the level, unless a node has joined since the requester checked the members. */
@@ -234,6 +235,10 @@ public final class Controller implements StateMachine {
     for (int nodeId : metadata.nodes().keySet()) {
       health.set(2 * nodeId, environment.isUp(nodeId));
       health.set(2 * nodeId + 1, environment.isLost(nodeId));
+    }
+    int bitIndex = 2 * metadata.nextNodeId();
+    for (Placement placement : metadata.placements()) {
+      health.set(bitIndex++, environment.hasLeader(placement.groupId()));
     }
     return health;
   }

@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -40,7 +41,7 @@ public final class InitialPlacement {
     TreeMap<Integer, NodeRecord> nodes = new TreeMap<>();
     for (NodeDescription founder : founders) {
       int nodeId = nodes.size() + 1;
-      nodes.put(nodeId, new NodeRecord(nodeId, 1, NodeState.ACTIVE, founder));
+      nodes.put(nodeId, new NodeRecord(nodeId, 1, NodeState.ACTIVE, Presence.PRESENT, founder));
     }
     int[] ring = buildRing(nodes.values());
     int replicaCount = Math.min(replicationFactor, ring.length);
@@ -54,15 +55,24 @@ public final class InitialPlacement {
             .sorted(Comparator.comparingInt(id -> Targets.getLoopIndex(id, 1 << 30)))
             .toList();
     Placement[] placements = new Placement[partitionCount + 1];
-    int fullRoundCount = partitionCount - partitionCount % ring.length;
+    int[] ringIndexes =
+        IntStream.range(0, partitionCount)
+            .map(rank -> getLeaderRingIndex(rank, partitionCount, ring.length))
+            .toArray();
+    int[] replicaCounts = new int[ring.length + 1];
+    IntStream.of(ringIndexes).forEach(ringIndex -> replicaCounts[ring[ringIndex]]++);
+    int maxReplicasPerNode =
+        ZoneRule.getMaxReplicasPerNode(partitionCount, replicaCount, ring.length);
     for (int rank = 0; rank < partitionCount; rank++) {
-      // The copysets of an incomplete last round are spaced, so that they overlap least.
-      int ringIndex =
-          rank < fullRoundCount
-              ? rank % ring.length
-              : (rank - fullRoundCount) * ring.length / (partitionCount - fullRoundCount);
       int partitionId = partitionIds.get(rank);
-      IntList members = chooseCopyset(ring, ringIndex, replicaCount, zoneRule);
+      IntList members =
+          chooseCopyset(
+              ring,
+              ringIndexes[rank],
+              replicaCount,
+              zoneRule,
+              nodeId -> replicaCounts[nodeId] < maxReplicasPerNode);
+      members.intStream().skip(1).forEach(nodeId -> replicaCounts[nodeId]++);
       // The first follower succeeds a failed leader, so followers take turns at being first.
       Collections.rotate(members.subList(1, replicaCount), rank / ring.length);
       placements[partitionId] = createPlacement(partitionId, members);
@@ -75,7 +85,11 @@ public final class InitialPlacement {
         createPlacement(
             Targets.CONTROLLER_GROUP,
             chooseCopyset(
-                ring, controllerRingIndex, controllerSize, new ZoneRule(nodes, controllerSize)));
+                ring,
+                controllerRingIndex,
+                controllerSize,
+                new ZoneRule(nodes, controllerSize),
+                _ -> true));
     return new ClusterMetadata(
         clusterId,
         1,
@@ -106,14 +120,34 @@ public final class InitialPlacement {
         .toArray();
   }
 
+  /** The copysets of an incomplete last round are spaced, so that they overlap least. */
+  private static int getLeaderRingIndex(int rank, int partitionCount, int ringLength) {
+    int fullRoundCount = partitionCount - partitionCount % ringLength;
+    return rank < fullRoundCount
+        ? rank % ringLength
+        : (rank - fullRoundCount) * ringLength / (partitionCount - fullRoundCount);
+  }
+
+  /**
+   * Each member after the first is the nearest successor that has room and the lowest zone cost.
+   */
   private static IntList chooseCopyset(
-      int[] ring, int startIndex, int replicaCount, ZoneRule zoneRule) {
-    IntList members = new IntArrayList();
-    for (int step = 0; members.size() < replicaCount; step++) {
-      int nodeId = ring[(startIndex + step) % ring.length];
-      if (zoneRule.canAdd(members, ClusterView.NO_NODE, nodeId)) {
-        members.add(nodeId);
+      int[] ring, int startIndex, int replicaCount, ZoneRule zoneRule, IntPredicate hasRoom) {
+    IntList members = IntArrayList.of(ring[startIndex]);
+    while (members.size() < replicaCount) {
+      int bestId = ClusterView.NO_NODE;
+      long bestRank = Long.MAX_VALUE;
+      for (int step = 1; step < ring.length && bestRank > 0; step++) {
+        int nodeId = ring[(startIndex + step) % ring.length];
+        long rank =
+            (hasRoom.test(nodeId) ? 0 : 1L << 32)
+                + zoneRule.getCost(members, ClusterView.NO_NODE, nodeId);
+        if (rank < bestRank && !members.contains(nodeId)) {
+          bestRank = rank;
+          bestId = nodeId;
+        }
       }
+      members.add(bestId);
     }
     return members;
   }

@@ -1,11 +1,15 @@
 package io.tandemlog.server.controller;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tandemlog.server.retention.RetentionPolicy;
 import io.tandemlog.server.security.TokenRecord;
 import io.tandemlog.server.security.TokenTable;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 
@@ -48,25 +52,37 @@ final class MetadataEditor {
         : base;
   }
 
-  /** Assigns an id to a disk. A member at the same address is replaced. */
+  /** Assigns an id to a disk. A member at the same address is displaced. */
   void addNode(NodeDescription description) {
-    if (getResult().findNode(other -> other.diskId() == description.diskId()) != null) {
-      return;
+    if (getResult().findNode(other -> other.diskId() == description.diskId()) == null) {
+      displaceNodeAt(description.address());
+      putNode(nextNodeId++, NodeState.JOINING, Presence.PRESENT, description);
     }
-    NodeRecord predecessor = getResult().findNodeAt(description.address());
-    if (predecessor != null) {
-      putNode(predecessor.id(), NodeState.REPLACED, predecessor.description());
-    }
-    putNode(nextNodeId++, NodeState.JOINING, description);
   }
 
-  /** Records that the node runs, with this address and zone. */
+  /** Records that the node runs, with this address and zone. A displaced node takes it back. */
   void confirmNode(int nodeId, NodeDescription description) {
     NodeRecord node = nodes.get(nodeId);
-    if (node != null && node.state() != NodeState.REPLACED) {
-      NodeState state = node.state() == NodeState.JOINING ? NodeState.ACTIVE : node.state();
-      putNode(nodeId, state, description);
+    if (node == null || node.state() == NodeState.RETIRED) {
+      return;
     }
+    if (node.presence() == Presence.DISPLACED) {
+      displaceNodeAt(description.address());
+    }
+    NodeState state =
+        node.assignedState() == NodeState.JOINING ? NodeState.ACTIVE : node.assignedState();
+    boolean hasReturned = node.presence() != Presence.PRESENT;
+    if (hasReturned || state != node.assignedState() || !description.equals(node.description())) {
+      putNode(nodeId, state, Presence.PRESENT, description);
+    }
+    if (hasReturned && state.acceptsReplicas()) {
+      cancelMovesFrom(nodeId);
+    }
+  }
+
+  /** Records that the node has been down for the rebuild delay. */
+  void markLongDown(NodeRecord node) {
+    putNode(node.id(), node.assignedState(), Presence.LONG_DOWN, node.description());
   }
 
   /**
@@ -74,9 +90,8 @@ final class MetadataEditor {
    */
   void setNodeState(int nodeId, NodeState state) {
     NodeRecord node = nodes.get(nodeId);
-    if (node != null && node.state() != NodeState.REPLACED) {
-      nodes.put(nodeId, new NodeRecord(nodeId, version, state, node.description()));
-      isChanged = true;
+    if (node != null && node.state() != NodeState.RETIRED) {
+      putNode(nodeId, state, node.presence(), node.description());
     }
   }
 
@@ -116,7 +131,10 @@ final class MetadataEditor {
     }
   }
 
-  /** Deletes the records of removed and replaced nodes that no placement names. */
+  /**
+   * Deletes the records of removed nodes and lost disks that no placement names, which retires
+   * them. All their groups have then committed their removal.
+   */
   void deleteVacatedNodes() {
     BitSet hostIds = new BitSet();
     placements.forEach(placement -> placement.streamHosts().forEach(hostIds::set));
@@ -125,16 +143,43 @@ final class MetadataEditor {
             .values()
             .removeIf(
                 node ->
-                    (node.state() == NodeState.REMOVING || node.state() == NodeState.REPLACED)
+                    (node.state() == NodeState.REMOVING || node.state().isDiskLost())
                         && !hostIds.get(node.id()));
   }
 
-  private void putNode(int nodeId, NodeState state, NodeDescription description) {
-    NodeRecord old = nodes.get(nodeId);
-    if (old == null || old.state() != state || !old.description().equals(description)) {
-      nodes.put(nodeId, new NodeRecord(nodeId, version, state, description));
-      isChanged = true;
+  private void displaceNodeAt(String address) {
+    NodeRecord node = getResult().findNodeAt(address);
+    if (node != null) {
+      putNode(node.id(), node.assignedState(), Presence.DISPLACED, node.description());
     }
+  }
+
+  /** Gives a node that has returned the replicas that it still has, in place of their rebuilds. */
+  private void cancelMovesFrom(int nodeId) {
+    NodeRecord node = requireNonNull(nodes.get(nodeId));
+    Comparator<NodeRecord> similarity =
+        Comparator.comparing((NodeRecord other) -> other.getAddress().equals(node.getAddress()))
+            .thenComparing(other -> other.getZone().equals(node.getZone()));
+    for (Placement placement : List.copyOf(placements)) {
+      if (placement.leaving().contains(nodeId) && !placement.arriving().isEmpty()) {
+        NodeRecord replacement =
+            placement
+                .arriving()
+                .intStream()
+                .mapToObj(id -> requireNonNull(nodes.get(id)))
+                .max(similarity)
+                .orElseThrow();
+        IntList target = new IntArrayList(placement.target());
+        target.set(target.indexOf(replacement.id()), nodeId);
+        setTarget(placement.groupId(), target);
+      }
+    }
+  }
+
+  private void putNode(
+      int nodeId, NodeState state, Presence presence, NodeDescription description) {
+    nodes.put(nodeId, new NodeRecord(nodeId, version, state, presence, description));
+    isChanged = true;
   }
 
   private void putPlacement(Placement placement) {

@@ -14,12 +14,21 @@ public enum NodeState {
   DRAINING,
   /** Its replicas move to other nodes, and then its record is deleted. */
   REMOVING,
-  /** Another disk has its address. The record is deleted once no placement names it. */
-  REPLACED;
+  /** It was declared lost, and never counts again. It is deleted once no placement names it. */
+  RETIRED,
+  /**
+   * Another disk has its address. It may return until no placement names it, and is then deleted.
+   */
+  DISPLACED;
 
   /** Returns whether the node's replicas must move to other nodes. */
   public boolean isVacating() {
-    return this == DRAINING || this == REMOVING || this == REPLACED;
+    return this == DRAINING || this == REMOVING || isDiskLost();
+  }
+
+  /** Returns whether a new disk at the node's address takes over its replicas. */
+  public boolean isDiskLost() {
+    return this == RETIRED || this == DISPLACED;
   }
 
   public boolean acceptsReplicas() {
@@ -28,7 +37,7 @@ public enum NodeState {
 
   /** Returns whether the node is expected to be running. */
   public boolean isExpectedUp() {
-    return this != JOINING && this != REPLACED;
+    return this != JOINING && !isDiskLost();
   }
 
   public static NodeState read(ByteBuf input) {

@@ -37,6 +37,14 @@ public record Placement(
     return IntStream.concat(target.intStream(), leaving.intStream());
   }
 
+  /**
+   * Returns the fewest voters that the group may have. A majority of them must be a majority of the
+   * replica count, so 2 of 3 may remain, or 4 of 5.
+   */
+  public int getMinVoterCount() {
+    return Math.max(1, target.size() - target.size() % 2);
+  }
+
   Placement withTarget(long newVersion, IntList newTarget) {
     IntStream newArriving =
         newTarget.intStream().filter(id -> !target.contains(id) || arriving.contains(id));

@@ -9,7 +9,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.Comparator;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -26,12 +26,19 @@ final class Rebalancer {
 
   private final MetadataEditor editor;
   private final NodeHealth health;
-  private final int[] destinationIds;
+
+  /** The nodes that may receive replicas, now or once they have started. */
+  private final int[] candidateIds;
+
+  /** The candidates that can receive replicas now. */
+  private final BitSet readyIds = new BitSet();
+
   private final int[] replicaCounts;
   private final int[] arrivingCounts;
   private final BitSet[] peers;
   private final int stayingNodeCount;
   private final int replicaCount;
+  private final int maxReplicasPerNode;
   private final ZoneRule partitionZoneRule;
   private int moveCount;
 
@@ -40,13 +47,19 @@ final class Rebalancer {
     this.health = health;
     ClusterMetadata metadata = editor.getResult();
     Collection<NodeRecord> nodes = metadata.nodes().values();
-    destinationIds =
+    candidateIds =
         nodes.stream()
-            .filter(node -> node.state().acceptsReplicas() && health.isUp(node.id()))
+            .filter(node -> !node.state().isVacating() && !metadata.isLost(node.id()))
             .mapToInt(NodeRecord::id)
             .toArray();
+    IntStream.of(candidateIds)
+        .filter(id -> !metadata.hasState(id, NodeState.JOINING) && health.isUp(id))
+        .forEach(readyIds::set);
     stayingNodeCount = (int) nodes.stream().filter(node -> !node.state().isVacating()).count();
     replicaCount = Math.min(metadata.replicationFactor(), stayingNodeCount);
+    maxReplicasPerNode =
+        ZoneRule.getMaxReplicasPerNode(
+            metadata.getPartitionCount(), replicaCount, stayingNodeCount);
     partitionZoneRule = new ZoneRule(metadata.nodes(), metadata.replicationFactor());
     replicaCounts = new int[metadata.nextNodeId()];
     arrivingCounts = new int[metadata.nextNodeId()];
@@ -56,6 +69,7 @@ final class Rebalancer {
   }
 
   static void planMoves(MetadataEditor editor, NodeHealth health) {
+    updatePresences(editor, health);
     Rebalancer rebalancer = new Rebalancer(editor, health);
     ClusterMetadata metadata = editor.getResult();
     int controllerSize = InitialPlacement.getControllerSize(rebalancer.stayingNodeCount);
@@ -67,97 +81,135 @@ final class Rebalancer {
     if (rebalancer.moveCount == 0) {
       rebalancer.balanceReplicas();
     }
-    if (editor.getResult().placements().stream().noneMatch(Placement::isMoving)) {
+    if (editor.getResult().placements().stream().noneMatch(rebalancer::isMoveActive)) {
       LeaderBalancer.balanceLeaders(editor);
     }
   }
 
-  private void repairGroup(int groupId, int size, ZoneRule zoneRule) {
-    Placement placement = editor.getResult().getPlacement(groupId);
-    IntList target = placement.target();
-    if (placement.streamHosts().noneMatch(health::isUp)) {
-      return;
-    }
-    for (int memberId : target.toIntArray()) {
-      NodeRecord member = requireNonNull(editor.getResult().getNode(memberId));
-      boolean mustMove = member.state().isVacating() || health.isLost(memberId);
-      boolean isInCrowdedZone =
-          isSettled(placement) && !zoneRule.canAdd(target, memberId, memberId);
-      if (mustMove || isInCrowdedZone) {
-        int destinationId = chooseReplacement(member, target, zoneRule);
-        if (destinationId != NO_NODE) {
-          tryMove(placement, memberId, destinationId);
-          return;
-        }
+  /** The groups' leaders read from the metadata which voters are lost. */
+  private static void updatePresences(MetadataEditor editor, NodeHealth health) {
+    for (NodeRecord node : List.copyOf(editor.getResult().nodes().values())) {
+      if (node.presence() == Presence.PRESENT && health.isLost(node.id())) {
+        editor.markLongDown(node);
+      } else if (node.presence() == Presence.LONG_DOWN && health.isUp(node.id())) {
+        editor.confirmNode(node.id(), node.description());
       }
-    }
-    if (target.size() < size) {
-      int destinationId = chooseDestination(target, NO_NODE, zoneRule);
-      if (destinationId != NO_NODE) {
-        tryMove(placement, NO_NODE, destinationId);
-      }
-    } else if (groupId == Targets.CONTROLLER_GROUP && target.size() > size) {
-      shrinkController(target);
     }
   }
 
-  /** Drops a vacating member that no node can replace, while 3 members remain. */
-  private void shrinkController(IntList target) {
+  private void repairGroup(int groupId, int size, ZoneRule zoneRule) {
+    ClusterMetadata metadata = editor.getResult();
+    Placement placement = metadata.getPlacement(groupId);
+    IntList target = placement.target();
+    if (!health.hasLeader(groupId) || moveCount >= MAX_MOVES_PER_PLAN) {
+      return;
+    }
     for (int memberId : target.toIntArray()) {
+      int destinationId =
+          chooseReplacement(placement, requireNonNull(metadata.getNode(memberId)), zoneRule);
+      if (destinationId != NO_NODE && tryMove(placement, memberId, destinationId)) {
+        return;
+      }
+    }
+    if (target.size() < size) {
+      int destinationId = chooseDestination(placement, NO_NODE, zoneRule, Integer.MAX_VALUE);
+      if (destinationId != NO_NODE) {
+        tryMove(placement, NO_NODE, destinationId);
+      }
+    } else if (target.size() > Math.max(size, metadata.getMinReplicaCount(groupId))) {
+      shrinkGroup(placement);
+    }
+  }
+
+  /** Drops a vacating member that no node can replace. */
+  private void shrinkGroup(Placement placement) {
+    for (int memberId : placement.target().toIntArray()) {
       NodeRecord member = requireNonNull(editor.getResult().getNode(memberId));
-      NodeRecord successor = editor.getResult().findNodeAt(member.getAddress());
-      boolean isAwaitingSuccessor =
-          member.state() == NodeState.REPLACED
-              && successor != null
-              && !successor.state().isVacating()
-              && !target.contains(successor.id());
-      if (target.size() > 3 && member.state().isVacating() && !isAwaitingSuccessor) {
-        IntList newTarget = new IntArrayList(target);
+      if (member.state().isVacating() && findSuccessor(placement, member) == NO_NODE) {
+        IntList newTarget = new IntArrayList(placement.target());
         newTarget.rem(memberId);
-        editor.setTarget(Targets.CONTROLLER_GROUP, newTarget);
+        editor.setTarget(placement.groupId(), newTarget);
         return;
       }
     }
   }
 
-  /** Prefers the new disk at a replaced member's address, which keeps every copyset as it was. */
-  private int chooseReplacement(NodeRecord member, IntList target, ZoneRule zoneRule) {
-    NodeRecord successor =
-        member.state() == NodeState.REPLACED
-            ? editor.getResult().findNodeAt(member.getAddress())
-            : null;
-    if (successor == null
-        || successor.state().isVacating()
-        || health.isLost(successor.id())
-        || target.contains(successor.id())) {
-      return chooseDestination(target, member.id(), zoneRule);
+  /** Returns the node to which the member's replica should move now, or no node. */
+  private int chooseReplacement(Placement placement, NodeRecord member, ZoneRule zoneRule) {
+    int successorId = findSuccessor(placement, member);
+    if (successorId != NO_NODE) {
+      return readyIds.get(successorId) ? successorId : NO_NODE;
     }
-    boolean isReady = successor.state() != NodeState.JOINING && health.isUp(successor.id());
-    return isReady ? successor.id() : NO_NODE;
+    int cost = zoneRule.getCost(placement.target(), member.id(), member.id());
+    int maxCost;
+    if (member.state().isVacating()) {
+      maxCost = Integer.MAX_VALUE;
+    } else if (member.presence() == Presence.LONG_DOWN) {
+      // The node may return, so the replicas of a lost zone are not copied into the other zones.
+      maxCost = Math.max(cost, ZoneRule.UNKNOWN_ZONE_COST);
+    } else if (cost > 0 && isSettled(placement)) {
+      maxCost = cost - 1;
+    } else {
+      return NO_NODE;
+    }
+    return chooseDestination(placement, member.id(), zoneRule, maxCost);
   }
 
-  /** Returns the permitted node with the fewest replicas, and then with the fewest new peers. */
-  private int chooseDestination(IntList target, int sourceId, ZoneRule zoneRule) {
-    return IntStream.of(destinationIds)
-        .filter(id -> !target.contains(id) && zoneRule.canAdd(target, sourceId, id))
-        .boxed()
-        .min(
-            Comparator.<Integer>comparingInt(id -> replicaCounts[id])
-                .thenComparingInt(id -> countNewPeers(target, sourceId, id)))
-        .orElse(NO_NODE);
+  /** Returns the disk that now has a lost disk's address, which keeps every copyset as it was. */
+  private int findSuccessor(Placement placement, NodeRecord member) {
+    if (!member.state().isDiskLost()) {
+      return NO_NODE;
+    }
+    NodeRecord successor = editor.getResult().findNodeAt(member.getAddress());
+    return successor == null
+            || successor.state().isVacating()
+            || successor.presence() != Presence.PRESENT
+            || placement.target().contains(successor.id())
+        ? NO_NODE
+        : successor.id();
+  }
+
+  /**
+   * Returns the ready node with the lowest zone cost, then the fewest replicas, and then the fewest
+   * new peers. Returns no node if that cost exceeds {@code maxCost}, or if a node that is starting
+   * or briefly down has a lower one.
+   */
+  private int chooseDestination(Placement placement, int sourceId, ZoneRule zoneRule, int maxCost) {
+    IntList target = placement.target();
+    boolean isPartition = placement.groupId() != Targets.CONTROLLER_GROUP;
+    int bestId = NO_NODE;
+    long bestRank = Long.MAX_VALUE;
+    for (int nodeId : candidateIds) {
+      int cost = zoneRule.getCost(target, sourceId, nodeId);
+      if (cost > maxCost
+          || target.contains(nodeId)
+          || (isPartition && replicaCounts[nodeId] >= maxReplicasPerNode)) {
+        continue;
+      }
+      long rank =
+          ((long) cost << 48)
+              + (readyIds.get(nodeId) ? 0 : 1L << 40)
+              + ((long) replicaCounts[nodeId] << 8)
+              + countNewPeers(target, sourceId, nodeId);
+      if (rank < bestRank) {
+        bestRank = rank;
+        bestId = nodeId;
+      }
+    }
+    return readyIds.get(bestId) ? bestId : NO_NODE;
   }
 
   private void balanceReplicas() {
     // A node that is down for now keeps its replicas, so they are not part of the mean.
-    double mean = IntStream.of(destinationIds).map(id -> replicaCounts[id]).average().orElse(0);
-    IntList receiverIds = new IntArrayList(destinationIds);
+    double mean = readyIds.stream().map(id -> replicaCounts[id]).average().orElse(0);
+    IntList receiverIds = IntArrayList.toList(readyIds.stream());
     while (!receiverIds.isEmpty() && moveCount < MAX_MOVES_PER_PLAN) {
       int receiverId =
           receiverIds
               .intStream()
               .reduce((a, b) -> replicaCounts[b] < replicaCounts[a] ? b : a)
               .orElseThrow();
-      int maxCount = IntStream.of(destinationIds).map(id -> replicaCounts[id]).max().orElseThrow();
+      int maxCount = readyIds.stream().map(id -> replicaCounts[id]).max().orElseThrow();
       if (replicaCounts[receiverId] >= mean || maxCount - replicaCounts[receiverId] <= 1) {
         return;
       }
@@ -185,9 +237,10 @@ final class Rebalancer {
                 + ((long) countNewPeers(target, sourceId, receiverId) << 32)
                 - sourceCount;
         if ((best == null || rank < best.rank())
-            && requireNonNull(metadata.getNode(sourceId)).state().acceptsReplicas()
-            && isSettled(placement)
-            && partitionZoneRule.canAdd(target, sourceId, receiverId)) {
+            && readyIds.get(sourceId)
+            && partitionZoneRule.getCost(target, sourceId, receiverId)
+                <= partitionZoneRule.getCost(target, sourceId, sourceId)
+            && isSettled(placement)) {
           best = new Candidate(placement, sourceId, rank);
         }
       }
@@ -196,7 +249,20 @@ final class Rebalancer {
   }
 
   private boolean isSettled(Placement placement) {
-    return !placement.isMoving() && placement.streamHosts().allMatch(health::isUp);
+    return !placement.isMoving()
+        && health.hasLeader(placement.groupId())
+        && placement.streamHosts().allMatch(health::isUp);
+  }
+
+  /** Returns whether the group has a move that can finish. No other move may delay anything. */
+  private boolean isMoveActive(Placement placement) {
+    if (!placement.isMoving() || !health.hasLeader(placement.groupId())) {
+      return false;
+    }
+    ClusterMetadata metadata = editor.getResult();
+    return placement.arriving().intStream().allMatch(health::isUp)
+        && placement.target().intStream().filter(id -> !metadata.isLost(id)).count()
+            >= placement.getMinVoterCount();
   }
 
   private int countNewPeers(IntList target, int sourceId, int destinationId) {
@@ -230,9 +296,10 @@ final class Rebalancer {
     if (placement.groupId() == Targets.CONTROLLER_GROUP) {
       return;
     }
+    boolean isActive = isMoveActive(placement);
     for (int memberId : placement.target().toIntArray()) {
       replicaCounts[memberId] += sign;
-      arrivingCounts[memberId] += placement.arriving().contains(memberId) ? sign : 0;
+      arrivingCounts[memberId] += isActive && placement.arriving().contains(memberId) ? sign : 0;
       placement.target().intStream().forEach(peers[memberId]::set);
     }
   }
