@@ -4,6 +4,8 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -57,6 +59,7 @@ public final class HttpServer implements AutoCloseable {
         new ServerBootstrap()
             .group(http.threads)
             .channelFactory(channelFactory)
+            .handler(http.new ConnectionLimiter())
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(http.new Acceptor())
             .bind(new InetSocketAddress(address.getHostString(), address.getPort()))
@@ -95,15 +98,24 @@ public final class HttpServer implements AutoCloseable {
         .awaitUninterruptibly(2 * CLOSE_TIMEOUT_MILLIS);
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // A failed close leaves nothing to do.
+  /** Runs on the accepting thread, because sockets would pile up in front of a busy one. */
+  private final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      Channel channel = (Channel) message;
+      if (services.connections().tryAcquire(1)) {
+        channel.closeFuture().addListener(_ -> services.connections().release(1));
+        context.fireChannelRead(channel);
+      } else {
+        channel.unsafe().closeForcibly();
+      }
+    }
+  }
+
   private final class Acceptor extends ChannelInitializer<Channel> {
     @Override
     protected void initChannel(Channel channel) {
-      if (!services.connections().tryAcquire(1)) {
-        channel.close();
-        return;
-      }
-      channel.closeFuture().addListener(_ -> services.connections().release(1));
+
       channel.config().setAllocator(Sockets.ALLOCATOR).setOption(ChannelOption.TCP_NODELAY, true);
       ClientPool pool =
           pools.computeIfAbsent(

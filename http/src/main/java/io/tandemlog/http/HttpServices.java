@@ -2,6 +2,7 @@ package io.tandemlog.http;
 
 import io.tandemlog.http.bridge.Quota;
 import io.tandemlog.http.metrics.NodeSampler;
+import io.tandemlog.server.runtime.DescriptorBudget;
 import io.tandemlog.server.runtime.Server;
 import java.util.List;
 
@@ -20,7 +21,10 @@ record HttpServices(
         server,
         settings,
         new NodeSampler(server),
-        new Quota("connections", settings.getMaxConnectionCount()),
+        new Quota(
+            "connections",
+            DescriptorBudget.ofProcess()
+                .limitConnectionCount("HTTP", (int) settings.getMaxConnectionCount())),
         new Quota("clients", settings.maxClientCount()),
         new Quota("request_bytes", settings.getRequestBudgetBytes()),
         new Quota("large_record_bytes", settings.getLargeRecordBudgetBytes()),

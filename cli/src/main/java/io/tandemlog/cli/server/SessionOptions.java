@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.tandemlog.cli.admin.ByteSizes;
 import io.tandemlog.cli.io.DurationConverter;
 import io.tandemlog.server.core.Messenger;
+import io.tandemlog.server.runtime.DescriptorBudget;
 import io.tandemlog.server.session.SessionSettings;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,8 @@ final class SessionOptions {
   @Option(
       names = "--max-connections",
       paramLabel = "N",
-      description = "The limit on client connections. Default: 10000.")
+      description =
+          "The limit on client connections, if the limit on open files allows that many. Default: 10000.")
   @Nullable Long maxConnectionCount;
 
   @Option(
@@ -111,7 +113,11 @@ final class SessionOptions {
             Math.clamp(heapBytes / 4, MIN_HARD_LIMIT_BYTES, defaults.hardLimitBytes()),
             MIN_HARD_LIMIT_BYTES,
             Long.MAX_VALUE),
-        Ranges.selectInt("--max-connections", maxConnectionCount, defaults.maxConnectionCount(), 1),
+        DescriptorBudget.ofProcess()
+            .limitConnectionCount(
+                "client",
+                Ranges.selectInt(
+                    "--max-connections", maxConnectionCount, defaults.maxConnectionCount(), 1)),
         !isRelayDisabled);
   }
 }

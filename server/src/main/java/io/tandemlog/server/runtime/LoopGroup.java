@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** The threads and the listening socket of a node. The first failure stops all of them. */
 public final class LoopGroup implements AutoCloseable {
   private final List<ThreadedLoop> loops = new ArrayList<>();
+  private final DescriptorBudget descriptors = DescriptorBudget.ofProcess();
   private final Workers workers;
   private final Consumer<Throwable> failureHandler;
   private final AtomicBoolean isAborted = new AtomicBoolean();
@@ -37,6 +38,7 @@ public final class LoopGroup implements AutoCloseable {
       @Nullable TlsContexts tls,
       Consumer<Throwable> failureHandler)
       throws IOException {
+    descriptors.checkMinimum();
     InetSocketAddress parsed = Addresses.parse(listenAddress);
     InetSocketAddress resolved = new InetSocketAddress(parsed.getHostString(), parsed.getPort());
     if (resolved.isUnresolved()) {
@@ -68,7 +70,7 @@ public final class LoopGroup implements AutoCloseable {
 
   /** {@code handlerFactory} gets a loop's index, and is called on that loop for each connection. */
   public void startAccepting(IntFunction<ConnectionHandler> handlerFactory) {
-    listener.startAccepting(tls, handlerFactory);
+    listener.startAccepting(tls, descriptors.getMaxAcceptedCount(), handlerFactory);
   }
 
   /** Stops every thread after its running task, and returns whether this is the first such call. */

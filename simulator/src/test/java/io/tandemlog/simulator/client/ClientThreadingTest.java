@@ -47,7 +47,7 @@ class ClientThreadingTest {
     NettyListener listener =
         NettyListener.bind(
             List.of(serverLoop), new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-    listener.startAccepting(null, _ -> cluster.accept(serverLoop));
+    listener.startAccepting(null, Long.MAX_VALUE, _ -> cluster.accept(serverLoop));
     client =
         TandemClient.builder()
             .servers("127.0.0.1:" + listener.getPort())

@@ -9,6 +9,7 @@ import io.tandemlog.protocol.transport.ConnectionHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,14 +54,22 @@ public final class NettyListener {
     return ((InetSocketAddress) serverChannel.localAddress()).getPort();
   }
 
-  /** Starts to accept. {@code handlerFactory} gets a loop's index, and is called on that loop. */
+  /**
+   * Starts to accept.
+   *
+   * @param maxOpenCount the limit on open accepted sockets. Further ones are closed at once,
+   *     because a busy loop would let them pile up.
+   * @param handlerFactory gets a loop's index, and is called on that loop
+   */
   public void startAccepting(
-      @Nullable TlsContexts tls, IntFunction<ConnectionHandler> handlerFactory) {
+      @Nullable TlsContexts tls, long maxOpenCount, IntFunction<ConnectionHandler> handlerFactory) {
     loops
         .get(0)
         .execute(
             () -> {
-              serverChannel.pipeline().addLast(new AcceptHandler(tls, handlerFactory));
+              serverChannel
+                  .pipeline()
+                  .addLast(new AcceptHandler(tls, maxOpenCount, handlerFactory));
               serverChannel.config().setAutoRead(true);
             });
   }
@@ -79,16 +88,26 @@ public final class NettyListener {
 
   private final class AcceptHandler extends ChannelInboundHandlerAdapter {
     private final @Nullable TlsContexts tls;
+    private final long maxOpenCount;
     private final IntFunction<ConnectionHandler> handlerFactory;
+    private final AtomicInteger openCount = new AtomicInteger();
 
-    AcceptHandler(@Nullable TlsContexts tls, IntFunction<ConnectionHandler> handlerFactory) {
+    AcceptHandler(
+        @Nullable TlsContexts tls,
+        long maxOpenCount,
+        IntFunction<ConnectionHandler> handlerFactory) {
       this.tls = tls;
+      this.maxOpenCount = maxOpenCount;
       this.handlerFactory = handlerFactory;
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       Channel channel = (Channel) message;
+      if (openCount.get() >= maxOpenCount) {
+        channel.unsafe().closeForcibly();
+        return;
+      }
       try {
         Sockets.configure(channel);
       } catch (ChannelException e) {
@@ -96,6 +115,8 @@ public final class NettyListener {
         channel.unsafe().closeForcibly();
         return;
       }
+      openCount.incrementAndGet();
+      channel.closeFuture().addListener(ignored -> openCount.decrementAndGet());
       channel.config().setAutoRead(false);
       if (tls != null) {
         TlsPipeline.addAcceptingHandlers(channel, tls);
