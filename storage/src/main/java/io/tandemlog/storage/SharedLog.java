@@ -91,7 +91,10 @@ public interface SharedLog {
   /** Returns the free space above the reserve, or 0. */
   long getHeadroomBytes();
 
-  /** Returns the space that the log can still take, including its reserve. */
+  /**
+   * Returns the space that the log can still take, including its reserve and the room that it
+   * otherwise leaves to the store.
+   */
   long getFreeBytes();
 
   /** Returns whether half of the reserve is used, so that payloads from peers must wait too. */

@@ -100,10 +100,6 @@ final class CommitFrame {
     return submitMicros;
   }
 
-  boolean hasRecords() {
-    return recordCount > 0;
-  }
-
   /** Returns the touched partitions: the coordinator, and then the others in ascending order. */
   int[] listPartitions() {
     int[] partitions = new int[parts.length + 1];

@@ -93,8 +93,7 @@ final class ConnectionCommits {
       TransactionId id = new TransactionId(clientId, sequence);
       CommitFrame frame = new CommitFrame(id, body, context.cluster().getPartitionCount(), access);
       int[] partitions = frame.listPartitions();
-      InvalidRequestException.throwIfPresent(
-          findRefusal(partitions, frame.hasRecords(), chargedBytes));
+      InvalidRequestException.throwIfPresent(findRefusal(partitions, chargedBytes));
       if (isFarAhead(frame.getSubmitMicros())) {
         checkClusterTimeConfirmed();
         context.counters().increment("commit.submit_time_ahead");
@@ -209,8 +208,7 @@ final class ConnectionCommits {
     forwardFinish();
   }
 
-  private @Nullable ErrorDetail findRefusal(
-      int[] partitions, boolean hasRecords, int chargedBytes) {
+  private @Nullable ErrorDetail findRefusal(int[] partitions, int chargedBytes) {
     ClusterView cluster = context.cluster();
     if (!cluster.isAcceptingWrites()) {
       String message =
@@ -223,7 +221,7 @@ final class ConnectionCommits {
         String message = "partition " + partitionId + " has no reachable leader";
         return new ErrorDetail(ErrorCode.UNAVAILABLE, message, "", "", partitionId);
       }
-      ErrorDetail diskError = hasRecords ? fullPartitions.findRefusal(partitionId) : null;
+      ErrorDetail diskError = fullPartitions.findRefusal(partitionId);
       if (diskError != null) {
         return diskError;
       }

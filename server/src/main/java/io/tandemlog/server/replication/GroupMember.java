@@ -55,7 +55,7 @@ final class GroupMember implements RaftEnvironment {
 
   void onMessage(int sourceNodeId, RaftMessage message, ByteBuf entries) {
     if (message instanceof Append append) {
-      raft.onAppend(sourceNodeId, append, new ReceivedEntries(group, append, entries));
+      raft.onAppend(sourceNodeId, append, new ReceivedEntries(host, group, append, entries));
     } else {
       raft.onMessage(sourceNodeId, message);
     }

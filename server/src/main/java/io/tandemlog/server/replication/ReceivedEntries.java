@@ -13,13 +13,19 @@ import org.jspecify.annotations.Nullable;
 
 /** The entries of an append, each a varint length and a record that goes to the log unchanged. */
 final class ReceivedEntries implements EntryBatch {
+  private static final int FREE_BYTES_PER_BACKLOG_BYTE = 2;
+
+  private final HostServices host;
   private final ReplicaGroup group;
+  private final long leaderCommitIndex;
   private final ByteBuf input;
   private long index;
   private ByteBuf record = Unpooled.EMPTY_BUFFER;
   private @Nullable EntryRecord entry;
 
-  ReceivedEntries(ReplicaGroup group, Append append, ByteBuf input) {
+  ReceivedEntries(HostServices host, ReplicaGroup group, Append append, ByteBuf input) {
+    this.host = host;
+    this.leaderCommitIndex = append.commitIndex();
     this.group = group;
     this.input = input;
     this.index = append.previousIndex();
@@ -55,11 +61,26 @@ final class ReceivedEntries implements EntryBatch {
   @Override
   public boolean store() {
     EntryRecord parsed = requireNonNull(entry);
-    // Entries without a payload still go in, because a trim is what frees space.
-    boolean hasPayload =
-        record.readableBytes() > parsed.operationsOffset() + parsed.operationsLength();
     return requireNonNull(group.getMember()).replica.admitEntry()
-        && (!hasPayload || group.writer.hasDiskSpace())
+        && hasDiskSpace(parsed)
         && group.writer.appendEntry(record, parsed);
+  }
+
+  /**
+   * A short backlog may use the end of the disk reserve, because the trim that frees space comes
+   * after it. Leaders refuse commits only for a voter's full disk, so a learner takes no payload.
+   */
+  private boolean hasDiskSpace(EntryRecord parsed) {
+    if (!host.log.isReserveLow()) {
+      return true;
+    }
+    long backlogBytes = Math.max(1, leaderCommitIndex + 1 - index) * record.readableBytes();
+    long allowedBytes = host.log.getFreeBytes() / FREE_BYTES_PER_BACKLOG_BYTE;
+    if (record.readableBytes() == parsed.operationsOffset() + parsed.operationsLength()) {
+      allowedBytes = Math.max(allowedBytes, host.settings.chunkBytes());
+    } else if (!group.state.raftLog.getConfiguration().isVoter(host.cluster.getLocalNodeId())) {
+      allowedBytes = 0;
+    }
+    return backlogBytes <= allowedBytes || group.writer.hasDiskSpace();
   }
 }

@@ -7,6 +7,7 @@ import io.tandemlog.storage.NodeStorage;
 import io.tandemlog.storage.SharedLog;
 import io.tandemlog.storage.StorageSettings;
 import io.tandemlog.storage.file.RedundantFile;
+import io.tandemlog.storage.log.ReserveFiles;
 import io.tandemlog.storage.log.SegmentedLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -219,6 +220,7 @@ public final class DataDirectory implements NodeStorage {
       }
       // A killed process may have left the rename of the contents unsynced.
       FileTrees.syncPath(path);
+      ReserveFiles.releaseForStart(new LocalDirectory(root.resolve(LOG), false), settings);
       int version = FormatFile.readVersion(root);
       if (version == 0) {
         throw new CorruptionException("the format file in " + root + " is missing or damaged");

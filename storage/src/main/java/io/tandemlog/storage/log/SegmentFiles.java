@@ -29,6 +29,7 @@ final class SegmentFiles {
   private final BlockDirectory directory;
   private final StorageSettings settings;
   private final RedundantFile manifestFile;
+  private final ReserveFiles reserveFiles;
 
   /** Released files, which keep their old names until they are reused. */
   private final ArrayDeque<String> pool = new ArrayDeque<>();
@@ -38,9 +39,11 @@ final class SegmentFiles {
 
   private volatile Manifest manifest;
   private volatile long unallocatedBytes;
+  private volatile long writableBytes;
   private volatile long foreignReserveBytes;
   private volatile boolean isClosed;
   private @Nullable UncheckedIOException changeFailure;
+  private boolean isNearlyFull;
 
   SegmentFiles(BlockDirectory directory, StorageSettings settings) {
     this.directory = directory;
@@ -50,6 +53,7 @@ final class SegmentFiles {
     this.manifestFile = RedundantFile.open(directory, Manifest.FILE_NAME, Manifest.ENCODED_BYTES);
     this.manifest = Manifest.decode(manifestFile.getValue());
     checkFiles();
+    this.reserveFiles = new ReserveFiles(directory, settings);
   }
 
   static void createManifest(BlockDirectory directory, int segmentBytes, long salt) {
@@ -71,6 +75,11 @@ final class SegmentFiles {
   /** Returns the space that new segments can take, as of the last refresh. */
   long getUnallocatedBytes() {
     return unallocatedBytes;
+  }
+
+  /** See {@link SegmentedLog#getFreeBytes}. */
+  long getWritableBytes() {
+    return writableBytes;
   }
 
   void setForeignReserveBytes(long bytes) {
@@ -137,9 +146,24 @@ final class SegmentFiles {
   }
 
   private synchronized void sampleFreeSpace() {
+    if (!isClosed) {
+      reserveFiles.releaseIfFull();
+      reserveFiles.refill();
+    }
     long pooledBytes = (long) pool.size() * manifest.segmentBytes();
     long quotaBytes = Math.max(0, settings.maxLogBytes() - getAllocatedBytes());
     unallocatedBytes = Math.min(quotaBytes, getAvailableBytes() + pooledBytes);
+    writableBytes =
+        Math.clamp(directory.getFreeBytes() + pooledBytes - manifest.segmentBytes(), 0, quotaBytes);
+    if (isNearlyFull != (unallocatedBytes < settings.reserveBytes())) {
+      isNearlyFull = !isNearlyFull;
+      LOGGER.warn(
+          isNearlyFull
+              ? "The disk is nearly full: {} MiB are left of a reserve of {} MiB. Commits are refused until streams are deleted or trimmed, or space is added"
+              : "The disk is no longer nearly full: {} MiB are free, and the reserve is {} MiB",
+          unallocatedBytes >> 20,
+          settings.reserveBytes() >> 20);
+    }
   }
 
   /** The store cannot use pooled space, so none is kept while the disk is short of the reserve. */
@@ -163,6 +187,7 @@ final class SegmentFiles {
     if (pooledName != null) {
       directory.renameFile(pooledName, name);
     } else {
+      reserveFiles.releaseIfFull();
       try (BlockFile file = directory.createFile(name, manifest.segmentBytes())) {
         file.sync();
       }
@@ -188,7 +213,8 @@ final class SegmentFiles {
   }
 
   private long getAvailableBytes() {
-    return Math.max(0, directory.getFreeBytes() - foreignReserveBytes);
+    return Math.max(
+        0, directory.getFreeBytes() + reserveFiles.getAllocatedBytes() - foreignReserveBytes);
   }
 
   private void checkOpen() {

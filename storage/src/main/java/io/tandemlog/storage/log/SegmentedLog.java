@@ -319,7 +319,7 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
 
   @Override
   public long getFreeBytes() {
-    return files.getUnallocatedBytes();
+    return files.getWritableBytes();
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.NodeStorage;
 import io.tandemlog.storage.SharedLog;
 import io.tandemlog.storage.StorageSettings;
+import io.tandemlog.storage.log.ReserveFiles;
 import io.tandemlog.storage.log.SegmentedLog;
 import java.nio.ByteBuffer;
 import java.util.SplittableRandom;
@@ -133,6 +134,11 @@ public final class MemoryStorage implements NodeStorage {
     }
   }
 
+  /** Takes all free space, as another program on the disk can. */
+  public void fillDisk() {
+    setCapacityBytes(capacityBytes - directory.getFreeBytes());
+  }
+
   /** Makes the next fsync throw {@link java.io.UncheckedIOException}. */
   public void failNextSync() {
     directory.failNextSync();
@@ -145,6 +151,7 @@ public final class MemoryStorage implements NodeStorage {
       isLogCreated = true;
     }
     if (log == null) {
+      ReserveFiles.releaseForStart(directory, settings);
       ByteBuffer ringMemory = directory.allocateBuffer(settings.ringBytes());
       log = new SegmentedLog(directory, settings, ringMemory, () -> syncRequestListener.run());
     }
