@@ -184,7 +184,7 @@ def check_follows(history: History, model: LogModel) -> Iterator[Violation]:
         if follow.start_offset is not None:
             log = model.get_log(follow.stream)
             ends = log.get_linearizable_ends(follow.open_time, follow.opened_time)
-            if follow.has_caught_up and follow.resume_count == 0 and end < ends.start:
+            if follow.has_caught_up and end < ends.start:
                 yield "P4.caught_up", f"at offset {end}, expected {ends.start} or more: {follow}"
             count = follow.start_value
             starts: Sequence[int] = {

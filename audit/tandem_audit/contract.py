@@ -6,7 +6,7 @@ import time
 from .client import Client
 from .connection import Endpoint, stop_task
 from .history import COMMITTED, DUPLICATE, KEY_MISMATCH, Follow, History, Submission
-from .wire import RETRYABLE_ERRORS, FrameType, encode_bytes
+from .wire import RETRYABLE_ERRORS, FrameType, ServerError, encode_bytes
 from .workload import wait_until
 
 MIB = 2**20
@@ -27,6 +27,7 @@ class ContractCheck:
         try:
             await self._check_limits()
             await self._check_deletion()
+            await self._check_unused_name()
         finally:
             await stop_task(task)
         return self._violations
@@ -91,6 +92,24 @@ class ContractCheck:
         stat = await self._client.stat_streams(original.streams, is_snapshot=False)
         offsets = [(state.first_offset, state.next_offset) for state in stat.states]
         self._expect("offsets after a delete", offsets, [(1, 1), (0, 1)])
+
+    async def _check_unused_name(self) -> None:
+        stream = self._prefix + "unused"
+        try:
+            await self._client.send_request(FrameType.DELETE, encode_bytes(stream))
+            error = ""
+        except ServerError as failure:
+            error = failure.name
+        self._expect("a delete of an unused name", error, "STREAM_NOT_FOUND")
+        self._expect(
+            "an append after that delete", (await self._commit(["unused"])).status, COMMITTED
+        )
+        follow = Follow(stream, "earliest", 0, 0, record_limit=0)
+        self._client.open_follow(follow)
+        await wait_until("a follow opens", lambda: follow.start_offset is not None)
+        await self._client.send_request(FrameType.DELETE, encode_bytes(stream))
+        await wait_until("a delete ends a follow", lambda: bool(follow.end_error))
+        self._expect("a follow that is behind a delete", follow.end_error, "OFFSET_TRIMMED")
 
 
 def get_result(submission: Submission) -> tuple[str, int]:

@@ -57,6 +57,8 @@ ERROR_NAMES = (
     "EXPIRED",
     "TIMEOUT",
     "CLIENT_CLOSED",
+    "HISTORY_CHANGED",
+    "STREAM_NOT_FOUND",
 )
 RETRYABLE_ERRORS = frozenset([*ERROR_NAMES[8:14], "TIMEOUT"])
 START_KINDS = ("offset", "earliest", "tail", "last", "cursor")

@@ -29,7 +29,7 @@ async def commit_until_known(client: Client, transaction: Transaction) -> None:
 
 
 async def claim_inbox(client: Client, inbox: str) -> int:
-    """Raises the epoch by one, and returns it. A failed guess returns the actual value."""
+    """Raises the epoch by one, and returns it. After a failed guess, it reads the actual value."""
     epoch = 0
     while True:
         claim = Transaction().expect_cursor(inbox, "epoch", epoch)
@@ -39,7 +39,7 @@ async def claim_inbox(client: Client, inbox: str) -> int:
         except TandemError as error:
             if error.code != ErrorCode.CONDITION_FAILED:
                 raise
-            epoch = error.actual_value
+            epoch = (await client.stat(inbox)).cursors.get("epoch", 0)
 
 
 async def run_agent(client: Client, inbox: str, epoch: int, respond: Callable[[str], str]) -> None:

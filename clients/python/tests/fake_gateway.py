@@ -26,6 +26,11 @@ def encode_error(code: ErrorCode, actual_value: int = 0, condition: str = "") ->
     return encode_varints(code) + strings + INT64.pack(actual_value)
 
 
+def encode_state(state: StreamState) -> bytes:
+    cursors = (encode_string(name) + INT64.pack(value) for name, value in state.cursors.items())
+    return encode_varints(*state[:3], len(state.cursors)) + b"".join(cursors)
+
+
 def encode_addresses(addresses: list[str]) -> bytes:
     return encode_varints(len(addresses)) + b"".join(map(encode_string, addresses))
 
@@ -60,6 +65,7 @@ class FakeFollow:
     record_credit: int
     byte_credit: int
     is_resumed: bool = False
+    flags: int = 0
     is_caught_up: bool = False
     is_ended: bool = False
 
@@ -73,6 +79,9 @@ class FakeCluster:
         self.finished_reports: list[tuple[int, list[int]]] = []
         self.streams: dict[str, list[bytes]] = defaultdict(list)
         self.first_offsets: dict[str, int] = defaultdict(int)
+        self.cursors: dict[str, dict[str, int]] = defaultdict(dict)
+        # The gateway and request id of each TRIM, DELETE and LIST_STREAMS, which a test answers.
+        self.requests: asyncio.Queue[tuple[FakeGateway, int]] = asyncio.Queue()
         self.cluster_id = 77
         self.credential = ""
         self.commit_window_bytes = 8 << 20
@@ -101,7 +110,9 @@ class FakeCluster:
             return [await self.commits.get() for _ in range(count)]
 
     def get_state(self, stream: str) -> StreamState:
-        return StreamState(self.first_offsets[stream], len(self.streams[stream]), False, {})
+        return StreamState(
+            self.first_offsets[stream], len(self.streams[stream]), False, self.cursors[stream]
+        )
 
     def append_records(self, stream: str, count: int, data_bytes: int = 8) -> None:
         self.streams[stream] += [bytes(data_bytes)] * count
@@ -194,12 +205,14 @@ class FakeGateway(asyncio.Protocol):
             case wire.DELIVERY_CREDIT:
                 cluster.credit_frame_count += 1
                 self._credit_bytes += reader.read_varint()
+            case wire.TRIM | wire.DELETE | wire.LIST_STREAMS:
+                cluster.requests.put_nowait((self, reader.read_varint()))
             case wire.STAT:
                 request_id, _is_snapshot = reader.read_varint(), reader.read_byte()
                 states = [cluster.get_state(stream) for stream in reader.read_strings()]
                 body = encode_varints(request_id, 0) + INT64.pack(5000)
                 body += encode_varints(len(states))
-                body += b"".join(encode_varints(*state[:2], 0, 0) for state in states)
+                body += b"".join(map(encode_state, states))
                 self.send_frame(wire.RESPONSE, body)
 
     def _on_hello(self, reader: Reader) -> None:
@@ -220,6 +233,7 @@ class FakeGateway(asyncio.Protocol):
         assert follow_id not in self.follows
         follow = FakeFollow(follow_id, stream, offset, reader.read_varint(), reader.read_varint())
         follow.is_resumed = bool(flags & 2)
+        follow.flags = flags
         self.follows[follow_id] = follow
         if offset < state.first_offset:
             self.end_follow(follow, ErrorCode.OFFSET_TRIMMED, state.first_offset)

@@ -3,6 +3,8 @@
 import random
 from collections.abc import Iterable
 
+from .errors import TandemError
+
 _ASSIGNS_GATEWAY = 1
 _MAX_LEARNED_ADDRESSES = 1024
 
@@ -27,11 +29,33 @@ class GatewayAddresses:
         self.refusing: set[str] = set()
         self.known = self.seeds
         self._is_pinned = is_pinned
+        self._reconnect_refusal: TandemError | None = None
+        # The addresses to which a reconnect has failed since `_reconnect_refusal`.
+        self._failed_since_refusal: set[str] = set()
 
     def learn_addresses(self, addresses: list[str]) -> None:
         """Replaces the learned addresses, so that nodes that left the cluster are forgotten."""
         if addresses and not self._is_pinned:
             self.known = self.seeds.union(addresses[:_MAX_LEARNED_ADDRESSES])
+
+    def record_failed_reconnect(self, address: str, error: TandemError) -> TandemError | None:
+        """Records a failed handshake of a client that has been connected before.
+
+        Returns a node's final refusal once every address has failed since, because one reused
+        address says nothing about the cluster.
+        """
+        if self._reconnect_refusal is None and error.is_retryable:
+            return None
+        refusal = self._reconnect_refusal = self._reconnect_refusal or error
+        self._failed_since_refusal.add(address)
+        if not self._failed_since_refusal >= self.known:
+            return None
+        self.clear_reconnect_refusal()
+        return refusal
+
+    def clear_reconnect_refusal(self) -> None:
+        self._reconnect_refusal = None
+        self._failed_since_refusal.clear()
 
     def get_candidates(self) -> list[str]:
         return list(self.known - self.failed)

@@ -44,6 +44,9 @@ class ConnectionListener(Protocol):
     def on_rejected(self, error: TandemError) -> None:
         """The credential is revoked, every server refused for good, or the process is a fork."""
 
+    def on_reconnect_refused(self, error: TandemError) -> None:
+        """A node refuses a reconnect for good, and no other accepts it. Attempts go on."""
+
 
 class GatewayConnection:
     def __init__(
@@ -180,6 +183,11 @@ class GatewayConnection:
         if is_refusal or not self._addresses.refusing:
             self.last_error = TandemError(code, f"connection to {address} failed: {reason}")
         self._addresses.failed.add(address)
+        is_reconnect = self._cluster_id != 0 and not self.is_ready
+        if is_reconnect and (
+            refusal := self._addresses.record_failed_reconnect(address, self.last_error)
+        ):
+            self._listener.on_reconnect_refused(refusal)
         if address == self._move_address:
             self._next_move_time = self.loop.time() + _FAILED_MOVE_DELAY_SECONDS
         self._move_address = None
@@ -253,13 +261,14 @@ class GatewayConnection:
         addresses = reader.read_strings()
         self._addresses.refusing.clear()
         if cluster_id == 0:
-            reason = 'the node belongs to no cluster yet; run "tandem cluster init"'
+            reason = 'the node is starting, or belongs to no cluster; "tandem status" says which'
             self._fail_attempt(ErrorCode.NOT_INITIALIZED, reason)
             return
         if self._cluster_id not in (0, cluster_id):
             reason = f"its cluster id is {cluster_id:x}, expected {self._cluster_id:x}"
             self._fail_attempt(ErrorCode.WRONG_CLUSTER, reason)
             return
+        self._addresses.clear_reconnect_refusal()
         is_first_welcome = self._cluster_id == 0
         self._cluster_id = cluster_id
         self._addresses.learn_addresses(addresses)

@@ -127,7 +127,8 @@ class Consumer:
             for subscription in reversed(self._ready):
                 if self.queued_count <= retained_count:
                     break
-                if subscription.records:
+                # An ended subscription cannot fetch its records again, so only pressure drops them.
+                if subscription.records and (is_under_pressure or not subscription.error):
                     self.table.rewind_subscription(subscription, window)
 
     def _wake_waiters(self) -> None:

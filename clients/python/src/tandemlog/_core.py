@@ -61,5 +61,9 @@ class ClientCore:
         self.requests.send_queued()
         self.commits.send_queued()
 
+    def on_reconnect_refused(self, error: TandemError) -> None:
+        # Commits and requests end by their timeouts, but a follow has none.
+        self.follows.end_all(error)
+
     def on_rejected(self, error: TandemError) -> None:
         self.close(error)

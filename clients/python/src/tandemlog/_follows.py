@@ -9,7 +9,7 @@ from ._consumer import Consumer
 from ._limits import MAX_FOLLOWS_PER_CONNECTION, check_limit
 from ._subscription import NO_ID, UNRESOLVED_OFFSET, Subscription
 from ._wire import MalformedFrameError, Reader
-from .errors import ErrorCode, TandemError
+from .errors import ErrorCode, TandemError, copy_error, create_trimmed_error
 from .values import Record
 
 _STALL_CHECK_INTERVAL_SECONDS = 0.01
@@ -133,6 +133,13 @@ class FollowTable:
             self._subscribe(self._open_queue.popleft())
         gateway.defer_flush()
 
+    def end_all(self, reason: TandemError) -> None:
+        """Ends each subscription after its queued records."""
+        for consumer in self.consumers:
+            for subscription in consumer.subscriptions.values():
+                if subscription.error is None:
+                    self._on_ended(subscription, copy_error(reason, is_outcome_known=True))
+
     def close(self, reason: TandemError) -> None:
         self._close_reason = reason
         # Closing the connection ends the follows, so none needs a FOLLOW_CLOSE.
@@ -209,6 +216,15 @@ class FollowTable:
 
     def _drop_records(self, subscription: Subscription) -> None:
         record_count = len(subscription.records or ())
+        error = subscription.error
+        # STREAM_DELETED tells the consumer that it has had every record.
+        if record_count and error and error.code == ErrorCode.STREAM_DELETED:
+            subscription.error = create_trimmed_error(
+                subscription.stream,
+                subscription.next_offset,
+                subscription.receive_offset,
+                is_deleted=True,
+            )
         self._held_bytes -= subscription.queued_bytes + record_count * _RECORD_OVERHEAD_BYTES
         subscription.consumer.queued_count -= record_count
         subscription.records = None

@@ -1,17 +1,21 @@
 """Streams the records of a snapshot, through follows with credit for exactly those records."""
 
 import asyncio
+import weakref
 from collections import deque
-from collections.abc import AsyncGenerator
-from typing import NamedTuple
+from collections.abc import Callable, Coroutine
+from contextlib import suppress
+from typing import Any, NamedTuple
 
 from ._follows import FollowTable
+from ._iterators import ResumableIterator, ResumableRequest
 from ._subscription import INITIAL_WINDOW
-from .errors import ErrorCode, TandemError
+from .errors import ErrorCode, TandemError, create_trimmed_error
 from .follow import Follow
 from .values import Ended, Position, Record, StreamState
 
 _MAX_PREFETCH_RECORDS = 4096
+_MAX_SNAPSHOT_COUNT = 8
 
 
 class ReadRange(NamedTuple):
@@ -29,53 +33,118 @@ def plan_ranges(states: dict[str, StreamState], start: Position, limit: int) -> 
     ranges: deque[ReadRange] = deque()
     for stream, state in states.items():
         offset = state.resolve_start(start)
-        if offset < state.first_offset:
+        if offset < 0:
             message = (
-                f'offset {offset} of stream "{stream}" is trimmed;'
-                f" the first offset is {state.first_offset}"
+                f'cursor "{start.cursor_name}" of stream "{stream}" is {offset}, which is no offset'
             )
-            raise TandemError(ErrorCode.OFFSET_TRIMMED, message, stream, "", state.first_offset)
+            raise TandemError(ErrorCode.INVALID_REQUEST, message, stream, "", offset)
+        if offset < state.first_offset:
+            raise create_trimmed_error(
+                stream, offset, state.first_offset, is_deleted=state.is_deleted
+            )
         end_offset = min(state.next_offset, offset + limit)
         if end_offset > offset:
             ranges.append(ReadRange(stream, offset, end_offset))
     return ranges
 
 
-async def read_ranges(
-    table: FollowTable, unopened: deque[ReadRange], timeout: float
-) -> AsyncGenerator[Record, None]:
-    """Yields the records stream by stream. Later streams open ahead, within the budget."""
-    opened: deque[tuple[ReadRange, Follow]] = deque()
-    prefetch_count = 0
-    try:
-        while unopened or opened:
-            while unopened and prefetch_count < _MAX_PREFETCH_RECORDS:
-                stream, start_offset, end_offset = next_range = unopened.popleft()
-                follow = Follow(table, stream, Position.offset(start_offset), False, end_offset)
-                opened.append((next_range, follow))
-                prefetch_count += next_range.prefetch_count
-            current_range, follow = opened[0]
-            while follow.next_offset != current_range.end_offset:
-                event = follow._consumer.take_event()
-                if type(event) is Record:
-                    yield event
-                elif type(event) is Ended:
-                    raise event.error
-                elif event is None:
-                    await _wait_for_records(follow, current_range.stream, timeout)
-            follow.close()
-            opened.popleft()
-            prefetch_count -= current_range.prefetch_count
-    finally:
-        for _, follow in opened:
-            follow.close()
+class SnapshotReader(ResumableIterator[Record]):
+    """Yields the records stream by stream. Later streams open ahead, within the budget.
+
+    A leader serves a snapshot's records after a trim, but not after a delete or an election. The
+    read then takes a new snapshot, unless it has yielded a record.
+    """
+
+    def __init__(
+        self,
+        table: FollowTable,
+        request_snapshot: Callable[[], Coroutine[Any, Any, dict[str, StreamState]]],
+        start: Position,
+        limit_per_stream: int,
+        timeout: float,
+    ) -> None:
+        super().__init__()
+        self._table = table
+        self._request_snapshot = request_snapshot
+        self._start = start
+        self._limit_per_stream = limit_per_stream
+        self._timeout = timeout
+        self._request = ResumableRequest[dict[str, StreamState]]()
+        self._snapshot_count = 0
+        self._has_yielded = False
+        # None while the read has no snapshot.
+        self._unopened: deque[ReadRange] | None = None
+        self._opened: deque[tuple[ReadRange, Follow]] = deque()
+        self._prefetch_count = 0
+        # The total of the waits since the last record, including the cancelled ones.
+        self._waited_seconds = 0.0
+        weakref.finalize(self, _close_abandoned_follows, table.loop, self._opened)
+
+    async def _take_item(self) -> Record | None:
+        while True:
+            if self._unopened is None:
+                states = await self._request.wait_for_result(self._request_snapshot)
+                self._unopened = plan_ranges(states, self._start, self._limit_per_stream)
+                self._snapshot_count += 1
+            self._open_ahead(self._unopened)
+            if not self._opened:
+                return None
+            current_range, follow = self._opened[0]
+            event = follow._consumer.take_event()
+            if type(event) is Record:
+                self._has_yielded = True
+                self._waited_seconds = 0
+                if event.offset + 1 == current_range.end_offset:
+                    follow.close()
+                    self._opened.popleft()
+                    self._prefetch_count -= current_range.prefetch_count
+                return event
+            if type(event) is Ended:
+                self._restart_or_raise(event.error)
+            elif event is None:
+                await self._wait_for_records(follow, current_range.stream)
+
+    def _open_ahead(self, unopened: deque[ReadRange]) -> None:
+        while unopened and self._prefetch_count < _MAX_PREFETCH_RECORDS:
+            stream, start_offset, end_offset = next_range = unopened.popleft()
+            follow = Follow(self._table, stream, Position.offset(start_offset), False, end_offset)
+            self._opened.append((next_range, follow))
+            self._prefetch_count += next_range.prefetch_count
+
+    def _restart_or_raise(self, error: TandemError) -> None:
+        can_restart = not self._has_yielded and self._snapshot_count < _MAX_SNAPSHOT_COUNT
+        if error.code != ErrorCode.OFFSET_TRIMMED or not can_restart:
+            raise error
+        _close_follows(self._opened)
+        self._unopened = None
+        self._prefetch_count = 0
+
+    async def _wait_for_records(self, follow: Follow, stream: str) -> None:
+        follow._consumer.raise_close_reason()
+        if self._waited_seconds >= self._timeout:
+            message = f'the read received no record of stream "{stream}" for {self._timeout:g} s'
+            raise TandemError(ErrorCode.TIMEOUT, message, stream)
+        start_time = self._table.loop.time()
+        try:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(self._timeout - self._waited_seconds):
+                    await follow._consumer.wait_for_change()
+        finally:
+            self._waited_seconds += self._table.loop.time() - start_time
+
+    def _release_resources(self) -> None:
+        self._request.cancel()
+        _close_follows(self._opened)
 
 
-async def _wait_for_records(follow: Follow, stream: str, timeout: float) -> None:
-    follow._consumer.raise_close_reason()
-    try:
-        async with asyncio.timeout(timeout):
-            await follow._consumer.wait_for_change()
-    except TimeoutError:
-        message = f'the read received no record of stream "{stream}" for {timeout:g} s'
-        raise TandemError(ErrorCode.TIMEOUT, message, stream) from None
+def _close_follows(opened: deque[tuple[ReadRange, Follow]]) -> None:
+    while opened:
+        opened.popleft()[1].close()
+
+
+def _close_abandoned_follows(
+    loop: asyncio.AbstractEventLoop, opened: deque[tuple[ReadRange, Follow]]
+) -> None:
+    """The garbage collector calls this on any thread, and in the middle of any operation."""
+    if opened and not loop.is_closed():
+        loop.call_soon_threadsafe(_close_follows, opened)

@@ -26,13 +26,16 @@ class _Request:
         self.body = body
         self.decode = decode
         self.future: asyncio.Future[Any] = asyncio.get_running_loop().create_future()
-        self.may_have_taken_effect = False
+        # The transmissions that no final error has answered. Each may take effect, even later.
+        self.unresolved_send_count = 0
         self.failure_count = 0
         self.last_error: TandemError | None = None
 
     def fail(self, error: TandemError) -> None:
         if not self.future.done():
-            is_outcome_known = not self.may_have_taken_effect
+            is_outcome_known = (
+                self.unresolved_send_count == 0 or self.frame_type not in _MUTATING_FRAME_TYPES
+            )
             self.future.set_exception(copy_error(error, is_outcome_known=is_outcome_known))
 
 
@@ -86,7 +89,7 @@ class RequestTable:
             request, _ = self._unsent.popitem(last=False)
             # Its caller may have been told "failed" in this loop iteration.
             if not request.future.done():
-                request.may_have_taken_effect = request.frame_type in _MUTATING_FRAME_TYPES
+                request.unresolved_send_count += 1
                 request_id = next(self._request_ids)
                 self._in_flight[request_id] = request
                 fields = wire.encode_varint(request_id)
@@ -104,7 +107,7 @@ class RequestTable:
             delay = get_backoff_seconds(request.failure_count)
             self._gateway.loop.call_later(delay, self._queue_to_send, request)
         else:
-            request.may_have_taken_effect = False
+            request.unresolved_send_count -= 1
             request.fail(error)
 
     def _queue_to_send(self, request: _Request) -> None:

@@ -19,6 +19,8 @@ INITIAL_WINDOW = 64
 _MAX_WINDOW = 16_384
 _HEADERS_ONLY_FLAG = 1
 _RESUMED_FLAG = 2
+_CAUGHT_UP_FLAG = 4
+_SNAPSHOT_FLAG = 8
 
 
 class Subscription:
@@ -79,7 +81,11 @@ class Subscription:
         start = Position.offset(self.receive_offset) if is_resolved else self._start
         flags = _HEADERS_ONLY_FLAG if self.consumer.is_headers_only else 0
         # Only a read has an end offset, and its start comes from a STAT.
-        if is_resolved or self.end_offset != MAX_INT64:
+        if self.end_offset != MAX_INT64:
+            flags |= _RESUMED_FLAG | _SNAPSHOT_FLAG
+        elif self._caught_up_offset != MAX_INT64:
+            flags |= _RESUMED_FLAG | _CAUGHT_UP_FLAG
+        elif is_resolved:
             flags |= _RESUMED_FLAG
         self.record_credit = self.byte_credit = 0
         self.record_credit = self._get_record_grant()

@@ -2,16 +2,19 @@
 
 import asyncio
 import json
-from collections.abc import AsyncGenerator, AsyncIterator, Iterable, Mapping
-from contextlib import aclosing, asynccontextmanager
+from collections.abc import AsyncIterator, Iterable, Mapping
+from contextlib import asynccontextmanager
+from functools import partial
 from typing import Any, Unpack
 
 from . import _limits as limits
 from . import _wire as wire
 from ._core import ClientCore
+from ._iterators import ResumableIterator
 from ._limits import check_limit, check_range, check_timeout, encode_stream_name
-from ._reads import plan_ranges, read_ranges
-from ._requests import read_stat_result, read_state, read_summaries
+from ._listing import StreamListing
+from ._reads import SnapshotReader
+from ._requests import read_stat_result, read_state
 from ._wire import Reader, encode_bytes, encode_string, encode_varint
 from .errors import ErrorCode, TandemError, copy_error
 from .follow import Follow, FollowSet, list_stream_names
@@ -121,24 +124,23 @@ class Client:
             raise
         return follow_set
 
-    async def read(
+    def read(
         self,
         streams: str | Iterable[str],
         start: Position | int = EARLIEST,
         *,
         limit_per_stream: int = limits.MAX_INT64,
-    ) -> AsyncGenerator[Record, None]:
-        """Yields one snapshot of `streams`, stream by stream."""
+    ) -> ResumableIterator[Record]:
+        """Yields one snapshot of `streams`, stream by stream. A cancelled wait loses no record."""
         position = convert_position(start)
         check_range("limit_per_stream", limit_per_stream, 0)
         names = list_stream_names(streams)
         check_limit("stream count of a read", len(names), limits.MAX_STAT_STREAMS)
-        states = await self._request_states(names, is_snapshot=True) if names else {}
-        ranges = plan_ranges(states, position, limit_per_stream)
+        request_snapshot = partial(self._request_states, names, is_snapshot=True)
         timeout = self.settings.request_timeout
-        async with aclosing(read_ranges(self._core.follows, ranges, timeout)) as records:
-            async for record in records:
-                yield record
+        return SnapshotReader(
+            self._core.follows, request_snapshot, position, limit_per_stream, timeout
+        )
 
     async def stat(self, stream: str) -> StreamState:
         return (await self.stat_many([stream]))[stream]
@@ -152,19 +154,12 @@ class Client:
             states.update(await self._request_states(page, is_snapshot=False))
         return states
 
-    async def list_streams(
+    def list_streams(
         self, prefix: str = "", *, after: str = "", page_size: int = limits.MAX_LIST_PAGE_STREAMS
-    ) -> AsyncGenerator[StreamSummary, None]:
+    ) -> ResumableIterator[StreamSummary]:
         """Yields the streams that start with `prefix` and sort after `after`, in byte order."""
         check_range("page_size", page_size, 1, limits.MAX_LIST_PAGE_STREAMS)
-        while True:
-            body = encode_string(prefix) + encode_string(after) + encode_varint(page_size)
-            page = await self._core.requests.run_request(wire.LIST_STREAMS, body, read_summaries)
-            for summary in page:
-                yield summary
-            if len(page) < page_size:
-                return
-            after = page[-1].name
+        return StreamListing(self._core.requests, prefix, after, page_size)
 
     async def trim(self, stream: str, offset: int) -> StreamState:
         """Makes `offset` the stream's first offset."""
@@ -197,6 +192,8 @@ class Client:
         return json.loads(text)
 
     async def _request_states(self, names: list[str], is_snapshot: bool) -> dict[str, StreamState]:
+        if not names:
+            return {}
         body = wire.encode_varints(is_snapshot, len(names)) + b"".join(map(_encode_stream, names))
         timestamp, states = await self._core.requests.run_request(
             wire.STAT, body, lambda reader: read_stat_result(reader, len(names))

@@ -110,6 +110,18 @@ def copy_error(error: TandemError, *, is_outcome_known: bool) -> TandemError:
     )
 
 
+def create_trimmed_error(
+    stream: str, offset: int, first_offset: int, *, is_deleted: bool
+) -> TandemError:
+    message = (
+        f'stream "{stream}" was deleted before offsets {offset} to {first_offset - 1}'
+        " were delivered"
+        if is_deleted
+        else f'offset {offset} of stream "{stream}" is trimmed; the first offset is {first_offset}'
+    )
+    return TandemError(ErrorCode.OFFSET_TRIMMED, message, stream, "", first_offset)
+
+
 def create_timeout_message(operation: str, timeout: float, cause: TandemError | None) -> str:
     suffix = f"; the last error was: {cause.message}" if cause else ""
     return f"{operation} did not finish within {timeout:g} s{suffix}"

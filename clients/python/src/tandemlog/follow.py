@@ -1,10 +1,11 @@
 """Asynchronous iterators over followed streams."""
 
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import Iterable
 from typing import Self
 
 from ._consumer import Consumer
 from ._follows import FollowTable
+from ._iterators import ResumableIterator
 from ._limits import MAX_INT64, encode_stream_name
 from ._subscription import UNRESOLVED_OFFSET, Subscription
 from .errors import ErrorCode
@@ -38,12 +39,9 @@ class _RecordIterator:
                 if event.error.code != ErrorCode.STREAM_DELETED:
                     raise event.error
 
-    async def iterate_events(self) -> AsyncIterator[FollowEvent]:
+    def iterate_events(self) -> ResumableIterator[FollowEvent]:
         """Yields each stream's `Opened`, `CaughtUp` and `Ended` in order with its records."""
-        while event := self._consumer.take_event() or await self._wait_for_event():
-            if type(event) is Ended:
-                self._on_ended()
-            yield event
+        return _EventIterator(self)
 
     def close(self) -> None:
         """Stops following, discards the waiting records and ends the iteration."""
@@ -62,10 +60,26 @@ class _RecordIterator:
         return None
 
 
+class _EventIterator(ResumableIterator[FollowEvent]):
+    def __init__(self, source: _RecordIterator) -> None:
+        super().__init__()
+        self._source = source
+
+    async def _take_item(self) -> FollowEvent | None:
+        event = self._source._consumer.take_event() or await self._source._wait_for_event()
+        if type(event) is Ended:
+            self._source._on_ended()
+        return event
+
+    def _release_resources(self) -> None:
+        """The follow stays open until its own `close`."""
+
+
 class Follow(_RecordIterator):
     """The records of one stream, each once and in order.
 
-    The iteration ends when the stream is deleted, and raises `TandemError` for any other end.
+    The iteration ends after the last record of a deleted stream. It raises `TandemError` for any
+    other end, which is OFFSET_TRIMMED if a delete removed records that it had not yielded.
     """
 
     def __init__(
@@ -104,8 +118,9 @@ class Follow(_RecordIterator):
 class FollowSet(_RecordIterator):
     """The records of many streams, in order within each stream.
 
-    A stream that ends leaves the set. Unless it was deleted, the iteration raises its
-    `TandemError`; iterating again continues with the other streams. An empty set waits for `add`.
+    A stream that ends leaves the set. Unless it was deleted after its last record was yielded,
+    the iteration raises its `TandemError`; iterating again continues with the other streams.
+    An empty set waits for `add`.
     """
 
     def __len__(self) -> int:

@@ -133,6 +133,7 @@ class TokenClusterTest {
     }
     assertThat(runCommand(SECRET, "read t/a").assertExitCode(0).output()).isEmpty();
 
+    runCommand(SECRET, "append t/b data").assertExitCode(0);
     String complete = createToken("complete", STREAM_RIGHTS + ":t/", "admin");
     for (String operation : OPERATIONS) {
       // These would not end, or would take the node away.

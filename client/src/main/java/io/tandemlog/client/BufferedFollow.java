@@ -85,6 +85,7 @@ abstract class BufferedFollow implements Follow {
     this.stream = stream;
     this.options = options;
     this.demand = options.initialDemand();
+    this.historyId = options.start().history.partitionHistoryId();
   }
 
   /** Tells the consumer to call {@link #take} until it returns null. */
@@ -108,6 +109,11 @@ abstract class BufferedFollow implements Follow {
   @Override
   public final synchronized long getNextOffset() {
     return nextOffset;
+  }
+
+  @Override
+  public final synchronized @Nullable String getHistory() {
+    return nextOffset < 0 ? null : new HistoryToken(table.getClusterId(), historyId).toString();
   }
 
   @Override
@@ -211,6 +217,23 @@ abstract class BufferedFollow implements Follow {
     if (error == null) {
       error = cause;
     }
+  }
+
+  /**
+   * Ends the follow if its start names the history of another cluster, and returns whether it did.
+   */
+  final boolean endIfFromOtherCluster(long clusterId) {
+    long startClusterId = options.start().history.clusterId();
+    if (startClusterId == 0 || startClusterId == clusterId) {
+      return false;
+    }
+    String message =
+        "the position in stream \"%s\" is from cluster %016x, but this is cluster %016x"
+            .formatted(stream, startClusterId, clusterId);
+    end(
+        TandemException.ofFailure(
+            new ErrorDetail(ErrorCode.HISTORY_CHANGED, message, stream, "", 0)));
+    return true;
   }
 
   final synchronized void notifyConsumer() {

@@ -111,6 +111,12 @@ final class ClientCore implements GatewayConnection.Listener {
     close(error, false);
   }
 
+  /** Commits and requests end by their timeouts, but a follow has none. */
+  @Override
+  public void onReconnectRefused(ErrorDetail error) {
+    follows.endAll(TandemException.ofFailure(error));
+  }
+
   @Override
   public boolean isPipelining() {
     return commits.isPipelining();

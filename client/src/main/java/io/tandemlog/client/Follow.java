@@ -1,11 +1,19 @@
 package io.tandemlog.client;
 
+import org.jspecify.annotations.Nullable;
+
 /** An open follow of one stream. It resumes by itself after a reconnect. Thread-safe. */
 public interface Follow extends AutoCloseable {
   String getStream();
 
   /** Returns the offset after the last record passed to the handler, or -1 before it has opened. */
   long getNextOffset();
+
+  /**
+   * Returns the text that identifies the history of this follow's offsets, or null before it has
+   * opened. Store it with an offset, and pass both to {@link Position#offset(long, String)}.
+   */
+  @Nullable String getHistory();
 
   /** Adds to the demand of a follow opened {@link FollowOptions#withManualDemand}. */
   void request(long recordCount);

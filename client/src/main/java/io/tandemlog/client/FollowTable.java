@@ -126,6 +126,18 @@ final class FollowTable {
     }
   }
 
+  long getClusterId() {
+    return gateway.getClusterId();
+  }
+
+  /** Ends each follow after its queued records. */
+  void endAll(TandemException reason) {
+    for (BufferedFollow follow = firstFollow; follow != null; follow = firstFollow) {
+      follow.end(reason);
+      update(follow);
+    }
+  }
+
   void close(TandemException reason) {
     for (BufferedFollow follow = firstFollow; follow != null; follow = firstFollow) {
       follow.abort(reason);
@@ -185,6 +197,10 @@ final class FollowTable {
   }
 
   private void subscribe(BufferedFollow follow, int id) {
+    if (follow.endIfFromOtherCluster(getClusterId())) {
+      update(follow);
+      return;
+    }
     usedIds.set(id);
     if (id == followsById.size()) {
       followsById.add(follow);

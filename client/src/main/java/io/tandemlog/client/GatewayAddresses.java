@@ -1,5 +1,6 @@
 package io.tandemlog.client;
 
+import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Welcome;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -19,6 +20,11 @@ final class GatewayAddresses {
   private final Set<String> learned = new LinkedHashSet<>();
   private final Set<String> failed = new HashSet<>();
   private final Set<String> refusing = new HashSet<>();
+
+  /** The addresses to which a reconnect has failed since {@code reconnectRefusal}. */
+  private final Set<String> failedSinceRefusal = new HashSet<>();
+
+  private @Nullable ErrorDetail reconnectRefusal;
 
   GatewayAddresses(List<String> seeds, boolean isPinned) {
     this.seeds = seeds;
@@ -74,6 +80,30 @@ final class GatewayAddresses {
   /** A server that has not answered does not count, because it may accept the client later. */
   boolean areAllSeedsRefusing() {
     return refusing.containsAll(seeds);
+  }
+
+  /**
+   * Records a failed handshake of a client that has been connected before. Returns a node's final
+   * refusal once every address has failed since, because one reused address says nothing about the
+   * cluster.
+   */
+  @Nullable ErrorDetail recordFailedReconnect(String address, ErrorDetail error) {
+    if (reconnectRefusal == null && error.code().isRetryable()) {
+      return null;
+    }
+    ErrorDetail refusal = reconnectRefusal == null ? error : reconnectRefusal;
+    reconnectRefusal = refusal;
+    failedSinceRefusal.add(address);
+    if (!failedSinceRefusal.containsAll(seeds) || !failedSinceRefusal.containsAll(learned)) {
+      return null;
+    }
+    clearReconnectRefusal();
+    return refusal;
+  }
+
+  void clearReconnectRefusal() {
+    reconnectRefusal = null;
+    failedSinceRefusal.clear();
   }
 
   void clearFailures() {

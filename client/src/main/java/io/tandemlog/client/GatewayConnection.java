@@ -61,6 +61,11 @@ final class GatewayConnection {
     /** Reports a revoked token, or that every server refused the first connection for good. */
     void onRejected(ErrorDetail error);
 
+    /**
+     * Reports that a node refuses a reconnect for good, and no other accepts it. Attempts go on.
+     */
+    void onReconnectRefused(ErrorDetail error);
+
     boolean hasAdminRequests();
 
     /** Returns whether so many senders have transactions in flight that more will follow soon. */
@@ -90,7 +95,7 @@ final class GatewayConnection {
   private @Nullable String moveAddress;
 
   private long nextMoveNanos;
-  private long clusterId;
+  private volatile long clusterId;
   private long lastFlushNanos;
   private int failureCount;
   private int timeoutCount;
@@ -143,6 +148,11 @@ final class GatewayConnection {
   /** May be called from any thread. */
   @Nullable String getGatewayAddress() {
     return gatewayAddress;
+  }
+
+  /** Returns 0 before the first WELCOME. May be called from any thread. */
+  long getClusterId() {
+    return clusterId;
   }
 
   long getClusterMicros() {
@@ -386,6 +396,7 @@ final class GatewayConnection {
         return;
       }
       addresses.setRefusing(address, false);
+      addresses.clearReconnectRefusal();
       handshakeRefusal = null;
       boolean isFirstWelcome = clusterId == 0 && welcome.clusterId() != 0;
       clusterId = welcome.clusterId();
@@ -408,7 +419,7 @@ final class GatewayConnection {
         lastError =
             ErrorDetail.of(
                 ErrorCode.NOT_INITIALIZED,
-                address + " belongs to no cluster yet; run \"tandem cluster init\"");
+                address + " is starting, or belongs to no cluster; \"tandem status\" says which");
       }
       listener.onConnected(welcome);
     }
@@ -452,6 +463,12 @@ final class GatewayConnection {
     void fail(ErrorCode code, String reason) {
       LOG.debug("leaving {}: {}", address, reason);
       lastError = ErrorDetail.of(code, "connection to " + address + " failed: " + reason);
+      if (clusterId != 0 && !isConnected()) {
+        ErrorDetail refusal = addresses.recordFailedReconnect(address, lastError);
+        if (refusal != null) {
+          listener.onReconnectRefused(refusal);
+        }
+      }
       addresses.markFailed(address);
       if (address.equals(moveAddress)) {
         nextMoveNanos = loop.getNanos() + FAILED_MOVE_DELAY_NANOS;

@@ -11,17 +11,32 @@ public final class Position {
   final int kind;
   final long value;
   final String cursorName;
+  final HistoryToken history;
 
   private Position(int kind, long value, String cursorName) {
+    this(kind, value, cursorName, HistoryToken.ANY);
+  }
+
+  private Position(int kind, long value, String cursorName, HistoryToken history) {
     this.kind = kind;
     this.value = value;
     this.cursorName = cursorName;
+    this.history = history;
   }
 
   /** Starts at {@code offset}. A follow past the tail waits, and a trimmed offset is an error. */
   public static Position offset(long offset) {
     ClientBuilder.checkAtLeast("offset", offset, 0);
     return new Position(StartKind.OFFSET, offset, "");
+  }
+
+  /**
+   * Starts a follow at {@code offset} of {@code history}, which is from {@link Follow#getHistory}.
+   * It ends with {@code HISTORY_CHANGED} on another cluster, or after a recovery with data loss.
+   */
+  public static Position offset(long offset, String history) {
+    ClientBuilder.checkAtLeast("offset", offset, 0);
+    return new Position(StartKind.OFFSET, offset, "", HistoryToken.parse(history));
   }
 
   /** Starts at the first offset that is not trimmed. */
@@ -50,7 +65,8 @@ public final class Position {
   }
 
   /**
-   * Parses an offset, {@code earliest}, {@code tail}, {@code last:N} or {@code cursor:NAME}.
+   * Parses an offset, {@code OFFSET@HISTORY}, {@code earliest}, {@code tail}, {@code last:N} or
+   * {@code cursor:NAME}.
    *
    * @throws IllegalArgumentException if {@code text} is none of these
    */
@@ -62,7 +78,12 @@ public final class Position {
     } else if (text.startsWith("cursor:")) {
       return cursor(text.substring("cursor:".length()));
     }
+    int separatorIndex = text.indexOf('@');
     try {
+      if (separatorIndex >= 0) {
+        return offset(
+            Long.parseLong(text.substring(0, separatorIndex)), text.substring(separatorIndex + 1));
+      }
       return text.startsWith("last:")
           ? last(Long.parseLong(text.substring("last:".length())))
           : offset(Long.parseLong(text));
@@ -79,7 +100,7 @@ public final class Position {
       case StartKind.TAIL -> "tail";
       case StartKind.LAST -> "last:" + value;
       case StartKind.CURSOR -> "cursor:" + cursorName;
-      default -> Long.toString(value);
+      default -> history.equals(HistoryToken.ANY) ? Long.toString(value) : value + "@" + history;
     };
   }
 }

@@ -37,7 +37,12 @@ final class ReadCall {
   }
 
   CompletableFuture<Snapshot> start() {
-    takeSnapshot(1);
+    if (query.start.history.equals(HistoryToken.ANY)) {
+      takeSnapshot(1);
+    } else {
+      String message = "position " + query.start + " names a history, which only a follow checks";
+      future.completeExceptionally(TandemException.ofFailure(ErrorCode.INVALID_REQUEST, message));
+    }
     return future;
   }
 

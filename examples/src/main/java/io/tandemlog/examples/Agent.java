@@ -101,7 +101,7 @@ public final class Agent implements FollowHandler {
     }
   }
 
-  /** Raises the epoch by one. A failed guess of its value returns the actual value. */
+  /** Raises the epoch by one. After a failed guess of its value, it reads the actual value. */
   private static CompletableFuture<Long> claimEpoch(
       TandemClient client, String inbox, long expectedEpoch) {
     Transaction claim =
@@ -115,7 +115,12 @@ public final class Agent implements FollowHandler {
             error -> {
               TandemException cause = TandemException.unwrap(error);
               return cause.getCode() == ErrorCode.CONDITION_FAILED
-                  ? claimEpoch(client, inbox, cause.getActualValue())
+                  ? client
+                      .stat(inbox)
+                      .thenCompose(
+                          state ->
+                              claimEpoch(
+                                  client, inbox, state.cursors().getOrDefault(EPOCH_CURSOR, 0L)))
                   : CompletableFuture.failedFuture(cause);
             });
   }

@@ -1,9 +1,12 @@
 package io.tandemlog.http;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.tandemlog.client.Follow;
 import io.tandemlog.client.FollowOptions;
 import io.tandemlog.client.Position;
 import io.tandemlog.client.StreamRecord;
@@ -11,11 +14,17 @@ import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.protocol.ErrorCode;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
-/** One follow as server-sent events. An event's id is the offset of the last record so far. */
+/**
+ * One follow as server-sent events. An event's id is {@code OFFSET@HISTORY}, with the offset of the
+ * last record so far.
+ */
 final class EventStream extends FollowEvents {
   private final BatchedOutput output;
+  private @Nullable Follow follow;
+  private String idSuffix = "";
   private long lastOffset;
 
   private EventStream(Exchange exchange) {
@@ -26,24 +35,31 @@ final class EventStream extends FollowEvents {
   static void start(Exchange exchange) {
     Parameters parameters = exchange.getQuery().checkNames("streams", "from", "headers_only");
     String lastEventId = exchange.request.headers().get("last-event-id", "");
-    Position start =
-        lastEventId.isEmpty()
-            ? parameters.getStart()
-            : Position.offset(
-                Parameters.parseLong("Last-Event-ID", lastEventId, -1, Long.MAX_VALUE - 1) + 1);
+    Position start = lastEventId.isEmpty() ? parameters.getStart() : parseEventId(lastEventId);
     String stream = parameters.getSingleStream();
     FollowOptions options = createOptions(start, parameters);
     TandemClient client = exchange.getClient();
     EventStream events = new EventStream(exchange);
     events.startEvents();
     // Releasing the exchange's client closes the follow.
-    var _ = client.follow(stream, options, events);
+    events.follow = client.follow(stream, options, events);
+  }
+
+  /** Returns the position after the event {@code id}, whose history is optional. */
+  private static Position parseEventId(String id) {
+    return Parameters.parseOffset("Last-Event-ID", id, 1);
+  }
+
+  @Override
+  Follow getFollow(String stream) {
+    return requireNonNull(follow);
   }
 
   @Override
   public void onOpened(String stream, long offset) {
     // With this id, a follow from the tail that reconnects before its first record misses none.
     lastOffset = offset - 1;
+    idSuffix = "@" + getFollow(stream).getHistory();
     if (!isStopped()) {
       exchange.beginChunkedResponse("text/event-stream");
     }
@@ -70,7 +86,8 @@ final class EventStream extends FollowEvents {
   void writeEvent(String type, Consumer<JsonGenerator> fieldWriter) {
     if (!isStopped()) {
       ByteBuf buffer = output.getBuffer();
-      ByteBufUtil.writeAscii(buffer, "event: " + type + "\nid: " + lastOffset + "\ndata: ");
+      ByteBufUtil.writeAscii(
+          buffer, "event: " + type + "\nid: " + lastOffset + idSuffix + "\ndata: ");
       JsonOutput.writeLine(buffer, fieldWriter);
       buffer.writeByte('\n');
     }

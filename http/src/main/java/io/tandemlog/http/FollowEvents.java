@@ -3,6 +3,7 @@ package io.tandemlog.http;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.Channel;
+import io.tandemlog.client.Follow;
 import io.tandemlog.client.FollowHandler;
 import io.tandemlog.client.FollowOptions;
 import io.tandemlog.client.Position;
@@ -33,6 +34,8 @@ abstract class FollowEvents implements FollowHandler {
 
   abstract void writeKeepalive();
 
+  abstract Follow getFollow(String stream);
+
   /** Ends the response, because the gateway closed or dismissed the client. */
   abstract void endResponse(HttpError reason);
 
@@ -40,7 +43,10 @@ abstract class FollowEvents implements FollowHandler {
   public void onOpened(String stream, long offset) {
     writeEvent(
         "opened",
-        json -> json.writeStringProperty("stream", stream).writeNumberProperty("offset", offset));
+        json ->
+            json.writeStringProperty("stream", stream)
+                .writeNumberProperty("offset", offset)
+                .writeStringProperty("history", getFollow(stream).getHistory()));
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.tandemlog.http;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -93,6 +95,11 @@ final class FollowSocket extends FollowEvents {
       JsonOutput.writeObject(
           events, json -> fieldWriter.accept(json.writeStringProperty("type", type)));
     }
+  }
+
+  @Override
+  Follow getFollow(String stream) {
+    return requireNonNull(follows.get(stream));
   }
 
   @Override

@@ -149,11 +149,23 @@ final class Parameters {
         .forEachEntry(
             (stream, value) -> {
               String name = "offsets." + stream;
-              offsets.put(
-                  stream,
-                  Position.offset(parseLong(name, convertToText(name, value), 0, Long.MAX_VALUE)));
+              offsets.put(stream, parseOffset(name, convertToText(name, value), 0));
             });
     return offsets;
+  }
+
+  /**
+   * Parses {@code OFFSET} or {@code OFFSET@HISTORY}, and returns the position {@code distance}
+   * after it.
+   */
+  static Position parseOffset(String name, String text, int distance) {
+    String[] parts = text.split("@", 2);
+    long offset = parseLong(name, parts[0], -distance, Long.MAX_VALUE - distance) + distance;
+    try {
+      return parts.length == 1 ? Position.offset(offset) : Position.offset(offset, parts[1]);
+    } catch (IllegalArgumentException e) {
+      throw HttpError.ofInvalidRequest(name + ": " + e.getMessage());
+    }
   }
 
   static long parseLong(String name, String text, long minimum, long maximum) {

@@ -133,8 +133,8 @@ paths:
         - { name: headers_only, in: query, schema: { type: boolean, default: false } }
         - name: Last-Event-ID
           in: header
-          description: Resumes after this offset, and overrides from.
-          schema: { type: integer, format: int64, minimum: -1 }
+          description: The id of the last event, OFFSET@HISTORY, or a bare offset. Resumes after it, and overrides from.
+          schema: { type: string, pattern: "^-?[0-9]+(@[0-9a-f]{18})?$" }
       responses:
         "200":
           description: The events opened, record (a Record), caught_up, ended and closed (each an Error).
@@ -291,6 +291,11 @@ components:
         type: { enum: [follow, credit, unfollow] }
         streams: { $ref: "#/components/schemas/StreamNames" }
         from: { $ref: "#/components/schemas/Position" }
-        offsets: { type: object, additionalProperties: { $ref: "#/components/schemas/Offset" } }
+        offsets:
+          type: object
+          additionalProperties:
+            anyOf:
+              - $ref: "#/components/schemas/Offset"
+              - { type: string, description: "OFFSET@HISTORY, with the history of an opened event." }
         credit: { type: integer, format: int64, minimum: 0, description: Records for each stream. }
         headers_only: { type: boolean }

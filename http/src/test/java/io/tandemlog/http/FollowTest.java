@@ -111,11 +111,71 @@ class FollowTest {
   @Test
   void eventStreamResumesAfterLastEventId() throws Exception {
     cluster.append("events", "0", "1", "2");
-    assertThat(readEventHeads("/v1/follow?stream=events&from=tail", 2))
-        .containsExactly("event: opened", "id: 2");
-    assertThat(readEventHeads("/v1/follow?stream=events&from=tail", 6, "Last-Event-ID", "0"))
-        .containsExactly(
-            "event: opened", "id: 0", "event: record", "id: 1", "event: record", "id: 2");
+    String path = "/v1/follow?stream=events&from=tail";
+    List<String> heads = readEventHeads(path, 2);
+    String history = heads.getLast().substring("id: 2".length());
+    assertThat(history).matches("@[0-9a-f]{18}");
+    assertThat(heads).containsExactly("event: opened", "id: 2" + history);
+    for (String id : List.of("0", "0" + history)) {
+      assertThat(readEventHeads(path, 6, "Last-Event-ID", id))
+          .containsExactly(
+              "event: opened",
+              "id: 0" + history,
+              "event: record",
+              "id: 1" + history,
+              "event: record",
+              "id: 2" + history);
+    }
+    assertThat(cluster.send(path, null, "Last-Event-ID", "0@nonsense").statusCode()).isEqualTo(400);
+    assertThat(cluster.send("/v1/read?stream=events&from=0" + history, null).statusCode())
+        .isEqualTo(400);
+  }
+
+  @Test
+  void followDoesNotResumeOnAnotherCluster(@TempDir Path directory) throws Exception {
+    cluster.append("recreated", "old");
+    String path = "/v1/follow?stream=recreated";
+    String id = readEventHeads(path, 4).getLast().substring("id: ".length());
+    try (HttpCluster other = new HttpCluster(directory, 1, false, HTTP_MEMORY_BYTES).initialize();
+        JsonSocket socket = openSocket();
+        JsonSocket otherSocket =
+            new JsonSocket(other.http.newWebSocketBuilder(), other.getUri("/v1/websocket"))) {
+      other.append("recreated", "new 0", "new 1");
+
+      var response =
+          other.http.send(
+              other.createRequest(path, null, "Last-Event-ID", id),
+              HttpResponse.BodyHandlers.ofLines());
+      try (Stream<String> lines = response.body()) {
+        assertThat(response.statusCode()).isEqualTo(410);
+        assertThat(lines.findFirst().orElseThrow()).contains("HISTORY_CHANGED");
+      }
+
+      String history =
+          socket
+              .send("{'type':'follow','streams':['recreated'],'credit':0}")
+              .takeEvent()
+              .path("history")
+              .asString();
+      String resume = "{'type':'follow','offsets':{'recreated':'0@" + history + "'}}";
+      assertNextEvents(otherSocket.send(resume), "ended HISTORY_CHANGED");
+      assertNextEvents(
+          socket.send("{'type':'unfollow','streams':['recreated']}").send(resume),
+          "unfollowed",
+          "opened 0",
+          "record 0");
+    }
+  }
+
+  @Test
+  void deleteEndsAFollowThatIsBehindAsTrimmed() throws Exception {
+    cluster.append("unread", "0", "1");
+    try (JsonSocket socket = openSocket()) {
+      assertNextEvents(
+          socket.send("{'type':'follow','streams':['unread'],'credit':1}"), "opened 0", "record 0");
+      cluster.client.delete("unread").join();
+      assertNextEvents(socket, "ended OFFSET_TRIMMED");
+    }
   }
 
   @Test

@@ -49,20 +49,21 @@ final class ReadChecks {
       model.report(Kind.FUTURE_READ, "%s precedes every delete", state);
     }
     Commit last = stream.commitsByOffset.get(state.nextOffset() - 1);
-    // A trim may end inside a transaction, and a snapshot never ends below the first offset.
-    if (last != null
-        && state.nextOffset() > state.firstOffset()
-        && last.equals(stream.commitsByOffset.get(state.nextOffset()))) {
+    if (last != null && last.equals(stream.commitsByOffset.get(state.nextOffset()))) {
       model.report(Kind.HALF_VISIBLE, "%s ends inside %s", state, last);
     }
+    for (String name : listCursorNames(stream, state)) {
+      checkCursorValue(
+          state, stream, name, state.cursors().getOrDefault(name, 0L), startTime, endTime);
+    }
+  }
+
+  private static Set<String> listCursorNames(StreamModel stream, SeenState state) {
     Set<String> cursorNames = new TreeSet<>(state.cursors().keySet());
     for (Commit commit : stream.commits) {
       commit.content.cursors().forEach(cursor -> cursorNames.add(cursor.name()));
     }
-    for (String name : cursorNames) {
-      checkCursorValue(
-          state, stream, name, state.cursors().getOrDefault(name, 0L), startTime, endTime);
-    }
+    return cursorNames;
   }
 
   private void checkCursorValue(
@@ -84,18 +85,31 @@ final class ReadChecks {
   }
 
   private void checkSnapshot(long timestamp, SeenState state) {
-    TreeMap<Long, Commit> commits = model.getStream(state.stream()).commitsByOffset;
+    StreamModel stream = model.getStream(state.stream());
+    TreeMap<Long, Commit> commits = stream.commitsByOffset;
     Map.Entry<Long, Commit> included = commits.lowerEntry(state.nextOffset());
     Map.Entry<Long, Commit> excluded = commits.ceilingEntry(state.nextOffset());
-    // Records that were trimmed during the read are in neither part of the snapshot.
-    if (included != null
-        && included.getKey() >= state.firstOffset()
-        && included.getValue().timestamp > timestamp) {
+    if (included != null && included.getValue().timestamp > timestamp) {
       model.report(
           Kind.TORN_SNAPSHOT, "%s at %d includes %s", state, timestamp, included.getValue());
     }
     if (excluded != null && excluded.getValue().timestamp <= timestamp) {
       model.report(Kind.TORN_SNAPSHOT, "%s at %d lacks %s", state, timestamp, excluded.getValue());
+    }
+    if (state.firstOffset() > state.nextOffset()) {
+      model.report(Kind.TORN_SNAPSHOT, "%s at %d has a later trim", state, timestamp);
+    }
+    for (String name : listCursorNames(stream, state)) {
+      Set<Long> values = stream.getCursorValuesAt(name, timestamp);
+      if (!values.contains(state.cursors().getOrDefault(name, 0L))) {
+        model.report(
+            Kind.TORN_SNAPSHOT,
+            "%s at %d, expected cursor %s at %s",
+            state,
+            timestamp,
+            name,
+            values);
+      }
     }
   }
 
@@ -143,8 +157,14 @@ final class ReadChecks {
   }
 
   private void checkTruncation(History.Truncation truncation) {
+    if (truncation.request().isNotFound) {
+      return;
+    }
     for (SeenState state : truncation.request().states) {
       long finalNextOffset = model.getStream(state.stream()).finalState.nextOffset();
+      if (truncation.isDelete() && state.nextOffset() == 0 && state.cursors().isEmpty()) {
+        model.report(Kind.UNUSED_NAME_DELETED, "%s returned %s", truncation, state);
+      }
       if (truncation.isDelete()
           ? !state.isDeleted() || state.firstOffset() != finalNextOffset
           : state.firstOffset() < truncation.offset()) {
@@ -173,6 +193,18 @@ final class ReadChecks {
     }
     if (follow.isDeleteReported && !stream.isPossiblyDeleted(follow.endTime)) {
       model.report(Kind.FALSE_ERROR, "%s was told of a delete that nobody had requested", follow);
+    }
+    if (follow.isDeleteReported && follow.getNextOffset() < stream.finalState.nextOffset()) {
+      model.report(
+          Kind.NOT_CONTIGUOUS,
+          "%s ended as complete before the end of %s",
+          follow,
+          stream.finalState);
+    }
+    boolean isRelativeStart =
+        follow.start instanceof Start.Earliest || follow.start instanceof Start.Last;
+    if (isRelativeStart && follow.reportedFirstOffset >= 0 && follow.openedTime == History.NEVER) {
+      model.report(Kind.FALSE_ERROR, "%s was told that its start is trimmed", follow);
     }
     if (!follow.isComplete(stream.finalState)) {
       model.report(Kind.NO_PROGRESS, "%s did not reach the end of %s", follow, stream.finalState);

@@ -2,6 +2,7 @@ package io.tandemlog.checker.history;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One stat, trim, delete or read call. A request that fails is simply never finished. */
@@ -11,6 +12,7 @@ public final class Request {
   long endTime = History.NEVER;
   List<SeenState> states = List.of();
   @Nullable ReadResult readResult;
+  boolean isNotFound;
   private final History history;
   private final long clientId;
 
@@ -29,6 +31,17 @@ public final class Request {
   public void finish(List<SeenState> states) {
     this.states = states;
     endTime = history.advanceTime();
+  }
+
+  /**
+   * Finishes a delete that found no {@code stream}. With a known outcome, it never takes effect.
+   */
+  public void finishNotFound(String stream, boolean isOutcomeKnown) {
+    isNotFound = true;
+    finish(List.of(new SeenState(stream, 0, 0, false, Map.of())));
+    if (isOutcomeKnown) {
+      history.truncations.removeIf(truncation -> equals(truncation.request()));
+    }
   }
 
   /** Finishes a read whose snapshot has the given timestamp and states. */

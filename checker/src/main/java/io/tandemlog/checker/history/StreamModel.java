@@ -106,11 +106,21 @@ final class StreamModel {
    * that must see the commits which satisfy {@code isVisible}.
    */
   Set<Long> getCursorValues(String cursorName, Predicate<Commit> isVisible, long endTime) {
+    return findCursorValues(cursorName, isVisible, commit -> commit.getFirstSubmitTime() < endTime);
+  }
+
+  /** Returns the values that a cursor can have in the snapshot at {@code timestamp}. */
+  Set<Long> getCursorValuesAt(String cursorName, long timestamp) {
+    Predicate<Commit> isIncluded = commit -> commit.timestamp <= timestamp;
+    return findCursorValues(cursorName, isIncluded, isIncluded);
+  }
+
+  private Set<Long> findCursorValues(
+      String cursorName, Predicate<Commit> isVisible, Predicate<Commit> mayBeVisible) {
     List<Commit> candidates = new ArrayList<>();
     boolean isInitialValuePossible = true;
     for (Commit commit : commits) {
-      if (findNewValue(commit.content, cursorName) != null
-          && commit.getFirstSubmitTime() < endTime) {
+      if (findNewValue(commit.content, cursorName) != null && mayBeVisible.test(commit)) {
         if (isVisible.test(commit)) {
           // A commit without records has no known id, so its order at an equal timestamp is open.
           candidates.removeIf(commit::isAfter);

@@ -19,6 +19,7 @@ public record Violation(Kind kind, String message) {
     CONDITION_IGNORED("P2"),
     FALSE_ERROR("P2"),
     APPEND_AFTER_DELETE("P2"),
+    UNUSED_NAME_DELETED("P2"),
     TIMESTAMP_MISMATCH("P3"),
     UNSORTED_STREAM("P3"),
     SENDER_ORDER("P3"),

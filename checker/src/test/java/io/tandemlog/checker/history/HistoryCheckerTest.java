@@ -25,6 +25,7 @@ class HistoryCheckerTest {
   private long firstOffsetOfA;
   private boolean isADeleted;
   private int nextContentId = 1;
+  private long highestTimestamp;
 
   @Test
   void correctHistoryHasNoViolation() {
@@ -169,6 +170,51 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void snapshotMustNotHaveALaterCursor() {
+    Request read = history.startRequest(READER);
+    commit(CLIENT, createWithCursor(null, 8L), 20);
+    cursorsOfA.put("cursor", 8L);
+    read.finishRead(new Start.Earliest(), UNLIMITED, 10, List.of(getState("a")));
+    assertThat(findKinds()).containsExactly(Kind.TORN_SNAPSHOT);
+  }
+
+  @Test
+  void snapshotMustNotHaveALaterTrim() {
+    commit(CLIENT, createContent("a"), 10);
+    Request read = history.startRequest(READER);
+    commit(CLIENT, createContent("a"), 20);
+    commit(CLIENT, createContent("a"), 30);
+    trimA(2);
+    read.finishRead(
+        new Start.Last(1), UNLIMITED, 10, List.of(new SeenState("a", 2, 2, false, Map.of())));
+    assertThat(findKinds()).containsExactly(Kind.TORN_SNAPSHOT);
+  }
+
+  @Test
+  void deleteMustNotCompleteAFollowThatIsBehind() {
+    commit(CLIENT, createContent("a"), 10);
+    FollowLog trimmed = openFollow(new Start.Offset(0), 0);
+    FollowLog completed = openFollow(new Start.Offset(0), 0);
+    isADeleted = true;
+    firstOffsetOfA = 1;
+    history.startDelete(CLIENT, "a").finish(List.of(getState("a")));
+    trimmed.markTrimmed(1);
+    completed.markDeleted();
+    assertThat(findKinds()).containsExactly(Kind.NOT_CONTIGUOUS);
+  }
+
+  @Test
+  void deleteMustFindExactlyTheStreamsThatExist() {
+    history.startDelete(CLIENT, "b").finishNotFound("b", true);
+    commit(CLIENT, createContent("b"), 10);
+    assertThat(findKinds()).isEmpty();
+    history.startDelete(CLIENT, "b").finishNotFound("b", true);
+    isADeleted = true;
+    history.startDelete(CLIENT, "a").finish(List.of(getState("a")));
+    assertThat(findKinds()).containsExactlyInAnyOrder(Kind.STALE_READ, Kind.UNUSED_NAME_DELETED);
+  }
+
+  @Test
   void followMustNotSkipOrRepeat() {
     commit(CLIENT, createContent("a", "a"), 10);
     FollowLog skipping = openFollow(new Start.Offset(0), 0);
@@ -259,7 +305,7 @@ class HistoryCheckerTest {
   @Test
   void acknowledgedCursorValueMustRemain() {
     commit(CLIENT, createWithCursor(null, 1L), 10);
-    assertThat(findKinds()).containsExactly(Kind.STALE_READ);
+    assertThat(findKinds()).containsExactly(Kind.STALE_READ, Kind.TORN_SNAPSHOT);
   }
 
   @Test
@@ -337,6 +383,7 @@ class HistoryCheckerTest {
   }
 
   private List<Long> publish(long clientId, Content content, long timestamp) {
+    highestTimestamp = Math.max(highestTimestamp, timestamp);
     List<Long> offsets = new ArrayList<>();
     for (Content.Append append : content.appends()) {
       List<SeenRecord> records = streams.get(append.stream());
@@ -380,14 +427,9 @@ class HistoryCheckerTest {
     Request read = history.startRequest(READER + 100 + nextContentId++);
     streams.get("a").stream().skip(firstOffsetOfA).forEach(read::addRecord);
     streams.get("b").forEach(read::addRecord);
-    long timestamp =
-        streams.values().stream()
-            .flatMap(List::stream)
-            .mapToLong(SeenRecord::timestamp)
-            .max()
-            .orElse(0);
+
     read.finishRead(
-        new Start.Earliest(), UNLIMITED, timestamp, List.of(getState("a"), getState("b")));
+        new Start.Earliest(), UNLIMITED, highestTimestamp, List.of(getState("a"), getState("b")));
     return HistoryChecker.findViolations(history, read).stream().map(Violation::kind).toList();
   }
 }

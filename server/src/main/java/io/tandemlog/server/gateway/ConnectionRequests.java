@@ -137,14 +137,7 @@ final class ConnectionRequests {
       case FrameType.LIST_STREAMS -> new ListRequest(request, services, body, access).start();
       case FrameType.EXPLAIN ->
           services.explains().explain(request, readStreamName(body, access, Right.READ));
-      case FrameType.DELETE -> {
-        StreamName name = readStreamName(body, access, Right.MANAGE);
-        request.ask(
-            services.getPartition(name),
-            DataMessages.DELETE,
-            name::writeName,
-            result -> relayState(request, name, result));
-      }
+      case FrameType.DELETE -> deleteStream(request, readStreamName(body, access, Right.MANAGE));
       case FrameType.TRIM -> {
         StreamName name = readStreamName(body, access, Right.MANAGE);
         long offset = Wire.readVarint(body);
@@ -164,6 +157,30 @@ final class ConnectionRequests {
       }
       default -> throw new MalformedFrameException("unknown frame type " + frameType);
     }
+  }
+
+  /**
+   * The gateway checks that the stream exists, which it then does for ever. If the leader checked,
+   * a delayed copy of a refused DELETE could delete a stream that was created after the refusal.
+   */
+  private void deleteStream(ClientRequest request, StreamName name) {
+    int partitionId = getServices().getPartition(name);
+    request.ask(
+        partitionId,
+        DataMessages.STAT,
+        name::writeName,
+        stat -> {
+          StreamState state = StreamState.read(stat.skipBytes(Long.BYTES));
+          if (state.nextOffset() == 0 && state.cursors().isEmpty() && !state.isDeleted()) {
+            request.fail(ErrorDetail.ofNotFound(name.toString()));
+          } else {
+            request.ask(
+                partitionId,
+                DataMessages.DELETE,
+                name::writeName,
+                result -> relayState(request, name, result));
+          }
+        });
   }
 
   /** The right to trim or delete does not include reading the stream's cursors. */

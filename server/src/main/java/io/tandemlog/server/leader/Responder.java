@@ -31,11 +31,7 @@ public record Responder(
 
   /** Sends an error. The gateway repeats the request later if the code is retryable. */
   void sendError(ErrorCode code, String message) {
-    sendError(ErrorDetail.of(code, message));
-  }
-
-  void sendError(ErrorDetail error) {
-    error.write(begin(Lane.DELIVERY).writeBoolean(true));
+    ErrorDetail.of(code, message).write(begin(Lane.DELIVERY).writeBoolean(true));
     messenger.end();
   }
 

@@ -2,7 +2,6 @@ package io.tandemlog.server.leader;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorCode;
-import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.core.Lane;
@@ -102,28 +101,7 @@ final class StreamRequests {
 
   void onDelete(Responder responder, ByteBuf body) {
     StreamName name = StreamName.read(body);
-    barriers.whenLoaded(
-        name,
-        stream -> {
-          // Only the absence of a stream can be stale, because a stream never ceases to exist.
-          if (exists(stream)) {
-            deleteStream(responder, name, stream);
-          } else {
-            readLinearizably(responder, name, current -> deleteStream(responder, name, current));
-          }
-        });
-  }
 
-  private static boolean exists(Stream stream) {
-    StreamState current = stream.getState();
-    return current.nextOffset() > 0 || current.isDeleted() || !current.cursors().isEmpty();
-  }
-
-  private void deleteStream(Responder responder, StreamName name, Stream current) {
-    if (!exists(current)) {
-      responder.sendError(ErrorDetail.ofNotFound(name.toString()));
-      return;
-    }
     entries.append(new Operation.Delete(name));
     entries.whenApplied(() -> barriers.awaitPending(name, stream -> sendState(responder, stream)));
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.Limits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -83,6 +84,25 @@ public final class Access {
     String stream = new String(name, UTF_8);
     String message = describeMissingRight(right) + " on \"" + stream + "\"";
     return new ErrorDetail(ErrorCode.PERMISSION_DENIED, message, stream, "", 0);
+  }
+
+  /** Returns {@code abortReason} without the values of a stream that the holder may not read. */
+  public ErrorDetail hideUnreadableValues(ErrorDetail abortReason) {
+    ErrorCode code = abortReason.code();
+    String stream = abortReason.stream();
+    boolean hasValue = code == ErrorCode.CONDITION_FAILED || code == ErrorCode.LIMIT_EXCEEDED;
+    if (!hasValue || stream.isEmpty() || permits(Right.READ, stream.getBytes(UTF_8))) {
+      return abortReason;
+    }
+    String problem =
+        code == ErrorCode.CONDITION_FAILED
+            ? "does not meet the condition " + abortReason.condition()
+            : "would exceed the limit of " + Limits.MAX_CURSORS_PER_STREAM + " cursors";
+    String message =
+        "stream \"%s\" %s; the actual value is hidden, because %s"
+            .formatted(stream, problem, describeMissingRight(Right.READ));
+    return new ErrorDetail(
+        code, message, stream, abortReason.condition(), ErrorDetail.HIDDEN_VALUE);
   }
 
   /** Returns the error for an administrative command that the holder may not run, or null. */

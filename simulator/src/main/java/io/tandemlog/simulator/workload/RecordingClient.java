@@ -11,7 +11,6 @@ import io.tandemlog.checker.history.SeenRecord;
 import io.tandemlog.checker.history.SeenState;
 import io.tandemlog.checker.history.Start;
 import io.tandemlog.checker.history.Submission;
-import io.tandemlog.client.ClientStatistics;
 import io.tandemlog.client.CommitResult;
 import io.tandemlog.client.Follow;
 import io.tandemlog.client.FollowHandler;
@@ -192,7 +191,11 @@ public final class RecordingClient {
         description,
         future,
         state -> request.finish(toSeenStates(List.of(stream), List.of(state))),
-        _ -> {});
+        error -> {
+          if (error.getCode() == ErrorCode.STREAM_NOT_FOUND) {
+            request.finishNotFound(stream, error.isOutcomeKnown());
+          }
+        });
   }
 
   private <T> void track(
@@ -310,19 +313,12 @@ public final class RecordingClient {
     };
   }
 
-  private long countResumes() {
-    ClientStatistics statistics = client.getStatistics();
-    return statistics.getCount(ClientStatistics.Counter.RECONNECTS)
-        + statistics.getCount(ClientStatistics.Counter.REWINDS);
-  }
-
   record OpenFollow(Follow follow, FollowLog log, boolean isDemandManual) {}
 
   private final class RecordingHandler implements FollowHandler {
     private final FollowLog log;
     private final boolean isHeadersOnly;
     private final Runnable onTrimmed;
-    private final long initialResumeCount = countResumes();
 
     RecordingHandler(FollowLog log, boolean isHeadersOnly, Runnable onTrimmed) {
       this.log = log;
@@ -344,10 +340,7 @@ public final class RecordingClient {
 
     @Override
     public void onCaughtUp(String stream) {
-      // A resumed follow may take its tail from a deposed leader; see docs/guarantees.md.
-      if (countResumes() == initialResumeCount) {
-        log.markCaughtUp();
-      }
+      log.markCaughtUp();
     }
 
     @Override

@@ -72,8 +72,15 @@ public final class Workload {
     for (int i = 0; i < settings.clientCount(); i++) {
       clients.add(createClient());
     }
-    if (settings.has(Feature.TRIM) || settings.has(Feature.DELETE) || random.nextBoolean()) {
+    if (settings.has(Feature.TRIM)
+        || settings.has(Feature.TRIM_AFTER_COMMIT)
+        || settings.has(Feature.DELETE)
+        || random.nextBoolean()) {
       generator.getStreams().forEach(this::auditStream);
+    }
+    if (generator.isChosen(Feature.DELETE, 2)) {
+      // This delete races the stream's first commit.
+      clients.getFirst().delete(generator.pickStream());
     }
     if (settings.has(Feature.STALLED_CLIENT)) {
       startStalledClient();
@@ -321,7 +328,12 @@ public final class Workload {
         transaction,
         timeout,
         outcome -> {
-          if (isRetryable(outcome) && random.nextBoolean()) {
+          if (outcome instanceof Outcome.Committed result
+              && !content.appends().isEmpty()
+              && generator.isChosen(Feature.TRIM_AFTER_COMMIT, 3)) {
+            trimDuringReads(
+                client, content.appends().getFirst().stream(), result.offsets().getFirst());
+          } else if (isRetryable(outcome) && random.nextBoolean()) {
             scheduler.schedule(
                 random.nextLong(500 * MILLISECOND),
                 () -> {
@@ -405,6 +417,26 @@ public final class Workload {
     return Payloads.toTransaction(content, settings.has(Feature.HEADERS));
   }
 
+  /** Trims {@code stream} while another client starts to read or follow it. */
+  private void trimDuringReads(RecordingClient writer, String stream, long offset) {
+    if (isStopped || !clients.contains(writer)) {
+      return;
+    }
+    writer.trim(stream, offset);
+    RecordingClient reader = clients.get(random.nextInt(clients.size()));
+    Start start =
+        random.nextBoolean() ? new Start.Earliest() : new Start.Last(random.nextInt(1, 4));
+    if (random.nextBoolean()) {
+      reader.read(
+          generator.pickStreams(stream, random.nextInt(1, 5)).reversed(),
+          start,
+          UNLIMITED,
+          _ -> {});
+    } else {
+      followBriefly(reader, stream, start);
+    }
+  }
+
   private void issueRead(RecordingClient client, String stream) {
     List<String> streams = generator.pickStreams(stream, random.nextInt(1, 5));
     switch (random.nextInt(12)) {
@@ -442,11 +474,14 @@ public final class Workload {
   /** Opens more follows at once than a gateway attaches in one step, and closes them soon. */
   private void openFollowBurst(RecordingClient client) {
     for (int i = random.nextInt(40, 120); i > 0; i--) {
-      client.follow(
-          generator.pickStream(), new Start.Last(random.nextInt(3)), UNLIMITED, false, () -> {});
-      RecordingClient.OpenFollow follow = client.follows.getLast();
-      scheduler.schedule(random.nextLong(4 * getCommitNanos()), () -> client.closeFollow(follow));
+      followBriefly(client, generator.pickStream(), new Start.Last(random.nextInt(3)));
     }
+  }
+
+  private void followBriefly(RecordingClient client, String stream, Start start) {
+    client.follow(stream, start, UNLIMITED, false, () -> {});
+    RecordingClient.OpenFollow follow = client.follows.getLast();
+    scheduler.schedule(random.nextLong(4 * getCommitNanos()), () -> client.closeFollow(follow));
   }
 
   private void setRetention(RecordingClient client) {

@@ -54,6 +54,8 @@ public record WorkloadSettings(
     FOLLOWS(80),
     FOLLOW_BURSTS(15),
     TRIM(35),
+    /** Writers trim a stream to their newest record, as a store of the latest value does. */
+    TRIM_AFTER_COMMIT(20),
     DELETE(25),
     RETENTION(10),
     CLIENT_CRASHES(50),

@@ -9,6 +9,7 @@ import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.protocol.CommitStatus;
 import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.Wire;
 import java.util.List;
@@ -16,6 +17,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ClientConnectionTest extends ScriptedClientFixture {
   private TandemClient connectToThreeNodes() {
@@ -137,6 +140,21 @@ class ClientConnectionTest extends ScriptedClientFixture {
     client.setReading(true);
     scheduler.runFor(20 * SECOND);
     assertThat(client.getStatistics().getCount(ClientStatistics.Counter.RECONNECTS)).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void refusedTrimOrDeleteHasAKnownOutcomeOnlyIfSentOnce(
+      boolean isDelete, boolean isRetransmitted) {
+    TandemClient client = connect(createBuilder());
+    var call = isDelete ? client.delete("s") : client.trim("s", 1);
+    runUntilQuiet();
+    if (isRetransmitted) {
+      cluster.getGateway().close();
+      runUntilQuiet();
+    }
+    cluster.getGateway().refuseRequest(ErrorDetail.of(ErrorCode.PERMISSION_DENIED, "refused"));
+    assertThat(awaitError(call).isOutcomeKnown()).isEqualTo(!isRetransmitted);
   }
 
   @Test

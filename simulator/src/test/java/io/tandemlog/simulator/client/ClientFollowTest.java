@@ -1,12 +1,15 @@
 package io.tandemlog.simulator.client;
 
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tandemlog.client.Follow;
 import io.tandemlog.client.FollowHandler;
 import io.tandemlog.client.FollowOptions;
 import io.tandemlog.client.FollowSet;
 import io.tandemlog.client.Position;
+import io.tandemlog.client.RecordIterator;
 import io.tandemlog.client.StreamRecord;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
@@ -72,6 +75,50 @@ class ClientFollowTest extends ScriptedClientFixture {
 
     client.commit(createAppend("s", "a").build());
     assertThat(expectCommits("a:1<0").getFirst().seenTimestamp()).isEqualTo(2004);
+  }
+
+  @Test
+  void endsAFollowWhenItsClusterWasRecreated() {
+    cluster.append("s", 1, 10);
+    client.follow("s", 0, recorder);
+    expectEvents("opened 0", "s0", "caught up");
+    cluster.clusterId++;
+    cluster.getGateway().close();
+    expectEvents("WRONG_CLUSTER 0");
+  }
+
+  @Test
+  void keepsAFollowWhenAnotherClusterReusesOneAddress() {
+    FakeCluster other = new FakeCluster();
+    other.clusterId++;
+    startNode("n2", other);
+    cluster.addresses = List.of("n2:7400");
+    client.follow("s", 0, recorder);
+    expectEvents("opened 0", "caught up");
+    for (int offset = 0; offset < 10; offset++) {
+      cluster.getGateway().close();
+      scheduler.runFor(SECOND);
+      cluster.append("s", 1, 10);
+      expectEvents("s" + offset);
+    }
+  }
+
+  @Test
+  void stalledIteratorOfADeletedStreamIsWholeOrFails() {
+    cluster.append("s", 3, 10);
+    RecordIterator stalled = client.createIterator("s", FROM_EARLIEST);
+
+    runUntilQuiet();
+    cluster.getGateway().endFollows("s", ErrorDetail.ofDeleted("s"));
+    scheduler.runFor(5 * SECOND);
+    assertThat(stalled).toIterable().hasSize(3);
+
+    RecordIterator overBudget = client.createIterator("large", FROM_EARLIEST);
+    runUntilQuiet();
+    cluster.append("large", 1, 900 << 10);
+    cluster.getGateway().endFollows("large", ErrorDetail.ofDeleted("large"));
+    runUntilQuiet();
+    assertThatThrownBy(overBudget::hasNext).hasMessageContaining("deleted before offsets 0 to 0");
   }
 
   @Test

@@ -44,6 +44,7 @@ final class FakeGateway implements ConnectionHandler {
   private Connection connection;
   private ByteBuf output;
   private long connectionCredit;
+  private long unansweredRequestId;
 
   FakeGateway(FakeCluster cluster, EventLoop loop) {
     this.cluster = cluster;
@@ -87,6 +88,7 @@ final class FakeGateway implements ConnectionHandler {
         connectionCredit += Wire.readVarint(body);
       }
       case FrameType.STAT -> onStat(body);
+      case FrameType.TRIM, FrameType.DELETE -> unansweredRequestId = Wire.readVarint(body);
       case FrameType.ADMIN ->
           respond(Wire.readVarint(body), result -> Wire.writeString(result, "{}"));
       default -> throw new AssertionError("unexpected frame type " + frameType);
@@ -116,6 +118,16 @@ final class FakeGateway implements ConnectionHandler {
   void onAppended(String stream) {
     ready.addAll(subscriptionsByStream.getOrDefault(stream, List.of()));
     deliver();
+  }
+
+  /** Answers the latest TRIM or DELETE. */
+  void refuseRequest(ErrorDetail error) {
+    send(
+        FrameType.RESPONSE,
+        response -> {
+          Wire.writeVarint(response, unansweredRequestId);
+          error.write(response.writeBoolean(true));
+        });
   }
 
   void endFollows(String stream, ErrorDetail error) {

@@ -15,6 +15,7 @@ import java.util.List;
 final class FollowEvents implements FollowHandler {
   final List<String> texts = new ArrayList<>();
   long openedOffset = -1;
+  long caughtUpOffset = -1;
   TandemException error;
 
   static FollowEvents followStream(TandemClient client, String stream, Position start) {
@@ -31,6 +32,11 @@ final class FollowEvents implements FollowHandler {
   @Override
   public void onOpened(String stream, long offset) {
     openedOffset = offset;
+  }
+
+  @Override
+  public void onCaughtUp(String stream) {
+    caughtUpOffset = openedOffset + texts.size();
   }
 
   @Override

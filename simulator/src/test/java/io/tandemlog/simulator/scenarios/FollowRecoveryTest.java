@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.ClientStatistics;
 import io.tandemlog.client.Follow;
+import io.tandemlog.client.FollowOptions;
 import io.tandemlog.client.Position;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.protocol.ErrorCode;
@@ -72,6 +73,38 @@ class FollowRecoveryTest {
     scenario.network.heal();
     events.awaitTexts(scenario, List.of("a", "b", "b", "c"));
     futureEvents.awaitTexts(scenario, List.of("c"));
+  }
+
+  @Test
+  void followThatResumesAtADeposedLeaderDoesNotCatchUpEarly() {
+    SimulatedNode first = cluster.getNode(1);
+    scenario.commit(writer, appendToAll("old", stream));
+    TandemClient laterWriter = scenario.connectClient(first);
+    leader.getProcess().pause();
+    cluster.partition(List.of(leader));
+    scenario.commit(laterWriter, appendToAll("new", stream));
+    SimulatedClient reader =
+        cluster.addClient(
+            builder ->
+                builder.servers(List.of(first.getAddress(), leader.getAddress())).pinGateway(true));
+    FollowEvents events = new FollowEvents();
+    Follow follow =
+        reader
+            .client()
+            .follow(stream, FollowOptions.from(Position.earliest()).withManualDemand(1), events);
+    events.awaitTexts(scenario, List.of("old"));
+
+    reader.client().reconnect();
+    scenario.runFor(Scenario.STEP_NANOS);
+    leader.getProcess().resume();
+    cluster.waitUntil(
+        "the move", () -> leader.getAddress().equals(reader.client().getGatewayAddress()));
+    scenario.runFor(SECOND);
+    scenario.network.heal();
+    follow.request(1);
+
+    events.awaitTexts(scenario, List.of("old", "new"));
+    assertThat(events.caughtUpOffset).isEqualTo(2);
   }
 
   @Test

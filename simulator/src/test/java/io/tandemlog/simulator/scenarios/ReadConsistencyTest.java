@@ -1,0 +1,186 @@
+package io.tandemlog.simulator.scenarios;
+
+import static io.tandemlog.simulator.scenarios.Scenario.STEP_NANOS;
+import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
+import static io.tandemlog.simulator.scenarios.Scenario.getTexts;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tandemlog.client.FollowOptions;
+import io.tandemlog.client.Position;
+import io.tandemlog.client.Snapshot;
+import io.tandemlog.client.StreamRecord;
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.TandemException;
+import io.tandemlog.client.Transaction;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.StreamState;
+import io.tandemlog.simulator.cluster.SimulatedCluster;
+import io.tandemlog.simulator.cluster.SimulatedNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Reads and follows that meet commits, trims, deletes and elections. */
+class ReadConsistencyTest {
+  private final Scenario scenario = Scenario.startUnreplicated(3, 3);
+  private final SimulatedCluster cluster = scenario.cluster;
+  private final SimulatedNode gateway = cluster.getNode(0);
+  private final SimulatedNode inboxLeader = cluster.getNode(1);
+  private final SimulatedNode outboxLeader = cluster.getNode(2);
+  private final String inbox = scenario.findStream(inboxLeader, "inbox");
+  private final String outbox = scenario.findStream(outboxLeader, "outbox");
+  private final TandemClient reader = scenario.connectClient(gateway);
+  private final TandemClient writer = scenario.connectClient(inboxLeader);
+  private final List<StreamRecord> records = new ArrayList<>();
+
+  @Test
+  void snapshotHasTheCursorsOfItsTimestamp() {
+    scenario.commit(writer, appendToAll("old", outbox).setCursor(inbox, "position", 7));
+    var read = startReadAndHoldSecondPhase(Position.earliest());
+    scenario.commit(
+        writer,
+        appendToAll("new", outbox).setCursor(inbox, "position", 8).setCursor(inbox, "added", 1));
+    scenario.network.heal();
+
+    assertThat(cluster.waitFor(read).states().get(inbox).cursors())
+        .isEqualTo(Map.of("position", 7L));
+    assertThat(getTexts(records)).containsExactly("old");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"earliest", "last:1", "0"})
+  void snapshotIgnoresALaterTrim(String start) {
+    scenario.commit(writer, appendToAll("old", outbox, inbox));
+    var read = startReadAndHoldSecondPhase(Position.parse(start));
+    scenario.commit(writer, appendToAll("new", outbox, inbox));
+    cluster.waitFor(writer.trim(inbox, 1));
+    scenario.network.heal();
+
+    assertThat(cluster.waitFor(read).states().get(inbox))
+        .isEqualTo(new StreamState(0, 1, false, Map.of()));
+    assertThat(getTexts(records)).containsExactly("old", "old");
+  }
+
+  @Test
+  void newLeaderCausesANewSnapshot() {
+    scenario.commit(writer, appendToAll("old", outbox, inbox));
+    var read = startReadAndHoldSecondPhase(Position.last(1));
+    scenario.commit(writer, appendToAll("new", outbox, inbox).setCursor(inbox, "position", 8));
+    cluster.waitFor(writer.trim(inbox, 1));
+    scenario.restartNode(inboxLeader);
+    scenario.network.heal();
+
+    assertThat(cluster.waitFor(read).states().get(inbox))
+        .isEqualTo(new StreamState(1, 2, false, Map.of("position", 8L)));
+    assertThat(getTexts(records)).containsExactly("new", "new");
+  }
+
+  @Test
+  void deleteDuringAReadNeverLeavesHalfATransaction() {
+    scenario.commit(writer, appendToAll("old", outbox, inbox));
+    var read = startReadAndHoldSecondPhase(Position.earliest());
+    cluster.waitFor(writer.delete(inbox));
+    scenario.network.heal();
+
+    assertThat(scenario.awaitError(read).getCode()).isEqualTo(ErrorCode.OFFSET_TRIMMED);
+  }
+
+  @Test
+  void readThatHasDeliveredNothingRestartsAfterADelete() {
+    scenario.commit(writer, appendToAll("old", inbox));
+    var read = startReadAndHoldSecondPhase(Position.earliest());
+    scenario.commit(writer, appendToAll("summary", outbox));
+    cluster.waitFor(writer.delete(inbox));
+    scenario.network.heal();
+
+    assertThat(cluster.waitFor(read).states().get(inbox).isDeleted()).isTrue();
+    assertThat(getTexts(records)).containsExactly("summary");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"earliest", "last:1"})
+  void readsAndFollowsStartWhileAWriterKeepsOnlyTheNewestRecord(String start) {
+    scenario.commit(writer, appendToAll("value", inbox, outbox));
+    for (int i = 0; i < 4; i++) {
+      replaceValueRepeatedly();
+    }
+
+    for (int i = 0; i < 50; i++) {
+      assertThat(cluster.waitFor(reader.readAll(List.of(outbox, inbox), Position.parse(start))))
+          .map(StreamRecord::getStream)
+          .contains(outbox, inbox);
+      FollowEvents events = new FollowEvents();
+      try (var _ = reader.follow(inbox, FollowOptions.from(Position.parse(start)), events)) {
+        cluster.waitUntil("a record", () -> !events.texts.isEmpty() || events.error != null);
+        assertThat(events.texts).isNotEmpty();
+      }
+    }
+  }
+
+  @Test
+  void deleteIsANormalEndOnlyForAFollowThatHasEveryRecord() {
+    scenario.commit(writer, appendToAll("record", inbox, inbox));
+    FollowEvents complete = FollowEvents.followStream(reader, inbox, Position.earliest());
+    FollowEvents behind = new FollowEvents();
+    reader.follow(inbox, FollowOptions.from(Position.earliest()).withManualDemand(1), behind);
+    behind.awaitTexts(scenario, List.of("record"));
+    cluster.waitFor(writer.delete(inbox));
+    FollowEvents late = FollowEvents.followStream(reader, inbox, Position.offset(1));
+    scenario.runFor(STEP_NANOS);
+
+    assertThat(complete.error.getCode()).isEqualTo(ErrorCode.STREAM_DELETED);
+    for (FollowEvents events : List.of(behind, late)) {
+      assertThat(events.error)
+          .hasMessageContaining("deleted")
+          .returns(ErrorCode.OFFSET_TRIMMED, TandemException::getCode)
+          .returns(2L, TandemException::getActualValue);
+    }
+  }
+
+  @Test
+  void deleteOfAnUnusedNameFailsAndLeavesItUsable() {
+    assertThat(scenario.awaitError(writer.delete(inbox)))
+        .hasMessageContaining("no such stream")
+        .returns(true, TandemException::isOutcomeKnown);
+
+    scenario.commit(writer, appendToAll("first", inbox).setCursor(outbox, "position", 0));
+    for (String stream : List.of(inbox, inbox, outbox)) {
+      assertThat(cluster.waitFor(writer.delete(stream)).isDeleted()).isTrue();
+    }
+  }
+
+  @Test
+  void negativeCursorIsAnInvalidStart() {
+    scenario.commit(writer, Transaction.builder().setCursor(inbox, "position", -1));
+    FollowEvents events = FollowEvents.followStream(reader, inbox, Position.cursor("position"));
+    var read = reader.readAll(List.of(inbox), Position.cursor("position"));
+    scenario.runFor(STEP_NANOS);
+
+    assertThat(scenario.awaitError(read).getCode()).isEqualTo(ErrorCode.INVALID_REQUEST);
+    assertThat(events.error.getCode()).isEqualTo(ErrorCode.INVALID_REQUEST);
+  }
+
+  /** Starts a read that has its timestamp, and whose second request for the inbox is in transit. */
+  private CompletableFuture<Snapshot> startReadAndHoldSecondPhase(Position start) {
+    scenario.holdMessages(outboxLeader, gateway);
+    var read = reader.read(List.of(outbox, inbox), start, Long.MAX_VALUE, records::add);
+    scenario.runFor(STEP_NANOS);
+    scenario.network.heal();
+    scenario.holdMessages(gateway, inboxLeader);
+    scenario.runFor(STEP_NANOS);
+    assertThat(read).isNotDone();
+    return read;
+  }
+
+  private void replaceValueRepeatedly() {
+    var _ =
+        writer
+            .commit(appendToAll("value", inbox).build())
+            .thenCompose(result -> writer.trim(inbox, result.getOffsets()[0]))
+            .thenRun(this::replaceValueRepeatedly);
+  }
+}
