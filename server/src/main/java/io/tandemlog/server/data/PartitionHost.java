@@ -73,7 +73,6 @@ final class PartitionHost
   private final BlockPool blocks = new BlockPool();
   private final FetchServer fetches;
   private final RecordRepair repair;
-  private long keyExpiryMicros;
 
   PartitionHost(LoopContext context, int loopCount, DataSettings settings, RecordRepair repair) {
     this.repair = repair;
@@ -126,14 +125,10 @@ final class PartitionHost
     return 2 * getShare(settings.recentRecordCount());
   }
 
-  /**
-   * Keys outlive the window by the partition's clock too, which never goes back as cluster time
-   * can.
-   */
-  KeyPolicy getKeyPolicy(PartitionState state) {
+  KeyPolicy getKeyPolicy(Replica replica) {
     return new KeyPolicy(
         context.cluster().getClusterMicros(),
-        Math.min(keyExpiryMicros, state.getClock()),
+        replica.getExpiredTimestamp(leaderSettings.keyWindowMicros()),
         leaderSettings.keyWindowMicros(),
         getShare(settings.keyFilterBytes()));
   }
@@ -190,24 +185,19 @@ final class PartitionHost
     forEachLeader(leader -> leader.onRouteReset(partitionId));
   }
 
-  /**
-   * Only a checkpoint deletes keys, and an idle partition has none unless it is requested. Nothing
-   * expires just after a start, when cluster time may still be this node's own clock.
-   */
+  /** Only a checkpoint deletes keys, and an idle partition has none unless it is requested. */
   private void scheduleKeyExpiry(long delayNanos) {
     context
         .loop()
         .schedule(
             delayNanos,
             () -> {
-              keyExpiryMicros = context.cluster().getClusterMicros();
-
               for (PartitionMachine machine : machines.values()) {
                 if (machine
                     .state
                     .getKeys()
                     .getStored()
-                    .hasExpiredKeys(getKeyPolicy(machine.state))) {
+                    .hasExpiredKeys(getKeyPolicy(machine.replica))) {
                   machine.replica.requestCheckpoint();
                 }
               }

@@ -34,7 +34,7 @@ final class PartitionMachine implements StateMachine {
 
   /** Builds the missing filters of the stored keys, one per job, so checkpoints run in between. */
   void loadKeyFilters() {
-    KeyPolicy policy = host.getKeyPolicy(state);
+    KeyPolicy policy = host.getKeyPolicy(replica);
     StoredKeys keys = state.getKeys().getStored();
     if (!isLoadingFilter && !isClosed && keys.needsFilter(policy)) {
       isLoadingFilter = true;
@@ -101,7 +101,7 @@ final class PartitionMachine implements StateMachine {
     isCheckpointRequested = false;
     loadKeyFilters();
     return new PartitionCheckpoint(
-        state, host.getKeyPolicy(state), () -> Cleaner.reportGarbage(host.context));
+        state, host.getKeyPolicy(replica), () -> Cleaner.reportGarbage(host.context));
   }
 
   @Override

@@ -279,6 +279,7 @@ public final class Node {
                 membership.metadata().clusterId(), nodeId, settings.advertisedAddress()),
             settings.sessions(),
             settings.authenticator());
+    sessions.getClusterTime().raiseTo(replication.getRecoveredClusterMicros());
     ControlPlane control = new ControlPlane(services, settings.control(), sessions, membership);
     controlPlane = control;
     sessionLayer = sessions;

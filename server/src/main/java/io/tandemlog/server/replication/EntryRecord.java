@@ -62,9 +62,14 @@ record EntryRecord(
         : null;
   }
 
+  AgeMark readAgeMark() {
+    return AgeMark.read(bytes.slice(startIndex + operationsOffset, operationsLength));
+  }
+
   Operations copyOperations() {
-    return type == RecordType.COMMAND
+    return type == RecordType.COMMAND || type == RecordType.AGE_MARK
         ? new Operations(
+            type,
             ByteBufUtil.getBytes(bytes, startIndex + operationsOffset, operationsLength),
             operationsOffset + operationsLength)
         : Operations.INTERNAL;

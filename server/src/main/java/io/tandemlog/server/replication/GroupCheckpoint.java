@@ -19,8 +19,12 @@ record GroupCheckpoint(
     long coveredPosition,
     long commitIndex,
     RaftLog.Image logImage,
-    EntryLocations unapplied) {
-  private static final int FORMAT_VERSION = 1;
+    EntryLocations unapplied,
+    AgeMarks ageMarks) {
+  private static final int FORMAT_VERSION = 2;
+
+  /** The version of release 0.1.0, which has no age marks. */
+  private static final int FIRST_VERSION = 1;
 
   /** Returns the state of a replica that has applied all of a log with no entries of its own. */
   static GroupCheckpoint ofSnapshot(
@@ -31,7 +35,8 @@ record GroupCheckpoint(
         coveredPosition,
         image.lastIndex(),
         image,
-        new EntryLocations(image.lastIndex() + 1));
+        new EntryLocations(image.lastIndex() + 1),
+        AgeMarks.EMPTY);
   }
 
   long getAppliedIndex() {
@@ -52,13 +57,14 @@ record GroupCheckpoint(
     Wire.writeVarint(output, commitIndex);
     RaftCodec.writeLogImage(output, logImage);
     unapplied.write(output);
+    ageMarks.write(output);
     return ByteBufUtil.getBytes(output);
   }
 
   static GroupCheckpoint decode(byte[] value) {
     ByteBuf input = Unpooled.wrappedBuffer(value);
     int version = input.readUnsignedByte();
-    if (version != FORMAT_VERSION) {
+    if (version != FORMAT_VERSION && version != FIRST_VERSION) {
       throw new IllegalStateException(
           "group checkpoint has format version " + version + ", expected " + FORMAT_VERSION);
     }
@@ -68,6 +74,7 @@ record GroupCheckpoint(
         Wire.readVarint(input),
         Wire.readVarint(input),
         RaftCodec.readLogImage(input),
-        EntryLocations.read(input));
+        EntryLocations.read(input),
+        version == FIRST_VERSION ? AgeMarks.EMPTY : AgeMarks.read(input));
   }
 }

@@ -24,6 +24,12 @@ final class GroupState {
   long commitIndex;
   long appliedIndex;
 
+  /** The age marks up to {@link #appliedIndex}. */
+  AgeMarks ageMarks;
+
+  /** The highest cluster time in the marks that the start of this node has found. */
+  long recoveredClusterMicros;
+
   /** The end of the group's last record in the shared log. */
   long endPosition;
 
@@ -58,6 +64,8 @@ final class GroupState {
     entries = new EntryTable(checkpoint.unapplied(), budget);
     commitIndex = checkpoint.commitIndex();
     appliedIndex = checkpoint.getAppliedIndex();
+    ageMarks = checkpoint.ageMarks();
+    recoverClusterTime(ageMarks.getLatest());
     endPosition = checkpoint.coveredPosition();
     checkpointIndex = appliedIndex;
     checkpointPosition = checkpoint.getLowestNeededPosition();
@@ -81,6 +89,7 @@ final class GroupState {
     } else if (type == RecordType.SNAPSHOT) {
       Wire.readVarint(record.skipBytes(1));
       installSnapshot(Wire.readVarint(record), SnapshotHeader.read(record));
+      recoverClusterTime(ageMarks.getLatest());
     } else if (type != RecordType.SNAPSHOT_DATA) {
       throw new IllegalStateException(
           "log record at position " + position + " has unknown type " + type);
@@ -93,10 +102,17 @@ final class GroupState {
     raftLog.putEntry(entry.index(), entry.term(), entry.readConfiguration());
     putEntry(position, length, entry);
     commitIndex = Math.max(commitIndex, entry.commitIndex());
+    if (entry.type() == RecordType.AGE_MARK) {
+      recoverClusterTime(entry.readAgeMark());
+    }
     // A new group's first entry also starts its first term, so that creating it is atomic.
     if (entry.term() > hardState.term()) {
       hardState = new HardState(entry.term(), Raft.NO_MEMBER, hardState.voteFloor());
     }
+  }
+
+  private void recoverClusterTime(AgeMark mark) {
+    recoveredClusterMicros = Math.max(recoveredClusterMicros, mark.clusterMicros());
   }
 
   void putEntry(long position, int length, EntryRecord entry) {
@@ -109,12 +125,14 @@ final class GroupState {
 
   void discardLog(boolean isRemoval) {
     replaceLog(RaftLog.Image.EMPTY);
+    ageMarks = AgeMarks.EMPTY;
     isRemoved = isRemoval;
     importPosition = NO_IMPORT;
   }
 
   void installSnapshot(long dataPosition, SnapshotHeader header) {
     replaceLog(header.image());
+    ageMarks = header.ageMarks();
     importPosition = dataPosition;
   }
 
@@ -134,6 +152,12 @@ final class GroupState {
     EntryLocations unapplied =
         entries.locations.copyRange(appliedIndex + 1, entries.locations.getEndIndex());
     return new GroupCheckpoint(
-        isRemoved, hardState, endPosition, commitIndex, raftLog.captureImage(), unapplied);
+        isRemoved,
+        hardState,
+        endPosition,
+        commitIndex,
+        raftLog.captureImage(),
+        unapplied,
+        ageMarks);
   }
 }

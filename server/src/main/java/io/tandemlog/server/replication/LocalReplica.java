@@ -2,6 +2,7 @@ package io.tandemlog.server.replication;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.Raft;
@@ -9,6 +10,7 @@ import io.tandemlog.server.core.NodeLoop;
 import io.tandemlog.storage.SharedLog;
 import java.util.ArrayDeque;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Drives a group's {@link StateMachine}: applies entries, and serves its proposals and reads. */
@@ -34,9 +36,14 @@ final class LocalReplica implements Replica {
   private final GroupMember member;
   private final Raft raft;
   private final GroupState state;
+  private final GroupAge age;
   private final ArrayDeque<PendingRead> reads = new ArrayDeque<>();
   private @Nullable StateMachine machine;
   private long activeTerm = NOT_LEADING;
+
+  /** The last applied entry other than an age mark, which never changes the state machine. */
+  private long lastChangeIndex;
+
   private long prefetchedIndex;
   private long burstEndIndex;
   private long nextBurstNanos;
@@ -54,6 +61,7 @@ final class LocalReplica implements Replica {
     this.member = member;
     this.raft = member.raft;
     this.state = member.group.state;
+    age = new GroupAge(host, state, this);
     nextBurstNanos = host.loop.getNanos();
   }
 
@@ -74,35 +82,50 @@ final class LocalReplica implements Replica {
   }
 
   @Override
+  public void startAgeMarks(long intervalNanos, LongSupplier timestampSource) {
+    age.startMarks(intervalNanos, timestampSource);
+  }
+
+  @Override
   public long getExpiredTimestamp(long minAgeMicros) {
-    return Math.max(0, host.cluster.getClusterMicros() - minAgeMicros);
+    return age.getExpiredTimestamp(minAgeMicros);
   }
 
   @Override
   public boolean propose(ByteBuf operations, ByteBuf payload) {
-    if (!hasProposalCapacity()) {
-      isProposerWaiting = true;
-      return false;
-    }
+    boolean isAppended =
+        hasProposalCapacity() && appendEntry(RecordType.COMMAND, operations, payload);
+    isProposerWaiting |= !isAppended;
+    return isAppended;
+  }
+
+  /** Ignores the window of unapplied bytes, which an overloaded state machine keeps full. */
+  boolean proposeAgeMark(ByteBuf body) {
+    return raft.canPropose() && appendEntry(RecordType.AGE_MARK, body, Unpooled.EMPTY_BUFFER);
+  }
+
+  private boolean appendEntry(int type, ByteBuf operations, ByteBuf payload) {
     long index = state.raftLog.getLastIndex() + 1;
     ByteBuf header = host.headerBuffer.clear();
     EntryRecord.writeHeader(
         header,
-        RecordType.COMMAND,
+        type,
         state.groupId,
         new EntryId(activeTerm, index),
         raft.getCommitIndex(),
         operations.readableBytes());
     long position = member.group.writer.append(header, operations, payload);
     if (position == SharedLog.BUFFER_FULL) {
-      isProposerWaiting = true;
       return false;
     }
     int payloadOffset = header.readableBytes() + operations.readableBytes();
     int length = payloadOffset + payload.readableBytes();
     // A leader keeps its operations whatever the budget: the window of unapplied bytes bounds them.
     state.entries.putEntry(
-        index, position, length, new Operations(ByteBufUtil.getBytes(operations), payloadOffset));
+        index,
+        position,
+        length,
+        new Operations(type, ByteBufUtil.getBytes(operations), payloadOffset));
     member.onProposalStored(length);
     return true;
   }
@@ -166,7 +189,7 @@ final class LocalReplica implements Replica {
   }
 
   StateMachine.@Nullable Checkpoint startCheckpoint() {
-    boolean isNeeded = isCheckpointRequested || state.appliedIndex > state.checkpointIndex;
+    boolean isNeeded = isCheckpointRequested || lastChangeIndex > state.checkpointIndex;
     isCheckpointRequested = false;
     return machine != null && isNeeded ? machine.startCheckpoint() : null;
   }
@@ -338,6 +361,11 @@ final class LocalReplica implements Replica {
         return;
       }
       isApplyPaused = false;
+      if (operations.type == RecordType.AGE_MARK) {
+        age.applyMark(operations.bytes, isActiveLeader());
+      } else {
+        lastChangeIndex = index;
+      }
       state.appliedIndex = index;
       state.entries.setOperations(index, null);
       host.markDirty(state);

@@ -5,7 +5,7 @@ package io.tandemlog.server.replication;
  * Types from {@link #FIRST_FOREIGN} belong to other components.
  */
 final class RecordType {
-  /** A state machine's entry. See {@link EntryRecord} for the three types of entry. */
+  /** A state machine's entry. See {@link EntryRecord} for the layout of all types of entry. */
   static final int COMMAND = 1;
 
   static final int NO_OP = 2;
@@ -26,11 +26,14 @@ final class RecordType {
   /** An import position and a {@link SnapshotHeader}; the staged snapshot replaces the replica. */
   static final int SNAPSHOT = 8;
 
+  /** An entry whose operations are an {@link AgeMark}. */
+  static final int AGE_MARK = 16;
+
   static final int FIRST_FOREIGN = 128;
 
   private RecordType() {}
 
   static boolean isEntry(int type) {
-    return type >= COMMAND && type <= CONFIGURATION;
+    return (type >= COMMAND && type <= CONFIGURATION) || type == AGE_MARK;
   }
 }

@@ -1,6 +1,7 @@
 package io.tandemlog.server.replication;
 
 import io.netty.buffer.ByteBuf;
+import java.util.function.LongSupplier;
 
 /**
  * One Raft group's member on this node, as its {@link StateMachine} sees it.
@@ -16,9 +17,17 @@ public interface Replica {
   long getAppliedIndex();
 
   /**
-   * Returns the highest timestamp that is certainly at least {@code minAgeMicros} old, or 0 if
-   * there is none. Whatever has a timestamp at or below it may expire. Only an active leader may
-   * call it.
+   * Logs age marks until this leadership ends: one every {@code intervalNanos} in which the result
+   * of {@code timestampSource} has risen, and fewer otherwise.
+   *
+   * @param timestampSource returns a timestamp at or below which, by the applied entries, every
+   *     record and idempotency key is complete and no other can appear
+   */
+  void startAgeMarks(long intervalNanos, LongSupplier timestampSource);
+
+  /**
+   * Returns the highest timestamp that the age marks prove to be at least {@code minAgeMicros} old,
+   * or 0 if there is none. Whatever has a timestamp at or below it may expire.
    */
   long getExpiredTimestamp(long minAgeMicros);
 

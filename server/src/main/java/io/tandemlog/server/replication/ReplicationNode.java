@@ -108,6 +108,17 @@ public final class ReplicationNode {
     return host;
   }
 
+  /**
+   * Returns the highest cluster time that the disk records, or 0. Called before any host starts.
+   */
+  public long getRecoveredClusterMicros() {
+    return slots.stream()
+        .flatMap(slot -> slot.recovered.values().stream())
+        .mapToLong(state -> state.recoveredClusterMicros)
+        .max()
+        .orElse(0);
+  }
+
   /** Returns the lowest log position that a restart reads. Thread-safe. */
   public long getRecoveryPosition() {
     return rounds.getRecoveryPosition();

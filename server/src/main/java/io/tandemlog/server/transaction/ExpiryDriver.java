@@ -44,12 +44,18 @@ final class ExpiryDriver {
     // would then submit below the horizon, and other leaders would refuse this one's timestamps.
     long clockMicros = state.getClock() - ClusterTime.MAX_TIMESTAMP_LEAD_MICROS;
     context.cluster().raiseClusterTime(Math.max(clockMicros, transactions.getHorizonMicros()));
+    replica.startAgeMarks(settings.maintenanceIntervalNanos(), this::getCompleteTimestamp);
     // MARKS
     context.loop().schedule(horizonIntervalNanos, this::advanceHorizon);
   }
 
   void close() {
     isClosed = true;
+  }
+
+  /** Every PREPARE that is applied later gets a proposal above the clock. */
+  private long getCompleteTimestamp() {
+    return Math.min(state.getClock(), transactions.findLowestPendingTimestamp() - 1);
   }
 
   private void advanceHorizon() {

@@ -106,7 +106,7 @@ class KeyTableTest {
     restart(6);
     assertThat(requireNonNull(findKey(1)).offsets()).containsExactly(7);
     assertThat(requireNonNull(findKey(2)).offsets()).containsExactly(8);
-    assertThat(table.getStored().hasExpiredKeys(createPolicy(6 + WINDOW_MICROS, AMPLE_BYTES)))
+    assertThat(table.getStored().hasExpiredKeys(createPolicy(5 + WINDOW_MICROS, AMPLE_BYTES)))
         .isFalse();
 
     KeyPolicy later = createPolicy(2 * WINDOW_MICROS, AMPLE_BYTES);
@@ -156,7 +156,7 @@ class KeyTableTest {
   }
 
   private static KeyPolicy createPolicy(long nowMicros, long filterBytes) {
-    return new KeyPolicy(nowMicros, nowMicros, WINDOW_MICROS, filterBytes);
+    return new KeyPolicy(nowMicros, nowMicros - WINDOW_MICROS - 1, WINDOW_MICROS, filterBytes);
   }
 
   private static byte[] createName(int id) {

@@ -230,6 +230,9 @@ public final class SeedRun {
     scheduler.runFor(2 * SECOND);
     Map<String, Long> changedCounts = cluster.getCounts();
     changedCounts.entrySet().removeAll(earlierCounts.entrySet());
+    // Age marks are logged and checkpointed even when idle.
+    changedCounts.remove("replication.checkpoint_round");
+    changedCounts.remove("replication.checkpoint_written");
     return changedCounts.isEmpty() ? null : "the end of " + changedCounts.keySet();
   }
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.tandemlog.server.core.ClusterView;
+import io.tandemlog.server.replication.ReplicaStatus;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -148,16 +149,34 @@ class FailureDetectionTest {
   }
 
   @Test
-  void idleClusterWritesNothing() {
+  void idleClusterWritesOnlyAgeMarks() {
     ControlFixture fixture = startCluster(7, 5, 10);
     fixture.commitRecords();
     fixture.runFor(80 * SECOND);
-    List<Integer> syncCounts = fixture.getNodeFields("sync_count");
+    int syncCount = sumSyncCounts(fixture);
+    long entryCount = sumLastIndexes(fixture);
+
+    fixture.runFor(60 * SECOND);
+
+    // 10 partitions of 3 replicas each log one mark every 10 s, and a leader's marks share a sync.
+    assertThat(sumLastIndexes(fixture) - entryCount).isEqualTo(6 * 10 * 3);
+    assertThat(sumSyncCounts(fixture) - syncCount).isLessThanOrEqualTo(6 * 5 * 5 * 2);
+  }
+
+  @Test
+  void longIdleClusterWritesNothingBetweenRareAgeMarks() {
+    ControlFixture fixture = startCluster(7, 3, 1);
+    fixture.commitRecords();
+    fixture.runFor(900 * SECOND);
+    long entryCount = sumLastIndexes(fixture);
+    fixture.cluster.waitUntil("an age mark", () -> sumLastIndexes(fixture) > entryCount);
+    fixture.runFor(5 * SECOND);
+    int syncCount = sumSyncCounts(fixture);
     List<byte[]> identities = readIdentities(fixture);
 
     fixture.runFor(60 * SECOND);
 
-    assertThat(fixture.getNodeFields("sync_count")).isEqualTo(syncCounts);
+    assertThat(sumSyncCounts(fixture)).isEqualTo(syncCount);
     assertThat(readIdentities(fixture)).containsExactlyElementsOf(identities);
   }
 
@@ -174,6 +193,17 @@ class FailureDetectionTest {
     for (SimulatedNode node : fixture.cluster.getNodes()) {
       assertThat(getView(node).getClusterMicros()).isCloseTo(trueMicros, within(20_000L));
     }
+  }
+
+  private static int sumSyncCounts(ControlFixture fixture) {
+    return fixture.getNodeFields("sync_count").stream().mapToInt(count -> count).sum();
+  }
+
+  private static long sumLastIndexes(ControlFixture fixture) {
+    return fixture.cluster.getNodes().stream()
+        .flatMap(node -> node.getReplicaStatuses().stream())
+        .mapToLong(ReplicaStatus::lastIndex)
+        .sum();
   }
 
   private static List<byte[]> readIdentities(ControlFixture fixture) {

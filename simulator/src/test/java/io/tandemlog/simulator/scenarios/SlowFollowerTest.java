@@ -31,12 +31,16 @@ class SlowFollowerTest {
 
   @Test
   void followerThatCannotKeepUpStopsStoringAndDelaysNoCommit() {
-    follower.getProcess().setWorkDelayNanos(5000 * MILLISECOND);
+    // A new stream needs a read only once the store has streams.
+    for (int i = 0; i < 100; i++) {
+      scenario.commit(client, appendToAll("text", "stored-" + i));
+    }
+    follower.getProcess().setWorkersBlocked(true);
     long startNanos = scenario.getNanos();
 
     assertThat(measureMaxBacklog(index -> "stream-" + index)).isBetween(4096L, 8192L);
     assertThat((scenario.getNanos() - startNanos) / COMMIT_COUNT).isLessThan(10 * MILLISECOND);
-    follower.getProcess().setWorkDelayNanos(MILLISECOND);
+    follower.getProcess().setWorkersBlocked(false);
     scenario.cluster.waitUntilQuiescent();
   }
 
