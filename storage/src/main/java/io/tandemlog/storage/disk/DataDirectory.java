@@ -192,7 +192,13 @@ public final class DataDirectory implements NodeStorage {
     }
     try (Stream<Path> entries = Files.list(root)) {
       for (Path entry : entries.toList()) {
-        if (!Set.of(FormatFile.NAME, FormatFile.TEMPORARY_NAME, METADATA, LOG, STORE)
+        if (!Set.of(
+                FormatFile.NAME,
+                FormatFile.COPY_NAME,
+                FormatFile.TEMPORARY_NAME,
+                METADATA,
+                LOG,
+                STORE)
             .contains(entry.getFileName().toString())) {
           throw new IOException(
               "%s is not a node's data: it has no valid format file, and contains %s"
@@ -223,9 +229,9 @@ public final class DataDirectory implements NodeStorage {
       ReserveFiles.releaseForStart(new LocalDirectory(root.resolve(LOG), false), settings);
       int version = FormatFile.readVersion(root);
       if (version == 0) {
-        throw new CorruptionException("the format file in " + root + " is missing or damaged");
+        throw new CorruptionException("both format files in " + root + " are missing or damaged");
       }
-      if (version < FormatFile.VERSION) {
+      if (!FormatFile.isCurrent(root)) {
         // An older release would overlook the tables that this one adds.
         FormatFile.writeVersion(root, FormatFile.VERSION);
       }

@@ -83,6 +83,36 @@ class DataDirectoryTest extends StorageContract {
     assertThat(FormatFile.readVersion(path.resolve("tandem"))).isEqualTo(FormatFile.VERSION);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"format", "format.copy"})
+  void damagedOrMissingFormatFileIsRewritten(String name) throws Exception {
+    appendSynced(1000);
+    storage.close();
+    Path file = path.resolve("tandem").resolve(name);
+    String text = Files.readString(file);
+    flipBit(file, 14);
+    assertThat(restart(0)).hasSize(1);
+    assertThat(file).hasContent(text);
+    Files.delete(file);
+    assertThat(restart(0)).hasSize(1);
+    assertThat(file).hasContent(text);
+  }
+
+  @Test
+  void damagedFormatFileOfAnOlderReleaseIsRewritten() throws Exception {
+    appendSynced(1000);
+    Files.delete(path.resolve("tandem/format.copy"));
+    flipBit(path.resolve("tandem/format"), 14);
+    assertThat(restart(0)).hasSize(1);
+  }
+
+  @Test
+  void lossOfBothFormatFilesIsCorruption() throws Exception {
+    Files.delete(path.resolve("tandem/format"));
+    flipBit(path.resolve("tandem/format.copy"), 14);
+    assertThatThrownBy(() -> restart(0)).isInstanceOf(CorruptionException.class);
+  }
+
   @Test
   void newerFormatIsRefused() throws IOException {
     storage.close();
@@ -95,7 +125,6 @@ class DataDirectoryTest extends StorageContract {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "format",
         "metadata",
         "store",
         "store/CURRENT",
