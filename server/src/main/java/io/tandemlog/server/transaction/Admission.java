@@ -93,7 +93,7 @@ final class Admission {
 
   /** Logs a PREPARE or a FENCE for the transaction, now or after its key's lookup. */
   void admit(Attempt attempt, Prepare prepare, long seenTimestamp, ByteBuf payload) {
-    attempt.localRefusal = findRefusal(seenTimestamp, payload.isReadable());
+    attempt.localRefusal = findRefusal(seenTimestamp);
     if (attempt.localRefusal != null) {
       context.counters().increment("commit.refused_by_leader." + attempt.localRefusal.code());
       entries.append(new Operation.Fence(prepare.id(), prepare.submitMicros()));
@@ -129,7 +129,7 @@ final class Admission {
     waiters.clear();
   }
 
-  private @Nullable ErrorDetail findRefusal(long seenTimestamp, boolean hasPayload) {
+  private @Nullable ErrorDetail findRefusal(long seenTimestamp) {
     ClusterView cluster = context.cluster();
     if (!cluster.isAcceptingWrites()) {
       return createRefusal(ErrorCode.UNAVAILABLE, "its leader is cut off or stopping");
@@ -137,7 +137,7 @@ final class Admission {
     if (entries.getQueuedBytes() + waitingBytes > settings.maxQueuedBytes()) {
       return createRefusal(ErrorCode.OVERLOADED, "its leader's queue is full");
     }
-    if (hasPayload && isAnyDiskFull()) {
+    if (isAnyDiskFull()) {
       return createRefusal(ErrorCode.DISK_FULL, "a replica's disk is nearly full");
     }
     if (seenTimestamp > state.getClock()
