@@ -1,7 +1,9 @@
 package io.tandemlog.server.core;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.StampedLock;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 
 /**
@@ -24,69 +26,50 @@ public final class ClusterTime {
   public static final long NO_MAX_OFFSET = Long.MAX_VALUE / 2;
 
   private final LongSupplier monotonicClock;
-  private final StampedLock lock = new StampedLock();
+  private final AtomicReference<Base> base =
+      new AtomicReference<>(new Base(UNKNOWN, 0, NO_MAX_OFFSET));
 
-  // The time was baseMicros when the monotonic clock showed baseMonotonicMicros.
-  private long baseMicros = UNKNOWN;
-  private long baseMonotonicMicros;
-  private long maxOffsetMicros = NO_MAX_OFFSET;
+  /** The time was {@code micros} when the monotonic clock showed {@code monotonicMicros}. */
+  private record Base(long micros, long monotonicMicros, long maxOffsetMicros) {
+    long computeMicros(long nowMicros) {
+      if (micros == UNKNOWN) {
+        return UNKNOWN;
+      }
+      long elapsedMicros = Math.max(0, nowMicros - monotonicMicros);
+      return Math.clamp(
+          nowMicros + maxOffsetMicros, micros + elapsedMicros / 2, micros + elapsedMicros);
+    }
+  }
 
-  /** {@code monotonicClock} returns uncached nanoseconds, on any thread. */
+  /**
+   * {@code monotonicClock} returns nanoseconds, on any thread. It must not be cached: a step would
+   * count the time since the cached reading twice.
+   */
   public ClusterTime(LongSupplier monotonicClock) {
     this.monotonicClock = monotonicClock;
   }
 
   /** Returns the time at {@code nowNanos}, which may be a loop's cached monotonic time. */
   public long getMicros(long nowNanos) {
-    long stamp = lock.tryOptimisticRead();
-    long micros = computeMicros(nowNanos / 1000);
-    if (lock.validate(stamp)) {
-      return micros;
-    }
-    stamp = lock.readLock();
-    try {
-      return computeMicros(nowNanos / 1000);
-    } finally {
-      lock.unlockRead(stamp);
-    }
+    return requireNonNull(base.get()).computeMicros(nowNanos / 1000);
   }
 
   /** Steps forward to {@code micros}, unless the time is higher already. */
   public void raiseTo(long micros) {
-    long stamp = lock.writeLock();
-    try {
-      advanceBase();
-      baseMicros = Math.max(baseMicros, Math.min(micros, MAX_MICROS));
-    } finally {
-      lock.unlockWrite(stamp);
-    }
+    base.updateAndGet(
+        old -> {
+          long nowMicros = monotonicClock.getAsLong() / 1000;
+          long raisedMicros = Math.max(old.computeMicros(nowMicros), Math.min(micros, MAX_MICROS));
+          return new Base(raisedMicros, nowMicros, old.maxOffsetMicros);
+        });
   }
 
   /** Halves the speed while the time exceeds the monotonic clock by over {@code offsetMicros}. */
   public void setMaxOffset(long offsetMicros) {
-    long stamp = lock.writeLock();
-    try {
-      advanceBase();
-      maxOffsetMicros = offsetMicros;
-    } finally {
-      lock.unlockWrite(stamp);
-    }
-  }
-
-  /** A cached monotonic time would count the time since its reading twice. */
-  private void advanceBase() {
-    long monotonicMicros = monotonicClock.getAsLong() / 1000;
-    baseMicros = computeMicros(monotonicMicros);
-    baseMonotonicMicros = monotonicMicros;
-  }
-
-  private long computeMicros(long monotonicMicros) {
-    if (baseMicros == UNKNOWN) {
-      return UNKNOWN;
-    }
-    long elapsedMicros = Math.max(0, monotonicMicros - baseMonotonicMicros);
-    return Math.min(
-        baseMicros + elapsedMicros,
-        Math.max(baseMicros + elapsedMicros / 2, monotonicMicros + maxOffsetMicros));
+    base.updateAndGet(
+        old -> {
+          long nowMicros = monotonicClock.getAsLong() / 1000;
+          return new Base(old.computeMicros(nowMicros), nowMicros, offsetMicros);
+        });
   }
 }
