@@ -16,7 +16,6 @@ import io.tandemlog.cli.commit.CommitCommand;
 import io.tandemlog.cli.io.BadInputException;
 import io.tandemlog.cli.io.Console;
 import io.tandemlog.cli.io.OutputClosedException;
-import io.tandemlog.cli.io.TerminalText;
 import io.tandemlog.cli.server.ServerCommand;
 import io.tandemlog.cli.stream.DeleteCommand;
 import io.tandemlog.cli.stream.ExplainCommand;
@@ -118,7 +117,7 @@ public final class TandemCommand {
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setOut(new PrintWriter(console.output(), true, UTF_8))
         .setErr(console.error())
-        .setParameterExceptionHandler((exception, _) -> reportUsageError(exception))
+        .setParameterExceptionHandler((exception, _) -> reportUsageError(exception, console))
         .setExecutionExceptionHandler((exception, _, _) -> reportFailure(exception, console))
         .execute(arguments);
   }
@@ -136,17 +135,27 @@ public final class TandemCommand {
     return SUBCOMMANDS;
   }
 
-  private static int reportUsageError(ParameterException exception) {
+  private static int reportUsageError(ParameterException exception, Console console) {
     CommandLine command = exception.getCommandLine();
-    command
-        .getErr()
-        .println("tandem: " + TerminalText.escapeMessage(String.valueOf(exception.getMessage())));
+    console.printNotice(describeUsageError(exception));
     UnmatchedArgumentException.printSuggestions(exception, command.getErr());
     if (!command.getSubcommands().isEmpty()) {
       command.getErr().println("Commands: " + String.join(", ", command.getSubcommands().keySet()));
     }
     command.getErr().printf("See '%s --help'.%n", command.getCommandSpec().qualifiedName());
     return ExitCode.USAGE;
+  }
+
+  /** Omits the value of an unknown option, which may be a secret, as in {@code --secret VALUE}. */
+  private static String describeUsageError(ParameterException exception) {
+    if (exception instanceof UnmatchedArgumentException unmatched) {
+      for (String argument : unmatched.getUnmatched()) {
+        if (argument.startsWith("--")) {
+          return "Unknown option: '" + argument.split("=", 2)[0] + "'";
+        }
+      }
+    }
+    return String.valueOf(exception.getMessage());
   }
 
   private static int reportFailure(Throwable failure, Console console) {

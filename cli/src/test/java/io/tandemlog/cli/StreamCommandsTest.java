@@ -51,6 +51,23 @@ class StreamCommandsTest {
   }
 
   @Test
+  void streamsFileAcceptsEveryListedName() {
+    List<String> names =
+        List.of(" list", " list ", " list'\\", " list\\u202e", " list\u2028", " list\u202e'\\$1");
+    names.forEach(name -> cluster.runSuccessfully("append", name, "x"));
+    String listing = cluster.runSuccessfully("streams", " list").output();
+    assertThat(listing).doesNotContain("\u2028", "\u202e");
+    assertThat(
+            CommandResult.runWithInput(
+                    listing.getBytes(UTF_8),
+                    cluster.addServers("read", "--streams-file", "-", "--json"))
+                .assertExitCode(0)
+                .parseJsonLines())
+        .extracting(record -> record.get("stream").asString())
+        .isEqualTo(names);
+  }
+
+  @Test
   void textOutputEscapesControlCharactersAndJsonKeepsThem() {
     String data = "\033]0;title\007\nforged\t0\t😀";
     cluster.runSuccessfully("append", "escape", data);

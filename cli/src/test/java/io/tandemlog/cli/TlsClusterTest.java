@@ -225,8 +225,10 @@ class TlsClusterTest {
   private static CommandResult runCommand(
       String address, @Nullable TlsFiles files, String command) {
     List<String> arguments = new ArrayList<>(List.of(command.split(" ", -1)));
-    arguments.addAll(
-        List.of("--servers=" + address, "--tls-ca=" + (files == null ? "" : files.caFile())));
+    arguments.add("--servers=" + address);
+    if (files != null) {
+      arguments.add("--tls-ca=" + files.caFile());
+    }
     return CommandResult.runCommand(arguments.toArray(String[]::new));
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bad usage is reported before any connection is attempted. */
 class UsageTest {
@@ -33,7 +34,10 @@ class UsageTest {
           commit .                                  | Is a directory
           commit --timeout soon                     | is not a duration
           status --servers localhost                | is not HOST:PORT
-          status --secret-file missing.secret       | missing.secret (No such file or directory)
+          status --tls-ca=                          | --tls-ca or TANDEM_TLS_CA is empty
+          status --token-file=                      | the file name is empty
+          cluster start --nodes 1 --dir unused --secret-file=    | TANDEM_SECRET_FILE is empty
+          status --secret-file ./missing.secret     | missing.secret (No such file or directory)
           trim a x                                  | is not a long
           retention set                             | expected --max-age, --max-bytes
           retention set --max-bytes 1XB             | is not a positive size
@@ -49,6 +53,23 @@ class UsageTest {
     CommandResult result = CommandResult.runCommand(commandLine.split(" ", -1)).assertExitCode(2);
     assertThat(result.error()).contains(expectedMessage);
     assertThat(result.output()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "status --secret-file hunter2",
+        "status --token-file /hunter2/x=",
+        "status --secret hunter2",
+        "append a x --token=hunter2",
+        "status --servers tdm_hunter2hunter2hunter2hunter2hunter2hunter2x",
+        "server --data-dir unused --secret-file hunter2",
+        "server --data-dir unused --tls-ca pom.xml --tls-cert pom.xml --tls-key hunter2"
+      })
+  void errorDoesNotPrintAMisplacedSecret(String commandLine) {
+    CommandResult result = CommandResult.runCommand(commandLine.split(" ", -1));
+    assertThat(result.exitCode()).isNotZero();
+    assertThat(result.error()).startsWith("tandem: ").doesNotContain("hunter2");
   }
 
   @Test

@@ -64,7 +64,7 @@ final class ClusterStartCommand implements Callable<Integer> {
   @Option(
       names = "--replicas",
       paramLabel = "R",
-      description = "As for cluster init. Default: 3, or N if that is lower.")
+      description = "As for cluster init. Default: 3, once there are that many nodes.")
   private @Nullable Integer replicaCount;
 
   @Option(
@@ -118,6 +118,10 @@ final class ClusterStartCommand implements Callable<Integer> {
       }
     }
     Path secretFile = secretOption.getFile();
+    if (secretFile != null) {
+      // An error would show the absolute path, even if the value is the secret itself.
+      SecretOption.readSecretFile(secretFile);
+    }
     return new SavedSettings(
         Objects.requireNonNullElse(basePort, saved.basePort()),
         cpus != null ? cpus : saved.cpus(),

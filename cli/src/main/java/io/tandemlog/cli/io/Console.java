@@ -2,6 +2,7 @@ package io.tandemlog.cli.io;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tandemlog.server.security.Tokens;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
@@ -14,6 +15,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 public record Console(
     InputStream input, OutputStream output, PrintWriter error, boolean isProcessOutput) {
 
+  private static final Pattern TOKEN = Pattern.compile(Tokens.PREFIX + "[\\w-]{40,}");
+
   public static Console ofProcess() {
     // System.out would hide write errors.
     return new Console(
@@ -34,9 +38,10 @@ public record Console(
         true);
   }
 
-  /** Prints progress or an error to standard error. */
+  /** Prints progress or an error to standard error, and hides any token in it. */
   public void printNotice(String message) {
-    error.println("tandem: " + TerminalText.escapeMessage(message));
+    error.println(
+        "tandem: " + TerminalText.escapeMessage(TOKEN.matcher(message).replaceAll("(a token)")));
   }
 
   /** Prints one line of results, which must already be escaped. */

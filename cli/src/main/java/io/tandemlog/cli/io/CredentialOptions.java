@@ -36,7 +36,9 @@ public final class CredentialOptions {
 
   public ClientCredentials readCredentials() {
     return new ClientCredentials(
-        readToken(), caFile == null || caFile.isEmpty() ? null : Path.of(caFile), isInsecure);
+        readToken(),
+        SecretOption.parseOptionalFile("--tls-ca or TANDEM_TLS_CA", caFile),
+        isInsecure);
   }
 
   /** An option overrides every variable, and among those a token overrides the secret. */

@@ -3,10 +3,8 @@ package io.tandemlog.cli.io;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tandemlog.json.Utf8;
-import io.tandemlog.server.security.Tokens;
+import io.tandemlog.protocol.SecretFiles;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -23,7 +21,15 @@ public final class SecretOption {
   private @Nullable String secretFile;
 
   public @Nullable Path getFile() {
-    return secretFile == null || secretFile.isEmpty() ? null : Path.of(secretFile);
+    return parseOptionalFile("--secret-file or TANDEM_SECRET_FILE", secretFile);
+  }
+
+  /** An unset shell variable gives an empty name, which must not turn the secret or TLS off. */
+  static @Nullable Path parseOptionalFile(String source, @Nullable String fileName) {
+    if ("".equals(fileName)) {
+      throw new BadInputException(source + " is empty; expected the name of a file");
+    }
+    return fileName == null ? null : Path.of(fileName);
   }
 
   /** Returns the content of {@code file} without a byte order mark or surrounding whitespace. */
@@ -32,8 +38,8 @@ public final class SecretOption {
   }
 
   static String readCredentialFile(String option, Path file) {
-    try (InputStream input = Files.newInputStream(file)) {
-      byte[] content = input.readNBytes(MAX_SECRET_BYTES + 1);
+    try {
+      byte[] content = SecretFiles.readBytes(file, MAX_SECRET_BYTES + 1);
       String secret = new String(content, UTF_8).replace("\uFEFF", "").strip();
       if (secret.isEmpty() || content.length > MAX_SECRET_BYTES) {
         throw new BadInputException(
@@ -45,14 +51,7 @@ public final class SecretOption {
       }
       return secret;
     } catch (IOException e) {
-      throw new BadInputException("cannot read " + option + ": " + describeFailure(file, e));
+      throw new BadInputException("cannot read " + option + ": " + e.getMessage());
     }
-  }
-
-  /** Hides a path that is a token, given in place of the file that holds it. */
-  private static String describeFailure(Path file, IOException failure) {
-    return file.toString().startsWith(Tokens.PREFIX)
-        ? "expected the name of a file, but got a token"
-        : Console.describeFailure(failure);
   }
 }

@@ -60,6 +60,7 @@ public final class StreamNames {
 
   private void addLines(LineReader lines, Set<String> names, Console console) throws IOException {
     long paddedNameCount = 0;
+    long ambiguousLineNumber = 0;
     while (lines.readLine()) {
       String problem = lines.findProblem();
       if (problem != null) {
@@ -72,11 +73,21 @@ public final class StreamNames {
             "the line contains a carriage return; expected LF or CRLF after each name");
       }
       paddedNameCount += name.length() < line.length() ? 1 : 0;
-      names.add(checkName(name));
+      if (ambiguousLineNumber == 0 && StreamNameLines.isAmbiguous(name)) {
+        ambiguousLineNumber = lines.getLineNumber();
+      }
+      names.add(checkName(StreamNameLines.parseName(name)));
       if (names.size() > Limits.MAX_FOLLOWS_PER_CONNECTION) {
         throw new BadInputException(
             "the stream count exceeds the limit of " + Limits.MAX_FOLLOWS_PER_CONNECTION);
       }
+    }
+    if (ambiguousLineNumber > 0) {
+      console.printNotice(
+          file
+              + ", line "
+              + ambiguousLineNumber
+              + ": quotation marks or invisible characters are taken as part of the name");
     }
     if (paddedNameCount > 0) {
       console.printNotice(file + ": ignored the whitespace around " + paddedNameCount + " names");

@@ -38,6 +38,25 @@ public final class TerminalText {
     return escaped.toString().getBytes(UTF_8);
   }
 
+  /** Like {@link String#strip}, but also for no-break and zero-width spaces and direction marks. */
+  public static String stripInvisible(String text) {
+    int startIndex = 0;
+    int endIndex = text.length();
+    while (startIndex < endIndex && isInvisible(text.charAt(startIndex))) {
+      startIndex++;
+    }
+    while (startIndex < endIndex && isInvisible(text.charAt(endIndex - 1))) {
+      endIndex--;
+    }
+    return text.substring(startIndex, endIndex);
+  }
+
+  private static boolean isInvisible(char character) {
+    return Character.isWhitespace(character)
+        || Character.isSpaceChar(character)
+        || Character.getType(character) == Character.FORMAT;
+  }
+
   private static boolean isPlainAscii(byte[] data) {
     for (byte next : data) {
       if (next < 0x20 || next == 0x7F || next == '\\') {

@@ -1,12 +1,5 @@
 package io.tandemlog.cli.server;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.tandemlog.cli.io.BadInputException;
-import io.tandemlog.cli.io.Console;
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +16,6 @@ import picocli.CommandLine.ParseResult;
 /** Merges the server's settings. A flag overrides a variable, which overrides the config file. */
 final class SettingSources {
   private static final String CONFIG_KEY = "config";
-  private static final int MAX_CONFIG_BYTES = 1 << 20;
 
   private SettingSources() {}
 
@@ -36,7 +28,7 @@ final class SettingSources {
         .options()
         .forEach(option -> keys.add(option.longestName().substring(2)));
 
-    Map<String, Value> values = new TreeMap<>();
+    Map<String, SettingValue> values = new TreeMap<>();
     for (String key : keys) {
       String variable = "TANDEM_" + key.toUpperCase(Locale.ROOT).replace('-', '_');
       OptionSpec flag = flags.matchedOption("--" + key);
@@ -45,68 +37,46 @@ final class SettingSources {
             flag.type() == boolean.class
                 ? flag.getValue().toString()
                 : String.join(",", flag.stringValues());
-        values.put(key, new Value(text, "command line"));
-      } else if (!environment.getOrDefault(variable, "").isEmpty()) {
-        values.put(key, new Value(environment.getOrDefault(variable, ""), variable));
+        values.put(key, new SettingValue(text, "command line", true));
+      } else if (environment.containsKey(variable)) {
+        String text = environment.getOrDefault(variable, "");
+        if (!text.isEmpty() || isPath(parser, key)) {
+          values.put(key, new SettingValue(text, variable, false));
+        }
       }
     }
     keys.remove(CONFIG_KEY);
-    Value config = values.remove(CONFIG_KEY);
+    SettingValue config = values.remove(CONFIG_KEY);
     if (config != null) {
-      readConfigFile(Path.of(config.text), keys).forEach(values::putIfAbsent);
+      checkValue(parser, CONFIG_KEY, config);
+      ConfigFile.readValues(Path.of(config.text()), keys).forEach(values::putIfAbsent);
     }
 
-    values.values().removeIf(value -> value.text.isEmpty());
+    values.forEach((key, value) -> checkValue(parser, key, value));
+    values.values().removeIf(value -> value.text().isEmpty());
     List<String> arguments = new ArrayList<>();
     values.forEach(
         (key, value) -> {
-          arguments.add("--" + key + "=" + value.text);
+          arguments.add("--" + key + "=" + value.text());
           try {
             // Parsing after each addition attributes an error to its source.
             parser.parseArgs(arguments.toArray(String[]::new));
           } catch (ParameterException e) {
-            throw new BadInputException(value.source + ": " + e.getMessage());
+            throw value.createError(String.valueOf(e.getMessage()));
           }
         });
     return options;
   }
 
-  private static Map<String, Value> readConfigFile(Path file, Set<String> keys) {
-    List<String> lines = readText(file).replace("\uFEFF", "").lines().map(String::strip).toList();
-    Map<String, Value> values = new TreeMap<>();
-    for (int index = 0; index < lines.size(); index++) {
-      String line = lines.get(index);
-      if (line.isEmpty() || line.startsWith("#")) {
-        continue;
-      }
-      String source = file + " line " + (index + 1);
-      int separatorIndex = line.indexOf('=');
-      if (separatorIndex < 0) {
-        throw new BadInputException(source + ": expected KEY = VALUE");
-      }
-      String key = line.substring(0, separatorIndex).strip();
-      if (!keys.contains(key)) {
-        throw new BadInputException(
-            source + ": unknown key '" + key + "'; the keys are " + String.join(", ", keys));
-      }
-      if (values.put(key, new Value(line.substring(separatorIndex + 1).strip(), source)) != null) {
-        throw new BadInputException(source + ": key '" + key + "' is set twice");
-      }
+  /** An unset shell variable gives an empty path, which must not turn the secret or TLS off. */
+  private static void checkValue(CommandLine parser, String key, SettingValue value) {
+    if (value.text().isEmpty() && isPath(parser, key)) {
+      throw value.createError(key + " is empty; expected a path");
     }
-    return values;
+    value.checkLiteral(key);
   }
 
-  private static String readText(Path file) {
-    try (InputStream input = Files.newInputStream(file)) {
-      byte[] content = input.readNBytes(MAX_CONFIG_BYTES + 1);
-      if (content.length > MAX_CONFIG_BYTES) {
-        throw new BadInputException("--config " + file + " exceeds " + MAX_CONFIG_BYTES + " bytes");
-      }
-      return new String(content, UTF_8);
-    } catch (IOException e) {
-      throw new BadInputException("cannot read --config: " + Console.describeFailure(e));
-    }
+  private static boolean isPath(CommandLine parser, String key) {
+    return parser.getCommandSpec().findOption("--" + key).type() == Path.class;
   }
-
-  private record Value(String text, String source) {}
 }

@@ -4,7 +4,7 @@ import io.tandemlog.cli.io.BadInputException;
 import io.tandemlog.cli.io.ClientOptions;
 import io.tandemlog.cli.io.Console;
 import io.tandemlog.cli.io.ResultWriter;
-import io.tandemlog.cli.io.TerminalText;
+import io.tandemlog.cli.io.StreamNameLines;
 import io.tandemlog.client.StreamSummary;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.json.StreamFormat;
@@ -70,8 +70,7 @@ public final class StreamsCommand implements Callable<Integer> {
               StreamFormat.writeOffsets(
                   json, summary.name(), summary.firstOffset(), summary.nextOffset()));
     } else {
-      // Backslashes stay as they are, so that the output is valid as a --streams-file.
-      writer.writeLine(TerminalText.escapeMessage(summary.name()));
+      writer.writeLine(StreamNameLines.formatName(summary.name()));
     }
   }
 }

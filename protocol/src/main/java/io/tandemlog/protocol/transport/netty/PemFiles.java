@@ -2,10 +2,9 @@ package io.tandemlog.protocol.transport.netty;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tandemlog.protocol.SecretFiles;
 import java.io.ByteArrayInputStream;
-import java.io.FileInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
@@ -28,9 +27,7 @@ public final class PemFiles {
   private PemFiles() {}
 
   public static String readText(Path file) throws IOException {
-    try (InputStream input = new FileInputStream(file.toFile())) {
-      return new String(input.readNBytes(MAX_FILE_BYTES), UTF_8);
-    }
+    return new String(SecretFiles.readBytes(file, MAX_FILE_BYTES), UTF_8);
   }
 
   /** Returns the one or more certificates in {@code text}, the content of {@code file}. */
