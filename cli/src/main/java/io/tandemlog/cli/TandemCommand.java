@@ -168,7 +168,9 @@ public final class TandemCommand {
         return ExitCode.USAGE;
       }
       case TandemException e -> {
-        console.printNotice(e.getLocalizedMessage());
+        console.printNotice(
+            e.getLocalizedMessage()
+                + (e.isOutcomeKnown() ? "" : "; the request may have taken effect"));
         boolean isBadInput =
             e.getCode() == ErrorCode.INVALID_REQUEST || e.getCode() == ErrorCode.LIMIT_EXCEEDED;
         return isBadInput ? ExitCode.USAGE : ExitCode.SOFTWARE;

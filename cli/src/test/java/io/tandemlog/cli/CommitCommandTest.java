@@ -7,6 +7,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -156,6 +157,30 @@ class CommitCommandTest {
           .startsWith("{\"line\":1,\"status\":\"committed\",\"duplicate\":false,");
       process.getOutputStream().close();
       assertThat(process.waitFor()).isZero();
+    } finally {
+      process.destroyForcibly();
+    }
+  }
+
+  @Test
+  void signalReportsEveryLineThatWasSent() throws Exception {
+    Process process = CommandProcess.startCommand(cluster.addServers("commit"));
+    try (BufferedReader output = process.inputReader(UTF_8)) {
+      // The results exceed the pipe's capacity, so most are unwritten at the signal.
+      String line = "{\"appends\":[{\"stream\":\"interrupted\",\"data\":\"\"}]}\n";
+      process.getOutputStream().write(line.repeat(5000).getBytes(UTF_8));
+      process.getOutputStream().flush();
+      List<String> results = new ArrayList<>(List.of(output.readLine()));
+      process.toHandle().destroy();
+      output.lines().forEach(results::add);
+
+      assertThat(cluster.runSuccessfully("read", "interrupted").getLines().size())
+          .isBetween(
+              (int) results.stream().filter(result -> result.contains("committed")).count(),
+              (int) results.stream().filter(result -> !result.contains("failed")).count());
+      assertThat(process.waitFor()).isEqualTo(143);
+      assertThat(process.errorReader(UTF_8).lines())
+          .anyMatch(notice -> notice.contains("interrupted after " + results.size() + " results"));
     } finally {
       process.destroyForcibly();
     }

@@ -222,11 +222,9 @@ final class CommitPipeline {
   }
 
   private void onAborted(SenderChain chain, PendingCommit commit, ErrorDetail error) {
-    if (error.code() == ErrorCode.HISTORY_CHANGED) {
-      finishWithAnswer(commit, TandemException.ofUnknownOutcome(error.code(), error.message()));
-      return;
-    } else if (!error.code().isRetryable()) {
-      finishWithAnswer(commit, TandemException.ofFailure(error));
+    if (!error.code().isRetryable()) {
+      finishWithAnswer(
+          commit, new TandemException(error, commit.isFailureProvenBy(error.code()), null));
       return;
     }
     if (chain.hasAborted()) {

@@ -67,8 +67,17 @@ final class PendingCommit {
   boolean canStartAgain() {
     TandemException finalError = error;
     return finalError != null
-        && (finalError.isOutcomeKnown()
-            || (content.isKeyed && finalError.getCode() == ErrorCode.EXPIRED));
+        && (finalError.isOutcomeKnown() || isKeyUnchecked(finalError.getCode()));
+  }
+
+  /** Returns whether a final error shows that no copy of the transaction was written. */
+  boolean isFailureProvenBy(ErrorCode code) {
+    return code != ErrorCode.HISTORY_CHANGED && !isKeyUnchecked(code);
+  }
+
+  /** These final errors precede the check of the key, which an earlier copy may have committed. */
+  private boolean isKeyUnchecked(ErrorCode code) {
+    return content.isKeyed && (code == ErrorCode.EXPIRED || code == ErrorCode.PERMISSION_DENIED);
   }
 
   /**

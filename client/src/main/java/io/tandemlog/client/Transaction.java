@@ -30,6 +30,10 @@ public final class Transaction {
     return content.sender;
   }
 
+  public boolean hasIdempotencyKey() {
+    return content.isKeyed;
+  }
+
   /** Builds a transaction. An invalid name or an exceeded limit is reported by the commit. */
   public static final class Builder {
     private final TransactionEncoder encoder = new TransactionEncoder();

@@ -2,13 +2,16 @@ package io.tandemlog.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
 import io.tandemlog.client.CommitResult;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.json.CommitResultFormat;
+import io.tandemlog.json.FailureOutcome;
 import io.tandemlog.json.MalformedLineException;
 import io.tandemlog.json.TransactionParser;
 import io.tandemlog.protocol.ErrorCode;
@@ -24,6 +27,9 @@ import tools.jackson.core.JsonGenerator;
 
 /** Commits one transaction, or with the media type of JSON lines, one per line. */
 final class CommitEndpoint {
+  static final String PATH = "/v1/commit";
+  static final String KEY_HEADER = "idempotency-key";
+
   private static final long DEFAULT_TIMEOUT_MILLIS = 30_000;
   private static final long MAX_TIMEOUT_MILLIS = 600_000;
   private static final int MAX_LINE_COUNT = 10_000;
@@ -34,26 +40,23 @@ final class CommitEndpoint {
 
   /** The response to one transaction. */
   private record Outcome(HttpResponseStatus status, Consumer<JsonGenerator> fieldWriter) {
-    static Outcome fromResult(CommitResult result, @Nullable Throwable failure) {
+    static Outcome fromResult(CommitResult result, @Nullable Throwable failure, boolean hasKey) {
       if (failure == null) {
         return new Outcome(
             HttpResponseStatus.OK, json -> CommitResultFormat.writeCommitted(json, result));
       }
       TandemException error = TandemException.unwrap(failure);
-      if (error.getCode() == ErrorCode.CLIENT_CLOSED) {
-        HttpError closed = HttpError.fromClientFailure(error);
-        return new Outcome(
-            closed.getStatus(),
-            json ->
-                CommitResultFormat.writeError(
-                    json,
-                    error.isOutcomeKnown(),
-                    closed.getCode(),
-                    String.valueOf(closed.getMessage())));
-      }
+      HttpError httpError = HttpError.fromClientFailure(error);
+      FailureOutcome outcome = FailureOutcome.fromError(error, hasKey);
+      // Libraries and proxies repeat a request after a 5xx status, without reading the response.
+      boolean mustPreventRetry =
+          outcome == FailureOutcome.UNKNOWN_WITHOUT_KEY
+              && httpError.getStatus().codeClass() == HttpStatusClass.SERVER_ERROR;
       return new Outcome(
-          HttpError.mapToStatus(error.getCode()),
-          json -> CommitResultFormat.writeFailure(json, error));
+          mustPreventRetry ? HttpResponseStatus.FAILED_DEPENDENCY : httpError.getStatus(),
+          error.getCode() == ErrorCode.CLIENT_CLOSED
+              ? json -> httpError.writeFields(json, outcome)
+              : json -> CommitResultFormat.writeFailure(json, error, hasKey));
     }
   }
 
@@ -73,8 +76,10 @@ final class CommitEndpoint {
   static void commit(Exchange exchange) {
     CommitEndpoint endpoint = new CommitEndpoint(exchange);
     String key = findIdempotencyKey(exchange.request.headers());
-    if (!Exchange.JSON_LINES.equalsIgnoreCase(
-        String.valueOf(HttpUtil.getMimeType(exchange.request)))) {
+    RunningCommits running = exchange.services.runningCommits();
+    running.beginRequest();
+    exchange.setEndListener(running::endRequest);
+    if (!hasJsonLines(exchange.request)) {
       exchange.respondWhenDone(
           endpoint.submit(0, endpoint.body.writerIndex(), key),
           outcome -> exchange.sendJson(outcome.status, outcome.fieldWriter));
@@ -86,8 +91,12 @@ final class CommitEndpoint {
     }
   }
 
+  static boolean hasJsonLines(HttpRequest request) {
+    return Exchange.JSON_LINES.equalsIgnoreCase(String.valueOf(HttpUtil.getMimeType(request)));
+  }
+
   private static @Nullable String findIdempotencyKey(HttpHeaders headers) {
-    List<String> values = headers.getAll("idempotency-key");
+    List<String> values = headers.getAll(KEY_HEADER);
     if (values.isEmpty()) {
       return null;
     }
@@ -152,7 +161,10 @@ final class CommitEndpoint {
     try {
       Transaction transaction =
           TransactionParser.parseLine(body.array(), textIndex, endIndex - textIndex, key);
-      return client.commit(transaction, timeout).handle(Outcome::fromResult);
+      boolean hasKey = transaction.hasIdempotencyKey();
+      return client
+          .commit(transaction, timeout)
+          .handle((result, failure) -> Outcome.fromResult(result, failure, hasKey));
     } catch (MalformedLineException e) {
       HttpError error = new HttpError(e.getCode(), e.getMessage());
       return CompletableFuture.completedFuture(new Outcome(error.getStatus(), error::writeFields));

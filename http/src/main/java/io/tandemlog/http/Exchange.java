@@ -57,6 +57,8 @@ final class Exchange {
   private long reservedBytes;
   private @Nullable Route route;
   private @Nullable BridgedClient client;
+  private @Nullable CommitRefusal refusal;
+  private @Nullable Runnable endListener;
   private boolean isKeepAlive;
   private boolean isAdmitted;
   private boolean isRequestRead;
@@ -116,14 +118,18 @@ final class Exchange {
   }
 
   void onContent(HttpContent content) {
+    if (!isResponseStarted && refusal == null) {
+      runStep(() -> appendToBody(content.content()));
+    }
     isRequestRead = content instanceof LastHttpContent;
     if (isResponseStarted) {
       closeIfFinished();
-      return;
-    }
-    growBody((long) body.readableBytes() + content.content().readableBytes());
-    body.writeBytes(content.content());
-    if (isRequestRead) {
+    } else if (refusal != null) {
+      refusal.scanBody(content.content());
+      if (isRequestRead || refusal.isDecided()) {
+        sendRefusal(refusal);
+      }
+    } else if (isRequestRead && channel.isActive()) {
       connection.cancelTimeout();
       requireNonNull(route).handler().accept(this);
     }
@@ -199,7 +205,7 @@ final class Exchange {
     if (!getBridgedClient().isClusterInitialized()) {
       throw new HttpError(
           ErrorCode.NOT_INITIALIZED,
-          "this node is starting, or belongs to no cluster yet (see \"tandem cluster init\")");
+          "this node is starting, or belongs to no cluster; \"tandem status\" says which");
     }
     return getBridgedClient().getClient();
   }
@@ -249,6 +255,8 @@ final class Exchange {
     if (isResponseStarted) {
       connection.restartTimeout();
       channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+    } else if (isCommitRequest() && error.getCode() != ErrorCode.INVALID_REQUEST) {
+      refuseCommit(error);
     } else {
       sendJson(error.getStatus(), error::writeFields);
     }
@@ -286,7 +294,16 @@ final class Exchange {
     }
   }
 
+  /** Runs {@code listener} once, when the response has left or the connection has closed. */
+  void setEndListener(Runnable listener) {
+    endListener = listener;
+  }
+
   void releaseResources() {
+    if (endListener != null) {
+      endListener.run();
+      endListener = null;
+    }
     body = Unpooled.EMPTY_BUFFER;
     services.requestBytes().release(reservedBytes);
     reservedBytes = 0;
@@ -297,8 +314,41 @@ final class Exchange {
     }
   }
 
+  private boolean isCommitRequest() {
+    return request.decoderResult().isSuccess()
+        && request.method().equals(HttpMethod.POST)
+        && uri.rawPath().equals(CommitEndpoint.PATH);
+  }
+
+  private void refuseCommit(HttpError error) {
+    refusal = new CommitRefusal(request, error);
+    refusal.scanBody(body);
+    releaseResources();
+    boolean isBodyWithheld = !isAdmitted && HttpUtil.is100ContinueExpected(request);
+    if (isRequestRead
+        || refusal.isDecided()
+        || (isBodyWithheld && !error.getCode().isRetryable())) {
+      sendRefusal(refusal);
+    } else if (!isAdmitted) {
+      startReadingBody();
+    }
+  }
+
+  private void sendRefusal(CommitRefusal decided) {
+    sendJson(decided.error.getStatus(), json -> decided.writeFields(json, isRequestRead));
+  }
+
+  private void appendToBody(ByteBuf part) {
+    growBody((long) body.readableBytes() + part.readableBytes());
+    body.writeBytes(part);
+  }
+
   private void admit() {
     growBody(HttpUtil.getContentLength(request, 0L));
+    startReadingBody();
+  }
+
+  private void startReadingBody() {
     isAdmitted = true;
     if (HttpUtil.is100ContinueExpected(request)) {
       channel.writeAndFlush(
@@ -345,6 +395,8 @@ final class Exchange {
     isResponseStarted = true;
     // A caller that was not told to continue may or may not send its body.
     isKeepAlive &= isAdmitted || !HttpUtil.is100ContinueExpected(request);
+    // The exit could otherwise close the connection just as the caller sends its next request.
+    isKeepAlive &= !services.runningCommits().isStopping();
     HttpHeaders headers =
         response
             .headers()

@@ -3,6 +3,7 @@ package io.tandemlog.http;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.json.CommitResultFormat;
+import io.tandemlog.json.FailureOutcome;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import tools.jackson.core.JsonGenerator;
@@ -66,6 +67,10 @@ final class HttpError extends RuntimeException {
   }
 
   void writeFields(JsonGenerator json) {
-    CommitResultFormat.writeError(json, true, code, String.valueOf(getMessage()));
+    writeFields(json, FailureOutcome.FAILED);
+  }
+
+  void writeFields(JsonGenerator json, FailureOutcome outcome) {
+    CommitResultFormat.writeError(json, outcome, code, String.valueOf(getMessage()));
   }
 }

@@ -14,14 +14,13 @@ import io.netty.channel.ServerChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.tandemlog.http.bridge.ClientPool;
-import io.tandemlog.protocol.ErrorCode;
-import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.transport.netty.Addresses;
 import io.tandemlog.protocol.transport.netty.Sockets;
 import io.tandemlog.protocol.transport.netty.TlsContexts;
 import io.tandemlog.server.runtime.Server;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -85,13 +84,33 @@ public final class HttpServer implements AutoCloseable {
     return port;
   }
 
+  /**
+   * Stops the node gracefully within {@code timeout}, and then this server. HTTP commits finish
+   * first, because their callers cannot resume them on another node as native clients do. They get
+   * half of {@code timeout}, so that an unavailable partition cannot prevent the handover.
+   */
+  public void stopWithNode(Duration timeout) {
+    long startNanos = System.nanoTime();
+    try {
+      int unfinishedCount = services.runningCommits().drainRequests(timeout.dividedBy(2));
+      if (unfinishedCount > 0) {
+        LOGGER.warn("{} HTTP commits did not finish within half of stop-timeout", unfinishedCount);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    services.server().stopWithin(timeout.minusNanos(System.nanoTime() - startNanos));
+    close();
+  }
+
   /** Ends reads and follows with a retryable error, and closes all connections. */
   @Override
   public void close() {
-    ErrorDetail reason = ErrorDetail.of(ErrorCode.UNAVAILABLE, "the node is stopping");
     pools.forEach(
         (thread, pool) ->
-            thread.submit(() -> pool.closeAll(reason)).awaitUninterruptibly(CLOSE_TIMEOUT_MILLIS));
+            thread
+                .submit(() -> pool.closeAll(RunningCommits.STOPPING))
+                .awaitUninterruptibly(CLOSE_TIMEOUT_MILLIS));
     pools.clear();
     threads
         .shutdownGracefully(0, CLOSE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)

@@ -11,6 +11,7 @@ record HttpServices(
     Server server,
     HttpSettings settings,
     NodeSampler sampler,
+    RunningCommits runningCommits,
     Quota connections,
     Quota clients,
     Quota requestBytes,
@@ -21,6 +22,7 @@ record HttpServices(
         server,
         settings,
         new NodeSampler(server),
+        new RunningCommits(),
         new Quota(
             "connections",
             DescriptorBudget.ofProcess()

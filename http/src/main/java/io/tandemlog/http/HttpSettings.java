@@ -22,6 +22,9 @@ public record HttpSettings(
   /** The distance of the default port from the node's port for clients and peers. */
   public static final int PORT_OFFSET = 1000;
 
+  /** Holds the largest transaction in base64. A small heap lowers the limit. */
+  static final int MAX_BODY_BYTES = 32 << 20;
+
   public static HttpSettings createDefault(String listenAddress, long memoryBytes) {
     int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
     return new HttpSettings(
@@ -33,9 +36,8 @@ public record HttpSettings(
         memoryBytes);
   }
 
-  /** At most 32 MiB, which holds the largest transaction in base64. */
   int getMaxBodyBytes() {
-    return (int) Math.min(32 << 20, memoryBytes / 12);
+    return (int) Math.min(MAX_BODY_BYTES, memoryBytes / 12);
   }
 
   /** A commit takes about three times the size of its body from the heap. */

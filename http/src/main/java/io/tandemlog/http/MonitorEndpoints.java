@@ -17,7 +17,11 @@ final class MonitorEndpoints {
 
   static void sendReady(Exchange exchange) {
     exchange.respondWhenDone(
-        exchange.services.sampler().checkReady(),
+        exchange
+            .services
+            .sampler()
+            .checkReady()
+            .thenApply(isServing -> isServing && !exchange.services.runningCommits().isStopping()),
         isReady ->
             exchange.sendJson(
                 isReady ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE,

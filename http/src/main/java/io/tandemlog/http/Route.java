@@ -29,7 +29,7 @@ record Route(List<HttpMethod> methods, ClientUse clientUse, Consumer<Exchange> h
   private static final Map<String, Route> ROUTES_BY_PATH =
       Map.ofEntries(
           Map.entry(
-              "/v1/commit",
+              CommitEndpoint.PATH,
               new Route(List.of(HttpMethod.POST), ClientUse.SHARED, CommitEndpoint::commit)),
           Map.entry(
               "/v1/read",

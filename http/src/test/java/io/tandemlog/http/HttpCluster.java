@@ -36,6 +36,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -156,6 +157,18 @@ final class HttpCluster implements AutoCloseable {
 
   void stopHttpServer(int nodeIndex) {
     httpServers.remove(nodeIndex).close();
+  }
+
+  /** Stops a node and its HTTP server, as SIGTERM does. */
+  void stopNode(int nodeIndex, Duration timeout) {
+    httpServers.get(nodeIndex).stopWithNode(timeout);
+  }
+
+  /** Blocks the first node's loops until the result is completed. */
+  CompletableFuture<Void> pauseLoops() {
+    CompletableFuture<Void> resumption = new CompletableFuture<>();
+    servers.getFirst().getLoops().forEach(loop -> loop.execute(resumption::join));
+    return resumption;
   }
 
   int getPort(int nodeIndex) {

@@ -3,6 +3,7 @@ package io.tandemlog.json;
 import io.tandemlog.client.CommitResult;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
 import tools.jackson.core.JsonGenerator;
 
 /** Writes the JSON fields of a transaction's outcome. */
@@ -15,16 +16,21 @@ public final class CommitResultFormat {
     writePosition(json, result);
   }
 
-  public static void writeFailure(JsonGenerator json, TandemException error) {
-    writeError(json, error.isOutcomeKnown(), error.getCode(), error.getMessage());
+  public static void writeFailure(
+      JsonGenerator json, TandemException error, boolean hasIdempotencyKey) {
+    writeError(
+        json,
+        FailureOutcome.fromError(error, hasIdempotencyKey),
+        error.getCode(),
+        error.getMessage());
     if (!error.getStream().isEmpty()) {
       json.writeStringProperty("stream", error.getStream());
     }
     if (!error.getCondition().isEmpty()) {
       json.writeStringProperty("condition", error.getCondition());
     }
-    if (error.getCode() == ErrorCode.CONDITION_FAILED) {
-      json.writeNumberProperty("actual", error.getActualValue());
+    if (error.getCode() == ErrorCode.CONDITION_FAILED && !isActualValueHidden(error)) {
+      JsonNumbers.writeExactProperty(json, "actual", error.getActualValue());
     }
     CommitResult original = error.getOriginalResult();
     if (original != null) {
@@ -35,11 +41,17 @@ public final class CommitResultFormat {
   }
 
   public static void writeError(
-      JsonGenerator json, boolean isOutcomeKnown, ErrorCode code, String message) {
-    json.writeStringProperty("status", isOutcomeKnown ? "failed" : "unknown");
+      JsonGenerator json, FailureOutcome outcome, ErrorCode code, String message) {
+    json.writeStringProperty("status", outcome == FailureOutcome.FAILED ? "failed" : "unknown");
     json.writeStringProperty("error", code.name());
-    json.writeBooleanProperty("retryable", code.isRetryable());
+    json.writeBooleanProperty("retryable", outcome.isRetryable(code));
     json.writeStringProperty("message", message);
+  }
+
+  /** A cursor that really has the hidden marker's value is named in the message. */
+  private static boolean isActualValueHidden(TandemException error) {
+    return error.getActualValue() == ErrorDetail.HIDDEN_VALUE
+        && !error.getMessage().contains(Long.toString(ErrorDetail.HIDDEN_VALUE));
   }
 
   private static void writePosition(JsonGenerator json, CommitResult result) {

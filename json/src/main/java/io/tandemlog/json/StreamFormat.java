@@ -47,7 +47,7 @@ public final class StreamFormat {
     writeOffsets(json, stream, state.firstOffset(), state.nextOffset());
     json.writeStringProperty("state", getStateLabel(state));
     json.writeObjectPropertyStart("cursors");
-    state.cursors().forEach((name, value) -> json.writeNumberProperty(name, value.longValue()));
+    state.cursors().forEach((name, value) -> JsonNumbers.writeExactProperty(json, name, value));
     json.writeEndObject();
   }
 

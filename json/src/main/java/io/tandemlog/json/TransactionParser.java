@@ -176,8 +176,8 @@ public final class TransactionParser {
       switch (field) {
         case "stream" -> stream = readName(field).orElse(null);
         case "name" -> name = readName(field).orElse(null);
-        case "expect" -> expectedValue = readInteger(field);
-        case "set" -> newValue = readInteger(field);
+        case "expect" -> expectedValue = readCursorValue(field);
+        case "set" -> newValue = readCursorValue(field);
         default -> throw rejectField(field, "stream, name, expect or set");
       }
     }
@@ -253,6 +253,19 @@ public final class TransactionParser {
       return Base64.getDecoder().decode(readString(field).replace("\n", "").replace("\r", ""));
     } catch (IllegalArgumentException e) {
       throw rejectValue(field, "is not base64: " + e.getMessage());
+    }
+  }
+
+  /** Also accepts a decimal string, which is how JavaScript keeps all 64 bits. */
+  private @Nullable Long readCursorValue(String field) throws MalformedLineException {
+    if (json.currentToken() != JsonToken.VALUE_STRING) {
+      return readInteger(field);
+    }
+    try {
+      return Long.parseLong(json.getString());
+    } catch (NumberFormatException _) {
+      throw rejectValue(
+          field, "is \"" + abbreviate(json.getString()) + "\"; expected a signed 64-bit integer");
     }
   }
 

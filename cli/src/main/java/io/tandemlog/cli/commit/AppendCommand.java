@@ -61,13 +61,16 @@ public final class AppendCommand implements Callable<Integer> {
   public Integer call() {
     Transaction transaction = createTransaction();
     try (TandemClient client = clientOptions.connect();
+        var _ = new InterruptHook(console, client, () -> {});
         ResultWriter writer = new ResultWriter(console)) {
       try {
         CommitResult result = client.commit(transaction).join();
         writer.writeJsonLine(json -> CommitResultFormat.writeCommitted(json, result));
       } catch (CompletionException e) {
         writer.writeJsonLine(
-            json -> CommitResultFormat.writeFailure(json, TandemException.unwrap(e)));
+            json ->
+                CommitResultFormat.writeFailure(
+                    json, TandemException.unwrap(e), transaction.hasIdempotencyKey()));
         throw e;
       }
     }

@@ -66,8 +66,22 @@ public final class CommitCommand implements Callable<Integer> {
                   loop);
       CommitPipeline pipeline =
           new CommitPipeline(client, clientOptions.getTimeout(), loop, writer);
+      try (var _ = new InterruptHook(console, client, pipeline::stopInput)) {
+        return commitLines(pipeline, input, writer);
+      }
+    }
+  }
+
+  private int commitLines(CommitPipeline pipeline, InputStream input, ResultWriter writer)
+      throws InterruptedException {
+    try {
       pipeline.commitLines(input);
       writer.flush();
+      if (pipeline.isInputStopped()) {
+        console.printNotice(
+            "interrupted after %d results; lines without a result were not sent"
+                .formatted(pipeline.getResultCount()));
+      }
       if (pipeline.getErrorCount() == 0) {
         return ExitCode.OK;
       }

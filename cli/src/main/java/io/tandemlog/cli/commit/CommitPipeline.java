@@ -10,6 +10,7 @@ import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.json.CommitResultFormat;
+import io.tandemlog.json.FailureOutcome;
 import io.tandemlog.json.MalformedLineException;
 import io.tandemlog.json.TransactionParser;
 import io.tandemlog.protocol.ErrorCode;
@@ -48,6 +49,16 @@ final class CommitPipeline {
   /** Whether the submission buffer has been full for a whole timeout. Owned by the input thread. */
   private boolean isBufferStalled;
 
+  /** Held while a line is submitted, so that no line is submitted after {@link #stopInput}. */
+  private final Object submissionLock = new Object();
+
+  private volatile boolean isInputStopped;
+
+  /** The number of submitted lines. {@link #submissionLock} guards it until the input stops. */
+  private long submittedCount;
+
+  private @Nullable Exception inputFailure;
+  private boolean hasInputEnded;
   private long resultCount;
   private long errorCount;
 
@@ -69,6 +80,18 @@ final class CommitPipeline {
     }
   }
 
+  /** Makes {@link #commitLines} return once the submitted lines have results. Thread-safe. */
+  void stopInput() {
+    synchronized (submissionLock) {
+      isInputStopped = true;
+    }
+    loop.execute(() -> onInputEnded(null));
+  }
+
+  boolean isInputStopped() {
+    return isInputStopped;
+  }
+
   long getResultCount() {
     return resultCount;
   }
@@ -80,45 +103,30 @@ final class CommitPipeline {
 
   private void submitLines(InputStream input) {
     try {
-      try {
-        LineReader lines = new LineReader(input, MAX_LINE_BYTES);
-        while (lines.readLine()) {
-          pendingLinePermits.acquire();
-          submitLine(lines);
+      LineReader lines = new LineReader(input, MAX_LINE_BYTES);
+      while (!isInputStopped && lines.readLine()) {
+        pendingLinePermits.acquire();
+        waitUntilWritable();
+        synchronized (submissionLock) {
+          if (!isInputStopped) {
+            submitLine(lines);
+            submittedCount++;
+          }
         }
-      } catch (IOException e) {
-        pendingLinePermits.acquire(MAX_PENDING_LINES);
-        throw new IOException("cannot read the input: " + e.getMessage(), e);
       }
-      pendingLinePermits.acquire(MAX_PENDING_LINES);
-      completion.complete(null);
-    } catch (IOException | InterruptedException | RuntimeException e) {
-      completion.completeExceptionally(e);
-    }
-  }
-
-  private void submitLine(LineReader lines) {
-    long lineNumber = lines.getLineNumber();
-    try {
-      CompletableFuture<CommitResult> outcome = submitTransaction(parseLine(lines));
-      var _ =
-          outcome.whenComplete(
-              (result, error) -> loop.execute(() -> printOutcome(lineNumber, result, error)));
-    } catch (MalformedLineException e) {
-      loop.execute(
-          () -> {
-            errorCount++;
-            printResult(
-                lineNumber,
-                json -> CommitResultFormat.writeError(json, true, e.getCode(), e.getMessage()));
-          });
+      loop.execute(() -> onInputEnded(null));
+    } catch (IOException e) {
+      IOException failure = new IOException("cannot read the input: " + e.getMessage(), e);
+      loop.execute(() -> onInputEnded(failure));
+    } catch (InterruptedException | RuntimeException e) {
+      loop.execute(() -> onInputEnded(e));
     }
   }
 
   /**
    * During an outage, a long input waits for the timeout once, and not once per window of lines.
    */
-  private CompletableFuture<CommitResult> submitTransaction(Transaction transaction) {
+  private void waitUntilWritable() {
     if (!isBufferStalled && !client.isWritable()) {
       client
           .whenWritable()
@@ -127,8 +135,31 @@ final class CommitPipeline {
           .join();
     }
     isBufferStalled = !client.isWritable();
-    boolean isUnreachable = hasTimedOut && client.getGatewayAddress() == null;
-    return client.commit(transaction, isUnreachable ? UNREACHABLE_TIMEOUT : timeout);
+  }
+
+  private void submitLine(LineReader lines) {
+    long lineNumber = lines.getLineNumber();
+    try {
+      Transaction transaction = parseLine(lines);
+      boolean hasKey = transaction.hasIdempotencyKey();
+      boolean isUnreachable = hasTimedOut && client.getGatewayAddress() == null;
+      var _ =
+          client
+              .commit(transaction, isUnreachable ? UNREACHABLE_TIMEOUT : timeout)
+              .whenComplete(
+                  (result, error) ->
+                      loop.execute(() -> printOutcome(lineNumber, hasKey, result, error)));
+    } catch (MalformedLineException e) {
+      loop.execute(
+          () -> {
+            errorCount++;
+            printResult(
+                lineNumber,
+                json ->
+                    CommitResultFormat.writeError(
+                        json, FailureOutcome.FAILED, e.getCode(), e.getMessage()));
+          });
+    }
   }
 
   private static Transaction parseLine(LineReader lines) throws MalformedLineException {
@@ -139,7 +170,8 @@ final class CommitPipeline {
     return TransactionParser.parseLine(lines.getBuffer(), lines.getOffset(), lines.getLength());
   }
 
-  private void printOutcome(long lineNumber, CommitResult result, @Nullable Throwable failure) {
+  private void printOutcome(
+      long lineNumber, boolean hasKey, CommitResult result, @Nullable Throwable failure) {
     if (failure == null) {
       hasTimedOut = false;
       printResult(lineNumber, json -> CommitResultFormat.writeCommitted(json, result));
@@ -148,7 +180,7 @@ final class CommitPipeline {
     TandemException error = TandemException.unwrap(failure);
     hasTimedOut = error.isRetryable();
     errorCount++;
-    printResult(lineNumber, json -> CommitResultFormat.writeFailure(json, error));
+    printResult(lineNumber, json -> CommitResultFormat.writeFailure(json, error, hasKey));
   }
 
   private void printResult(long lineNumber, Consumer<JsonGenerator> fieldWriter) {
@@ -159,5 +191,25 @@ final class CommitPipeline {
         });
     resultCount++;
     pendingLinePermits.release();
+    completeIfFinished();
+  }
+
+  private void onInputEnded(@Nullable Exception failure) {
+    if (!hasInputEnded) {
+      hasInputEnded = true;
+      inputFailure = failure;
+      completeIfFinished();
+    }
+  }
+
+  private void completeIfFinished() {
+    if (!hasInputEnded || resultCount < submittedCount) {
+      return;
+    }
+    if (inputFailure == null) {
+      completion.complete(null);
+    } else {
+      completion.completeExceptionally(inputFailure);
+    }
   }
 }

@@ -45,9 +45,10 @@ public final class ServerCommand implements Callable<Integer> {
         .addShutdownHook(
             new Thread(
                 () -> {
-                  server.close();
-                  if (http != null) {
-                    http.close();
+                  if (http == null) {
+                    server.close();
+                  } else {
+                    http.stopWithNode(settings.stopTimeout());
                   }
                   // The JVM would otherwise report a requested stop as death by a signal.
                   Runtime.getRuntime().halt(ExitCode.OK);

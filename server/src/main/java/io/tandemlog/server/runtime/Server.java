@@ -85,12 +85,17 @@ public final class Server implements AutoCloseable {
 
   /** Hands over leadership and sends clients away, within the stop timeout, and then stops. */
   @Override
-  public synchronized void close() {
+  public void close() {
+    stopWithin(settings.stopTimeout());
+  }
+
+  /** Like {@link #close}, for a caller that has used a part of the stop timeout itself. */
+  public synchronized void stopWithin(Duration timeout) {
     Instance current = instance;
     if (!isClosed && current != null) {
       current.node.stop(current.stopped::countDown);
       try {
-        if (!current.stopped.await(settings.stopTimeout().toNanos(), TimeUnit.NANOSECONDS)) {
+        if (!current.stopped.await(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS)) {
           LOGGER.warn(
               "the graceful stop did not finish within {} ms", settings.stopTimeout().toMillis());
         }

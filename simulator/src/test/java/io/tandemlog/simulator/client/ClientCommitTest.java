@@ -169,6 +169,18 @@ class ClientCommitTest extends ScriptedClientFixture {
   }
 
   @Test
+  void reportsUnknownForADeniedTransactionWhoseKeyWasNotChecked() {
+    ErrorDetail denial = ErrorDetail.of(ErrorCode.PERMISSION_DENIED, "denied");
+    cluster.commitHandler = commit -> commit.answer(CommitStatus.REFUSED, denial::write);
+    Transaction keyed = createAppend("s", "a").idempotencyKey("k").build();
+    assertThat(awaitError(client.commit(keyed)).isOutcomeKnown()).isFalse();
+    assertThat(awaitError(commitAll("b").getFirst()).isOutcomeKnown()).isTrue();
+
+    cluster.commitHandler = commit -> commit.answerOffset(CommitStatus.DUPLICATE, 4);
+    assertThat(await(client.commit(keyed)).getOffset(0)).isEqualTo(4);
+  }
+
+  @Test
   void reportsTheOriginalResultOfAMismatchedKey() {
     var result = client.commit(createAppend("s", "a").idempotencyKey("k").build());
     expectCommits("a:1<0").getFirst().answerOffset(CommitStatus.KEY_MISMATCH, 4);
