@@ -10,6 +10,8 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -27,7 +29,7 @@ final class Rebalancer {
   private final MetadataEditor editor;
   private final NodeHealth health;
 
-  /** The nodes that may receive replicas, now or once they have started. */
+  /** The nodes that may receive any replica, now or once they have started. */
   private final int[] candidateIds;
 
   /** The candidates that can receive replicas now. */
@@ -47,14 +49,20 @@ final class Rebalancer {
     this.health = health;
     ClusterMetadata metadata = editor.getResult();
     Collection<NodeRecord> nodes = metadata.nodes().values();
+    // A disk may be only the empty mount point of a displaced one, and vanish when that returns. If
+    // it received other replicas too, two such disks could become the majority of a group.
+    Set<String> displacedAddresses =
+        nodes.stream()
+            .filter(node -> node.state() == NodeState.DISPLACED)
+            .map(NodeRecord::getAddress)
+            .collect(Collectors.toSet());
     candidateIds =
         nodes.stream()
-            .filter(node -> !node.state().isVacating() && !metadata.isLost(node.id()))
+            .filter(node -> !node.state().isVacating() && node.presence() == Presence.PRESENT)
+            .filter(node -> !displacedAddresses.contains(node.getAddress()))
             .mapToInt(NodeRecord::id)
             .toArray();
-    IntStream.of(candidateIds)
-        .filter(id -> !metadata.hasState(id, NodeState.JOINING) && health.isUp(id))
-        .forEach(readyIds::set);
+    IntStream.of(candidateIds).filter(this::isRunning).forEach(readyIds::set);
     stayingNodeCount = (int) nodes.stream().filter(node -> !node.state().isVacating()).count();
     replicaCount = Math.min(metadata.replicationFactor(), stayingNodeCount);
     maxReplicasPerNode =
@@ -138,7 +146,7 @@ final class Rebalancer {
   private int chooseReplacement(Placement placement, NodeRecord member, ZoneRule zoneRule) {
     int successorId = findSuccessor(placement, member);
     if (successorId != NO_NODE) {
-      return readyIds.get(successorId) ? successorId : NO_NODE;
+      return isRunning(successorId) ? successorId : NO_NODE;
     }
     int cost = zoneRule.getCost(placement.target(), member.id(), member.id());
     int maxCost;
@@ -246,6 +254,10 @@ final class Rebalancer {
       }
     }
     return best != null && tryMove(best.placement(), best.sourceId(), receiverId);
+  }
+
+  private boolean isRunning(int nodeId) {
+    return !editor.getResult().hasState(nodeId, NodeState.JOINING) && health.isUp(nodeId);
   }
 
   private boolean isSettled(Placement placement) {

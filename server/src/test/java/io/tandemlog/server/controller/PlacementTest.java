@@ -47,12 +47,18 @@ class PlacementTest {
     formCluster(nodeCount, 20, replicaCount, _ -> "zone-" + random.nextInt(random.nextInt(1, 5)));
 
     long zoneCount = metadata.nodes().values().stream().map(NodeRecord::getZone).distinct().count();
+    int[] counts = countReplicas();
+    int maxCount = ZoneRule.getMaxReplicasPerNode(20, Math.min(nodeCount, replicaCount), nodeCount);
+    assertThat(Arrays.stream(counts).max().orElseThrow()).isLessThanOrEqualTo(maxCount);
     for (Placement placement : getPartitions()) {
       assertThat(placement.target().toIntArray())
           .doesNotHaveDuplicates()
           .hasSize(Math.min(nodeCount, replicaCount));
-      assertThat(countZones(placement))
-          .isGreaterThanOrEqualTo(Math.min(2, Math.min(zoneCount, replicaCount)));
+      if (countZones(placement) < Math.min(2, Math.min(zoneCount, replicaCount))) {
+        String zone = requireNonNull(metadata.getNode(placement.target().getInt(0))).getZone();
+        assertThat(metadata.nodes().values())
+            .allMatch(node -> node.getZone().equals(zone) || counts[node.id() - 1] == maxCount);
+      }
     }
   }
 
@@ -155,6 +161,61 @@ class PlacementTest {
     settleCluster();
 
     assertThat(moveCount).isZero();
+  }
+
+  @Test
+  void onlyNodeOfANewZoneGetsAtMostThreeTimesTheMean() {
+    formCluster(48, 192, 3, index -> "zone-" + index % 2);
+    editMetadata(editor -> addNode(editor, "new", ""));
+    settleCluster();
+
+    assertThat(countReplicas()[48]).isEqualTo(36);
+  }
+
+  @Test
+  void onlyFounderOfAZoneGetsAtMostThreeTimesTheMean() {
+    formCluster(49, 192, 3, index -> index == 48 ? "small" : "zone-" + index % 2);
+
+    assertThat(countReplicas()[48]).isEqualTo(36);
+  }
+
+  @Test
+  void lastNodeOfAZoneGetsAtMostThreeTimesTheMean() {
+    formCluster(48, 192, 3, index -> "zone-" + index % 3);
+    IntStream.range(1, 16).forEach(index -> lostIds.add(3 * index));
+    settleCluster();
+
+    assertThat(countReplicas()[47]).isEqualTo(36);
+  }
+
+  @Test
+  void lostNodeIsRebuiltWhereTheZoneRuleCannotBeMet() {
+    formCluster(49, 192, 3, index -> index == 48 ? "small" : "zone-" + index % 2);
+    lostIds.add(1);
+    settleCluster();
+
+    assertThat(metadata.placements()).noneMatch(placement -> placement.isHostedBy(1));
+  }
+
+  @Test
+  void nodesWithoutAZoneHoldNoReplicaBesideThreeZones() {
+    formCluster(7, 48, 3, index -> index == 6 ? "" : "zone-" + index % 3);
+    editMetadata(editor -> addNode(editor, "new", ""));
+    settleCluster();
+
+    assertThat(metadata.placements())
+        .noneMatch(placement -> placement.isHostedBy(7) || placement.isHostedBy(8));
+    assertEachPartitionSpansZones(3);
+  }
+
+  @Test
+  void growthOfOneZoneNeverWeakensAPlacement() {
+    formCluster(3, 48, 3, index -> "zone-" + index);
+    editMetadata(
+        editor -> IntStream.range(0, 15).forEach(i -> addNode(editor, "new-" + i, "zone-0")));
+    settleCluster();
+
+    assertEachPartitionSpansZones(3);
   }
 
   @Test

@@ -94,6 +94,24 @@ public record ClusterSettings(
     return withStateMachines(newReplication, data);
   }
 
+  /** Returns these settings with other inputs for the controller's planner. */
+  public ClusterSettings withPlacement(int newZoneCount, Duration rebuildDelay) {
+    return new ClusterSettings(
+        nodeCount,
+        replicaCount,
+        partitionCount,
+        loopCount,
+        newZoneCount,
+        syncDelayNanos,
+        wakeDelayNanos,
+        network,
+        storage,
+        sessions,
+        replication,
+        data,
+        control.withRebuildDelay(rebuildDelay));
+  }
+
   NodeSettings createNodeSettings(
       int nodeIndex, String address, List<String> joinAddresses, String secret) {
     String zone = zoneCount == 0 ? "" : "zone-" + nodeIndex % zoneCount;

@@ -12,6 +12,7 @@ import io.tandemlog.server.session.SessionSettings;
 import io.tandemlog.simulator.runtime.Scheduler;
 import io.tandemlog.simulator.runtime.SimulatedHost;
 import io.tandemlog.simulator.runtime.SimulatedProcess;
+import io.tandemlog.storage.memory.MemoryStorage;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -34,6 +35,7 @@ public final class SimulatedNode {
   private final Map<Long, ByteBuffer> continuityFiles = new TreeMap<>();
   private @Nullable SimulatedProcess process;
   private @Nullable Node node;
+  private @Nullable MemoryStorage unmountedVolume;
   private int diskGeneration;
   private boolean isRetired;
   private boolean isQuarantineAllowed;
@@ -125,6 +127,20 @@ public final class SimulatedNode {
     kill();
     disk.getStorage().wipe();
     diskGeneration++;
+  }
+
+  /** Kills the process, and leaves an empty directory in place of the disk. */
+  public void unmountVolume() {
+    kill();
+    unmountedVolume = disk.getStorage().copy();
+    wipe();
+  }
+
+  /** Kills the process, and puts back the disk that {@link #unmountVolume} took away. */
+  public void mountVolume() {
+    kill();
+    disk.getStorage().restore(requireNonNull(unmountedVolume));
+    unmountedVolume = null;
   }
 
   /** Returns how often the disk was wiped or quarantined. */
@@ -237,16 +253,26 @@ public final class SimulatedNode {
 
   /** Makes the next start run as a build that supports format levels up to {@code level}. */
   public void setMaxFormatLevel(int level) {
-    replaceSettings(nodeSettings.sessions(), nodeSettings.control().withMaxFormatLevel(level));
+    replaceSettings(
+        getZone(), nodeSettings.sessions(), nodeSettings.control().withMaxFormatLevel(level));
   }
 
-  private void replaceSettings(SessionSettings sessions, ControlSettings control) {
+  public String getZone() {
+    return nodeSettings.zone();
+  }
+
+  /** Sets the zone of the next start. */
+  public void setZone(String zone) {
+    replaceSettings(zone, nodeSettings.sessions(), nodeSettings.control());
+  }
+
+  private void replaceSettings(String zone, SessionSettings sessions, ControlSettings control) {
     NodeSettings old = nodeSettings;
     nodeSettings =
         new NodeSettings(
             old.advertisedAddress(),
             old.joinAddresses(),
-            old.zone(),
+            zone,
             old.authenticator(),
             sessions,
             old.data(),
@@ -258,7 +284,9 @@ public final class SimulatedNode {
   /** Kills the node, and starts it with another {@link SessionSettings#hardLimitBytes}. */
   public void restartWithSessionLimit(long hardLimitBytes) {
     replaceSettings(
-        nodeSettings.sessions().withHardLimitBytes(hardLimitBytes), nodeSettings.control());
+        getZone(),
+        nodeSettings.sessions().withHardLimitBytes(hardLimitBytes),
+        nodeSettings.control());
     kill();
     start();
   }

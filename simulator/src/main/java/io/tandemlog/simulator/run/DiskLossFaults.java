@@ -54,6 +54,11 @@ final class DiskLossFaults {
     return !isRebuildPending && damagedNode == null;
   }
 
+  /** Notes a loss that another class has caused. */
+  void expectRebuild() {
+    isRebuildPending = true;
+  }
+
   void wipe(SimulatedNode node) {
     node.wipe();
     isRebuildPending = true;

@@ -40,9 +40,12 @@ enum Fault {
   ROLLBACK(12),
   BIT_FLIP(10),
   NODE_ADDITION(12),
-  NODE_DRAIN(10),
+  NODE_DRAIN(15),
+  DRAIN_WITH_STALLED_STORE(15),
   NODE_REMOVAL(12),
   NODE_LOSS(10),
+  ZONE_LOSS(30),
+  UNMOUNTED_VOLUMES(12),
 
   /** Happens once, after the history has been checked; see {@link MajorityLoss}. */
   MAJORITY_LOSS(12);

@@ -35,6 +35,7 @@ final class FaultInjector {
   private final TransientFaults transientFaults;
   private final DiskLossFaults diskLossFaults;
   private final MembershipChanges membershipChanges;
+  private final MoveFaults moveFaults;
   private final FaultyClients faultyClients;
   private final boolean isMajorityLossChosen;
   private final Map<String, Long> counts = new TreeMap<>();
@@ -60,6 +61,7 @@ final class FaultInjector {
     faultyClients = new FaultyClients(cluster, random, transientFaults);
     diskLossFaults = new DiskLossFaults(cluster, random, transientFaults);
     membershipChanges = new MembershipChanges(cluster, random, administrator);
+    moveFaults = new MoveFaults(cluster, random, transientFaults, membershipChanges);
   }
 
   Map<String, Long> getCounts() {
@@ -156,10 +158,13 @@ final class FaultInjector {
       case SYNC_FAILURE -> node.failNextSync();
       case CLOCK_SKEW -> transientFaults.skewClocks();
       case CLOCK_JUMP -> transientFaults.jumpClock();
-      case WIPE, INTERRUPTED_REBUILD, ROLLBACK, BIT_FLIP, NODE_LOSS -> loseDisk(fault, node);
+      case WIPE, INTERRUPTED_REBUILD, ROLLBACK, BIT_FLIP, NODE_LOSS, UNMOUNTED_VOLUMES ->
+          loseDisk(fault, node);
       case OBSTRUCTED_SNAPSHOT -> obstructSnapshot(node);
       case NODE_ADDITION -> membershipChanges.addNode();
-      case NODE_DRAIN -> membershipChanges.drainNode();
+      case NODE_DRAIN -> membershipChanges.drainNode(_ -> {});
+      case DRAIN_WITH_STALLED_STORE -> moveFaults.drainWithStalledStore();
+      case ZONE_LOSS -> moveFaults.loseZone(node);
       case NODE_REMOVAL -> membershipChanges.removeNode(_ -> {});
     }
   }
@@ -174,6 +179,8 @@ final class FaultInjector {
       diskLossFaults.wipeAndInterruptRebuild(node);
     } else if (fault == Fault.BIT_FLIP) {
       diskLossFaults.corrupt(node);
+    } else if (fault == Fault.UNMOUNTED_VOLUMES) {
+      unmountVolumes(node);
     } else if (fault == Fault.NODE_LOSS) {
       membershipChanges.removeNode(diskLossFaults::destroy);
     } else if (random.nextBoolean()) {
@@ -311,9 +318,7 @@ final class FaultInjector {
 
   /** Puts every client on the side of a minority of the nodes. */
   private void isolateMinority() {
-    transientFaults.repairAll();
-    cluster.waitUntilNoProblem(membershipChanges::getPendingChange);
-    cluster.waitUntilNoProblem(administrator::findStatusProblem);
+    waitUntilHealthy();
     List<SimulatedNode> side = pickNodes((cluster.getNodes().size() - 1) / 2);
     scheduler.trace(() -> "FAULT minority " + side);
     cluster.partition(side);
@@ -333,6 +338,23 @@ final class FaultInjector {
     scheduler.runFor(SECOND / 2);
     clients.forEach(client -> history.endMinorityPeriod(client.getClientId(), startTime));
     cluster.getNetwork().heal();
+  }
+
+  private void unmountVolumes(SimulatedNode node) {
+    if (random.nextBoolean()) {
+      moveFaults.unmountOneVolume(node);
+    } else {
+      waitUntilHealthy();
+      moveFaults.unmountVolumes(pickNodes(cluster.getNodes().size()));
+    }
+    diskLossFaults.expectRebuild();
+  }
+
+  /** Ends the transient faults, and waits for membership changes and rebuilds. */
+  private void waitUntilHealthy() {
+    transientFaults.repairAll();
+    cluster.waitUntilNoProblem(membershipChanges::getPendingChange);
+    cluster.waitUntilNoProblem(administrator::findStatusProblem);
   }
 
   private RecordingClient pickClient() {

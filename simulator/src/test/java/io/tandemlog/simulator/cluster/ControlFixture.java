@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -29,9 +30,11 @@ final class ControlFixture {
   }
 
   static ControlFixture startCluster(long seed, int nodeCount, int partitionCount) {
-    ControlFixture fixture =
-        new ControlFixture(
-            SimulatedCluster.start(seed, ClusterSettings.createDefault(nodeCount, partitionCount)));
+    return startCluster(seed, ClusterSettings.createDefault(nodeCount, partitionCount));
+  }
+
+  static ControlFixture startCluster(long seed, ClusterSettings settings) {
+    ControlFixture fixture = new ControlFixture(SimulatedCluster.start(seed, settings));
     fixture.waitUntilHealthy();
     return fixture;
   }
@@ -93,6 +96,20 @@ final class ControlFixture {
   /** Returns one integer field of each node in the status. */
   List<Integer> getNodeFields(String field) {
     return getStatus().path("nodes").valueStream().map(node -> node.path(field).asInt()).toList();
+  }
+
+  /** Returns the ids of the partitions whose entry in the status matches {@code predicate}. */
+  List<Integer> findPartitions(Predicate<JsonNode> predicate) {
+    return getStatus()
+        .path("partitions")
+        .valueStream()
+        .filter(predicate)
+        .map(partition -> partition.path("id").asInt())
+        .toList();
+  }
+
+  List<Integer> findLeaderlessPartitions() {
+    return findPartitions(partition -> partition.path("leader").asInt() == 0);
   }
 
   void runFor(long durationNanos) {
