@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -64,11 +65,34 @@ class DataFormatTest {
   @ParameterizedTest
   @ValueSource(strings = {"data-format-1.zip", "data-format-2.zip", "release-0.1.0.zip"})
   void readsTheDataOfAnEarlierRelease(String archiveName) throws IOException {
-    try (FileSystem archive =
-        FileSystems.newFileSystem(Path.of("src/test/resources", archiveName))) {
-      copyTree(archive.getPath("/"), fixture);
-    }
+    extractFixture(archiveName);
     checkFixture();
+  }
+
+  /**
+   * All three partitions of this archive have an age limit of 1 s for {@code listed/}. Two changes
+   * timed out: only partition 0 exempts {@code listed/exempt/}, and only the others have that limit
+   * for {@code unlisted/}. Each prefix has 12 streams of one record.
+   */
+  @Test
+  void migratesExactlyTheRetentionRulesThatTheReleaseListed()
+      throws IOException, InterruptedException {
+    extractFixture("release-0.1.0-partial-retention.zip");
+    try (Server _ = startServer();
+        TandemClient client = connectClient(SECRET)) {
+      assertThat(listRulePrefixes()).containsExactly("listed/", "listed/exempt/");
+      while (countTrimmedStreams(client, "listed/") < 12) {
+        Thread.sleep(200);
+      }
+      runCommand("retention set --prefix listed/ --off");
+    }
+
+    try (Server _ = startServer();
+        TandemClient client = connectClient(SECRET)) {
+      assertThat(listRulePrefixes()).containsExactly("listed/exempt/");
+      assertThat(countTrimmedStreams(client, "listed/exempt/")).isZero();
+      assertThat(countTrimmedStreams(client, "unlisted/")).isZero();
+    }
   }
 
   /** With the property {@code tandem.fixture.output}, it also saves the data to that archive. */
@@ -89,6 +113,22 @@ class DataFormatTest {
       saveFixture(Path.of(output));
     }
     checkFixture();
+  }
+
+  private void extractFixture(String archiveName) throws IOException {
+    try (FileSystem archive =
+        FileSystems.newFileSystem(Path.of("src/test/resources", archiveName))) {
+      copyTree(archive.getPath("/"), fixture);
+    }
+  }
+
+  private List<String> listRulePrefixes() {
+    return runCommand("retention list --json").parseJson().findValuesAsString("prefix");
+  }
+
+  private static long countTrimmedStreams(TandemClient client, String prefix) {
+    List<String> streams = IntStream.range(0, 12).mapToObj(index -> prefix + index).toList();
+    return client.stat(streams).join().stream().filter(state -> state.firstOffset() > 0).count();
   }
 
   private void writeStreams(TandemClient client, String prefix) throws IOException {

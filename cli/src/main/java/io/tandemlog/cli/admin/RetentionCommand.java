@@ -39,6 +39,7 @@ public final class RetentionCommand {
 
     int printRules(ObjectNode arguments) {
       JsonNode result = AdminClient.executeOnce(clientOptions, "retention", arguments);
+      result.path("notices").forEach(notice -> console.printNotice(notice.asString()));
       if (isJson) {
         console.printResult(result.toString());
         return ExitCode.OK;
@@ -46,7 +47,10 @@ public final class RetentionCommand {
       Table table = new Table("PREFIX", "MAX AGE", "MAX BYTES", "MAX STREAM BYTES");
       for (JsonNode rule : result.path("rules")) {
         table.addRow(
-            '"' + rule.path("prefix").asString() + '"',
+            '"'
+                + rule.path("prefix").asString()
+                + '"'
+                + (rule.path("superseded").asBoolean(false) ? " (superseded)" : ""),
             formatLimit(rule.path("max_age_s"), seconds -> seconds + " s"),
             formatLimit(rule.path("max_bytes"), ByteSizes::formatSize),
             formatLimit(rule.path("max_stream_bytes"), ByteSizes::formatSize));
@@ -78,8 +82,16 @@ public final class RetentionCommand {
       name = "set",
       description = "Set or remove the rule of a name prefix; the longest prefix applies.")
   static final class SetCommand extends RetentionOperation {
-    @Option(names = "--prefix", paramLabel = "PREFIX", description = "Default: all streams.")
+    @Option(
+        names = "--prefix",
+        paramLabel = "PREFIX",
+        description = "The start of the names, without wildcards. Default: all streams.")
     private String prefix = "";
+
+    @Option(
+        names = "--literal-prefix",
+        description = "Accept a '*' in the prefix, as an ordinary character.")
+    private boolean isPrefixLiteral;
 
     @Option(
         names = "--max-age",
@@ -91,16 +103,21 @@ public final class RetentionCommand {
     @Option(
         names = "--max-bytes",
         paramLabel = "SIZE",
-        converter = ByteSizes.class,
+        converter = ByteSizes.WithUnit.class,
         description = "Limit all matching streams together to this size, such as 10GB.")
     private long maxBytes;
 
     @Option(
         names = "--max-stream-bytes",
         paramLabel = "SIZE",
-        converter = ByteSizes.class,
+        converter = ByteSizes.WithUnit.class,
         description = "Limit each matching stream to this size, such as 512MiB.")
     private long maxStreamBytes;
+
+    @Option(
+        names = "--replace",
+        description = "Remove the rule's other limits, which otherwise stay.")
+    private boolean isReplacement;
 
     @Option(
         names = "--keep-forever",
@@ -124,11 +141,19 @@ public final class RetentionCommand {
       ObjectNode arguments =
           AdminClient.createArguments()
               .put("prefix", prefix)
+              .put("literal_prefix", isPrefixLiteral)
               .put("remove", isOff)
-              .put("max_age_s", Math.ceilDiv(maxAge.toMillis(), 1000))
-              .put("max_bytes", maxBytes)
-              .put("max_stream_bytes", maxStreamBytes);
+              .put("replace", isReplacement);
+      putLimit(arguments, "max_age_s", Math.ceilDiv(maxAge.toMillis(), 1000));
+      putLimit(arguments, "max_bytes", maxBytes);
+      putLimit(arguments, "max_stream_bytes", maxStreamBytes);
       return printRules(arguments);
+    }
+
+    private static void putLimit(ObjectNode arguments, String field, long limit) {
+      if (limit > 0) {
+        arguments.put(field, limit);
+      }
     }
   }
 }

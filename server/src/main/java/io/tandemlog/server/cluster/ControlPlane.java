@@ -53,6 +53,7 @@ public final class ControlPlane {
   private final MinorityDetector minority;
   private final DelayMonitor delays;
   private final ControllerService controller;
+  private final RetentionService retention;
   private final LocalReplicas replicas;
   private final StatusCollector collector;
   private final MemberCommands commands;
@@ -119,6 +120,7 @@ public final class ControlPlane {
     delays = new DelayMonitor(context, views);
     probes.setRoundTripListener(delays::recordRoundTrip);
     controller = new ControllerService(context, services, settings, metadata, routes, probes);
+    retention = new RetentionService(context, routes, controller);
     replicas = new LocalReplicas(services, probes, this::updatePeers);
     collector = new StatusCollector(context, metadata, probes, this::collectReport);
     TokenCommands tokens =
@@ -126,6 +128,7 @@ public final class ControlPlane {
     commands =
         new MemberCommands(
             tokens,
+            new RetentionCommand(context, retention),
             new GroupRecovery(context, routes, replicas, controller),
             nodeId,
             services.self(),
@@ -192,6 +195,9 @@ public final class ControlPlane {
             loopContext.counters(),
             (placement, isFinished) ->
                 context.loop().execute(() -> controller.reportMove(placement, isFinished))));
+    if (loopIndex == 0) {
+      dataPlane.startRetentionCoordinator(retention);
+    }
     return host;
   }
 

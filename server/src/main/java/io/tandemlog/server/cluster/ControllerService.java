@@ -79,6 +79,11 @@ final class ControllerService implements Controller.Environment {
     context.runPeriodically(INVITE_INTERVAL_NANOS, this::inviteOneAddress);
   }
 
+  /** Returns the controller if this node is its active leader. */
+  @Nullable Controller findActiveController() {
+    return controller != null && controller.isActive() ? controller : null;
+  }
+
   void requestAdmission(NodeDescription node) {
     sendRequest(MessageTypes.ADD_NODE, node::write);
   }

@@ -4,7 +4,7 @@ import io.tandemlog.server.controller.ClusterMetadata;
 import io.tandemlog.server.core.ClusterTime;
 import io.tandemlog.server.core.ClusterView;
 import io.tandemlog.server.core.NodeLoop;
-import io.tandemlog.server.retention.RetentionPolicy;
+import io.tandemlog.server.core.RetentionPolicy;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -15,6 +15,7 @@ import java.util.function.Function;
 /** The administrative commands of a node that belongs to a cluster. */
 final class MemberCommands implements CommandHandler {
   private final TokenCommands tokens;
+  private final RetentionCommand retention;
   private final GroupRecovery recovery;
   private final int localNodeId;
   private final NodeDescription self;
@@ -24,6 +25,7 @@ final class MemberCommands implements CommandHandler {
 
   MemberCommands(
       TokenCommands tokens,
+      RetentionCommand retention,
       GroupRecovery recovery,
       int localNodeId,
       NodeDescription self,
@@ -31,6 +33,7 @@ final class MemberCommands implements CommandHandler {
       ControllerService controller,
       StatusCollector collector) {
     this.tokens = tokens;
+    this.retention = retention;
     this.recovery = recovery;
     this.localNodeId = localNodeId;
     this.self = self;
@@ -63,6 +66,7 @@ final class MemberCommands implements CommandHandler {
       }
       case TokenCommands.CREATE, TokenCommands.REVOKE, TokenCommands.LIST ->
           tokens.executeCommand(command, arguments, reply);
+      case RetentionCommand.NAME -> retention.executeCommand(command, arguments, reply);
       case "remove" -> changeState(arguments, NodeState.REMOVING, reply);
       case "recover" -> {
         List<Integer> lostIds =

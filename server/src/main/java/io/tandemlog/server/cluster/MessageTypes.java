@@ -22,9 +22,14 @@ final class MessageTypes {
   static final int DECLARE_LOST = 45;
   static final int RAISE_FORMAT_LEVEL = 46;
   static final int CHANGE_TOKEN = 47;
+  static final int CHANGE_RETENTION = 61;
+  static final int READ_RETENTION = 62;
 
   /** The controller's answer to {@link #MOVE_PROGRESS}. It goes to the group's loop. */
   static final int MOVE_PERMIT = 44;
+
+  /** The controller's answer to {@link #READ_RETENTION}. */
+  static final int RETENTION_POLICY = 63;
 
   private MessageTypes() {}
 }

@@ -2,9 +2,9 @@ package io.tandemlog.server.controller;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tandemlog.server.core.RetentionPolicy;
 import io.tandemlog.server.replication.Replica;
 import io.tandemlog.server.replication.StateMachine;
-import io.tandemlog.server.retention.RetentionPolicy;
 import io.tandemlog.server.security.TokenRecord;
 import java.util.Arrays;
 import java.util.BitSet;

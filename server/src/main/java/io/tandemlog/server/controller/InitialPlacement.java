@@ -1,8 +1,8 @@
 package io.tandemlog.server.controller;
 
 import io.tandemlog.server.core.ClusterView;
+import io.tandemlog.server.core.RetentionPolicy;
 import io.tandemlog.server.core.Targets;
-import io.tandemlog.server.retention.RetentionPolicy;
 import io.tandemlog.server.security.TokenTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntImmutableList;

@@ -2,7 +2,7 @@ package io.tandemlog.server.controller;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tandemlog.server.retention.RetentionPolicy;
+import io.tandemlog.server.core.RetentionPolicy;
 import io.tandemlog.server.security.TokenRecord;
 import io.tandemlog.server.security.TokenTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;

@@ -1,6 +1,5 @@
 package io.tandemlog.server.core;
 
-import io.tandemlog.server.retention.RetentionPolicy;
 import java.util.List;
 
 /** One loop's view of the cluster. It may be stale: safety never depends on it. */

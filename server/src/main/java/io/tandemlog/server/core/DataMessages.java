@@ -78,12 +78,6 @@ public final class DataMessages {
   /** {@code name}; the result is {@code json:string [node_id loop_mask]}. */
   public static final int EXPLAIN = 87;
 
-  /**
-   * {@code version}, and the {@code rule} to set unless that is 0. The result is {@code version
-   * [rule]}, all the partition's rules.
-   */
-  public static final int RETENTION = 88;
-
   /** No fields; the result is {@code is_full:u8}, whether a replica's disk is nearly full. */
   public static final int CHECK_DISKS = 95;
 
@@ -106,6 +100,11 @@ public final class DataMessages {
    * To a gateway of this node, which moves a few clients: {@code address:string max_weight:i64}.
    */
   public static final int MOVE_CLIENTS = 100;
+
+  // Between the controller's leader and partitions. {@code RetentionMessages} has the bodies.
+  public static final int RETENTION_POLL = 110;
+  public static final int RETENTION_REPORT = 111;
+  public static final int RETENTION_PERMIT = 112;
 
   private DataMessages() {}
 }

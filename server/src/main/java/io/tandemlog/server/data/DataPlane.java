@@ -17,6 +17,8 @@ import io.tandemlog.server.partition.StateCodec;
 import io.tandemlog.server.partition.Transaction;
 import io.tandemlog.server.relay.UpstreamRequests;
 import io.tandemlog.server.replication.StateMachine;
+import io.tandemlog.server.retention.PolicyStore;
+import io.tandemlog.server.retention.RetentionCoordinator;
 import io.tandemlog.server.security.Access;
 import io.tandemlog.server.stream.StreamName;
 import java.util.List;
@@ -60,6 +62,12 @@ public final class DataPlane {
     // The admission budget grows with the node's memory, and so with its rate of writes.
     long maxCopyBytes = 4 * settings.admissionBytes();
     new Cleaner(context, logOwner, settings.maintenanceInterval().toNanos(), maxCopyBytes).start();
+  }
+
+  /** Starts to drive retention whenever this node leads the controller. Called on loop 0. */
+  public void startRetentionCoordinator(PolicyStore policies) {
+    LoopContext context = requireNonNull(partitions).context;
+    new RetentionCoordinator(context, policies, settings.maintenanceInterval().toNanos()).start();
   }
 
   /** Makes one attempt to replace a damaged record, if its partition has a replica here. */

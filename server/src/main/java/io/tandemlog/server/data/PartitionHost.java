@@ -19,6 +19,7 @@ import io.tandemlog.server.partition.StateCodec;
 import io.tandemlog.server.partition.StreamCache;
 import io.tandemlog.server.replication.Replica;
 import io.tandemlog.server.replication.StateMachine;
+import io.tandemlog.server.retention.IndexBuilder;
 import io.tandemlog.server.snapshot.PartitionExporter;
 import io.tandemlog.server.snapshot.PartitionImporter;
 import io.tandemlog.server.stream.BlockPool;
@@ -51,7 +52,8 @@ final class PartitionHost
     DataMessages.LIST,
     DataMessages.EXPLAIN,
     DataMessages.CHECK_DISKS,
-    DataMessages.RETENTION
+    DataMessages.RETENTION_POLL,
+    DataMessages.RETENTION_PERMIT
   };
 
   private static final long MAX_UNDO_BYTES = 32 << 20;
@@ -106,6 +108,14 @@ final class PartitionHost
     messenger.register(DataMessages.FETCH, this::onFetch);
     messenger.addListener(this);
     context.cluster().addListener(this);
+    new IndexBuilder(
+            context,
+            () ->
+                machines.values().stream()
+                    .map(machine -> machine.state.getRetentionIndex())
+                    .toList(),
+            settings.maintenanceInterval().toNanos())
+        .start();
     scheduleKeyExpiry(Math.min(getKeyExpiryNanos(), MAX_FIRST_KEY_EXPIRY_NANOS));
   }
 

@@ -101,7 +101,10 @@ final class PartitionMachine implements StateMachine {
     isCheckpointRequested = false;
     loadKeyFilters();
     return new PartitionCheckpoint(
-        state, host.getKeyPolicy(replica), () -> Cleaner.reportGarbage(host.context));
+        state,
+        host.context.store(),
+        host.getKeyPolicy(replica),
+        () -> Cleaner.reportGarbage(host.context));
   }
 
   @Override

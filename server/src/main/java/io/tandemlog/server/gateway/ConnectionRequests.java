@@ -196,10 +196,6 @@ final class ConnectionRequests {
   private void executeAdmin(ClientRequest request, String command, String argumentsJson)
       throws InvalidRequestException {
     InvalidRequestException.throwIfPresent(access.checkCommand(command));
-    if (command.equals("retention")) {
-      RetentionCommand.execute(request, argumentsJson, requireServices());
-      return;
-    }
     admin.execute(
         command,
         argumentsJson,

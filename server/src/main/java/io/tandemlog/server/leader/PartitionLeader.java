@@ -1,14 +1,11 @@
 package io.tandemlog.server.leader;
 
 import io.netty.buffer.ByteBuf;
-import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.core.CacheWarmer;
 import io.tandemlog.server.core.DataMessages;
 import io.tandemlog.server.core.Lane;
 import io.tandemlog.server.core.LoopContext;
 import io.tandemlog.server.operation.CursorChange;
-import io.tandemlog.server.operation.Operation;
-import io.tandemlog.server.operation.RetentionRule;
 import io.tandemlog.server.operation.TransactionId;
 import io.tandemlog.server.partition.PartitionObserver;
 import io.tandemlog.server.partition.PartitionState;
@@ -50,13 +47,14 @@ public final class PartitionLeader implements PartitionObserver {
     barriers = new StreamBarriers(state, context.counters());
     history = new StreamHistory(context.loop(), undoQueue, state.getClock());
     requests = new StreamRequests(context, replica, state, entries, barriers, history);
-    retention = new RetentionEnforcer(context, state, entries, settings.maintenanceIntervalNanos());
+    retention =
+        new RetentionEnforcer(
+            context, state.getRetentionIndex(), new RetentionAdapter(replica, state, entries));
   }
 
   public void start() {
     state.setObserver(this);
     commits.start();
-    retention.start();
   }
 
   public void close() {
@@ -85,6 +83,8 @@ public final class PartitionLeader implements PartitionObserver {
       case DataMessages.SETTLED -> commits.onSettled(body);
       case DataMessages.QUERY -> commits.onQuery(body);
       case DataMessages.FINISH -> commits.onFinish(body);
+      case DataMessages.RETENTION_POLL -> retention.onPoll(sourceNodeId, body);
+      case DataMessages.RETENTION_PERMIT -> retention.onPermit(body);
       case DataMessages.UNSUBSCRIBE -> publisher.onUnsubscribe(sourceNodeId, body);
       default ->
           onRequest(
@@ -179,27 +179,7 @@ public final class PartitionLeader implements PartitionObserver {
       case DataMessages.CHECK_DISKS ->
           responder.sendResult(
               Lane.DELIVERY, output -> output.writeBoolean(commits.isAnyDiskFull()));
-      case DataMessages.RETENTION -> onRetention(responder, body);
       default -> throw new IllegalStateException("unknown request type " + messageType);
     }
-  }
-
-  private void onRetention(Responder responder, ByteBuf body) {
-    long version = Wire.readVarint(body);
-    // Versions rise by one per command, so a huge one is not from a command and would block them
-    // all.
-    if (version > 0 && version - state.getRetentionVersion() <= Integer.MAX_VALUE) {
-      entries.append(new Operation.SetRetention(version, RetentionRule.read(body)));
-    }
-    entries.whenApplied(
-        () ->
-            responder.sendResult(
-                Lane.DELIVERY,
-                output -> {
-                  List<RetentionRule> rules = state.getRetentionRules();
-                  Wire.writeVarint(output, state.getRetentionVersion());
-                  Wire.writeVarint(output, rules.size());
-                  rules.forEach(rule -> rule.write(output));
-                }));
   }
 }

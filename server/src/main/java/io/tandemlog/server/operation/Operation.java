@@ -2,6 +2,7 @@ package io.tandemlog.server.operation;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.core.RetentionRule;
 import io.tandemlog.server.stream.Deltas;
 import io.tandemlog.server.stream.StreamName;
 
@@ -196,7 +197,7 @@ public sealed interface Operation
 
   /**
    * Sets or removes a rule, unless the partition's rules have reached {@code version}. Version 0,
-   * from data format 1, always applies.
+   * from data format 1, always applies. Logs of formats 1 and 2 may hold it; none is written.
    */
   record SetRetention(long version, RetentionRule rule) implements Operation {
     @Override

@@ -7,12 +7,16 @@ import io.tandemlog.protocol.StreamState;
 import io.tandemlog.server.core.StoreKeys;
 import io.tandemlog.server.key.KeyPolicy;
 import io.tandemlog.server.replication.StateMachine;
+import io.tandemlog.server.retention.IndexUpdate;
+import io.tandemlog.server.stream.IndexChunk;
 import io.tandemlog.server.stream.PartitionKeys;
 import io.tandemlog.server.stream.RecentIndex;
+import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Moves a partition's changes since its last checkpoint from memory to the store. */
 public final class PartitionCheckpoint implements StateMachine.Checkpoint {
@@ -20,6 +24,7 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
   private final byte[] encodedState;
   private final RecentIndex index;
   private final Consumer<KeyValueStore.Batch> keyWriter;
+  private final Function<KeyValueStore.Batch, IndexUpdate> retentionUpdater;
   private final Runnable onStored;
   private final List<PayloadLocation> payloads = new ArrayList<>();
   private final ChangedStreams changes;
@@ -29,7 +34,8 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
    *
    * @param onTrimsStored runs once the checkpoint is written, if it has trims
    */
-  public PartitionCheckpoint(PartitionState state, KeyPolicy keyPolicy, Runnable onTrimsStored) {
+  public PartitionCheckpoint(
+      PartitionState state, KeyValueReader store, KeyPolicy keyPolicy, Runnable onTrimsStored) {
     onStored = state.hasUnstoredTrims ? onTrimsStored : () -> {};
     state.hasUnstoredTrims = false;
     this.state = state;
@@ -43,6 +49,7 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
       }
     }
     changes = state.streams.startCheckpoint();
+    retentionUpdater = state.retentionIndex.startCheckpoint(store);
   }
 
   @Override
@@ -59,7 +66,7 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
     state.recentIndex.discard(index);
     state.keys.finishCheckpoint();
     state.streams.finishCheckpoint();
-    state.checkpointCount++;
+    state.retentionIndex.finishCheckpoint();
     onStored.run();
   }
 
@@ -74,13 +81,15 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
           PartitionKeys.getStreamKey(partitionId, streams.get(slot)),
           ByteBufUtil.getBytes(scratch));
     }
+    IndexUpdate retention = retentionUpdater.apply(batch);
     for (int slot : slots) {
       StreamState stream = changes.getState(slot, records.getRecordCount(slot));
       // A running read may still need trimmed entries. The cleaner drops them.
       long fromOffset = stream.isDeleted() ? stream.nextOffset() : 0;
-      records
-          .getChunk(slot, fromOffset, stream.nextOffset())
-          .store(batch, partitionId, streams.get(slot));
+      IndexChunk chunk = records.getChunk(slot, fromOffset, stream.nextOffset());
+      chunk.store(batch, partitionId, streams.get(slot));
+      retention.addStream(streams.get(slot), stream.firstOffset(), chunk);
     }
+    retention.storeTotals();
   }
 }

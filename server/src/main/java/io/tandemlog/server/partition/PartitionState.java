@@ -4,15 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.server.core.RetentionRule;
 import io.tandemlog.server.key.KeyResult;
 import io.tandemlog.server.key.KeyTable;
 import io.tandemlog.server.operation.Entry;
 import io.tandemlog.server.operation.IdempotencyKey;
 import io.tandemlog.server.operation.Operation;
 import io.tandemlog.server.operation.Prepare;
-import io.tandemlog.server.operation.RetentionRule;
 import io.tandemlog.server.operation.StreamWrite;
 import io.tandemlog.server.operation.TransactionId;
+import io.tandemlog.server.retention.RetentionIndex;
 import io.tandemlog.server.stream.BlockPool;
 import io.tandemlog.server.stream.IndexChunk;
 import io.tandemlog.server.stream.RecentIndex;
@@ -37,7 +38,7 @@ public final class PartitionState {
   final TransactionTable transactions = new TransactionTable();
   final Conditions conditions = new Conditions();
   final RecentIndex recentIndex;
-  final NavigableMap<String, RetentionRule> retentionRules = new TreeMap<>();
+  final RetentionIndex retentionIndex;
   final KeyTable keys;
 
   /**
@@ -48,9 +49,12 @@ public final class PartitionState {
   /** A sum over all published records, by which replicas can be compared. */
   long historyHash;
 
+  // The rules that release 0.1.0 logged here. They are read once, to migrate them to the
+  // controller.
+  final NavigableMap<String, RetentionRule> retentionRules = new TreeMap<>();
   long retentionVersion;
+
   boolean hasUnstoredTrims;
-  long checkpointCount;
 
   private final ArrayDeque<Transaction> releasedSuccessors = new ArrayDeque<>();
   private PartitionObserver observer = PartitionObserver.NONE;
@@ -59,6 +63,7 @@ public final class PartitionState {
   public PartitionState(int partitionId, StreamCache streams, BlockPool blocks) {
     this.partitionId = partitionId;
     recentIndex = new RecentIndex(blocks);
+    retentionIndex = new RetentionIndex(partitionId);
     keys = new KeyTable(partitionId, blocks);
     this.streams = streams;
   }
@@ -79,19 +84,15 @@ public final class PartitionState {
     return clock;
   }
 
-  public long getCheckpointCount() {
-    return checkpointCount;
-  }
-
   public long getPublishedCount() {
     return publishedCount;
   }
 
-  public long getRetentionVersion() {
-    return retentionVersion;
+  public RetentionIndex getRetentionIndex() {
+    return retentionIndex;
   }
 
-  public List<RetentionRule> getRetentionRules() {
+  public List<RetentionRule> getLegacyRetentionRules() {
     return List.copyOf(retentionRules.values());
   }
 
@@ -408,6 +409,7 @@ public final class PartitionState {
     if (newFirstOffset > stream.firstOffset) {
       observer.beforeTrim(stream);
       stream.firstOffset = newFirstOffset;
+      retentionIndex.recordTrim(stream, newFirstOffset);
       hasUnstoredTrims = true;
       streams.markDirty(stream);
     }

@@ -1,117 +1,191 @@
 package io.tandemlog.server.retention;
 
+import io.netty.buffer.ByteBuf;
 import io.tandemlog.server.core.LoopContext;
 import io.tandemlog.server.core.NodeLoop;
-import io.tandemlog.server.operation.RetentionRule;
-import io.tandemlog.server.partition.PartitionState;
-import io.tandemlog.server.stream.IndexWalk;
-import io.tandemlog.server.transaction.EntryWriter;
+import io.tandemlog.server.core.RetentionPolicy;
+import io.tandemlog.server.core.RetentionRule;
+import io.tandemlog.server.stream.StreamName;
+import io.tandemlog.storage.KeyValueStore;
+import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a leader's retention passes and logs their trims. A pass sees only checkpointed records, and
- * runs when there is a new checkpoint or new rules, or when records may have aged past a limit.
+ * A leader's part of retention: it answers the {@link RetentionCoordinator}'s polls, and trims when
+ * it gets a permit. It starts nothing by itself, because its node's metadata may be stale.
  */
 public final class RetentionEnforcer {
-  /** A pause in proportion to a pass's work keeps its share of one core at a few percent. */
-  private static final long PAUSE_NANOS_PER_CHUNK = 100_000;
-
-  private static final long MAX_AGE_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(10);
-
   private final LoopContext context;
-  private final PartitionState state;
-  private final EntryWriter entries;
-  private final long intervalNanos;
-  private List<RetentionRule> enforcedRules = List.of();
-  private long enforcedCheckpointCount;
-  private long passNanos;
-  private boolean isClosed;
+  private final RetentionIndex index;
+  private final RetainedPartition partition;
+  private @Nullable Epoch currentEpoch;
+  private int unappliedPageCount;
 
-  public RetentionEnforcer(
-      LoopContext context, PartitionState state, EntryWriter entries, long intervalNanos) {
+  public RetentionEnforcer(LoopContext context, RetentionIndex index, RetainedPartition partition) {
     this.context = context;
-    this.state = state;
-    this.entries = entries;
-    this.intervalNanos = intervalNanos;
+    this.index = index;
+    this.partition = partition;
   }
 
-  public void start() {
-    scheduleCheck(0);
-  }
-
-  public void close() {
-    isClosed = true;
-  }
-
-  private void scheduleCheck(long pauseNanos) {
-    long jitterNanos = context.loop().getRandom().nextLong(intervalNanos);
-    context.loop().schedule(pauseNanos + intervalNanos / 2 + jitterNanos, this::startPassIfDue);
-  }
-
-  private void startPassIfDue() {
-    if (isClosed) {
-      return;
+  /** Reports once no trim under another policy version can take effect any more. */
+  public void onPoll(int sourceNodeId, ByteBuf body) {
+    RetentionMessages.Poll poll = RetentionMessages.Poll.read(body);
+    if (currentEpoch == null || currentEpoch.policyVersion != poll.policyVersion()) {
+      close();
+      currentEpoch = new Epoch(poll.policyVersion());
     }
-    List<RetentionRule> rules = state.getRetentionRules();
-    if (rules.stream().noneMatch(rule -> isDue(rule, rules))) {
-      scheduleCheck(0);
-      return;
-    }
-    enforcedRules = rules;
-    enforcedCheckpointCount = state.getCheckpointCount();
-    passNanos = context.loop().getNanos();
-    RetentionPass pass = new RetentionPass(rules, context.cluster().getClusterMicros());
-    Runnable selectTrims =
-        () -> {
-          pass.computeCutoffs(context.cluster().getPartitionCount());
-          walk(
-              pass,
-              createWalk(pass::selectTrims),
-              () -> scheduleCheck(pass.getChunkCount() * PAUSE_NANOS_PER_CHUNK));
-        };
-    if (pass.needsSizes()) {
-      walk(pass, createWalk(pass::measureChunk), selectTrims);
+    Epoch epoch = currentEpoch;
+    Runnable answer = () -> epoch.answerPoll(sourceNodeId, poll);
+    if (unappliedPageCount > 0) {
+      partition.whenApplied(answer);
     } else {
-      selectTrims.run();
+      partition.confirmLeadership(answer);
     }
   }
 
-  private boolean isDue(RetentionRule rule, List<RetentionRule> rules) {
-    if (!rule.hasLimit()) {
-      return false;
+  public void onPermit(ByteBuf body) {
+    RetentionMessages.Permit permit = RetentionMessages.Permit.read(body);
+    if (currentEpoch != null && currentEpoch.id == permit.epoch()) {
+      currentEpoch.startPasses(permit.sizeCutoffs());
     }
-    boolean hasSizeLimit = rule.maxBytes() > 0 || rule.maxStreamBytes() > 0;
-    long ageIntervalNanos =
-        Math.min(MAX_AGE_INTERVAL_NANOS, TimeUnit.MICROSECONDS.toNanos(rule.maxAgeMicros() / 10));
-    return !rules.equals(enforcedRules)
-        || (hasSizeLimit && state.getCheckpointCount() != enforcedCheckpointCount)
-        || (rule.maxAgeMicros() > 0 && context.loop().getNanos() - passNanos >= ageIntervalNanos);
   }
 
-  private IndexWalk createWalk(IndexWalk.Visitor visitor) {
-    return new IndexWalk(context.store(), state.getPartitionId(), visitor);
+  /** Ends the running passes, and invalidates every permit. */
+  public void close() {
+    if (currentEpoch != null) {
+      currentEpoch.isClosed = true;
+      currentEpoch = null;
+    }
   }
 
-  private void walk(RetentionPass pass, IndexWalk walk, Runnable onEnd) {
-    context
-        .loop()
-        .runBlocking(
-            NodeLoop.WorkClass.READ,
-            walk::visitPage,
-            hasMore -> {
-              Runnable next = hasMore ? () -> walk(pass, walk, onEnd) : onEnd;
-              if (isClosed) {
-                return;
-              }
-              if (!state.getRetentionRules().equals(enforcedRules)) {
-                scheduleCheck(0); // The rules changed, so this pass's trims may be unwanted.
-              } else if (pass.drainTrims(entries::append)) {
-                context.counters().increment("retention.trimmed");
-                entries.whenApplied(next);
-              } else {
-                next.run();
-              }
-            });
+  /** The work under one version of the policy. */
+  private final class Epoch {
+    final long id = context.loop().getRandom().nextLong();
+    final long policyVersion;
+    boolean isClosed;
+
+    private final ArrayDeque<RetentionPass> runningPasses = new ArrayDeque<>();
+    private final Map<NameRange, RetentionPass> finishedPasses = new HashMap<>();
+    private @Nullable SizeMeter meter;
+    private SizeMeter.Measurement measurement = SizeMeter.Measurement.EMPTY;
+    private long measuredChangeCount = -1;
+    private boolean isMeasuring;
+
+    Epoch(long policyVersion) {
+      this.policyVersion = policyVersion;
+    }
+
+    /** A poll that arrives during a measurement gets no answer, which only delays trims. */
+    void answerPoll(int nodeId, RetentionMessages.Poll poll) {
+      if (isClosed || isMeasuring) {
+        return;
+      }
+      RetentionPolicy policy = context.cluster().getRetentionPolicy();
+      if (policy.version() != policyVersion) {
+        measurement = SizeMeter.Measurement.EMPTY;
+        measuredChangeCount = -1;
+      } else if (measuredChangeCount != index.getChangeCount()) {
+        measureSizes(policy, () -> sendReport(nodeId, poll));
+        return;
+      }
+      sendReport(nodeId, poll);
+    }
+
+    void startPasses(Map<String, Long> sizeCutoffs) {
+      if (!runningPasses.isEmpty()) {
+        return;
+      }
+      for (SizeMeter.BuiltRange range : measurement.ranges()) {
+        RetentionRule rule = range.rule();
+        long ageCutoff =
+            rule.maxAgeMicros() > 0 ? partition.getExpiredTimestamp(rule.maxAgeMicros()) : 0;
+        long cutoff = Math.max(ageCutoff, sizeCutoffs.getOrDefault(rule.prefix(), 0L));
+        RetentionPass finished = finishedPasses.get(range.names());
+        if (finished == null || !finished.coversPass(range, cutoff)) {
+          runningPasses.add(new RetentionPass(range, cutoff));
+        }
+      }
+      runNextPage();
+    }
+
+    private void measureSizes(RetentionPolicy policy, Runnable onMeasured) {
+      SizeMeter currentMeter = meter != null ? meter : new SizeMeter(policy);
+      List<Map.Entry<StreamName, Long>> unstoredTrims = index.listUnstoredTrims();
+      meter = currentMeter;
+      measuredChangeCount = index.getChangeCount();
+      isMeasuring = true;
+      readIndex(
+          table -> currentMeter.measureSizes(table, unstoredTrims),
+          result -> {
+            isMeasuring = false;
+            measurement = result;
+            onMeasured.run();
+          });
+    }
+
+    private void sendReport(int nodeId, RetentionMessages.Poll poll) {
+      long measurementId = id + measuredChangeCount;
+      new RetentionMessages.Report(
+              poll.pollId(),
+              index.partitionId,
+              id,
+              measurementId,
+              measurementId == poll.knownMeasurementId() ? Map.of() : measurement.sizes(),
+              policyVersion == RetentionPolicy.UNMIGRATED.version()
+                  ? partition.getLegacyRules()
+                  : List.of())
+          .send(context.messenger(), nodeId);
+    }
+
+    private void runNextPage() {
+      if (!runningPasses.isEmpty() && runningPasses.element().isFinished()) {
+        RetentionPass finished = runningPasses.remove();
+        finishedPasses.put(finished.range.names(), finished);
+      }
+      if (!runningPasses.isEmpty()) {
+        context.counters().increment("retention.page_read");
+        readIndex(runningPasses.element()::selectTrims, this::appendTrims);
+      }
+    }
+
+    private void appendTrims(Map<StreamName, Long> trims) {
+      if (trims.isEmpty()) {
+        runNextPage();
+        return;
+      }
+      context.counters().increment("retention.trimmed");
+      trims.forEach(partition::appendTrim);
+      unappliedPageCount++;
+      partition.whenApplied(
+          () -> {
+            unappliedPageCount--;
+            if (!isClosed) {
+              runNextPage();
+            }
+          });
+    }
+
+    /** Runs {@code reader} on a worker, and drops its result if this epoch has ended. */
+    private <T> void readIndex(Function<IndexTable, T> reader, Consumer<T> completion) {
+      context
+          .loop()
+          .runBlocking(
+              NodeLoop.WorkClass.READ,
+              () -> {
+                try (KeyValueStore.Snapshot snapshot = context.store().openSnapshot()) {
+                  return reader.apply(new IndexTable(snapshot, index.partitionId));
+                }
+              },
+              result -> {
+                if (!isClosed) {
+                  completion.accept(result);
+                }
+              });
+    }
   }
 }

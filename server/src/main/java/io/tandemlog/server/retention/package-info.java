@@ -1,4 +1,8 @@
-/** Turns retention rules into trim operations, on each partition's leader. */
+/**
+ * Turns the controller's retention rules into trims. A partition takes part through {@link
+ * io.tandemlog.server.retention.RetentionIndex} and {@link
+ * io.tandemlog.server.retention.RetainedPartition}. See {@code journal/retention.md}.
+ */
 @NullMarked
 package io.tandemlog.server.retention;
 

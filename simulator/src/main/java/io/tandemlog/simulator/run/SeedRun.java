@@ -15,6 +15,7 @@ import io.tandemlog.simulator.runtime.Scheduler;
 import io.tandemlog.simulator.runtime.SimulatedHost;
 import io.tandemlog.simulator.runtime.SimulatedProcess;
 import io.tandemlog.simulator.runtime.TrackingAllocator;
+import io.tandemlog.simulator.workload.RetentionWorkload;
 import io.tandemlog.simulator.workload.Workload;
 import io.tandemlog.simulator.workload.WorkloadSettings;
 import java.util.ArrayList;
@@ -95,10 +96,17 @@ public final class SeedRun {
     Workload workload = new Workload(cluster, workloadSettings);
     FaultInjector injector = new FaultInjector(cluster, workload, administrator, allowedFaults);
     workload.start(workloadSettings.burstSize() * ((5 * MILLISECOND) << random.nextInt(3)));
+    RetentionWorkload retention =
+        workloadSettings.features().contains(WorkloadSettings.Feature.RETENTION_CHANGES)
+            ? RetentionWorkload.startWorkload(cluster, counts)
+            : null;
     injector.runFaults(random.nextLong(2 * SECOND, 12 * SECOND));
 
     scheduler.trace(() -> "faults have ended");
     workload.stop();
+    if (retention != null) {
+      retention.stop();
+    }
     List<SeenState> finalStates;
     try {
       cluster.waitUntilNoProblem(injector::findPendingMembershipChange);
@@ -115,6 +123,9 @@ public final class SeedRun {
     // A transaction whose caller timed out could still commit, and make the final states stale.
     if (!workloadSettings.features().contains(WorkloadSettings.Feature.SHORT_TIMEOUTS)) {
       workload.checkListing(finalStates);
+    }
+    if (retention != null) {
+      retention.finish();
     }
     cluster.waitUntilNoProblem(administrator::findStatusProblem);
     cluster.waitUntilQuiescent();

@@ -489,7 +489,7 @@ public final class Workload {
         random.nextBoolean()
             ? "\"max_age_s\":2"
             : "\"max_bytes\":" + (4 << 10 << random.nextInt(5));
-    String arguments = "{\"prefix\":\"\"," + limit + "}";
+    String arguments = "{\"prefix\":\"s\",\"replace\":true," + limit + "}";
     history.startRetention();
     client.trackUnchecked("retention " + arguments, client.client.admin("retention", arguments));
   }

@@ -58,6 +58,7 @@ public record WorkloadSettings(
     TRIM_AFTER_COMMIT(20),
     DELETE(25),
     RETENTION(10),
+    RETENTION_CHANGES(20),
     CLIENT_CRASHES(50),
     RECONNECTS(40),
     PAUSED_SOCKETS(25),

@@ -1,4 +1,4 @@
-package io.tandemlog.server.operation;
+package io.tandemlog.server.core;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;

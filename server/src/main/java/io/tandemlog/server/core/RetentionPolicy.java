@@ -1,11 +1,12 @@
-package io.tandemlog.server.retention;
+package io.tandemlog.server.core;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
-import io.tandemlog.server.operation.RetentionRule;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,28 +16,40 @@ import org.jspecify.annotations.Nullable;
  * @param rules in order of prefix
  * @param supersededRules the rules of earlier versions that would trim records which {@code rules}
  *     keep. They count as enforced until every partition has confirmed {@code version}.
+ * @param recentChangeIds the ids of the last commands, so that a repeated one is not applied again
  */
 public record RetentionPolicy(
-    long version, List<RetentionRule> rules, List<RetentionRule> supersededRules) {
+    long version,
+    List<RetentionRule> rules,
+    List<RetentionRule> supersededRules,
+    List<Long> recentChangeIds) {
   /** The policy of a new cluster. */
   public static final RetentionPolicy EMPTY = ofRules(List.of());
 
   /** The policy in metadata of release 0.1.0, whose rules are still in partition 0. */
-  public static final RetentionPolicy UNMIGRATED = new RetentionPolicy(0, List.of(), List.of());
+  public static final RetentionPolicy UNMIGRATED =
+      new RetentionPolicy(0, List.of(), List.of(), List.of());
+
+  private static final int MAX_RECENT_CHANGES = 128;
 
   /** Returns the first version of a policy. */
-  static RetentionPolicy ofRules(List<RetentionRule> rules) {
-    return new RetentionPolicy(1, rules, List.of());
+  public static RetentionPolicy ofRules(List<RetentionRule> rules) {
+    return new RetentionPolicy(1, rules, List.of(), List.of());
   }
 
   public static RetentionPolicy read(ByteBuf input) {
-    return new RetentionPolicy(Wire.readVarint(input), readRules(input), readRules(input));
+    return new RetentionPolicy(
+        Wire.readVarint(input),
+        readRules(input),
+        readRules(input),
+        Arrays.stream(Wire.readVarints(input)).boxed().toList());
   }
 
   public void write(ByteBuf output) {
     Wire.writeVarint(output, version);
     writeRules(output, rules);
     writeRules(output, supersededRules);
+    Wire.writeVarints(output, recentChangeIds.stream().mapToLong(Long::longValue).toArray());
   }
 
   public boolean isMigrated() {
@@ -78,15 +91,25 @@ public record RetentionPolicy(
         superseded.add(oldRule);
       }
     }
-    return new RetentionPolicy(version + 1, List.copyOf(newRules), List.copyOf(superseded));
+    return new RetentionPolicy(
+        version + 1, List.copyOf(newRules), List.copyOf(superseded), recentChangeIds);
+  }
+
+  /** Returns this version with a record of the command that created it. */
+  public RetentionPolicy withChangeId(long changeId) {
+    List<Long> changeIds =
+        Stream.concat(Stream.of(changeId), recentChangeIds.stream())
+            .limit(MAX_RECENT_CHANGES)
+            .toList();
+    return new RetentionPolicy(version, rules, supersededRules, changeIds);
   }
 
   /** Returns this version once every partition has confirmed it. */
-  RetentionPolicy toConfirmed() {
-    return new RetentionPolicy(version, rules, List.of());
+  public RetentionPolicy toConfirmed() {
+    return new RetentionPolicy(version, rules, List.of(), recentChangeIds);
   }
 
-  static List<RetentionRule> readRules(ByteBuf input) {
+  public static List<RetentionRule> readRules(ByteBuf input) {
     List<RetentionRule> rules = new ArrayList<>();
     for (int remaining = Wire.readLength(input); remaining > 0; remaining--) {
       rules.add(RetentionRule.read(input));
@@ -94,7 +117,7 @@ public record RetentionPolicy(
     return List.copyOf(rules);
   }
 
-  static void writeRules(ByteBuf output, List<RetentionRule> rules) {
+  public static void writeRules(ByteBuf output, List<RetentionRule> rules) {
     Wire.writeVarint(output, rules.size());
     rules.forEach(rule -> rule.write(output));
   }
