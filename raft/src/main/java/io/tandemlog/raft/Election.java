@@ -3,9 +3,8 @@ package io.tandemlog.raft;
 import io.tandemlog.raft.RaftMessage.LeaderQuery;
 import io.tandemlog.raft.RaftMessage.VoteRequest;
 import io.tandemlog.raft.RaftMessage.VoteResponse;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Decides whom a member trusts as leader, when it campaigns, and how it votes.
@@ -16,11 +15,11 @@ import java.util.Set;
 final class Election {
   private final MemberState state;
   private final RaftEnvironment environment;
-  private final Runnable onElected;
-  private final Set<Integer> preVotes = new HashSet<>();
+  private final Consumer<Tally> onElected;
+  private final Tally preVotes;
 
   /** The votes of the current term. They still count during the pre-vote for the next term. */
-  private final Set<Integer> votes = new HashSet<>();
+  private final Tally votes;
 
   private Role role = Role.FOLLOWER;
   private int leaderId = Raft.NO_MEMBER;
@@ -28,12 +27,13 @@ final class Election {
   private boolean hasYielded;
   private int attemptCount;
   private long deadlineNanos;
-  private long abstentionEndNanos = Long.MIN_VALUE;
 
-  Election(MemberState state, Runnable onElected) {
+  Election(MemberState state, Consumer<Tally> onElected) {
     this.state = state;
     this.environment = state.environment;
     this.onElected = onElected;
+    preVotes = new Tally(state);
+    votes = new Tally(state);
     int rank = getRank();
     boolean isNewGroup = state.getTerm() <= 1;
     long delayNanos =
@@ -52,12 +52,6 @@ final class Election {
 
   long getDeadlineNanos() {
     return deadlineNanos;
-  }
-
-  void abstainAfterRestart() {
-    if (state.getTerm() > 1) {
-      abstentionEndNanos = environment.getNanos() + Timing.RESTART_ABSTENTION_NANOS;
-    }
   }
 
   /** Returns whether this member may yet win the current term. */
@@ -87,7 +81,7 @@ final class Election {
       }
       return;
     }
-    abstentionEndNanos = Long.MIN_VALUE;
+
     if (leaderId != senderId) {
       becomeFollower(senderId);
       attemptCount = 0;
@@ -122,7 +116,7 @@ final class Election {
   }
 
   void onLivenessChanged(int memberId) {
-    if (role == Role.PRE_CANDIDATE && state.log.getConfiguration().isVoter(memberId)) {
+    if (role == Role.PRE_CANDIDATE && state.log.getConfiguration().isMember(memberId)) {
       // The other voters notice the same change, so their answers may differ now.
       attemptCount = 0;
       deadlineNanos =
@@ -142,8 +136,7 @@ final class Election {
       // Only a leader's entries can make this member eligible, and they restore the trust in it.
       role = Role.FOLLOWER;
       deadlineNanos = Raft.NO_DEADLINE;
-    } else if (isAbstaining()) {
-      deadlineNanos = abstentionEndNanos + getRank() * Timing.RANK_DELAY_NANOS;
+
     } else if (environment.isAlive(state.id)) {
       startPreVote();
     } else {
@@ -162,12 +155,15 @@ final class Election {
       suspectLeader(senderId);
     }
     boolean isGranted =
-        leaderId == Raft.NO_MEMBER && request.term() > state.getTerm() && canVoteFor(request);
-    environment.send(
-        senderId, new VoteResponse(isGranted ? request.term() : state.getTerm(), true, isGranted));
+        leaderId == Raft.NO_MEMBER
+            && request.term() > state.getTerm()
+            && state.canVoteFor(request.lastEntry());
+    environment.send(senderId, createVoteResponse(request, isGranted));
     if (isGranted) {
       yieldTo(senderId, request);
-    } else if (role == Role.FOLLOWER && leaderId != Raft.NO_MEMBER) {
+    } else if (role == Role.FOLLOWER
+        && leaderId != Raft.NO_MEMBER
+        && state.log.getConfiguration().isMember(senderId)) {
       environment.send(leaderId, new LeaderQuery(state.getTerm()));
     } else if (role == Role.PRE_CANDIDATE
         && request.lastEntry().compareTo(state.log.getLastEntry()) < 0) {
@@ -176,11 +172,13 @@ final class Election {
     }
   }
 
-  /** Handles a request of the current term. */
+  /**
+   * Handles a request of the current term. A vote is never repeated: the same candidate may be
+   * asking again because it has forgotten that it led this term.
+   */
   void onVoteRequest(int senderId, VoteRequest request) {
-    int votedFor = state.hardState.votedFor();
-    if ((votedFor != Raft.NO_MEMBER && votedFor != senderId) || !canVoteFor(request)) {
-      environment.send(senderId, new VoteResponse(request.term(), false, false));
+    if (state.hardState.votedFor() != Raft.NO_MEMBER || !state.canVoteFor(request.lastEntry())) {
+      environment.send(senderId, createVoteResponse(request, false));
       return;
     }
     state.saveVote(request.term(), senderId);
@@ -188,9 +186,10 @@ final class Election {
       becomeFollower(Raft.NO_MEMBER);
       deadlineNanos = Raft.NO_DEADLINE;
     }
+    VoteResponse response = createVoteResponse(request, true);
     state.runWhenDurableInTerm(
         () -> {
-          environment.send(senderId, new VoteResponse(request.term(), false, true));
+          environment.send(senderId, response);
           if (leaderId == Raft.NO_MEMBER) {
             startTimeout(2 * Timing.VOTE_TIMEOUT_NANOS);
           }
@@ -198,12 +197,15 @@ final class Election {
   }
 
   void onVoteGranted(int senderId, VoteResponse response) {
+    if (response.candidateStartId() != environment.getProofClaim().startId()) {
+      return;
+    }
     if (response.isPreVote()) {
       if (role == Role.PRE_CANDIDATE && response.term() == state.getTerm() + 1) {
-        countPreVote(senderId);
+        countPreVote(senderId, response.claim());
       }
     } else if (isAwaitingVotes() && response.term() == state.getTerm()) {
-      countVote(senderId);
+      countVote(senderId, response.claim());
     }
   }
 
@@ -212,10 +214,10 @@ final class Election {
    * happens once, because a candidate that can send but not receive would never stop asking.
    */
   private void yieldTo(int candidateId, VoteRequest request) {
-    List<Integer> voters = state.log.getConfiguration().voters();
+    List<Integer> members = state.log.getConfiguration().getMembers();
     boolean isBetter =
         request.lastEntry().compareTo(state.log.getLastEntry()) > 0
-            || voters.indexOf(candidateId) < voters.indexOf(state.id);
+            || members.indexOf(candidateId) < members.indexOf(state.id);
     if (!hasYielded && (role == Role.FOLLOWER || (role == Role.PRE_CANDIDATE && isBetter))) {
       hasYielded = true;
       role = Role.FOLLOWER;
@@ -224,32 +226,22 @@ final class Election {
   }
 
   private int getRank() {
-    return Math.max(0, state.log.getConfiguration().voters().indexOf(state.id));
+    return Math.max(0, state.log.getConfiguration().getMembers().indexOf(state.id));
   }
 
-  /** The only voter of a group has nobody to wait for. */
-  private boolean isAbstaining() {
-    return environment.getNanos() < abstentionEndNanos
-        && state.log.getConfiguration().voters().size() > 1;
+  private VoteResponse createVoteResponse(VoteRequest request, boolean isGranted) {
+    return new VoteResponse(
+        isGranted ? request.term() : state.getTerm(),
+        request.isPreVote(),
+        isGranted,
+        request.startId(),
+        environment.getProofClaim());
   }
 
-  private boolean canVoteFor(VoteRequest request) {
-    return !isAbstaining()
-        && request.lastEntry().compareTo(state.log.getLastEntry()) >= 0
-        && request.lastEntry().compareTo(state.hardState.voteFloor()) >= 0;
-  }
-
-  /**
-   * A member whose removal is not known to be committed still campaigns, without counting its own
-   * vote: its log may be the only one that the others can elect (Raft thesis, section 4.2.2).
-   */
+  /** A learner campaigns too, because its log may be the only one that the others can elect. */
   private boolean isEligible() {
-    RaftLog log = state.log;
-    boolean isVoter =
-        log.getConfiguration().isVoter(state.id)
-            || (!state.isConfigurationCommitted()
-                && log.getConfigurationAt(log.getConfigurationIndex() - 1).isVoter(state.id));
-    return isVoter && log.getLastEntry().compareTo(state.hardState.voteFloor()) >= 0;
+    return state.log.getConfiguration().isMember(state.id)
+        && state.canVoteFor(state.log.getLastEntry());
   }
 
   private void startPreVote() {
@@ -257,12 +249,11 @@ final class Election {
     preVotes.clear();
     startTimeout(Timing.computeBackoffNanos(Timing.PRE_VOTE_TIMEOUT_NANOS, attemptCount++));
     requestVotes(state.getTerm() + 1, true);
-    countPreVote(state.id);
+    countPreVote(state.id, environment.getProofClaim());
   }
 
-  private void countPreVote(int voterId) {
-    preVotes.add(voterId);
-    if (state.log.getConfiguration().hasQuorum(preVotes::contains)) {
+  private void countPreVote(int memberId, ProofClaim claim) {
+    if (preVotes.addGrant(memberId, claim)) {
       startVote();
     }
   }
@@ -272,34 +263,36 @@ final class Election {
     enterTerm(state.getTerm() + 1, state.id);
     role = Role.CANDIDATE;
     deadlineNanos = Raft.NO_DEADLINE;
+    ProofClaim claim = environment.getProofClaim();
     // The request describes the log, so the log as well as the vote must be durable first.
     state.runWhenDurableInTerm(
         () -> {
           if (role == Role.CANDIDATE) {
             startTimeout(Timing.computeBackoffNanos(Timing.VOTE_TIMEOUT_NANOS, attemptCount / 2));
             requestVotes(state.getTerm(), false);
-            countVote(state.id);
+            countVote(state.id, claim);
           }
         });
   }
 
   private void requestVotes(long term, boolean isPreVote) {
-    state.sendToOthers(state.log.getConfiguration().voters(), createVoteRequest(term, isPreVote));
+    state.sendToOthers(
+        state.log.getConfiguration().getElectorate(), createVoteRequest(term, isPreVote));
   }
 
   private VoteRequest createVoteRequest(long term, boolean isPreVote) {
-    return new VoteRequest(term, isPreVote, state.log.getLastEntry());
+    return new VoteRequest(
+        term, isPreVote, state.log.getLastEntry(), environment.getProofClaim().startId());
   }
 
-  private void countVote(int voterId) {
-    votes.add(voterId);
-    if (state.log.getConfiguration().hasQuorum(votes::contains)) {
-      votes.clear();
+  private void countVote(int memberId, ProofClaim claim) {
+    if (votes.addGrant(memberId, claim)) {
       role = Role.LEADER;
       leaderId = state.id;
       attemptCount = 0;
       deadlineNanos = Raft.NO_DEADLINE;
-      onElected.run();
+      onElected.accept(votes);
+      votes.clear();
     }
   }
 

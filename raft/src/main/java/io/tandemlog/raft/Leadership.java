@@ -15,10 +15,10 @@ final class Leadership {
   private final RaftEnvironment environment;
   private long quorumDeadlineNanos;
 
-  Leadership(MemberState state) {
+  Leadership(MemberState state, Tally votes) {
     this.state = state;
     this.environment = state.environment;
-    replication = new LogLeader(state);
+    replication = new LogLeader(state, votes);
     reads = new ReadRounds(state, replication);
     membership = new Membership(state, replication);
     quorumDeadlineNanos = environment.getNanos() + Timing.CONTACT_TIMEOUT_NANOS;
@@ -33,13 +33,17 @@ final class Leadership {
     switch (message) {
       case AppendAccepted accepted -> {
         noteContact(follower);
+        boolean wasCounted = follower.isCounted;
         replication.onAccepted(follower, accepted);
+        if (wasCounted && !follower.isCounted) {
+          quorumDeadlineNanos = environment.getNanos();
+        }
       }
       case AppendRejected rejected -> {
         noteContact(follower);
         replication.onRejected(follower, rejected);
       }
-      case HeartbeatResponse response -> reads.onResponse(follower, response.round());
+      case HeartbeatResponse response -> reads.onResponse(follower, response);
       case LeaderQuery _ -> replication.resynchronize(follower);
       case VoteRequest request when request.isPreVote() -> replication.resynchronize(follower);
       default -> {}
@@ -66,6 +70,22 @@ final class Leadership {
     }
   }
 
+  void flush() {
+    // An entry that the successor lacks would make it lose its election.
+    if (!membership.isTransferring()) {
+      replication.appendDueEntry();
+    }
+    replication.grantProofs();
+    reads.flush();
+    membership.flush();
+  }
+
+  /** Returns whether this leader is a learner that has committed all its entries. */
+  boolean isFinished() {
+    return !state.log.getConfiguration().isVoter(state.id)
+        && state.commitIndex >= Math.max(replication.getFirstIndex(), state.log.getLastIndex());
+  }
+
   long getDeadlineNanos() {
     return Math.min(
         Math.min(quorumDeadlineNanos, replication.getDeadlineNanos()),
@@ -88,14 +108,14 @@ final class Leadership {
   }
 
   private boolean checkQuorum(long nowNanos) {
-    Configuration configuration = state.log.getConfiguration();
+
     if (!environment.isAlive(state.id)) {
       environment.countEvent("raft.leader_disk_stalled");
       return false;
     }
-    if (configuration.hasQuorum(environment::isAlive)) {
+    if (replication.canCommitWith(environment::isAlive)) {
       quorumDeadlineNanos = Raft.NO_DEADLINE;
-    } else if (configuration.hasQuorum(
+    } else if (replication.canCommitWith(
         voterId -> environment.isAlive(voterId) || hasRecentContact(voterId, nowNanos))) {
       quorumDeadlineNanos = nowNanos + Timing.VOTE_TIMEOUT_NANOS;
     } else {

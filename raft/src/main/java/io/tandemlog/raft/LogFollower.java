@@ -55,6 +55,11 @@ final class LogFollower {
     state.commitIndex = Math.max(state.commitIndex, Math.min(leaderCommitIndex, matchIndex));
   }
 
+  /** With proof, the member repeats its acknowledgement, which now counts. */
+  void onProofGrant(RaftMessage.ProofGrant grant) {
+    isAcknowledgementDue |= state.acceptGrant(grant);
+  }
+
   /** Asks for the entries that were dropped while storage was full. */
   void onStorageReady() {
     if (isStorageFull) {
@@ -68,7 +73,9 @@ final class LogFollower {
     if (isAcknowledgementDue) {
       isAcknowledgementDue = false;
       state.environment.send(
-          leaderId, new AppendAccepted(state.getTerm(), durableEpoch, durableIndex));
+          leaderId,
+          new AppendAccepted(
+              state.getTerm(), durableEpoch, durableIndex, state.environment.getProofClaim()));
     }
   }
 

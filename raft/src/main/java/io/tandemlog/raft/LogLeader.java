@@ -7,6 +7,7 @@ import io.tandemlog.raft.RaftMessage.AppendRejected;
 import io.tandemlog.raft.RaftMessage.Heartbeat;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's side of replication in one term: followers' progress and the commit index. */
@@ -15,12 +16,15 @@ final class LogLeader {
   private final RaftEnvironment environment;
   private final RaftLog log;
   private final List<Progress> followers = new ArrayList<>();
+  private final ProofIssuer proofs;
   private final long firstIndex;
   private long durableIndex;
+  private long countedIndex;
   private long lastEpoch;
   private long commitDeadlineNanos = Raft.NO_DEADLINE;
 
-  LogLeader(MemberState state) {
+  LogLeader(MemberState state, Tally votes) {
+    this.proofs = new ProofIssuer(state, votes);
     this.state = state;
     this.environment = state.environment;
     this.log = state.log;
@@ -35,7 +39,7 @@ final class LogLeader {
         follower.retryDeadlineNanos = environment.getNanos() + Timing.CONTACT_TIMEOUT_NANOS;
       }
     }
-    appendFirstEntry();
+    appendDueEntry();
   }
 
   List<Progress> getFollowers() {
@@ -55,11 +59,37 @@ final class LogLeader {
     return firstIndex;
   }
 
-  /** Appends the no-op that commits earlier terms, unless that is done. */
-  void appendFirstEntry() {
-    if (log.getLastIndex() < firstIndex) {
-      appendInternalEntry(null);
+  /**
+   * Appends one entry, if earlier terms still need one to commit or a member needs one for proof.
+   */
+  void appendDueEntry() {
+    Configuration proofEntry = proofs.createProofEntry();
+    if ((proofEntry != null || log.getLastIndex() < firstIndex)
+        && appendInternalEntry(proofEntry)) {
+      proofs.onProofEntryAppended();
     }
+  }
+
+  void grantProofs() {
+    if (proofs.grantProofs()) {
+      acknowledgeOwnLog();
+    }
+  }
+
+  boolean isCounted(int memberId, ProofClaim claim) {
+    return proofs.isCounted(memberId, claim);
+  }
+
+  /** Returns whether the members that count and satisfy {@code predicate} can commit an entry. */
+  boolean canCommitWith(IntPredicate predicate) {
+    return hasCommitQuorum(
+        memberId -> {
+          Progress follower = findFollower(memberId);
+          return predicate.test(memberId)
+              && (follower == null
+                  ? isCounted(memberId, environment.getProofClaim())
+                  : follower.isCounted);
+        });
   }
 
   boolean appendInternalEntry(@Nullable Configuration configuration) {
@@ -79,7 +109,7 @@ final class LogLeader {
     state.runWhenDurableInTerm(
         () -> {
           durableIndex = index;
-          advanceCommit();
+          acknowledgeOwnLog();
         });
   }
 
@@ -113,6 +143,12 @@ final class LogLeader {
     boolean isIdle = follower.nextIndex == follower.matchIndex + 1;
     follower.retryDeadlineNanos = isIdle ? Raft.NO_DEADLINE : nowNanos + Timing.STALL_TIMEOUT_NANOS;
     follower.advanceRound(log.getLastIndex(), nowNanos);
+    follower.hasProof = state.acceptsProof(follower.memberId, accepted.claim());
+    follower.isCounted = isCounted(follower.memberId, accepted.claim());
+    if (follower.isCounted) {
+      follower.countedIndex = Math.max(follower.countedIndex, accepted.matchIndex());
+    }
+    proofs.onAcknowledged(follower.memberId, accepted.claim(), accepted.matchIndex());
     advanceCommit();
     scheduleCommitNotice();
   }
@@ -203,10 +239,19 @@ final class LogLeader {
     commitDeadlineNanos = environment.getNanos() + Timing.COMMIT_DELAY_NANOS;
   }
 
+  private void acknowledgeOwnLog() {
+    ProofClaim claim = environment.getProofClaim();
+    if (isCounted(state.id, claim)) {
+      countedIndex = durableIndex;
+    }
+    proofs.onAcknowledged(state.id, claim, durableIndex);
+    advanceCommit();
+  }
+
   private void advanceCommit() {
-    long index = findCommittedIndex(durableIndex, state.commitIndex);
+    long index = findCommittedIndex(countedIndex, state.commitIndex);
     for (Progress follower : followers) {
-      index = findCommittedIndex(follower.matchIndex, index);
+      index = findCommittedIndex(follower.countedIndex, index);
     }
     if (index > state.commitIndex) {
       state.commitIndex = index;
@@ -219,14 +264,19 @@ final class LogLeader {
     boolean isCommitted =
         candidateIndex > committedIndex
             && candidateIndex >= firstIndex
-            && log.getConfiguration()
-                .hasQuorum(voterId -> getMatchIndex(voterId) >= candidateIndex);
+            && hasCommitQuorum(memberId -> getCountedIndex(memberId) >= candidateIndex);
     return isCommitted ? candidateIndex : committedIndex;
   }
 
-  private long getMatchIndex(int memberId) {
+  private boolean hasCommitQuorum(IntPredicate predicate) {
+    return log.getConfiguration().hasQuorum(predicate)
+        && (state.commitIndex >= firstIndex
+            || proofs.getRequiredMemberIds().stream().allMatch(predicate::test));
+  }
+
+  private long getCountedIndex(int memberId) {
     Progress follower = findFollower(memberId);
-    return follower == null ? durableIndex : follower.matchIndex;
+    return follower == null ? countedIndex : follower.countedIndex;
   }
 
   private void updateFollowers() {

@@ -11,6 +11,9 @@ final class MemberState {
   HardState hardState;
   long commitIndex;
 
+  /** The last entry of this member's log before damage shortened it. Not persistent. */
+  EntryId requiredEntry = EntryId.NONE;
+
   /** Exists from the first message of the current term's leader to the end of the term. */
   @Nullable LogFollower logFollower;
 
@@ -33,6 +36,35 @@ final class MemberState {
     }
     hardState = new HardState(term, votedFor, hardState.voteFloor());
     environment.saveHardState(hardState);
+  }
+
+  EntryId getNextEntry() {
+    return new EntryId(getTerm(), log.getLastIndex() + 1);
+  }
+
+  /**
+   * Returns whether a log that ends at {@code lastEntry} has all that this member has ever held.
+   */
+  boolean canVoteFor(EntryId lastEntry) {
+    return lastEntry.compareTo(log.getLastEntry()) >= 0
+        && lastEntry.compareTo(hardState.voteFloor()) >= 0
+        && lastEntry.compareTo(requiredEntry) >= 0;
+  }
+
+  boolean acceptsProof(int memberId, ProofClaim claim) {
+    return log.getConfiguration().acceptsProof(memberId, claim.proof());
+  }
+
+  /** Saves the proof if it is new and for this start, and returns whether it is. */
+  boolean acceptGrant(RaftMessage.ProofGrant grant) {
+    ProofClaim claim = environment.getProofClaim();
+    EntryId proof = new EntryId(grant.term(), grant.index());
+    if (grant.startId() != claim.startId() || proof.compareTo(claim.proof()) <= 0) {
+      return false;
+    }
+    environment.countEvent("raft.proof_granted");
+    environment.saveProof(proof);
+    return true;
   }
 
   boolean isConfigurationCommitted() {

@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's changes of members and of leadership. A change adds or removes at most one voter, so
- * the majorities before and after it overlap.
+ * the majorities before and after it overlap. A voter becomes a learner before it leaves, so that a
+ * unanimous election on either side of the change needs its vote.
  */
 final class Membership {
   private final MemberState state;
@@ -27,7 +28,7 @@ final class Membership {
     Configuration current = state.log.getConfiguration();
     return current.isMember(memberId)
         ? ChangeResult.UNCHANGED
-        : startChange(current.withLearner(memberId));
+        : startChange(current.withLearner(memberId).withProofFloor(memberId, state.getNextEntry()));
   }
 
   ChangeResult promoteLearner(int memberId) {
@@ -54,7 +55,10 @@ final class Membership {
     if (!current.isMember(memberId)) {
       return ChangeResult.UNCHANGED;
     }
-    Configuration next = current.withoutMember(memberId);
+    Configuration next =
+        current.isVoter(memberId)
+            ? current.withLearner(memberId)
+            : current.withoutLearner(memberId);
     return next.voters().isEmpty() ? ChangeResult.INVALID : startChange(next);
   }
 
@@ -129,6 +133,7 @@ final class Membership {
    */
   private boolean isBusy() {
     return isTransferring()
+        || !state.log.getConfiguration().isVoter(state.id)
         || !state.isConfigurationCommitted()
         || state.commitIndex < leader.getFirstIndex();
   }

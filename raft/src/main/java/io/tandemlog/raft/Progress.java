@@ -23,6 +23,15 @@ public final class Progress {
   long retryDeadlineNanos = Raft.NO_DEADLINE;
   long contactDeadlineNanos = Long.MIN_VALUE;
 
+  /** The highest index that the follower has acknowledged in a response that counts. */
+  long countedIndex;
+
+  /** Whether its latest acknowledgement counted, which is presumed until the first. */
+  boolean isCounted = true;
+
+  /** Whether its latest acknowledgement had proof. */
+  boolean hasProof;
+
   // Catch-up rounds (Raft thesis, section 4.2.1): each ends when it reaches the index that was the
   // leader's last at its start.
   private long roundEndIndex;
@@ -50,6 +59,10 @@ public final class Progress {
     return matchIndex;
   }
 
+  public boolean isCounted() {
+    return isCounted;
+  }
+
   public long getNextIndex() {
     return nextIndex;
   }
@@ -64,6 +77,7 @@ public final class Progress {
 
   boolean isCaughtUp(long commitIndex, long nowNanos) {
     return mode == Mode.REPLICATE
+        && hasProof
         && (matchIndex >= commitIndex || (wasRoundFast && nowNanos < roundDeadlineNanos));
   }
 }

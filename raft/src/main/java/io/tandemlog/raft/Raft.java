@@ -43,15 +43,45 @@ public final class Raft {
       long commitIndex) {
     this.state = new MemberState(memberId, environment, log, hardState, commitIndex);
     this.environment = environment;
-    this.election = new Election(state, () -> leadership = new Leadership(state));
+    this.election = new Election(state, votes -> leadership = new Leadership(state, votes));
+  }
+
+  /** Returns whether this member has proof that its own log does not void. */
+  public boolean hasProof() {
+    return state.acceptsProof(state.id, environment.getProofClaim());
+  }
+
+  /** The member's claim has a new start id and no proof. What the earlier start has begun ends. */
+  public void onProofLost() {
+    resign();
+    election.stepDown();
+    // An idle leader would not notice that this member needs proof.
+    state.sendToOthers(state.log.getConfiguration().voters(), new LeaderQuery(getTerm()));
   }
 
   /**
-   * Keeps a member that has just been restored from voting and campaigning, until it hears a leader
-   * or the others have had time to elect one. Its disk may lack its last acknowledged entries.
+   * Gives this member proof on an operator's word, unless it has a leader. If it has forgotten a
+   * vote or an entry, committed entries can be lost.
    */
-  public void abstainAfterRestart() {
-    election.abstainAfterRestart();
+  public void trustDisk() {
+    if (getLeaderId() == NO_MEMBER) {
+      environment.countEvent("raft.disk_trusted");
+      // It must pass the floor of every leader that this member has answered.
+      environment.saveProof(new EntryId(Math.max(1, getTerm()), Long.MAX_VALUE));
+    }
+  }
+
+  /**
+   * The caller has removed damaged entries from the log, or has restored them.
+   *
+   * @param requiredEntry this member votes for no shorter log, its own included
+   */
+  public void onLogRewritten(long commitIndex, EntryId requiredEntry) {
+    resign();
+    state.logFollower = null;
+    state.commitIndex = commitIndex;
+    state.requiredEntry = requiredEntry;
+    election.stepDown();
   }
 
   public Role getRole() {
@@ -120,7 +150,7 @@ public final class Raft {
    */
   public boolean acceptLeader(int senderId, long term) {
     if (!acceptTerm(term)) {
-      environment.send(senderId, new HeartbeatResponse(getTerm(), 0));
+      environment.send(senderId, new HeartbeatResponse(getTerm(), 0, environment.getProofClaim()));
       return false;
     }
     if (leadership != null) {
@@ -151,9 +181,7 @@ public final class Raft {
 
   /** Storage, which had refused an entry, may have room again. */
   public void onStorageReady() {
-    if (leadership != null) {
-      leadership.replication.appendFirstEntry();
-    } else if (state.logFollower != null) {
+    if (state.logFollower != null) {
       state.logFollower.onStorageReady();
     }
   }
@@ -180,12 +208,10 @@ public final class Raft {
       if (state.logFollower != null) {
         state.logFollower.flush();
       }
-    } else if (state.isConfigurationCommitted()
-        && !state.log.getConfiguration().isVoter(state.id)) {
+    } else if (leadership.isFinished()) {
       resign();
     } else {
-      leadership.reads.flush();
-      leadership.membership.flush();
+      leadership.flush();
     }
   }
 
@@ -207,6 +233,7 @@ public final class Raft {
   public boolean canPropose() {
     return leadership != null
         && state.log.getLastIndex() >= getFirstLeaderIndex()
+        && state.log.getConfiguration().isVoter(state.id)
         && !leadership.membership.isTransferring();
   }
 
@@ -265,7 +292,10 @@ public final class Raft {
         : leadership.membership.promoteLearner(memberId);
   }
 
-  /** Removes a member. A leader that removes itself resigns once the change is committed. */
+  /**
+   * Makes a voter a learner, or removes a learner. A leader that makes itself a learner resigns
+   * once that is committed.
+   */
   public ChangeResult removeMember(int memberId) {
     return leadership == null
         ? ChangeResult.NOT_LEADER
@@ -317,6 +347,11 @@ public final class Raft {
   private void onCurrentMessage(int senderId, RaftMessage message) {
     switch (message) {
       case VoteRequest request -> election.onVoteRequest(senderId, request);
+      case RaftMessage.ProofGrant grant -> {
+        if (state.logFollower != null) {
+          state.logFollower.onProofGrant(grant);
+        }
+      }
       case TimeoutNow _ -> election.onTimeoutNow();
       case Resignation _ -> election.onResignation(senderId);
       default -> {
@@ -331,7 +366,9 @@ public final class Raft {
     if (acceptLeader(senderId, heartbeat.term())) {
       requireNonNull(state.logFollower).advanceCommit(heartbeat.commitIndex());
       if (heartbeat.round() > 0) {
-        environment.send(senderId, new HeartbeatResponse(getTerm(), heartbeat.round()));
+        environment.send(
+            senderId,
+            new HeartbeatResponse(getTerm(), heartbeat.round(), environment.getProofClaim()));
       }
     }
   }

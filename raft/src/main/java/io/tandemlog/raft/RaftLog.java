@@ -117,8 +117,7 @@ public final class RaftLog {
           "entry " + index + " of term " + term + " does not fit the log " + captureImage());
     }
     if (index <= lastIndex) {
-      termStarts.removeIf(start -> start.index() >= index);
-      configurations.removeIf(entry -> entry.index() >= index);
+      removeFrom(index);
     }
     if (term != getTerm(index - 1)) {
       termStarts.add(new EntryId(term, index));
@@ -127,6 +126,13 @@ public final class RaftLog {
       configurations.add(new ConfigurationEntry(index, configuration));
     }
     lastIndex = index;
+  }
+
+  /** Removes the entries at and after {@code index}, which is above the base index. */
+  public void removeFrom(long index) {
+    termStarts.removeIf(start -> start.index() >= index);
+    configurations.removeIf(entry -> entry.index() >= index);
+    lastIndex = Math.min(lastIndex, index - 1);
   }
 
   /**

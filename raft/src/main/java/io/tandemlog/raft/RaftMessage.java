@@ -5,10 +5,18 @@ public sealed interface RaftMessage {
   long term();
 
   /** Asks for a vote. A pre-vote carries the term that its sender would start, and changes none. */
-  record VoteRequest(long term, boolean isPreVote, EntryId lastEntry) implements RaftMessage {}
+  record VoteRequest(long term, boolean isPreVote, EntryId lastEntry, long startId)
+      implements RaftMessage {}
 
-  /** A granted vote repeats the term of the request; a refusal has its sender's term. */
-  record VoteResponse(long term, boolean isPreVote, boolean isGranted) implements RaftMessage {}
+  /**
+   * A granted vote repeats the term of the request; a refusal has its sender's term.
+   *
+   * @param candidateStartId from the request. A later start of the candidate may have a shorter
+   *     log.
+   */
+  record VoteResponse(
+      long term, boolean isPreVote, boolean isGranted, long candidateStartId, ProofClaim claim)
+      implements RaftMessage {}
 
   /**
    * Precedes the entries of an {@link EntryBatch}. With no entries it is a probe.
@@ -20,7 +28,8 @@ public sealed interface RaftMessage {
       implements RaftMessage {}
 
   /** The sender's log matches the leader's, and is durable, up to {@code matchIndex}. */
-  record AppendAccepted(long term, long epoch, long matchIndex) implements RaftMessage {}
+  record AppendAccepted(long term, long epoch, long matchIndex, ProofClaim claim)
+      implements RaftMessage {}
 
   /** The sender lacks entries. {@code hint} is its last entry that can match the leader's log. */
   record AppendRejected(long term, long epoch, EntryId hint) implements RaftMessage {}
@@ -28,7 +37,10 @@ public sealed interface RaftMessage {
   /** Carries the commit index and a read round. It is sent on demand, never periodically. */
   record Heartbeat(long term, long round, long commitIndex) implements RaftMessage {}
 
-  record HeartbeatResponse(long term, long round) implements RaftMessage {}
+  record HeartbeatResponse(long term, long round, ProofClaim claim) implements RaftMessage {}
+
+  /** Gives proof to one start of the receiver, which holds the committed entry at {@code index}. */
+  record ProofGrant(long term, long startId, long index) implements RaftMessage {}
 
   /** Makes the target of a leadership transfer start an election without a pre-vote. */
   record TimeoutNow(long term) implements RaftMessage {}

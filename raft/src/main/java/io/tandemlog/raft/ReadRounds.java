@@ -37,9 +37,11 @@ final class ReadRounds {
     }
   }
 
-  void onResponse(Progress follower, long round) {
-    follower.confirmedRound = Math.max(follower.confirmedRound, round);
-    checkQuorum();
+  void onResponse(Progress follower, RaftMessage.HeartbeatResponse response) {
+    if (leader.isCounted(follower.memberId, response.claim())) {
+      follower.confirmedRound = Math.max(follower.confirmedRound, response.round());
+      checkQuorum();
+    }
   }
 
   void onTimer(long nowNanos) {
@@ -70,6 +72,8 @@ final class ReadRounds {
 
   private boolean hasConfirmed(int voterId) {
     Progress follower = leader.findFollower(voterId);
-    return follower == null || follower.confirmedRound >= sentRound;
+    return follower == null
+        ? leader.isCounted(voterId, state.environment.getProofClaim())
+        : follower.confirmedRound >= sentRound;
   }
 }

@@ -10,9 +10,6 @@ final class Timing {
   /** How long the other voters of a new group wait for the preferred one. */
   static final long FIRST_ELECTION_DELAY_NANOS = 2_000 * MILLISECOND;
 
-  /** Covers the election of a new leader by the other voters, and its first append. */
-  static final long RESTART_ABSTENTION_NANOS = 1_000 * MILLISECOND;
-
   static final long PRE_VOTE_TIMEOUT_NANOS = 25 * MILLISECOND;
 
   /** Covers a round trip and one sync on the voter. */

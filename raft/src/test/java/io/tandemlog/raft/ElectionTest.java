@@ -34,34 +34,40 @@ class ElectionTest {
 
   @Test
   void voteIsGivenOncePerTermAndOnlyAfterTheSync() {
-    VoteRequest request = new VoteRequest(9, false, new EntryId(8, 8));
+    VoteRequest request = new VoteRequest(9, false, new EntryId(8, 8), 1);
     third.raft.onMessage(1, request);
     assertThat(group.packets).isEmpty();
     third.sync();
     third.restart();
     third.raft.onMessage(2, request);
+    third.raft.onMessage(1, request);
+    third.sync();
     assertThat(group.packets)
-        .containsExactly(
-            new TestGroup.Packet(3, 1, new VoteResponse(9, false, true), null),
-            new TestGroup.Packet(3, 2, new VoteResponse(9, false, false), null));
+        .extracting(
+            packet ->
+                packet.destinationId()
+                    + " "
+                    + packet.message().term()
+                    + " "
+                    + ((VoteResponse) packet.message()).isGranted())
+        .containsExactly("1 9 true", "2 9 false", "1 9 false");
   }
 
   @Test
-  void restartedMemberGrantsNoVoteUntilTheOthersCouldHaveElectedALeader() {
-    group.partition(3);
+  void voteForAnEarlierStartOfTheCandidateDoesNotCount() {
+    long earlierStartId = third.getProofClaim().startId();
     third.restart();
-    third.raft.abstainAfterRestart();
-    group.runMillis(900);
-    assertThat(third.raft.getRole()).isEqualTo(Role.FOLLOWER);
-    third.raft.onMessage(2, new VoteRequest(9, true, new EntryId(8, 8)));
-    third.raft.onMessage(2, new VoteRequest(9, false, new EntryId(8, 8)));
+    third.raft.onMessage(1, new RaftMessage.TimeoutNow(third.raft.getTerm()));
     third.sync();
-    assertThat(third.hardState.votedFor()).isEqualTo(Raft.NO_MEMBER);
-
-    group.runMillis(200);
-    third.raft.onMessage(2, new VoteRequest(10, false, new EntryId(8, 8)));
-    third.sync();
-    assertThat(third.hardState.votedFor()).isEqualTo(2);
+    long term = third.raft.getTerm();
+    third.raft.onMessage(
+        2, new VoteResponse(term, false, true, earlierStartId, second.getProofClaim()));
+    assertThat(third.raft.isLeader()).isFalse();
+    third.raft.onMessage(
+        2,
+        new VoteResponse(
+            term, false, true, third.getProofClaim().startId(), second.getProofClaim()));
+    assertThat(third.raft.isLeader()).isTrue();
   }
 
   @Test

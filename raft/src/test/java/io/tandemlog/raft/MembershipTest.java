@@ -81,7 +81,7 @@ class MembershipTest {
     assertThat(group.findLeader().id).isEqualTo(2);
     assertThat(group.committedEntries)
         .extracting(TestMember.Entry::configuration)
-        .contains(Configuration.ofVoters(2));
+        .contains(new Configuration(List.of(2), List.of(3, 1)));
   }
 
   @Test

@@ -2,8 +2,11 @@ package io.tandemlog.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.random.RandomGenerator;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Seeded runs on a network worse than the real one: it reorders, repeats and loses any packet.
@@ -13,12 +16,13 @@ class RandomizedRaftTest {
   private static final int SEED_COUNT = Integer.getInteger("raft.seedCount", 200);
   private static final int STEP_COUNT = 6000;
 
-  @Test
-  void groupStaysSafeAndRecovers() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void groupStaysSafeAndRecovers(boolean hasDiskFaults) {
     long committedCount = 0;
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       try {
-        committedCount += runSeed(seed);
+        committedCount += runSeed(seed, hasDiskFaults);
       } catch (RuntimeException | AssertionError e) {
         throw new AssertionError("seed " + seed + " failed", e);
       }
@@ -28,10 +32,14 @@ class RandomizedRaftTest {
         .isGreaterThan(10L * SEED_COUNT);
   }
 
-  private static int runSeed(int seed) {
+  private static int runSeed(int seed, boolean hasDiskFaults) {
     TestGroup group = new TestGroup(seed, 2 + seed % 4, 5);
+    List<TestMember.Disk> backups = new ArrayList<>();
     for (int step = 1; step <= STEP_COUNT; step++) {
-      takeStep(group, step);
+      if (hasDiskFaults && group.random.nextInt(200) == 0) {
+        injectDiskFault(group, backups);
+      }
+      takeStep(group, step, hasDiskFaults ? 2 : 1);
       group.checkSafety();
     }
     int committedCount = group.committedEntries.size();
@@ -52,7 +60,27 @@ class RandomizedRaftTest {
     return committedCount;
   }
 
-  private static void takeStep(TestGroup group, int step) {
+  /**
+   * Any member reboots. Only member 1 loses state, so that is never a majority of two or more
+   * voters.
+   */
+  private static void injectDiskFault(TestGroup group, List<TestMember.Disk> backups) {
+    backups.add(group.getMember(1).disk);
+    int choice = group.random.nextInt(3);
+    TestMember member =
+        group.getMember(choice == 0 ? 1 + group.random.nextInt(group.members.size()) : 1);
+    switch (choice) {
+      case 0 -> member.reboot(member.disk);
+      case 1 -> member.reboot(backups.get(group.random.nextInt(backups.size())));
+      default -> {
+        group.swapWithCopy(1);
+        group.members.forEach(peer -> group.getMember(1).raft.onLivenessChanged(peer.id));
+      }
+    }
+    group.members.forEach(peer -> group.resetSession(member.id, peer.id));
+  }
+
+  private static void takeStep(TestGroup group, int step, int minVoterCount) {
     RandomGenerator random = group.random;
     TestMember member = group.getMember(1 + random.nextInt(group.members.size()));
     int otherId = 1 + random.nextInt(group.members.size());
@@ -74,7 +102,10 @@ class RandomizedRaftTest {
     } else if (choice < 980) {
       member.raft.promoteLearner(otherId);
     } else if (choice < 988) {
-      member.raft.removeMember(otherId);
+      Configuration configuration = member.log.getConfiguration();
+      if (!configuration.isVoter(otherId) || configuration.voters().size() > minVoterCount) {
+        member.raft.removeMember(otherId);
+      }
     } else if (choice < 993) {
       member.raft.transferLeadership(otherId);
     } else if (choice < 996) {
@@ -94,12 +125,12 @@ class RandomizedRaftTest {
     RandomGenerator random = group.random;
     TestGroup.Packet packet =
         group.packets.remove(random.nextInt(10) == 0 ? random.nextInt(group.packets.size()) : 0);
-    int fate = random.nextInt(100);
-    if (fate == 0) {
+    int faultPercentile = random.nextInt(100);
+    if (faultPercentile == 0) {
       group.resetSession(packet.sourceId(), packet.destinationId());
       return;
     }
-    if (fate < 4) {
+    if (faultPercentile < 4) {
       group.packets.add(packet);
     }
     group.deliver(packet);

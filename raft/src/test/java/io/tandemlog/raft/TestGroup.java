@@ -26,6 +26,8 @@ final class TestGroup {
   Predicate<Packet> dropFilter = _ -> false;
   long nowNanos;
   int deliveredCount;
+  long startCount;
+  private final Map<Integer, TestMember> unreachableCopies = new HashMap<>();
   private final Set<Integer> minorityIds = new HashSet<>();
   private final Map<Long, Integer> leadersByTerm = new HashMap<>();
 
@@ -81,6 +83,18 @@ final class TestGroup {
   void restartMember(TestMember member) {
     member.restart();
     members.forEach(peer -> resetSession(member.id, peer.id));
+  }
+
+  /**
+   * Suspends the member, and gives its address to its other copy, which is created on first use.
+   */
+  void swapWithCopy(int id) {
+    TestMember copy = unreachableCopies.put(id, getMember(id));
+    if (copy == null) {
+      copy = new TestMember(this, id, Configuration.EMPTY);
+      copy.reboot(getMember(id).disk);
+    }
+    members.set(id - 1, copy);
   }
 
   void resetSession(int firstId, int secondId) {

@@ -17,8 +17,16 @@ final class TestMember implements RaftEnvironment {
   private final TestGroup group;
   private final List<Runnable> durableTasks = new ArrayList<>();
   HardState hardState = HardState.INITIAL;
-  private HardState syncedHardState;
-  private List<Entry> syncedEntries;
+  RaftLog log;
+  Disk disk;
+
+  /** The disk before its last change. */
+  Disk previousDisk;
+
+  private ProofClaim claim = new ProofClaim(0, EntryId.NONE);
+
+  /** The synced state. */
+  record Disk(HardState hardState, List<Entry> entries) {}
 
   TestMember(TestGroup group, int id, Configuration configuration) {
     this.group = group;
@@ -26,35 +34,44 @@ final class TestMember implements RaftEnvironment {
     if (configuration.isMember(id)) {
       entries.add(new Entry(1, 0, configuration));
       hardState = new HardState(1, Raft.NO_MEMBER, EntryId.NONE);
+      saveProof(ProofClaim.INITIAL_PROOF);
     }
     sync();
     restart();
   }
 
   void sync() {
-    syncedHardState = hardState;
-    syncedEntries = List.copyOf(entries);
+    Disk synced = new Disk(hardState, List.copyOf(entries));
+    if (!synced.equals(disk)) {
+      previousDisk = disk;
+      disk = synced;
+    }
     List<Runnable> tasks = List.copyOf(durableTasks);
     durableTasks.clear();
     tasks.forEach(Runnable::run);
   }
 
+  /** Starts without proof on {@code newDisk}. */
+  void reboot(Disk newDisk) {
+    disk = newDisk;
+    saveProof(EntryId.NONE);
+    restart();
+  }
+
   void restart() {
-    hardState = syncedHardState;
+    claim = new ProofClaim(++group.startCount, claim.proof());
+    hardState = disk.hardState();
     entries.clear();
-    entries.addAll(syncedEntries);
+    entries.addAll(disk.entries());
     durableTasks.clear();
-    RaftLog log = new RaftLog(RaftLog.Image.EMPTY);
+    log = new RaftLog(RaftLog.Image.EMPTY);
     entries.forEach(
         entry -> log.putEntry(log.getLastIndex() + 1, entry.term(), entry.configuration()));
     raft = new Raft(id, this, hardState, log, Math.min(1, entries.size()));
   }
 
   void discardLog() {
-    syncedHardState =
-        hardState.withDiscardedLog(new EntryId(entries.getLast().term(), entries.size()));
-    syncedEntries = List.of();
-    restart();
+    reboot(new Disk(hardState.withDiscardedLog(log.getLastEntry()), List.of()));
   }
 
   boolean propose(int value) {
@@ -130,6 +147,16 @@ final class TestMember implements RaftEnvironment {
   @Override
   public void runWhenDurable(Runnable task) {
     durableTasks.add(task);
+  }
+
+  @Override
+  public ProofClaim getProofClaim() {
+    return claim;
+  }
+
+  @Override
+  public void saveProof(EntryId proof) {
+    claim = new ProofClaim(claim.startId(), proof);
   }
 
   @Override

@@ -15,11 +15,12 @@ import tools.jackson.databind.node.ObjectNode;
 /** The {@code node} commands. */
 @Command(
     name = "node",
-    description = "Drain or remove a node, or check that it can be stopped.",
+    description = "Drain or remove a node, check that it can be stopped, or vouch for its disk.",
     subcommands = {
       NodeCommand.DrainCommand.class,
       NodeCommand.RemoveCommand.class,
-      NodeCommand.SafeToStopCommand.class
+      NodeCommand.SafeToStopCommand.class,
+      TrustDiskCommand.class
     })
 public final class NodeCommand {
 

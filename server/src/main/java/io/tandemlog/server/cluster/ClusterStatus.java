@@ -1,11 +1,13 @@
 package io.tandemlog.server.cluster;
 
+import io.tandemlog.raft.Configuration;
 import io.tandemlog.server.controller.ClusterMetadata;
 import io.tandemlog.server.controller.Placement;
 import io.tandemlog.server.core.ClusterView;
 import io.tandemlog.server.core.Targets;
 import io.tandemlog.server.scrub.ScrubStatus;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +62,28 @@ final class ClusterStatus {
         .orElse(ClusterView.NO_NODE);
   }
 
+  /**
+   * Returns the members that a group waits for, or nothing. It waits if a majority of its voters is
+   * up, but too few of them have proof, and members are missing for a unanimous election.
+   */
+  List<Integer> findAwaitedNodes(int groupId) {
+    Map<Integer, ReplicaReport> replicas = getReplicas(groupId);
+    Configuration configuration =
+        replicas.values().stream()
+            .max(Comparator.comparing(ReplicaReport::lastEntry))
+            .map(ReplicaReport::configuration)
+            .orElse(Configuration.EMPTY);
+    boolean isWaiting =
+        getLeader(groupId) == ClusterView.NO_NODE
+            && configuration.hasQuorum(replicas::containsKey)
+            && !configuration.hasQuorum(
+                id -> replicas.containsKey(id) && replicas.get(id).hasProof());
+    return configuration.getElectorate().stream()
+        .filter(id -> isWaiting && !replicas.containsKey(id))
+        .sorted()
+        .toList();
+  }
+
   /** Returns the number of partitions that each node leads, indexed by node id. */
   int[] countLeaders() {
     int[] counts = new int[metadata.nextNodeId()];
@@ -108,6 +132,10 @@ final class ClusterStatus {
             .toList();
     if (!risks.isEmpty() && !suspectIds.isEmpty()) {
       risks.add(formatProblem("an unverified or damaged store does not count", "node", suspectIds));
+    }
+    NodeReport ownReport = reports.get(nodeId);
+    if (ownReport != null && !ownReport.continuity().hasContinuityMemory() && !risks.isEmpty()) {
+      risks.add("its continuity-dir is unusable, so its restart would not end the outage");
     }
     long memberCount =
         metadata.nodes().values().stream().filter(node -> node.state().isExpectedUp()).count();

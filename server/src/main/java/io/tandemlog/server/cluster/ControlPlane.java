@@ -128,6 +128,7 @@ public final class ControlPlane {
     commands =
         new MemberCommands(
             tokens,
+            new DiskTrust(context, services.startId(), replicas),
             new RetentionCommand(context, retention),
             new GroupRecovery(context, routes, replicas, controller),
             nodeId,
@@ -421,6 +422,7 @@ public final class ControlPlane {
                     loops,
                     settings.maxFormatLevel(),
                     wasServing,
+                    witness.createReport(),
                     services.scrubStatus().get())));
   }
 

@@ -13,6 +13,11 @@ record DiskReport(long startId, boolean isOld, boolean hasContinuityMemory) {
     return new DiskReport(input.readLong(), input.readBoolean(), input.readBoolean());
   }
 
+  /** Returns the value of {@code continuity} in {@code status}. */
+  String getLabel() {
+    return isOld ? "old_disk" : hasContinuityMemory ? "ok" : "unusable";
+  }
+
   void write(ByteBuf output) {
     output.writeLong(startId).writeBoolean(isOld).writeBoolean(hasContinuityMemory);
   }

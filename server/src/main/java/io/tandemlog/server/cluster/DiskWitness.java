@@ -1,7 +1,6 @@
 package io.tandemlog.server.cluster;
 
 import io.tandemlog.server.controller.ClusterMetadata;
-import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.NodeStorage;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -95,7 +94,7 @@ final class DiskWitness {
           remembered.startCount(),
           "node %d saw start %d at log position %d"
               .formatted(witnessId, remembered.startCount(), remembered.syncedPosition()));
-      throw new CorruptionException("node " + witnessId + " has seen a later state of this disk");
+      membership.continuity().withdrawAllProofs();
     }
   }
 

@@ -45,7 +45,17 @@ final class HealthCheck {
     int groupId = placement.groupId();
     ReplicaReport leader = status.getReplica(groupId, status.getLeader(groupId));
     long answerCount = placement.target().intStream().filter(this::hasAnswered).count();
-    if (leader == null) {
+    List<Integer> awaitedIds = leader == null ? status.findAwaitedNodes(groupId) : List.of();
+    if (!awaitedIds.isEmpty()) {
+      String nodes = ProblemList.formatIds("node", awaitedIds);
+      return Problem.ofUnavailable(
+          "no leader until "
+              + nodes
+              + " can vote, because too few replicas can prove that their disks are current",
+          "start or reconnect "
+              + nodes
+              + ", or see \"tandem node trust-disk --help\" if that is impossible");
+    } else if (leader == null) {
       return Problem.ofUnavailable(
           "no leader",
           2 * answerCount > placement.target().size()

@@ -110,6 +110,13 @@ final class LocalReplicas {
         () -> {});
   }
 
+  void trustDisk(int groupId) {
+    visitManager(
+        Targets.getLoopIndex(groupId, managers.length),
+        (manager, _) -> manager.trustDisk(groupId),
+        () -> {});
+  }
+
   void collectReport(Consumer<NodeReport.LoopPart> consumer) {
     NodeReport.LoopPart total = NodeReport.LoopPart.createEmpty();
     visitManagers(

@@ -10,11 +10,13 @@ import io.tandemlog.server.core.AdminService;
 import io.tandemlog.server.core.ClusterView;
 import io.tandemlog.server.core.Targets;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 
 /** The administrative commands of a node that belongs to a cluster. */
 final class MemberCommands implements CommandHandler {
   private final TokenCommands tokens;
+  private final DiskTrust diskTrust;
   private final RetentionCommand retention;
   private final GroupRecovery recovery;
   private final int localNodeId;
@@ -25,6 +27,7 @@ final class MemberCommands implements CommandHandler {
 
   MemberCommands(
       TokenCommands tokens,
+      DiskTrust diskTrust,
       RetentionCommand retention,
       GroupRecovery recovery,
       int localNodeId,
@@ -33,6 +36,7 @@ final class MemberCommands implements CommandHandler {
       ControllerService controller,
       StatusCollector collector) {
     this.tokens = tokens;
+    this.diskTrust = diskTrust;
     this.retention = retention;
     this.recovery = recovery;
     this.localNodeId = localNodeId;
@@ -77,6 +81,17 @@ final class MemberCommands implements CommandHandler {
         replyFromStatus(
             reply, status -> recovery.advanceRecovery(status, lostIds, acceptsDataLoss));
       }
+      case DiskTrust.COMMAND -> {
+        Set<Integer> nodeIds =
+            arguments.getBoolean("all")
+                ? metadata.getMetadata().nodes().keySet()
+                : Set.of(resolveNode(arguments));
+        collector.collectStatus(
+            false,
+            status ->
+                CommandException.runStep(
+                    reply, () -> diskTrust.advanceCommand(status, nodeIds, arguments, reply)));
+      }
       case "upgrade" -> replyFromStatus(reply, this::raiseFormatLevel);
       case "safe-to-stop" -> {
         int nodeId = resolveNode(arguments);
@@ -96,7 +111,7 @@ final class MemberCommands implements CommandHandler {
           throw CommandException.ofInvalid(
               "unknown command \""
                   + command
-                  + "\"; expected init, status, drain, remove, safe-to-stop, recover, upgrade,"
+                  + "\"; expected init, status, drain, remove, safe-to-stop, trust-disk, recover, upgrade,"
                   + " retention or token.*");
     }
   }

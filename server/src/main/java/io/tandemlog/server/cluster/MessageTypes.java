@@ -9,6 +9,7 @@ final class MessageTypes {
   static final int STATUS_REQUEST = 36;
   static final int STATUS_REPORT = 37;
   static final int RESTART_GROUP = 38;
+  static final int TRUST_DISK = 39;
 
   static final int CLIENT_OFFER = 48;
   static final int CLIENT_REQUEST = 49;

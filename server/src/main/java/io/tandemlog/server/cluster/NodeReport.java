@@ -25,6 +25,7 @@ record NodeReport(
     LoopPart loops,
     int maxFormatLevel,
     boolean isServing,
+    DiskReport continuity,
     ScrubStatus scrub) {
 
   static final String DISK_STALLED = "stalled";
@@ -58,6 +59,7 @@ record NodeReport(
         loops,
         Wire.readVarintAsInt(input),
         input.readBoolean(),
+        DiskReport.read(input),
         ScrubStatus.read(input));
   }
 
@@ -79,6 +81,7 @@ record NodeReport(
     output.writeLong(usage.writtenBytes()).writeLong(usage.syncCount());
     Wire.writeVarint(output, maxFormatLevel);
     output.writeBoolean(isServing);
+    continuity.write(output);
     scrub.write(output);
   }
 }

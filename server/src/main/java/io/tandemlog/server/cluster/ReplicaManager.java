@@ -163,6 +163,10 @@ final class ReplicaManager {
     }
   }
 
+  void trustDisk(int groupId) {
+    host.trustDisk(groupId);
+  }
+
   /** Starts to hand over every leadership, and returns whether any can still be handed over. */
   boolean handOverLeaderships() {
     isStopping = true;

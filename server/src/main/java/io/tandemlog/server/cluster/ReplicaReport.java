@@ -18,6 +18,7 @@ record ReplicaReport(
     int groupId,
     boolean isLeader,
     boolean isCaughtUp,
+    boolean hasProof,
     long term,
     Configuration configuration,
     long lag,
@@ -38,6 +39,7 @@ record ReplicaReport(
         status.groupId(),
         status.isActiveLeader(),
         isCaughtUp,
+        status.hasProof(),
         status.term(),
         status.configuration(),
         status.computeLag(),
@@ -52,6 +54,7 @@ record ReplicaReport(
         Wire.readVarintAsInt(input),
         input.readBoolean(),
         input.readBoolean(),
+        input.readBoolean(),
         Wire.readVarint(input),
         new Configuration(NodeIds.read(input), NodeIds.read(input)),
         Wire.readVarint(input),
@@ -63,7 +66,7 @@ record ReplicaReport(
 
   void write(ByteBuf output) {
     Wire.writeVarint(output, groupId);
-    output.writeBoolean(isLeader).writeBoolean(isCaughtUp);
+    output.writeBoolean(isLeader).writeBoolean(isCaughtUp).writeBoolean(hasProof);
     Wire.writeVarint(output, term);
     NodeIds.write(output, configuration.voters());
     NodeIds.write(output, configuration.learners());

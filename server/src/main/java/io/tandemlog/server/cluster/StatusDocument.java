@@ -108,6 +108,9 @@ final class StatusDocument {
         .put("written_bytes", usage.writtenBytes())
         .put("sync_count", usage.syncCount())
         .put("scrub", describeScrub(report == null ? ScrubStatus.UNKNOWN : report.scrub()));
+    if (report != null) {
+      node.put("continuity", report.continuity().getLabel());
+    }
     if (includesCounters && report != null) {
       JsonObject counters = new JsonObject();
       report.loops().counters().forEach(counters::put);

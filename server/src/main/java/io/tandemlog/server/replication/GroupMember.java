@@ -5,6 +5,7 @@ import io.tandemlog.raft.Configuration;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.HardState;
 import io.tandemlog.raft.Progress;
+import io.tandemlog.raft.ProofClaim;
 import io.tandemlog.raft.Raft;
 import io.tandemlog.raft.RaftEnvironment;
 import io.tandemlog.raft.RaftMessage;
@@ -36,6 +37,8 @@ final class GroupMember implements RaftEnvironment {
     this.host = host;
     this.group = group;
     this.state = group.state;
+    host.continuity.onReplicaOpened(
+        state.groupId, state.checkpointIndex, state.raftLog.getLastIndex());
     this.raft =
         new Raft(
             host.cluster.getLocalNodeId(), this, state.hardState, state.raftLog, state.commitIndex);
@@ -48,6 +51,7 @@ final class GroupMember implements RaftEnvironment {
 
   void close() {
     isClosed = true;
+    host.continuity.onReplicaClosed(state.groupId);
     raft.resign();
     senders.forEach(EntrySender::close);
     replica.close();
@@ -83,6 +87,15 @@ final class GroupMember implements RaftEnvironment {
     scheduleUpdate();
   }
 
+  /**
+   * This replica may have lost a vote or an entry, so it counts again only once it has caught up.
+   */
+  void withdrawProof() {
+    host.continuity.withdrawProof(state.groupId);
+    raft.onProofLost();
+    scheduleUpdate();
+  }
+
   void onProposalStored(int length) {
     raft.onProposalStored();
     for (EntrySender sender : senders) {
@@ -93,7 +106,9 @@ final class GroupMember implements RaftEnvironment {
     scheduleUpdate();
   }
 
-  /** Returns whether the follower is a voter, and the voters that keep up are no majority. */
+  /**
+   * Returns whether the follower is a voter, and the voters that count and keep up are no majority.
+   */
   boolean isNeededForQuorum(Progress follower) {
     Configuration configuration = state.raftLog.getConfiguration();
     return configuration.isVoter(follower.getMemberId())
@@ -103,7 +118,8 @@ final class GroupMember implements RaftEnvironment {
                     .noneMatch(
                         sender ->
                             sender.follower.getMemberId() == voterId
-                                && !sender.isReceivingRecentEntries()));
+                                && !(sender.isReceivingRecentEntries()
+                                    && sender.follower.isCounted())));
   }
 
   /** Acts on all of this iteration's inputs at once, after them. */
@@ -126,6 +142,7 @@ final class GroupMember implements RaftEnvironment {
             .toList();
     boolean isCaughtUp =
         raft.getLeaderId() != Raft.NO_MEMBER
+            && raft.hasProof()
             && replica.isLoaded()
             && state.appliedIndex > 0
             && raft.getKnownCommitIndex() - state.appliedIndex <= CAUGHT_UP_ENTRY_COUNT;
@@ -142,6 +159,7 @@ final class GroupMember implements RaftEnvironment {
         raft.getCommitIndex(),
         state.appliedIndex,
         isCaughtUp,
+        raft.hasProof(),
         followers);
   }
 
@@ -188,6 +206,16 @@ final class GroupMember implements RaftEnvironment {
             scheduleUpdate();
           }
         });
+  }
+
+  @Override
+  public ProofClaim getProofClaim() {
+    return host.continuity.getClaim(state.groupId);
+  }
+
+  @Override
+  public void saveProof(EntryId proof) {
+    host.continuity.saveProof(state.groupId, proof);
   }
 
   @Override

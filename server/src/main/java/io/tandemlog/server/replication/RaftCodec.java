@@ -8,6 +8,7 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.raft.Configuration;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.HardState;
+import io.tandemlog.raft.ProofClaim;
 import io.tandemlog.raft.RaftLog;
 import io.tandemlog.raft.RaftLog.ConfigurationEntry;
 import io.tandemlog.raft.RaftMessage;
@@ -23,6 +24,8 @@ import io.tandemlog.raft.RaftMessage.VoteRequest;
 import io.tandemlog.raft.RaftMessage.VoteResponse;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -38,6 +41,12 @@ final class RaftCodec {
   private static final int TIMEOUT_NOW = 7;
   private static final int RESIGNATION = 8;
   private static final int LEADER_QUERY = 9;
+  private static final int PROOF_GRANT = 10;
+
+  /**
+   * Starts a configuration with proof floors. One without them starts with its number of voters.
+   */
+  private static final int HAS_PROOF_FLOORS = 127;
 
   private RaftCodec() {}
 
@@ -52,8 +61,10 @@ final class RaftCodec {
               append.previousIndex(),
               append.previousTerm(),
               append.commitIndex());
-      case AppendAccepted accepted ->
-          writeFields(output, APPEND_ACCEPTED, accepted.epoch(), accepted.matchIndex());
+      case AppendAccepted accepted -> {
+        writeFields(output, APPEND_ACCEPTED, accepted.epoch(), accepted.matchIndex());
+        writeClaim(output, accepted.claim());
+      }
       case AppendRejected rejected ->
           writeFields(
               output,
@@ -63,16 +74,25 @@ final class RaftCodec {
               rejected.hint().index());
       case Heartbeat heartbeat ->
           writeFields(output, HEARTBEAT, heartbeat.round(), heartbeat.commitIndex());
-      case HeartbeatResponse response -> writeFields(output, HEARTBEAT_RESPONSE, response.round());
-      case VoteRequest request ->
-          writeEntryId(
-              output.writeByte(VOTE_REQUEST).writeBoolean(request.isPreVote()),
-              request.lastEntry());
+      case HeartbeatResponse response -> {
+        writeFields(output, HEARTBEAT_RESPONSE, response.round());
+        writeClaim(output, response.claim());
+      }
+      case RaftMessage.ProofGrant grant ->
+          output.writeByte(PROOF_GRANT).writeLong(grant.startId()).writeLong(grant.index());
+      case VoteRequest request -> {
+        writeEntryId(
+            output.writeByte(VOTE_REQUEST).writeBoolean(request.isPreVote()), request.lastEntry());
+        output.writeLong(request.startId());
+      }
       case VoteResponse response ->
-          output
-              .writeByte(VOTE_RESPONSE)
-              .writeBoolean(response.isPreVote())
-              .writeBoolean(response.isGranted());
+          writeClaim(
+              output
+                  .writeByte(VOTE_RESPONSE)
+                  .writeBoolean(response.isPreVote())
+                  .writeBoolean(response.isGranted())
+                  .writeLong(response.candidateStartId()),
+              response.claim());
       case TimeoutNow _ -> output.writeByte(TIMEOUT_NOW);
       case Resignation _ -> output.writeByte(RESIGNATION);
       case LeaderQuery _ -> output.writeByte(LEADER_QUERY);
@@ -87,12 +107,17 @@ final class RaftCodec {
       case APPEND ->
           new Append(
               term, readVarint(input), readVarint(input), readVarint(input), readVarint(input));
-      case APPEND_ACCEPTED -> new AppendAccepted(term, readVarint(input), readVarint(input));
+      case APPEND_ACCEPTED ->
+          new AppendAccepted(term, readVarint(input), readVarint(input), readClaim(input));
       case APPEND_REJECTED -> new AppendRejected(term, readVarint(input), readEntryId(input));
       case HEARTBEAT -> new Heartbeat(term, readVarint(input), readVarint(input));
-      case HEARTBEAT_RESPONSE -> new HeartbeatResponse(term, readVarint(input));
-      case VOTE_REQUEST -> new VoteRequest(term, input.readBoolean(), readEntryId(input));
-      case VOTE_RESPONSE -> new VoteResponse(term, input.readBoolean(), input.readBoolean());
+      case HEARTBEAT_RESPONSE -> new HeartbeatResponse(term, readVarint(input), readClaim(input));
+      case PROOF_GRANT -> new RaftMessage.ProofGrant(term, input.readLong(), input.readLong());
+      case VOTE_REQUEST ->
+          new VoteRequest(term, input.readBoolean(), readEntryId(input), input.readLong());
+      case VOTE_RESPONSE ->
+          new VoteResponse(
+              term, input.readBoolean(), input.readBoolean(), input.readLong(), readClaim(input));
       case TIMEOUT_NOW -> new TimeoutNow(term);
       case RESIGNATION -> new Resignation(term);
       case LEADER_QUERY -> new LeaderQuery(term);
@@ -128,13 +153,36 @@ final class RaftCodec {
   }
 
   static void writeConfiguration(ByteBuf output, Configuration configuration) {
+    if (!configuration.proofFloors().isEmpty()) {
+      writeList(
+          output.writeByte(HAS_PROOF_FLOORS),
+          List.copyOf(configuration.proofFloors().entrySet()),
+          floor -> {
+            Wire.writeVarint(output, floor.getKey());
+            writeEntryId(output, floor.getValue());
+          });
+    }
     writeList(output, configuration.voters(), id -> Wire.writeVarint(output, id));
     writeList(output, configuration.learners(), id -> Wire.writeVarint(output, id));
   }
 
   static Configuration readConfiguration(ByteBuf input) {
+    Map<Integer, EntryId> floors = new TreeMap<>();
+    if (input.getByte(input.readerIndex()) == HAS_PROOF_FLOORS) {
+      for (int count = Wire.readLength(input.skipBytes(1)); count > 0; count--) {
+        floors.put(Wire.readVarintAsInt(input), readEntryId(input));
+      }
+    }
     return new Configuration(
-        readList(input, Wire::readVarintAsInt), readList(input, Wire::readVarintAsInt));
+        readList(input, Wire::readVarintAsInt), readList(input, Wire::readVarintAsInt), floors);
+  }
+
+  private static void writeClaim(ByteBuf output, ProofClaim claim) {
+    writeEntryId(output.writeLong(claim.startId()), claim.proof());
+  }
+
+  private static ProofClaim readClaim(ByteBuf input) {
+    return new ProofClaim(input.readLong(), readEntryId(input));
   }
 
   static void writeLogImage(ByteBuf output, RaftLog.Image image) {

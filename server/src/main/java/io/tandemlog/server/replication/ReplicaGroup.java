@@ -58,9 +58,7 @@ final class ReplicaGroup {
       host.markDirty(state);
     }
     GroupMember opened = state.isRemoved ? null : startMember();
-    if (opened != null) {
-      opened.raft.abstainAfterRestart();
-    }
+
     // Imported records stay pinned until the group's own tables refer to them.
     Runnable unpin = host.importPins.pinPosition(state.importPosition);
     Runnable load =

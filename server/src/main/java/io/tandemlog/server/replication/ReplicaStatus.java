@@ -10,7 +10,7 @@ import java.util.List;
  * @param leaderId the leader that this replica trusts, or 0
  * @param isActiveLeader whether it leads and has applied every entry of earlier terms
  * @param configuration the latest configuration in its log; empty before it has received any
- * @param isCaughtUp whether it has a leader and has applied about all that is committed
+ * @param isCaughtUp whether it has a leader and proof, and has applied about all that is committed
  * @param followers the other members on a leader, and empty on any other replica
  */
 public record ReplicaStatus(
@@ -26,6 +26,7 @@ public record ReplicaStatus(
     long commitIndex,
     long appliedIndex,
     boolean isCaughtUp,
+    boolean hasProof,
     List<Follower> followers) {
 
   /** A leader's view of another member. */

@@ -51,6 +51,8 @@ public final class ReplicationHost {
     PeerListener listener = new PeerListener();
     host.messenger.addListener(listener);
     host.cluster.addListener(listener);
+    host.continuity.addWithdrawalListener(
+        () -> host.loop.execute(() -> forEachMember(GroupMember::withdrawProof)));
     for (GroupState state : recovered) {
       addGroup(state).open();
     }
@@ -120,6 +122,14 @@ public final class ReplicationHost {
         groupId, raft -> raft.restartAsOnlyVoter(term) ? ChangeResult.STARTED : ChangeResult.BUSY);
   }
 
+  /** See {@link Raft#trustDisk}. */
+  public void trustDisk(int groupId) {
+    GroupMember member = findMember(groupId);
+    if (member != null) {
+      member.raft.trustDisk();
+    }
+  }
+
   public boolean hasReplica(int groupId) {
     return findMember(groupId) != null || pendingGroupIds.contains(groupId);
   }
@@ -155,6 +165,7 @@ public final class ReplicationHost {
     pendingGroupIds.remove(groupId);
     GroupState state = new GroupState(groupId, budget);
     state.replayRecord(position, record);
+    host.continuity.onGroupCreated(groupId);
     addGroup(state).open();
   }
 

@@ -93,6 +93,7 @@ public final class SeedRun {
     scheduler.trace(() -> cluster.getSettings() + "\n" + workloadSettings);
     cluster.initialize();
     cluster.waitUntilReplicated();
+    new DiskTrustOperator(cluster).watchGroups();
     Workload workload = new Workload(cluster, workloadSettings);
     FaultInjector injector = new FaultInjector(cluster, workload, administrator, allowedFaults);
     workload.start(workloadSettings.burstSize() * ((5 * MILLISECOND) << random.nextInt(3)));

@@ -1,0 +1,66 @@
+package io.tandemlog.cli.admin;
+
+import io.tandemlog.cli.io.BadInputException;
+import io.tandemlog.cli.io.ClientOptions;
+import io.tandemlog.cli.io.Console;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+/** The {@code node trust-disk} command. */
+@Command(
+    name = "trust-disk",
+    description = {
+      "Vouch for a rebooted node's disk, so that its partitions stop waiting for a node that is down.",
+      "If the disk is an earlier copy, acknowledged records can be lost. Starting the awaited node is always safe."
+    })
+final class TrustDiskCommand implements Callable<Integer> {
+  private final Console console;
+
+  @Parameters(
+      paramLabel = "NODE",
+      arity = "0..1",
+      description = "The node's id or address, as in status.")
+  private @Nullable String node;
+
+  @Option(names = "--all", description = "Vouch for every running node instead.")
+  private boolean isAll;
+
+  @Option(names = "--accept-data-loss", required = true, description = "Confirm the risk.")
+  private boolean acceptsDataLoss;
+
+  @Option(names = "--json", description = "Print the result as one JSON object.")
+  private boolean isJson;
+
+  @Mixin private final ClientOptions clientOptions = new ClientOptions();
+
+  TrustDiskCommand(Console console) {
+    this.console = console;
+  }
+
+  @Override
+  public Integer call() {
+    if (isAll == (node != null)) {
+      throw new BadInputException("give either NODE or --all");
+    }
+    JsonNode result =
+        AdminClient.executeOnce(
+            clientOptions,
+            "trust-disk",
+            AdminClient.createArguments()
+                .put("node", node)
+                .put("all", isAll)
+                .put("accept_data_loss", acceptsDataLoss));
+    String outcome =
+        result.path("trusted").asBoolean(false)
+            ? "The waiting replicas now count in elections."
+            : "No replica was waiting; nothing has changed.";
+    console.printResult(isJson ? result.toString() : outcome);
+    return ExitCode.OK;
+  }
+}

@@ -1,0 +1,49 @@
+package io.tandemlog.simulator.run;
+
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+
+import io.tandemlog.raft.Raft;
+import io.tandemlog.simulator.cluster.SimulatedCluster;
+import io.tandemlog.simulator.cluster.SimulatedNode;
+import java.util.List;
+
+/**
+ * Runs {@code trust-disk} when a group can otherwise wait for ever: a replica has no proof, and the
+ * disk of another member no longer exists. Every other wait must end without an operator.
+ */
+final class DiskTrustOperator {
+  private static final long INTERVAL_NANOS = 3 * SECOND;
+
+  private final SimulatedCluster cluster;
+  private final Administrator administrator;
+  private boolean isCommandRunning;
+
+  DiskTrustOperator(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    administrator = new Administrator(cluster);
+  }
+
+  void watchGroups() {
+    cluster.getScheduler().schedule(INTERVAL_NANOS, this::watchGroups);
+    if (!isCommandRunning && isLostDiskAwaited()) {
+      isCommandRunning = true;
+      administrator.execute(
+          "trust-disk", "{\"all\":true,\"accept_data_loss\":true}", _ -> isCommandRunning = false);
+    }
+  }
+
+  private boolean isLostDiskAwaited() {
+    List<SimulatedNode> nodes = cluster.getNodes();
+    if (!nodes.stream().allMatch(SimulatedNode::isRunning)) {
+      return false;
+    }
+    List<Integer> nodeIds = nodes.stream().map(node -> node.getNode().getNodeId()).toList();
+    return nodes.stream()
+        .flatMap(node -> node.getReplicaStatuses().stream())
+        .anyMatch(
+            replica ->
+                !replica.hasProof()
+                    && replica.leaderId() == Raft.NO_MEMBER
+                    && !nodeIds.containsAll(replica.configuration().getElectorate()));
+  }
+}
