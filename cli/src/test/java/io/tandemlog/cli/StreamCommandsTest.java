@@ -176,6 +176,21 @@ class StreamCommandsTest {
   }
 
   @Test
+  void deleteOfAnUnusedNameFailsAndLeavesItUsable() {
+    assertThat(cluster.runCommand("delete", "mistyped").assertExitCode(1).error())
+        .contains("STREAM_NOT_FOUND", "no such stream");
+    appendRecords("mistyped", 1);
+  }
+
+  @Test
+  void followThatMissesRecordsOfADeletedStreamFails() {
+    appendRecords("missed", 2);
+    cluster.runSuccessfully("delete", "missed");
+    assertThat(cluster.runCommand("follow", "missed", "--from", "1").assertExitCode(1).error())
+        .contains("OFFSET_TRIMMED", "was deleted");
+  }
+
+  @Test
   void streamsListsAllPagesInOrder() {
     List<String> names =
         IntStream.range(10_000, 20_100).mapToObj(index -> "page-" + index).toList();

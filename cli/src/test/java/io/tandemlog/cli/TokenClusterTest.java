@@ -144,6 +144,33 @@ class TokenClusterTest {
   }
 
   @Test
+  void failedConditionShowsItsValueOnlyWithTheReadRight() throws IOException {
+    String token = createToken("conditional", "append,sender:c/", "read:c/readable");
+    try (TandemClient client = createBuilder(token).connect()) {
+      for (String stream : List.of("c/readable", "c/hidden")) {
+        client
+            .commit(Transaction.builder().append(stream, "x").setCursor(stream, "c", 1).build())
+            .join();
+        for (Transaction.Builder failing :
+            List.of(
+                Transaction.builder().expectCursor(stream, "c", 0),
+                Transaction.builder().append(stream, "x").expectOffset(0))) {
+          TandemException error =
+              client
+                  .commit(failing.build())
+                  .handle((_, failure) -> TandemException.unwrap(failure))
+                  .join();
+          boolean isReadable = stream.equals("c/readable");
+          assertThat(error.getCode()).isEqualTo(ErrorCode.CONDITION_FAILED);
+          assertThat(error.getCondition()).isNotEmpty();
+          assertThat(error.getActualValue()).isEqualTo(isReadable ? 1 : Long.MIN_VALUE);
+          assertThat(error.getMessage().contains("1")).as(error.getMessage()).isEqualTo(isReadable);
+        }
+      }
+    }
+  }
+
+  @Test
   void transactionIsRefusedWholeIfAnyPartIsOutOfScope() throws IOException {
     String token = createToken("agent", "append,read,sender:a/", "append:inbox/");
     try (TandemClient client = createBuilder(token).connect()) {

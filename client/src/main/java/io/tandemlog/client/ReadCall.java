@@ -50,8 +50,10 @@ final class ReadCall {
     var unused =
         requests
             .takeSnapshot(query.streams)
-            .thenAcceptAsync(
-                snapshot -> readRecords(snapshot, snapshotCount), table.context.handlerExecutor)
+            .thenAccept(
+                snapshot ->
+                    table.context.handlerExecutor.execute(
+                        () -> readRecords(snapshot, snapshotCount)))
             .exceptionally(
                 error -> {
                   future.completeExceptionally(TandemException.unwrap(error));
@@ -62,9 +64,7 @@ final class ReadCall {
   @SuppressWarnings("FutureReturnValueIgnored") // Each callback only completes a future.
   private void readRecords(Snapshot snapshot, int snapshotCount) {
     CompletableFuture<Snapshot> attempt = new CompletableFuture<>();
-    SnapshotReader reader =
-        new SnapshotReader(
-            table, snapshot, query.start, query.limitPerStream, this::deliverRecord, attempt);
+
     future.whenComplete((result, error) -> attempt.cancel(false));
     attempt.whenComplete(
         (result, error) -> {
@@ -78,7 +78,13 @@ final class ReadCall {
             future.completeExceptionally(error);
           }
         });
-    reader.start(timeoutNanos);
+    try {
+      new SnapshotReader(
+              table, snapshot, query.start, query.limitPerStream, this::deliverRecord, attempt)
+          .start(timeoutNanos);
+    } catch (Throwable e) {
+      future.completeExceptionally(TandemException.unwrap(e));
+    }
   }
 
   private void deliverRecord(StreamRecord record) {

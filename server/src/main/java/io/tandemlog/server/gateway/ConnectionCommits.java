@@ -120,8 +120,13 @@ final class ConnectionCommits {
       charge(-transaction.chargedBytes);
       int status = body.getByte(body.readerIndex());
       if (status == CommitStatus.ABORTED) {
-        fullPartitions.onAbort(ErrorDetail.read(body.slice().skipBytes(1)));
-      } else if (status == CommitStatus.COMMITTED) {
+        ErrorDetail reason = ErrorDetail.read(body.skipBytes(1));
+        fullPartitions.onAbort(reason);
+        access.hideUnreadableValues(reason).write(beginResult(sequence).writeByte(status));
+        output.endFrame();
+        return;
+      }
+      if (status == CommitStatus.COMMITTED) {
         budget.recordCommit(
             transaction.chargedBytes, context.loop().getNanos() - transaction.startNanos);
       }

@@ -17,8 +17,10 @@ import io.tandemlog.protocol.StreamState;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,6 +79,33 @@ class ReadConsistencyTest {
     assertThat(cluster.waitFor(read).states().get(inbox))
         .isEqualTo(new StreamState(1, 2, false, Map.of("position", 8L)));
     assertThat(getTexts(records)).containsExactly("new", "new");
+  }
+
+  @Test
+  void snapshotsKeepCursorsAndRecordsTogetherUnderAFlowOfCommits() {
+    for (int count = 1; count <= 2000; count++) {
+      Transaction step = appendToAll("step", outbox).setCursor(inbox, "position", count).build();
+      cluster
+          .getScheduler()
+          .schedule(
+              count * 100_000L,
+              () -> {
+                var _ = writer.commit(step);
+              });
+    }
+
+    Set<Long> positions = new HashSet<>();
+    while (!positions.contains(2000L)) {
+      var states =
+          cluster
+              .waitFor(reader.read(List.of(outbox, inbox), Position.tail(), 0, records::add))
+              .states();
+      long position = states.get(inbox).cursors().getOrDefault("position", 0L);
+      assertThat(position).isEqualTo(states.get(outbox).nextOffset());
+      positions.add(position);
+    }
+    assertThat(positions).hasSizeGreaterThan(10);
+    assertThat(scenario.getCount("read.snapshot_too_old")).isZero();
   }
 
   @Test
