@@ -29,4 +29,23 @@ class ClusterInitTest {
     }
     assertThat(failures).isEmpty();
   }
+
+  @ParameterizedTest
+  @CsvSource({"--replicas=3, already exists with 1", "--partitions=5, already exists with 2"})
+  void failsIfTheClusterExistsWithOtherCounts(
+      String option, String expectedError, @TempDir Path directory) throws IOException {
+    String address = LoopbackAddresses.findFreeAddress();
+    try (Server _ =
+        Server.start(ServerSettings.createEmbedded(directory, address, List.of()), _ -> {})) {
+      CommandResult.runCommand(
+              "cluster", "init", "--replicas=1", "--partitions=2", "--servers", address)
+          .assertExitCode(0);
+
+      CommandResult result =
+          CommandResult.runCommand("cluster", "init", option, "--servers", address);
+
+      assertThat(result.exitCode()).isNotZero();
+      assertThat(result.error()).contains(expectedError);
+    }
+  }
 }

@@ -90,7 +90,10 @@ class TlsClusterTest {
         new RawConnection(
             address,
             own,
-            Hello.ofPeer(0, "", new byte[] {1, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 2}))) {
+            Hello.ofPeer(
+                0,
+                "",
+                Arrays.copyOf(new byte[] {1, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 3}, 48)))) {
       assertThat(peer.takeConnectionError().message()).contains("does not accept peers yet");
     }
   }

@@ -5,7 +5,6 @@ import io.tandemlog.client.TandemException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -38,8 +37,9 @@ final class ClusterFormation {
   void initialize() throws IOException, InterruptedException {
     ObjectNode arguments = JsonMapper.shared().createObjectNode();
     arguments.put("expected_nodes", nodes.size());
-    arguments.put(
-        "replicas", Objects.requireNonNullElse(options.replicaCount, Math.min(3, nodes.size())));
+    if (options.replicaCount != null) {
+      arguments.put("replicas", options.replicaCount);
+    }
     if (options.partitionCount != null) {
       arguments.put("partitions", options.partitionCount);
     }

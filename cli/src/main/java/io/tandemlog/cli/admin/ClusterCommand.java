@@ -1,7 +1,5 @@
 package io.tandemlog.cli.admin;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.tandemlog.bench.cluster.LocalCluster;
 import io.tandemlog.cli.io.BadInputException;
 import io.tandemlog.cli.io.ClientOptions;
@@ -34,8 +32,11 @@ public final class ClusterCommand {
 
   @Command(
       name = "init",
-      description = "Form a new cluster from the joined nodes. A repeat changes nothing.")
+      description =
+          "Form a new cluster from the joined nodes. A repeat changes nothing, and fails if its counts differ.")
   static final class InitCommand implements Callable<Integer> {
+    private static final String STARTING_NODES = "starting_nodes";
+
     private final Console console;
 
     @Option(
@@ -69,7 +70,7 @@ public final class ClusterCommand {
       putCount(arguments, "partitions", partitionCount);
       putCount(arguments, "replicas", replicaCount);
       putCount(arguments, "expected_nodes", expectedNodeCount);
-      JsonNode result = AdminClient.executeOnce(clientOptions, "init", arguments);
+      JsonNode result = initializeCluster(arguments);
       String summary =
           "Cluster %s %s: %s nodes, %s partitions, %s replicas"
               .formatted(
@@ -80,14 +81,31 @@ public final class ClusterCommand {
                   result.path("replicas"));
       console.printResult(isJson ? result.toString() : TerminalText.escape(summary));
       int actualCount = result.path("replicas").asInt(0);
-      if (result.path("created").asBoolean(false)
-          && actualCount < requireNonNullElse(replicaCount, 3)) {
+      if (actualCount < result.path("replication_factor").asInt(0)) {
         console.printNotice(
             "warning: too few nodes have joined, so the replica count is "
                 + actualCount
                 + " until more do; losing a disk can lose acknowledged records");
       }
+      if (!result.path(STARTING_NODES).isEmpty()) {
+        console.printNotice(
+            "warning: the nodes " + result.path(STARTING_NODES) + " are down or still starting");
+      }
       return ExitCode.OK;
+    }
+
+    /** A node waits a few seconds for the others to start, and a large cluster takes longer. */
+    private JsonNode initializeCluster(ObjectNode arguments) {
+      long deadlineNanos = System.nanoTime() + clientOptions.getTimeout().toNanos();
+      try (AdminClient admin = new AdminClient(clientOptions)) {
+        ObjectNode result = (ObjectNode) admin.execute("init", arguments);
+        while (result.path("created").asBoolean(false)
+            && !result.path(STARTING_NODES).isEmpty()
+            && System.nanoTime() - deadlineNanos < 0) {
+          result.set(STARTING_NODES, admin.execute("init", arguments).path(STARTING_NODES));
+        }
+        return result;
+      }
     }
 
     private static void putCount(ObjectNode arguments, String name, @Nullable Integer count) {

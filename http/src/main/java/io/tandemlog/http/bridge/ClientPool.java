@@ -56,7 +56,9 @@ public final class ClientPool {
   public void release(BridgedClient client) {
     client.userCount--;
     client.lastUseNanos = System.nanoTime();
-    if (client.isExclusive()) {
+    // A shared client learns late that the node has joined a cluster, so the next caller gets a new
+    // one.
+    if (client.isExclusive() || (client.userCount == 0 && !client.isClusterInitialized())) {
       client.close(UNUSED);
     } else {
       scheduleIdleCheck();

@@ -2,6 +2,7 @@ package io.tandemlog.server.cluster;
 
 import static io.tandemlog.server.cluster.JoinProtocol.IS_MEMBER;
 import static io.tandemlog.server.cluster.JoinProtocol.NEXT_ADDRESS;
+import static java.util.Objects.requireNonNullElse;
 
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
@@ -10,12 +11,19 @@ import io.tandemlog.server.controller.InitialPlacement;
 import io.tandemlog.server.controller.NodeDescription;
 import io.tandemlog.server.core.AdminService;
 import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.server.session.PeerRules;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +42,9 @@ public final class ClusterJoiner implements CommandHandler {
   private static final int MAX_PATH_LENGTH = 64;
   private static final int MAX_PARTITION_COUNT = 16_384;
   private static final int MAX_REPLICA_COUNT = 7;
+  private static final int MAX_KNOWN_MEMBER_COUNT = 8;
+  private static final long STATUS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final String KNOWN_MEMBERS = "known_members";
   private static final long MIN_RETRY_MILLIS = 100;
   private static final long MAX_BACKOFF_MILLIS = 2000;
 
@@ -56,13 +67,24 @@ public final class ClusterJoiner implements CommandHandler {
   /** The address of a member that has answered or invited this node. */
   private @Nullable String memberAddress;
 
+  /**
+   * Where this process has seen members. An address that falls silent stays, because its disk may
+   * hold data, and prevents {@code init}.
+   */
+  private final Set<String> knownMemberAddresses = new LinkedHashSet<>();
+
   /** Stores the membership. */
   public interface Listener {
-    /** Called once. Runs {@code onDurable} when a restart would find the membership. */
-    void onAdmitted(int nodeId, ClusterMetadata metadata, Runnable onDurable);
+    /** Called once. Passes the member's commands on when a restart would find the membership. */
+    void onAdmitted(
+        int nodeId,
+        ClusterMetadata metadata,
+        long incarnationId,
+        Consumer<CommandHandler> onDurable);
   }
 
-  public ClusterJoiner(NodeServices services, List<String> joinAddresses, Listener listener) {
+  public ClusterJoiner(NodeServices services, Listener listener) {
+    List<String> joinAddresses = services.joinAddresses();
     this.services = services;
     this.listener = listener;
     loop = services.getControlLoop();
@@ -82,6 +104,14 @@ public final class ClusterJoiner implements CommandHandler {
     runRound();
   }
 
+  /** Notes that a member runs at {@code address}, and registers there next. */
+  public void onMemberSeen(String address) {
+    memberAddress = address;
+    if (knownMemberAddresses.size() < MAX_KNOWN_MEMBER_COUNT) {
+      knownMemberAddresses.add(address);
+    }
+  }
+
   @Override
   public void executeCommand(String command, JsonObject arguments, AdminService.Reply reply) {
     if (isDecided) {
@@ -89,27 +119,125 @@ public final class ClusterJoiner implements CommandHandler {
     }
     switch (command) {
       case JoinProtocol.REGISTER -> {
-        roster.addNode(JoinProtocol.decodeNode(arguments));
+        addToRoster(arguments);
         reply.succeed(
             JoinProtocol.encodeNode(services.self())
                 .put(NEXT_ADDRESS, nextAddress)
                 .put(JoinProtocol.RETRY_MILLIS, roster.getRetryMillis())
                 .toString());
       }
-      case JoinProtocol.IDENTIFY ->
-          reply.succeed(JoinProtocol.encodeNode(services.self()).toString());
-      case JoinProtocol.INVITE -> {
-        memberAddress = JoinProtocol.getAddress(arguments);
+      case JoinProtocol.IDENTIFY -> reply.succeed(describeSelf().toString());
+      case JoinProtocol.SEARCH -> {
+        onMemberSeen(JoinProtocol.getAddress(arguments));
         reply.succeed("{}");
       }
       case "init" -> routeInit(arguments, reply);
       case JoinProtocol.FORM -> new Formation(arguments, reply).start();
-      case "status" -> reply.succeed(StatusDocument.describeRoster(roster.getNodes()).toString());
+      case "status" -> replyWithStatus(reply);
       default ->
           throw new CommandException(
               ErrorCode.NOT_INITIALIZED,
-              "command \"" + command + "\" needs a cluster; run \"cluster init\" first");
+              "command \""
+                  + command
+                  + "\" needs a cluster, and this node is in none; \"tandem status\" says why");
     }
+  }
+
+  private JsonObject describeSelf() {
+    return JoinProtocol.encodeNode(services.self()).put(KNOWN_MEMBERS, knownMemberAddresses);
+  }
+
+  private void addToRoster(JsonObject description) {
+    List<String> addresses =
+        description.get(KNOWN_MEMBERS) == null ? List.of() : description.getStrings(KNOWN_MEMBERS);
+    roster.addNode(
+        JoinProtocol.decodeNode(description),
+        addresses.stream().limit(MAX_KNOWN_MEMBER_COUNT).toList());
+  }
+
+  /** Advises {@code init} only after every node that could hold data has just shown none. */
+  private void replyWithStatus(AdminService.Reply reply) {
+    CompletableFuture<Problem> finding = new CompletableFuture<>();
+    var _ =
+        finding.thenAccept(
+            problem ->
+                reply.succeed(
+                    StatusDocument.describeRoster(roster.getNodes(), problem).toString()));
+    Consumer<String> onSilence =
+        reason ->
+            finding.complete(
+                Problem.ofUnavailable(
+                    "this node belongs to no cluster yet, and " + reason,
+                    "start or reconnect the other nodes, which may hold data"));
+    Consumer<ErrorDetail> onError = error -> onSilence.accept(error.message());
+    Runnable onChecked =
+        () ->
+            finding.complete(
+                memberAddress != null || isDecided
+                    ? Problem.ofUnavailable(
+                        "this node has an empty disk, and waits for admission to an existing cluster",
+                        "see the status of its member at "
+                            + requireNonNullElse(memberAddress, services.self().address()))
+                    : Problem.ofUnavailable(
+                        "this node belongs to no cluster yet, and neither do those in its join list",
+                        "check --data-dir if they should have data, or else run \"tandem cluster init\""));
+    loop.schedule(STATUS_TIMEOUT_NANOS, () -> onSilence.accept("another node does not answer"));
+    findRoot(_ -> searchForMember(onChecked, onError), onError);
+  }
+
+  /**
+   * Asks the join addresses and the known members, until one is a member and so becomes {@link
+   * #memberAddress}. Each must answer, because a silent one may belong to an existing cluster.
+   */
+  private void searchForMember(Runnable onChecked, Consumer<ErrorDetail> onError) {
+    checkNextAddress(new HashSet<>(), onChecked, onError);
+  }
+
+  private void checkNextAddress(
+      Set<String> checked, Runnable onChecked, Consumer<ErrorDetail> onError) {
+    String address =
+        Stream.of(otherAddresses, knownMemberAddresses, roster.getMemberAddresses())
+            .flatMap(Collection::stream)
+            .filter(candidate -> !checked.contains(candidate))
+            .findFirst()
+            .orElse(null);
+    if (memberAddress != null || address == null) {
+      onChecked.run();
+      return;
+    }
+    checked.add(address);
+    AdminCall.startCall(
+        services,
+        address,
+        JoinProtocol.IDENTIFY,
+        new JsonObject(),
+        answer -> {
+          if (!recordMembership(address, answer)) {
+            addToRoster(answer);
+          }
+          checkNextAddress(checked, onChecked, onError);
+        },
+        error ->
+            onError.accept(
+                otherAddresses.contains(address)
+                    ? error
+                    : ErrorDetail.of(
+                        error.code(),
+                        error.message()
+                            + "; a member of a cluster ran there, which the empty nodes remember until they restart")));
+  }
+
+  /** Returns whether {@code answer}, which came from {@code address}, is a member's. */
+  private boolean recordMembership(String address, JsonObject answer) {
+    if (answer.getBoolean(IS_MEMBER)) {
+      onMemberSeen(address);
+      return true;
+    }
+    knownMemberAddresses.remove(address);
+    if (address.equals(memberAddress)) {
+      memberAddress = null;
+    }
+    return false;
   }
 
   private void runRound() {
@@ -201,17 +329,16 @@ public final class ClusterJoiner implements CommandHandler {
         services,
         address,
         JoinProtocol.REGISTER,
-        JoinProtocol.encodeNode(services.self()),
+        describeSelf(),
         answer -> {
           retryMillis = answer.getInt(JoinProtocol.RETRY_MILLIS, 200, 1, 60_000);
-          if (answer.getBoolean(IS_MEMBER)) {
-            memberAddress = address;
-          }
+          recordMembership(address, answer);
           int nodeId = answer.getInt(JoinProtocol.NODE_ID, 0, 1, Integer.MAX_VALUE);
           if (nodeId != 0 && !isDecided) {
             ClusterMetadata metadata = JoinProtocol.decodeMetadata(answer);
+            long incarnationId = answer.getLong(JoinProtocol.INCARNATION_ID);
             isDecided = true;
-            listener.onAdmitted(nodeId, metadata, () -> {});
+            listener.onAdmitted(nodeId, metadata, incarnationId, _ -> {});
           }
           onAnswer.accept(answer);
         },
@@ -248,32 +375,15 @@ public final class ClusterJoiner implements CommandHandler {
     }
 
     void start() {
-      checkAddress(0);
-    }
-
-    /** Every join address must answer, because a silent one may belong to an existing cluster. */
-    private void checkAddress(int index) {
-      if (memberAddress != null) {
-        forwardTo(memberAddress);
-      } else if (index == otherAddresses.size()) {
-        CommandException.runStep(reply, this::formCluster);
-      } else {
-        String address = otherAddresses.get(index);
-        AdminCall.startCall(
-            services,
-            address,
-            JoinProtocol.IDENTIFY,
-            new JsonObject(),
-            answer -> {
-              if (answer.getBoolean(IS_MEMBER)) {
-                memberAddress = address;
-              } else {
-                roster.addNode(JoinProtocol.decodeNode(answer));
-              }
-              checkAddress(index + 1);
-            },
-            this::fail);
-      }
+      searchForMember(
+          () -> {
+            if (memberAddress != null) {
+              forwardTo(memberAddress);
+            } else {
+              CommandException.runStep(reply, this::formCluster);
+            }
+          },
+          this::fail);
     }
 
     private void formCluster() {
@@ -296,7 +406,8 @@ public final class ClusterJoiner implements CommandHandler {
       listener.onAdmitted(
           nodes.indexOf(services.self()) + 1,
           metadata,
-          () -> reply.succeed(JoinProtocol.describeCluster(metadata, true)));
+          PeerRules.FIRST_INCARNATION,
+          member -> member.executeCommand(JoinProtocol.FINISH_INIT, arguments, reply));
     }
 
     void forwardTo(String address) {

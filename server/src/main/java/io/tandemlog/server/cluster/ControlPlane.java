@@ -46,6 +46,9 @@ public final class ControlPlane {
   private final LoopViews views;
   private final MetadataService metadata;
   private final DiskWitness witness;
+  private final PeerAdmission admission;
+  private final IncarnationService incarnation;
+  private final MemberSearch search;
   private final ClusterClock clock;
   private final RouteTable routes;
   private final ProbeService probes;
@@ -71,7 +74,8 @@ public final class ControlPlane {
       NodeServices services,
       ControlSettings settings,
       SessionLayer sessions,
-      Membership membership) {
+      Membership membership,
+      StoredIncarnation storedIncarnation) {
     this.services = services;
     this.settings = settings;
     this.sessions = sessions;
@@ -101,6 +105,12 @@ public final class ControlPlane {
             services.authenticator(),
             membership.metadata());
     witness = new DiskWitness(context, services.storage(), membership);
+    admission = new PeerAdmission(context, services, sessions, metadata);
+    incarnation =
+        new IncarnationService(
+            context, services, membership, storedIncarnation, metadata, witness, admission);
+    sessions.addLinkListener(incarnation);
+    search = new MemberSearch(context, services, metadata, admission, incarnation);
     routes =
         new RouteTable(
             membership.metadata().getPartitionCount(),
@@ -132,7 +142,14 @@ public final class ControlPlane {
             new RetentionCommand(context, retention),
             new GroupRecovery(context, routes, replicas, controller),
             nodeId,
-            services.self(),
+            new JoinCommands(
+                services.self(),
+                metadata,
+                controller,
+                incarnation,
+                search,
+                new InitReplies(context, metadata, probes, collector)),
+            admission,
             metadata,
             controller,
             collector);
@@ -154,10 +171,14 @@ public final class ControlPlane {
     metadata.addListener(this::onMetadataChanged);
     context.runPeriodically(PeerMonitor.INTERVAL_NANOS, this::onTick);
     new GatewayBalancer(
-            context, services.loops().size(), probes, replicas, views.views().getFirst())
+            context, services.loops().size(), probes, replicas, views.views().getFirst(), admission)
         .start();
-    probes.getContacts().stream().filter(this::isWitness).forEach(probes::probeAtOnce);
-    awaitWitnesses(context.getNanos() + WITNESS_TIMEOUT_NANOS, onDiskChecked);
+    incarnation.runWhenAdmitted(
+        () -> {
+          probes.getContacts().stream().filter(this::isWitness).forEach(probes::probeAtOnce);
+          awaitWitnesses(context.getNanos() + WITNESS_TIMEOUT_NANOS, onDiskChecked);
+        });
+    search.start();
   }
 
   /** Returns the view of a loop. May be called on that loop. */
@@ -358,6 +379,7 @@ public final class ControlPlane {
     boolean isAccepting =
         isServing
             && !isStopping
+            && admission.getExclusion() == null
             && !current.isRetired(context.nodeId())
             && isInMajority
             && clock.isTimeKnown();
@@ -380,7 +402,7 @@ public final class ControlPlane {
     for (NodeRecord node : metadata.getMetadata().nodes().values()) {
       boolean isUsable = node.id() == context.nodeId() ? isAcceptingWrites : probes.isUp(node.id());
       if (isUsable && node.state().isExpectedUp() && node.state() != NodeState.REMOVING) {
-        current.add(node.getAddress());
+        current.add(admission.getAddress(node));
       }
     }
     if (!current.equals(upAddresses)) {
@@ -444,10 +466,6 @@ public final class ControlPlane {
         peers.onSessionLost(nodeId);
         probes.onContactLost(nodeId);
         collector.onSessionLost(nodeId);
-        if (metadata.getMetadata().isRetired(nodeId)) {
-          // The node dialed after its removal, and the session would redial it for ever.
-          sessions.forgetNode(nodeId);
-        }
       }
     }
   }

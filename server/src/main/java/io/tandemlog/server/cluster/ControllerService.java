@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 /** Connects this node to the controller: as a requester, and as its leader when it is one. */
 final class ControllerService implements Controller.Environment {
   private static final int MAX_OUTSTANDING_CALLS = 64;
-  private static final long INVITE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final ControlContext context;
   private final NodeServices services;
@@ -76,7 +75,6 @@ final class ControllerService implements Controller.Environment {
     registerRequest(
         MessageTypes.CHANGE_TOKEN, (leader, _, body) -> leader.changeToken(TokenRecord.read(body)));
     metadata.addListener(this::trackJoiningNodes);
-    context.runPeriodically(INVITE_INTERVAL_NANOS, this::inviteOneAddress);
   }
 
   /** Returns the controller if this node is its active leader. */
@@ -232,21 +230,6 @@ final class ControllerService implements Controller.Environment {
             context.counters().increment("controller.admission_refused");
           }
         });
-  }
-
-  /** Finds a node whose disk was emptied and whose own join addresses lead nowhere. */
-  private void inviteOneAddress() {
-    if (controller == null || !controller.isActive()) {
-      return;
-    }
-    List<Contact> down = probes.getContacts().stream().filter(contact -> contact.isDown).toList();
-    if (!down.isEmpty()) {
-      int nodeId = down.get(context.loop().getRandom().nextInt(down.size())).nodeId;
-      NodeRecord node = metadata.getMetadata().getNode(nodeId);
-      if (node != null) {
-        callOnce(node.getAddress(), JoinProtocol.INVITE, _ -> {});
-      }
-    }
   }
 
   private void callOnce(String address, String command, Consumer<JsonObject> onResult) {

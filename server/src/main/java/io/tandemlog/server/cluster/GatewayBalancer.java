@@ -42,6 +42,7 @@ final class GatewayBalancer {
   private final ProbeService probes;
   private final LocalReplicas replicas;
   private final LoopView view;
+  private final PeerAdmission admission;
 
   // By loop, in bytes per second.
   private final long[] loads;
@@ -79,12 +80,14 @@ final class GatewayBalancer {
       int loopCount,
       ProbeService probes,
       LocalReplicas replicas,
-      LoopView view) {
+      LoopView view,
+      PeerAdmission admission) {
     this.context = context;
 
     this.probes = probes;
     this.replicas = replicas;
     this.view = view;
+    this.admission = admission;
     loads = new long[loopCount];
     lightestMovableWeights = new long[loopCount];
     Arrays.fill(lightestMovableWeights, Long.MAX_VALUE);
@@ -179,7 +182,7 @@ final class GatewayBalancer {
       ByteBuf body =
           messenger.begin(
               context.nodeId(), Lane.CONTROL, DataMessages.MOVE_CLIENTS, Targets.ofLoop(loopIndex));
-      Wire.writeString(body, destination.getAddress());
+      Wire.writeString(body, admission.getAddress(destination));
       body.writeLong(maxWeight);
       messenger.end();
     }

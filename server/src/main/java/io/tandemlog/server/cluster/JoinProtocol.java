@@ -17,9 +17,16 @@ final class JoinProtocol {
   /** An {@code init} that was forwarded to the node that decides it. */
   static final String FORM = "join.form";
 
-  /** A member gives its address to an empty node at the address of a member that is down. */
-  static final String INVITE = "join.invite";
+  /** The {@code init} that has just created the cluster, which its first member answers. */
+  static final String FINISH_INIT = "join.finish-init";
 
+  /** A member that reaches no majority exchanges an {@link Announcement} with a join address. */
+  static final String SEARCH = "join.search";
+
+  /** Fetches the metadata without a session. */
+  static final String GET_METADATA = "join.metadata";
+
+  static final String INCARNATION_ID = "incarnation_id";
   static final String IS_MEMBER = "member";
   static final String NODE_ID = "node_id";
   static final String NEXT_ADDRESS = "next";
@@ -64,9 +71,8 @@ final class JoinProtocol {
     return text;
   }
 
-  static void putAdmission(JsonObject answer, int nodeId, ClusterMetadata metadata) {
-    answer.put(NODE_ID, nodeId);
-    answer.put(METADATA, Base64.getEncoder().encodeToString(metadata.encodeDelta(0)));
+  static JsonObject putMetadata(JsonObject answer, ClusterMetadata metadata) {
+    return answer.put(METADATA, Base64.getEncoder().encodeToString(metadata.encodeDelta(0)));
   }
 
   static ClusterMetadata decodeMetadata(JsonObject answer) {
@@ -75,18 +81,5 @@ final class JoinProtocol {
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
       throw CommandException.ofInvalid("the metadata is malformed: " + e.getMessage());
     }
-  }
-
-  /** Returns the result of {@code init}. */
-  static String describeCluster(ClusterMetadata metadata, boolean isCreated) {
-    return new JsonObject()
-        .put("cluster_id", metadata.formatClusterId())
-        .put("created", isCreated)
-        .put("partitions", metadata.getPartitionCount())
-        .put("replicas", metadata.getPlacement(0).target().size())
-        .put(
-            "nodes",
-            metadata.nodes().keySet().stream().filter(id -> !metadata.isRetired(id)).count())
-        .toString();
   }
 }

@@ -3,7 +3,6 @@ package io.tandemlog.server.cluster;
 import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.server.controller.ClusterMetadata;
-import io.tandemlog.server.controller.NodeDescription;
 import io.tandemlog.server.controller.NodeRecord;
 import io.tandemlog.server.controller.NodeState;
 import io.tandemlog.server.core.AdminService;
@@ -20,7 +19,8 @@ final class MemberCommands implements CommandHandler {
   private final RetentionCommand retention;
   private final GroupRecovery recovery;
   private final int localNodeId;
-  private final NodeDescription self;
+  private final JoinCommands joinCommands;
+  private final PeerAdmission admission;
   private final MetadataService metadata;
   private final ControllerService controller;
   private final StatusCollector collector;
@@ -31,7 +31,8 @@ final class MemberCommands implements CommandHandler {
       RetentionCommand retention,
       GroupRecovery recovery,
       int localNodeId,
-      NodeDescription self,
+      JoinCommands joinCommands,
+      PeerAdmission admission,
       MetadataService metadata,
       ControllerService controller,
       StatusCollector collector) {
@@ -40,7 +41,8 @@ final class MemberCommands implements CommandHandler {
     this.retention = retention;
     this.recovery = recovery;
     this.localNodeId = localNodeId;
-    this.self = self;
+    this.joinCommands = joinCommands;
+    this.admission = admission;
     this.metadata = metadata;
     this.controller = controller;
     this.collector = collector;
@@ -48,19 +50,23 @@ final class MemberCommands implements CommandHandler {
 
   @Override
   public void executeCommand(String command, JsonObject arguments, AdminService.Reply reply) {
+    if (JoinCommands.isJoinCommand(command)) {
+      joinCommands.executeCommand(command, arguments, reply);
+      return;
+    }
     switch (command) {
-      case "init", JoinProtocol.FORM ->
-          reply.succeed(JoinProtocol.describeCluster(metadata.getMetadata(), false));
-      case JoinProtocol.IDENTIFY, JoinProtocol.INVITE -> reply.succeed(describeSelf().toString());
-      case JoinProtocol.REGISTER ->
-          reply.succeed(registerNode(JoinProtocol.decodeNode(arguments)).toString());
       case "status" -> {
         boolean includesCounters = arguments.getBoolean("counters");
         collector.collectStatus(
             includesCounters,
             status ->
                 reply.succeed(
-                    StatusDocument.describeCluster(status, localNodeId, includesCounters)
+                    StatusDocument.describeCluster(
+                            status,
+                            localNodeId,
+                            joinCommands.search().findProblem(),
+                            admission::getAddress,
+                            includesCounters)
                         .toString()));
       }
       case "drain" -> {
@@ -78,6 +84,11 @@ final class MemberCommands implements CommandHandler {
                 ? List.of()
                 : arguments.getStrings("lost").stream().map(this::resolveNode).toList();
         boolean acceptsDataLoss = arguments.getBoolean("accept_data_loss");
+        if (joinCommands.incarnation().isWaiting()) {
+          joinCommands.search().setLostNodes(lostIds);
+          throw CommandException.ofUnavailable(
+              requireNonNull(joinCommands.search().findProblem()).cause());
+        }
         replyFromStatus(
             reply, status -> recovery.advanceRecovery(status, lostIds, acceptsDataLoss));
       }
@@ -114,22 +125,6 @@ final class MemberCommands implements CommandHandler {
                   + "\"; expected init, status, drain, remove, safe-to-stop, trust-disk, recover, upgrade,"
                   + " retention or token.*");
     }
-  }
-
-  private JsonObject describeSelf() {
-    return JoinProtocol.encodeNode(self).put(JoinProtocol.IS_MEMBER, true);
-  }
-
-  private JsonObject registerNode(NodeDescription node) {
-    ClusterMetadata current = metadata.getMetadata();
-    NodeRecord record = current.findNode(other -> other.diskId() == node.diskId());
-    JsonObject answer = describeSelf();
-    if (record == null) {
-      controller.requestAdmission(node);
-    } else {
-      JoinProtocol.putAdmission(answer, record.id(), current);
-    }
-    return answer;
   }
 
   /** Returns the id that the argument {@code node}, an id or an advertised address, names. */

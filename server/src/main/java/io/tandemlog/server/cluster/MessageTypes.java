@@ -14,6 +14,7 @@ final class MessageTypes {
   static final int CLIENT_OFFER = 48;
   static final int CLIENT_REQUEST = 49;
   static final int DELAY_REPORT = 50;
+  static final int ADDRESS_HISTORY = 57;
 
   // Requests to the controller's leader.
   static final int ADD_NODE = 40;

@@ -21,6 +21,7 @@ public record NodeServices(
     List<Counters> counters,
     NodeStorage storage,
     NodeDescription self,
+    List<String> joinAddresses,
     long startId,
     TokenAuthenticator authenticator,
     Supplier<ScrubStatus> scrubStatus) {

@@ -18,7 +18,8 @@ final class Roster {
   private final NodeDescription self;
   private final Map<String, Registration> registrations = new TreeMap<>();
 
-  private record Registration(NodeDescription node, long expiryNanos) {}
+  private record Registration(
+      NodeDescription node, List<String> memberAddresses, long expiryNanos) {}
 
   Roster(NodeLoop loop, NodeDescription self) {
     this.loop = loop;
@@ -30,7 +31,8 @@ final class Roster {
     return 100 + 8L * registrations.size();
   }
 
-  void addNode(NodeDescription node) {
+  /** {@code memberAddresses} are those at which {@code node} has seen members of a cluster. */
+  void addNode(NodeDescription node, List<String> memberAddresses) {
     if (node.diskId() == self.diskId()) {
       return;
     } else if (node.address().equals(self.address())) {
@@ -43,17 +45,30 @@ final class Roster {
     registrations.values().removeIf(other -> other.node().diskId() == node.diskId());
     // The lifetime allows for a registrant that backs off because the answers are slow.
     long lifetimeNanos = TimeUnit.MILLISECONDS.toNanos(3000 + 12 * (getRetryMillis() - 100));
-    registrations.put(node.address(), new Registration(node, loop.getNanos() + lifetimeNanos));
+    registrations.put(
+        node.address(), new Registration(node, memberAddresses, loop.getNanos() + lifetimeNanos));
   }
 
   /** Returns the nodes and this one, sorted so that numbers in addresses of one form ascend. */
   List<NodeDescription> getNodes() {
-    registrations.values().removeIf(entry -> loop.getNanos() - entry.expiryNanos() > 0);
+    removeExpiredNodes();
     List<NodeDescription> nodes = new ArrayList<>(List.of(self));
     registrations.values().forEach(entry -> nodes.add(entry.node()));
     nodes.sort(
         Comparator.<NodeDescription>comparingInt(node -> node.address().length())
             .thenComparing(NodeDescription::address));
     return nodes;
+  }
+
+  /** Returns the addresses at which the registered nodes have seen members of a cluster. */
+  List<String> getMemberAddresses() {
+    removeExpiredNodes();
+    return registrations.values().stream()
+        .flatMap(entry -> entry.memberAddresses().stream())
+        .toList();
+  }
+
+  private void removeExpiredNodes() {
+    registrations.values().removeIf(entry -> loop.getNanos() - entry.expiryNanos() > 0);
   }
 }

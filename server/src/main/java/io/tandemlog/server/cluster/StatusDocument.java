@@ -10,6 +10,7 @@ import io.tandemlog.server.scrub.ScrubStatus;
 import io.tandemlog.storage.DiskUsage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the JSON result of {@code status}. */
@@ -17,12 +18,9 @@ final class StatusDocument {
   private StatusDocument() {}
 
   /** Describes the nodes that wait for {@code init}. */
-  static JsonObject describeRoster(List<NodeDescription> roster) {
+  static JsonObject describeRoster(List<NodeDescription> roster, Problem problem) {
     ProblemList problems = new ProblemList();
-    problems.add(
-        Problem.ofUnavailable(
-            "this node belongs to no cluster yet",
-            "start its cluster's other nodes, or form a new cluster"));
+    problems.add(problem);
     return problems
         .writeTo(new JsonObject().put("cluster_id", null))
         .put("verified", false)
@@ -30,8 +28,13 @@ final class StatusDocument {
         .put("partitions", List.of());
   }
 
+  /** {@code ownProblem} says why the answering node is apart from its cluster, if it is. */
   static JsonObject describeCluster(
-      ClusterStatus status, int localNodeId, boolean includesCounters) {
+      ClusterStatus status,
+      int localNodeId,
+      @Nullable Problem ownProblem,
+      Function<NodeRecord, String> addressFinder,
+      boolean includesCounters) {
     ClusterMetadata metadata = status.getMetadata();
     HealthCheck health = new HealthCheck(status);
     List<JsonObject> partitions = new ArrayList<>();
@@ -53,7 +56,10 @@ final class StatusDocument {
           describeNode(
               node.id(),
               formatState(node.state(), report != null),
-              node.description(),
+              new NodeDescription(
+                  node.description().diskId(),
+                  report == null ? node.getAddress() : addressFinder.apply(node),
+                  node.getZone()),
               leaderCounts[node.id()],
               replicaCounts[node.id()]);
       nodes.add(addReport(description, report, includesCounters));
@@ -65,6 +71,8 @@ final class StatusDocument {
           Problem.ofUnavailable(
               "node " + localNodeId + ", which answered, was removed and reaches no member",
               "ask another node"));
+    } else if (ownProblem != null) {
+      problems.add(ownProblem);
     } else {
       health.addProblems(problems);
     }

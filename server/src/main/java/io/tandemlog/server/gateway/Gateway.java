@@ -34,7 +34,7 @@ public final class Gateway {
   static final ErrorDetail NOT_INITIALIZED =
       ErrorDetail.of(
           ErrorCode.NOT_INITIALIZED,
-          "this node is starting, or belongs to no cluster yet (see \"tandem cluster init\")");
+          "this node is starting, or belongs to no cluster; \"tandem status\" says which");
 
   private static final String CUT_OFF_REASON =
       "the node is cut off from most of the cluster, or is stopping";

@@ -1,5 +1,7 @@
 package io.tandemlog.server.node;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.server.cleaner.Cleaner;
@@ -10,6 +12,7 @@ import io.tandemlog.server.cluster.ControlPlane;
 import io.tandemlog.server.cluster.JsonObject;
 import io.tandemlog.server.cluster.Membership;
 import io.tandemlog.server.cluster.NodeServices;
+import io.tandemlog.server.cluster.StoredIncarnation;
 import io.tandemlog.server.controller.NodeDescription;
 import io.tandemlog.server.core.AdminService;
 import io.tandemlog.server.core.ClusterView;
@@ -129,7 +132,7 @@ public final class Node {
               () ->
                   RecoveredDisk.recoverDisk(
                       storage, loops.size(), settings.replication(), newDiskId),
-              this::onRecovered);
+              disk -> onRecovered(disk, _ -> {}));
         });
   }
 
@@ -234,7 +237,7 @@ public final class Node {
     commands.executeCommand(command, JsonObject.parse(argumentsJson), reply);
   }
 
-  private void onRecovered(RecoveredDisk disk) {
+  private void onRecovered(RecoveredDisk disk, Consumer<CommandHandler> onMemberStarted) {
     NodeServices services =
         new NodeServices(
             loops,
@@ -242,32 +245,41 @@ public final class Node {
             storage,
             new NodeDescription(
                 disk.identity().diskId(), settings.advertisedAddress(), settings.zone()),
+            settings.joinAddresses(),
             controlLoop.getRandom().nextLong(1, Long.MAX_VALUE),
             authenticator,
             this::getScrubStatus);
     if (disk.metadata() != null) {
       runStartStep(
-          () -> disk.openMembership(storage, continuityMemory, services.startId()),
-          membership -> startMember(services, disk.replication(), membership));
+          () ->
+              new MemberDisk(
+                  disk.openMembership(storage, continuityMemory, services.startId()),
+                  StoredIncarnation.readFrom(storage.getStore())),
+          memberDisk -> {
+            startMember(services, disk.replication(), memberDisk);
+            onMemberStarted.accept(requireNonNull(commands));
+          });
       return;
     }
     ClusterJoiner joiner =
         new ClusterJoiner(
             services,
-            settings.joinAddresses(),
-            (assignedId, metadata, onDurable) ->
+            (assignedId, metadata, incarnationId, onDurable) ->
                 runStartStep(
-                    () -> disk.storeMembership(storage, assignedId, metadata),
-                    memberDisk -> {
-                      onDurable.run();
-                      onRecovered(memberDisk);
-                    }));
+                    () -> {
+                      StoredIncarnation.ofNewMember(incarnationId).writeTo(storage.getStore());
+                      return disk.storeMembership(storage, assignedId, metadata);
+                    },
+                    memberDisk -> onRecovered(memberDisk, onDurable)));
     commands = joiner;
+    acceptor.setMemberListener(joiner::onMemberSeen);
     joiner.start();
   }
 
-  private void startMember(
-      NodeServices services, ReplicationNode replication, Membership membership) {
+  private record MemberDisk(Membership membership, StoredIncarnation incarnation) {}
+
+  private void startMember(NodeServices services, ReplicationNode replication, MemberDisk disk) {
+    Membership membership = disk.membership();
     nodeId = membership.identity().nodeId();
     LOGGER.info(
         "Starting as node {} of cluster {}", nodeId, membership.metadata().formatClusterId());
@@ -276,11 +288,16 @@ public final class Node {
             loops,
             counters,
             new NodeIdentity(
-                membership.metadata().clusterId(), nodeId, settings.advertisedAddress()),
+                membership.metadata().clusterId(),
+                nodeId,
+                services.self().diskId(),
+                services.startId(),
+                settings.advertisedAddress()),
             settings.sessions(),
             settings.authenticator());
     sessions.getClusterTime().raiseTo(replication.getRecoveredClusterMicros());
-    ControlPlane control = new ControlPlane(services, settings.control(), sessions, membership);
+    ControlPlane control =
+        new ControlPlane(services, settings.control(), sessions, membership, disk.incarnation());
     controlPlane = control;
     sessionLayer = sessions;
     commands = control.getCommands();

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Validates the first frame of accepted connections, and passes them to a session or a gateway. */
@@ -40,6 +41,7 @@ public final class ConnectionAcceptor {
   private final ClientHandler clientHandler;
   private final List<ConnectionCount> connectionCounts = new ArrayList<>();
   private volatile @Nullable SessionLayer sessions;
+  private volatile Consumer<String> memberListener = _ -> {};
 
   /** {@code counters} has one element for each loop. */
   public ConnectionAcceptor(
@@ -59,6 +61,14 @@ public final class ConnectionAcceptor {
   /** Starts to accept peers, and to check cluster ids. May be called on any thread. */
   public void attachSessions(SessionLayer sessions) {
     this.sessions = sessions;
+  }
+
+  /**
+   * Until sessions are attached, passes the address of each member that invites this node to {@code
+   * listener}, on loop 0.
+   */
+  public void setMemberListener(Consumer<String> listener) {
+    memberListener = listener;
   }
 
   /** Returns the handler for one connection that is accepted on the loop {@code loopIndex}. */
@@ -232,6 +242,9 @@ public final class ConnectionAcceptor {
 
     private void admitPeer(@Nullable SessionLayer layer, PeerHandshake handshake) {
       if (layer == null) {
+        if (handshake.origin().isInvitation()) {
+          loops.getFirst().execute(() -> memberListener.accept(handshake.advertisedAddress()));
+        }
         refuse(ErrorCode.NOT_INITIALIZED, "the node does not accept peers yet");
       } else if (handshake.targetNodeId() != layer.identity.nodeId()) {
         refuse(

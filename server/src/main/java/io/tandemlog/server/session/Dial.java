@@ -77,9 +77,13 @@ final class Dial implements ConnectionHandler {
     switch (frameType) {
       case PeerFrames.ACCEPT -> {
         PeerHandshake answer = PeerHandshake.read(body);
+        PeerRefusal refusal = shard.layer.getRules().findRefusal(answer);
         if (answer.sourceNodeId() != handshake.targetNodeId()
             || answer.targetNodeId() != handshake.sourceNodeId()) {
           fail(Cause.REFUSED, "node " + answer.sourceNodeId() + " answered");
+        } else if (refusal != null) {
+          hasErrorAnswer = true;
+          fail(Cause.REFUSED, refusal.getDescription());
         } else {
           isFinished = true;
           outcome.onAccepted(requireNonNull(connection), answer);
@@ -88,6 +92,12 @@ final class Dial implements ConnectionHandler {
       case PeerFrames.DECLINE -> {
         cancel();
         outcome.onDeclined();
+      }
+      case PeerFrames.REFUSE -> {
+        PeerRefusal refusal = PeerRefusal.read(body);
+        hasErrorAnswer = true;
+        shard.reportRefusal(handshake.targetNodeId(), refusal);
+        fail(Cause.REFUSED, refusal.getDescription());
       }
       case FrameType.CONNECTION_ERROR -> {
         hasErrorAnswer = true;

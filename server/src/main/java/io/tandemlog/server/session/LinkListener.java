@@ -8,6 +8,9 @@ public interface LinkListener {
   /** An established session ended, or a direct dial failed. Failed dials repeat this. */
   default void onDisconnected(int nodeId, Cause cause) {}
 
+  /** The node, which was dialed at {@code address}, refused a session. Redials repeat this. */
+  default void onRefused(int nodeId, String address, PeerRefusal refusal) {}
+
   /** Why a node is not connected. */
   enum Cause {
     /** The remote side closed the connection: its process ended, or it reset the session. */

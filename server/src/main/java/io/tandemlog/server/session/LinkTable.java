@@ -68,6 +68,10 @@ final class LinkTable {
     listeners.forEach(listener -> listener.onDisconnected(nodeId, cause));
   }
 
+  void reportRefusal(int nodeId, String address, PeerRefusal refusal) {
+    listeners.forEach(listener -> listener.onRefused(nodeId, address, refusal));
+  }
+
   void forgetNode(int nodeId) {
     statesByNode.remove(nodeId);
     directNodeIds.rem(nodeId);

@@ -29,6 +29,14 @@ final class PeerFrames {
   /** The sender's cluster time, which the receiver adopts if it is higher than its own. */
   static final int TIME = 141;
 
+  /** Answers HELLO with a {@link PeerRefusal}. */
+  static final int REFUSE = 142;
+
+  /** Asks whether the receiver still runs, after another start of its node has dialed. */
+  static final int CHALLENGE = 143;
+
+  static final int CHALLENGE_ANSWER = 144;
+
   static final int MAX_BODY_BYTES = FrameSplitter.HANDSHAKE_FRAME_BYTES - 1;
 
   /** A message starts with {@code body_length:u32 type:u8 target:i32}. */

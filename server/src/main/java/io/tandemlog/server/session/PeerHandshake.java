@@ -11,23 +11,32 @@ import io.tandemlog.protocol.Wire;
  * What each side states when a session opens: the {@code identity} of a peer's HELLO, and the body
  * of ACCEPT.
  *
- * @param incarnation a random number that scopes {@code dialSequence}
+ * @param sequenceId a random number that scopes {@code dialSequence}
  * @param dialSequence the number of the sender's latest dial; {@link #PROBE} only tests the link
  * @param hasLostMessages whether the sender may have lost messages since its last handshake
  */
 record PeerHandshake(
     int sourceNodeId,
     int targetNodeId,
-    long incarnation,
+    long sequenceId,
     long dialSequence,
     boolean hasLostMessages,
     int laneWindowBytes,
-    String advertisedAddress) {
+    String advertisedAddress,
+    Origin origin) {
 
   static final long PROBE = 0;
 
   /** The version of the message bodies. A node stops at a body that it cannot decode. */
   private static final int MESSAGE_VERSION = 3;
+
+  /**
+   * The sender's disk, process and state, which {@link PeerRules} judges.
+   *
+   * @param isInvitation whether a receiver with an empty disk should join the sender's cluster
+   */
+  record Origin(
+      long diskId, long startId, long incarnationId, long metadataVersion, boolean isInvitation) {}
 
   static PeerHandshake read(ByteBuf input) {
     PeerHandshake handshake =
@@ -38,18 +47,8 @@ record PeerHandshake(
             Wire.readVarint(input),
             input.readBoolean(),
             Wire.readVarintAsInt(input),
-            Wire.readString(input));
-    long messageVersion = input.isReadable() ? Wire.readVarint(input) : 1;
-    if (messageVersion != MESSAGE_VERSION) {
-      throw new MalformedFrameException(
-          "node "
-              + handshake.sourceNodeId
-              + " has message version "
-              + messageVersion
-              + ", expected "
-              + MESSAGE_VERSION
-              + "; these releases cannot run in one cluster, so stop and upgrade all nodes");
-    }
+            Wire.readString(input),
+            readOrigin(input));
     if (handshake.sourceNodeId == 0 || handshake.sourceNodeId == handshake.targetNodeId) {
       throw new MalformedFrameException(
           "peer handshake has the invalid source node id "
@@ -60,6 +59,22 @@ record PeerHandshake(
     return handshake;
   }
 
+  /** The fields up to the message version are the same in every release. */
+  private static Origin readOrigin(ByteBuf input) {
+    long messageVersion = input.isReadable() ? Wire.readVarint(input) : 1;
+    if (messageVersion != MESSAGE_VERSION) {
+      throw new MalformedFrameException(
+          "the peer has message version %d, expected %d;".formatted(messageVersion, MESSAGE_VERSION)
+              + " these releases cannot run in one cluster, so stop and upgrade all nodes");
+    }
+    return new Origin(
+        input.readLong(),
+        input.readLong(),
+        input.readLong(),
+        input.readLong(),
+        input.readBoolean());
+  }
+
   static PeerHandshake readFrom(Hello hello) {
     return read(Unpooled.wrappedBuffer(hello.identity()));
   }
@@ -67,12 +82,15 @@ record PeerHandshake(
   void write(ByteBuf output) {
     Wire.writeVarint(output, sourceNodeId);
     Wire.writeVarint(output, targetNodeId);
-    output.writeLong(incarnation);
+    output.writeLong(sequenceId);
     Wire.writeVarint(output, dialSequence);
     output.writeBoolean(hasLostMessages);
     Wire.writeVarint(output, laneWindowBytes);
     Wire.writeString(output, advertisedAddress);
     Wire.writeVarint(output, MESSAGE_VERSION);
+    output.writeLong(origin.diskId).writeLong(origin.startId);
+    output.writeLong(origin.incarnationId).writeLong(origin.metadataVersion);
+    output.writeBoolean(origin.isInvitation);
   }
 
   Hello toHello(long clusterId, String credential) {

@@ -38,6 +38,10 @@ final class PeerLink implements ConnectionHandler {
   private boolean isPongDue;
   private boolean isClosed;
 
+  // The bodies of the CHALLENGE and the CHALLENGE_ANSWER that are due, or 0.
+  private long challengingStartId;
+  private long unansweredStartId;
+
   PeerLink(SessionShard shard, PeerSession session, Connection connection) {
     this.shard = shard;
     this.session = session;
@@ -122,6 +126,11 @@ final class PeerLink implements ConnectionHandler {
       inbound[frameType - PeerFrames.FRAGMENT].receiveFragment(body);
     } else if (frameType == PeerFrames.CREDIT) {
       receiveCredit(body.readUnsignedByte(), body.readInt());
+    } else if (frameType == PeerFrames.CHALLENGE) {
+      unansweredStartId = body.readLong();
+      requestFlush();
+    } else if (frameType == PeerFrames.CHALLENGE_ANSWER) {
+      session.onChallengeAnswered(body.readLong());
     } else if (frameType == PeerFrames.TIME) {
       receiveTime(body.readLong());
     } else if (frameType == PeerFrames.PING) {
@@ -173,6 +182,13 @@ final class PeerLink implements ConnectionHandler {
     return shard.layer.getClusterTime().getMicros(shard.loop.getNanos());
   }
 
+  /** {@code startId} is that of another process with the peer's node id. */
+  void sendChallenge(long startId) {
+    challengingStartId = startId;
+    silenceDetector.probe();
+    requestFlush();
+  }
+
   private void sendPing() {
     isPingDue = true;
     requestFlush();
@@ -216,6 +232,14 @@ final class PeerLink implements ConnectionHandler {
     if (isPongDue) {
       isPongDue = false;
       output.writeHeader(PeerFrames.PONG, 0);
+    }
+    if (challengingStartId != 0) {
+      output.writeHeader(PeerFrames.CHALLENGE, Long.BYTES).writeLong(challengingStartId);
+      challengingStartId = 0;
+    }
+    if (unansweredStartId != 0) {
+      output.writeHeader(PeerFrames.CHALLENGE_ANSWER, Long.BYTES).writeLong(unansweredStartId);
+      unansweredStartId = 0;
     }
     for (int laneIndex = 0; laneIndex < inbound.length; laneIndex++) {
       int creditBytes = inbound[laneIndex].takeCredit();

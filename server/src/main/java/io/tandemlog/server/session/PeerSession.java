@@ -32,10 +32,15 @@ final class PeerSession implements Dial.Outcome {
 
   private final SessionShard shard;
   private final RedialTimer redialTimer;
-  private final long incarnation;
+  private final long sequenceId;
   private long dialSequence;
-  private long peerIncarnation;
-  private long peerDialSequence;
+
+  /** The peer's handshake for the current or the last link. */
+  private @Nullable PeerHandshake peer;
+
+  /** A start of the peer's node that is known to have run at the same time as the link's. */
+  private long duplicateStartId;
+
   private @Nullable Dial dial;
   private @Nullable PeerLink link;
   private @Nullable DirectLinkProbe directLinkProbe;
@@ -50,7 +55,7 @@ final class PeerSession implements Dial.Outcome {
     this.nodeId = nodeId;
     this.outbound = new OutboundLanes(shard);
     this.redialTimer = new RedialTimer(shard.loop, this::startDial);
-    this.incarnation = shard.loop.getRandom().nextLong();
+    this.sequenceId = shard.loop.getRandom().nextLong();
   }
 
   /** Returns whether the direct link is up, or has not failed yet. */
@@ -81,14 +86,25 @@ final class PeerSession implements Dial.Outcome {
   /** Answers the peer's HELLO, which arrived on {@code connection}. */
   void accept(Connection connection, PeerHandshake hello) {
     boolean isStale =
-        hello.incarnation() == peerIncarnation && hello.dialSequence() <= peerDialSequence;
+        peer != null
+            && hello.sequenceId() == peer.sequenceId()
+            && hello.dialSequence() <= peer.dialSequence();
     // When both sides have sent HELLO, the lower node id's connection is kept.
     boolean isOwnDialPreferred =
         dial != null && dial.hasSentHello() && shard.layer.identity.nodeId() < nodeId;
     if (hello.dialSequence() == PeerHandshake.PROBE || isStale || isOwnDialPreferred) {
-      shard.counters.increment("session.dial_declined");
-      PeerFrames.send(connection, shard.loop.getAllocator(), PeerFrames.DECLINE, _ -> {});
-      connection.close();
+      declineDial(connection);
+      return;
+    }
+    long startId = hello.origin().startId();
+    if (link != null && startId != requireNonNull(peer).origin().startId()) {
+      // After a reboot the old link fails its challenge, and the next dial is accepted.
+      if (startId == duplicateStartId) {
+        shard.refusePeer(connection, PeerRefusal.DUPLICATE);
+      } else {
+        link.sendChallenge(startId);
+        declineDial(connection);
+      }
       return;
     }
     if (link != null) {
@@ -102,6 +118,25 @@ final class PeerSession implements Dial.Outcome {
         PeerFrames.ACCEPT,
         createHandshake(dialSequence)::write);
     establishLink(connection, hello);
+  }
+
+  /** The link's peer was still running after the start {@code startId} of its node had dialed. */
+  void onChallengeAnswered(long startId) {
+    if (startId != duplicateStartId) {
+      duplicateStartId = startId;
+      LOGGER.warn("Refusing a second process that runs with a copy of node {}'s disk", nodeId);
+    }
+  }
+
+  void onRulesChanged(boolean isNewIncarnation) {
+    PeerRefusal refusal =
+        link == null ? null : shard.layer.getRules().findRefusal(requireNonNull(peer));
+    if (refusal != null) {
+      reset(Cause.RESET_LOCALLY, refusal.getDescription());
+    }
+    if (isNewIncarnation) {
+      onAddressChanged();
+    }
   }
 
   /** Drops every unsent message, ends the link or the dial, and dials again after a backoff. */
@@ -189,10 +224,17 @@ final class PeerSession implements Dial.Outcome {
     }
   }
 
+  private void declineDial(Connection connection) {
+    shard.counters.increment("session.dial_declined");
+    PeerFrames.send(connection, shard.loop.getAllocator(), PeerFrames.DECLINE, _ -> {});
+    connection.close();
+  }
+
   private void scheduleDial() {
     boolean hasWaitingMessages = outbound.getQueuedBytes() > 0;
     boolean mustReportLoss = hasLostMessages && shard.findAddress(nodeId) != null;
-    if (link == null && dial == null && (hasWaitingMessages || mustReportLoss)) {
+    boolean mayDial = shard.layer.getRules().incarnationId() != PeerRules.NO_INCARNATION;
+    if (mayDial && link == null && dial == null && (hasWaitingMessages || mustReportLoss)) {
       redialTimer.schedule(hasWaitingMessages);
     }
   }
@@ -226,14 +268,21 @@ final class PeerSession implements Dial.Outcome {
 
   private PeerHandshake createHandshake(long sequence) {
     NodeIdentity identity = shard.layer.identity;
+    PeerRules rules = shard.layer.getRules();
     return new PeerHandshake(
         identity.nodeId(),
         nodeId,
-        incarnation,
+        sequenceId,
         sequence,
         hasLostMessages,
         shard.layer.settings.laneWindowBytes(),
-        identity.advertisedAddress());
+        identity.advertisedAddress(),
+        new PeerHandshake.Origin(
+            identity.diskId(),
+            identity.startId(),
+            rules.incarnationId(),
+            rules.metadataVersion(),
+            rules.invitesAddress(shard.findAddress(nodeId))));
   }
 
   private void establishLink(Connection connection, PeerHandshake peer) {
@@ -241,8 +290,8 @@ final class PeerSession implements Dial.Outcome {
     link = newLink;
     hasConnected = true;
     linkStartNanos = shard.loop.getNanos();
-    peerIncarnation = peer.incarnation();
-    peerDialSequence = peer.dialSequence();
+    this.peer = peer;
+    duplicateStartId = 0;
     loggedDialFailure = "";
     shard.setAddress(nodeId, peer.advertisedAddress());
     outbound.resetCredit(peer.laneWindowBytes());

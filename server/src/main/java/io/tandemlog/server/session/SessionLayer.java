@@ -22,6 +22,7 @@ public final class SessionLayer {
 
   private final ClusterTime clusterTime;
   private final List<SessionShard> shards = new ArrayList<>();
+  private volatile PeerRules rules = PeerRules.WITHOUT_METADATA;
 
   /** {@code counters} has one element for each loop. */
   public SessionLayer(
@@ -46,6 +47,17 @@ public final class SessionLayer {
 
   public Messenger getMessenger(int loopIndex) {
     return getShard(loopIndex).messenger;
+  }
+
+  /** Ends the sessions that {@code newRules} refuse. Called on loop 0. */
+  public void setRules(PeerRules newRules) {
+    boolean isNewIncarnation = newRules.incarnationId() != rules.incarnationId();
+    rules = newRules;
+    shards.forEach(shard -> shard.loop.execute(() -> shard.onRulesChanged(isNewIncarnation)));
+  }
+
+  PeerRules getRules() {
+    return rules;
   }
 
   /** Sets where the node is dialed. A handshake sets it too, to the address that it advertises. */

@@ -72,11 +72,32 @@ final class SessionShard {
 
   /** Answers a peer's validated HELLO. */
   void accept(Connection connection, PeerHandshake handshake) {
+    PeerRefusal refusal = layer.getRules().findRefusal(handshake);
     if (isClosed) {
       connection.close();
+    } else if (refusal != null) {
+      refusePeer(connection, refusal);
     } else {
       getSession(handshake.sourceNodeId()).accept(connection, handshake);
     }
+  }
+
+  void refusePeer(Connection connection, PeerRefusal refusal) {
+    counters.increment("session.peer_refused");
+    PeerFrames.send(connection, loop.getAllocator(), PeerFrames.REFUSE, refusal::write);
+    connection.close();
+  }
+
+  /** Tells loop 0 that the node has refused a dial. */
+  void reportRefusal(int nodeId, PeerRefusal refusal) {
+    String address = findAddress(nodeId);
+    if (address != null) {
+      mailboxes.post(0, () -> layer.links.reportRefusal(nodeId, address, refusal));
+    }
+  }
+
+  void onRulesChanged(boolean isNewIncarnation) {
+    sessions.values().forEach(session -> session.onRulesChanged(isNewIncarnation));
   }
 
   void forgetNode(int nodeId) {

@@ -80,7 +80,8 @@ final class SilenceDetector {
         remainingNanos + loop.getRandom().nextLong(intervalNanos / 8 + 1), this::checkKeepalive);
   }
 
-  private void probe() {
+  /** Sends a PING, unless one is unanswered. */
+  void probe() {
     if (unansweredPingNanos == NEVER) {
       unansweredPingNanos = loop.getNanos();
       sendPing.run();

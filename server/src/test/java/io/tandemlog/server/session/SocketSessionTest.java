@@ -214,18 +214,31 @@ class SocketSessionTest {
     assertThat(second.messages.poll(TIMEOUT_SECONDS, SECONDS)).containsExactly(1, 2);
   }
 
-  /**
-   * Returns the handshake of a node 9, whose address does not parse, so that it is never dialed.
-   */
   @Test
-  void peerWithoutAMessageVersionIsRefused() throws Exception {
-    byte[] identity = createPeerHandshake(2).toHello(CLUSTER_ID, SECRET).identity();
-    Hello hello = Hello.ofPeer(CLUSTER_ID, SECRET, Arrays.copyOf(identity, identity.length - 1));
+  void peerOfAnEarlierReleaseIsRefused() throws Exception {
+    byte[] current = createPeerHandshake(2).toHello(CLUSTER_ID, SECRET).identity();
+    byte[] identity = Arrays.copyOf(current, current.length - 4 * Long.BYTES - 1);
+    identity[identity.length - 1] = 2;
+    Hello hello = Hello.ofPeer(CLUSTER_ID, SECRET, identity);
+    assertRefused(sendHello(hello), ErrorCode.MALFORMED_FRAME, "message version 2, expected 3");
+
+    hello = Hello.ofPeer(CLUSTER_ID, SECRET, Arrays.copyOf(identity, identity.length - 1));
     assertRefused(sendHello(hello), ErrorCode.MALFORMED_FRAME, "message version 1, expected 3");
   }
 
+  /**
+   * Returns the handshake of a node 9, whose address does not parse, so that it is never dialed.
+   */
   private PeerHandshake createPeerHandshake(int targetNodeId) {
-    return new PeerHandshake(9, targetNodeId, 1, 1 + sockets.size(), false, 1 << 20, "none");
+    return new PeerHandshake(
+        9,
+        targetNodeId,
+        1,
+        1 + sockets.size(),
+        false,
+        1 << 20,
+        "none",
+        new PeerHandshake.Origin(1, 1, 0, 0, false));
   }
 
   private Socket sendHello(Hello hello) throws IOException {
@@ -286,7 +299,11 @@ class SocketSessionTest {
       SharedSecret secret = new SharedSecret(SECRET, false);
       sessions =
           new SessionLayer(
-              loops, counters, new NodeIdentity(CLUSTER_ID, nodeId, address), settings, secret);
+              loops,
+              counters,
+              new NodeIdentity(CLUSTER_ID, nodeId, nodeId, System.nanoTime(), address),
+              settings,
+              secret);
       sessions
           .getMessenger(2)
           .register(0, (_, _, body) -> messages.add(ByteBufUtil.getBytes(body)));

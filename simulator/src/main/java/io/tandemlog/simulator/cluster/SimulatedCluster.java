@@ -35,6 +35,7 @@ public final class SimulatedCluster {
   private final ClusterSettings settings;
   private final String secret;
   private final SimulatedNetwork network;
+  private final String hostPrefix;
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<SimulatedNode> retiredNodes = new ArrayList<>();
   private int clientCount;
@@ -46,13 +47,23 @@ public final class SimulatedCluster {
 
   /** Creates the hosts of a cluster that requires {@code secret}, unless that is empty. */
   public SimulatedCluster(Scheduler scheduler, ClusterSettings settings, String secret) {
-    this.secret = secret;
-    this.scheduler = scheduler;
-    this.settings = settings;
-    network = new SimulatedNetwork(scheduler, settings.network());
+    this(scheduler, settings, secret, new SimulatedNetwork(scheduler, settings.network()), "");
     for (int i = 0; i < settings.nodeCount(); i++) {
       addNode();
     }
+  }
+
+  private SimulatedCluster(
+      Scheduler scheduler,
+      ClusterSettings settings,
+      String secret,
+      SimulatedNetwork network,
+      String hostPrefix) {
+    this.secret = secret;
+    this.scheduler = scheduler;
+    this.settings = settings;
+    this.network = network;
+    this.hostPrefix = hostPrefix;
   }
 
   /** Returns a cluster that is started, initialized and fully replicated. */
@@ -80,13 +91,30 @@ public final class SimulatedCluster {
     int index = nodes.size() + retiredNodes.size();
     List<String> joinAddresses =
         IntStream.range(0, Math.min(MAX_JOIN_ADDRESSES, settings.nodeCount()))
-            .mapToObj(SimulatedCluster::getAddress)
+            .mapToObj(this::getAddress)
             .toList();
     NodeSettings nodeSettings =
         settings.createNodeSettings(index, getAddress(index), joinAddresses, secret);
     nodes.add(
-        new SimulatedNode(scheduler, network.addHost("host" + index), settings, nodeSettings));
+        new SimulatedNode(
+            scheduler, network.addHost(hostPrefix + "host" + index), settings, nodeSettings));
     return nodes.getLast();
+  }
+
+  /**
+   * Returns stopped nodes with copies of the disks, on new hosts of the same network whose names
+   * start with {@code newPrefix}. Their join lists name only the new hosts.
+   */
+  public SimulatedCluster createCopy(String newPrefix) {
+    SimulatedCluster copy = new SimulatedCluster(scheduler, settings, secret, network, newPrefix);
+    for (SimulatedNode node : nodes) {
+      // A node's index decides its zone, so the copy skips the indexes of retired nodes.
+      while (!getAddress(copy.nodes.size() + copy.retiredNodes.size()).equals(node.getAddress())) {
+        copy.retireNode(copy.addNode());
+      }
+      copy.addNode().getDisk().getStorage().restore(node.getDisk().getStorage());
+    }
+    return copy;
   }
 
   /** Ends {@code node} for good, and drops it from {@link #getNodes}. */
@@ -103,7 +131,8 @@ public final class SimulatedCluster {
 
   /** Starts a client on a new host. By default it knows the address of every node. */
   public SimulatedClient addClient(Consumer<ClientBuilder> configurer) {
-    SimulatedProcess process = network.addHost("client" + clientCount++).startProcess(1);
+    SimulatedProcess process =
+        network.addHost(hostPrefix + "client" + clientCount++).startProcess(1);
     ClientBuilder builder =
         TandemClient.builder()
             .servers(nodes.stream().map(SimulatedNode::getAddress).toList())
@@ -211,7 +240,7 @@ public final class SimulatedCluster {
         "timed out at " + Scheduler.formatTime(scheduler.getNanos()) + " waiting for " + subject);
   }
 
-  private static String getAddress(int nodeIndex) {
-    return "host" + nodeIndex + ":" + SimulatedNode.PORT;
+  private String getAddress(int nodeIndex) {
+    return hostPrefix + "host" + nodeIndex + ":" + SimulatedNode.PORT;
   }
 }

@@ -103,6 +103,55 @@ class BootstrapTest {
     assertThat(nodes.get(0).getNode().getNodeId()).isEqualTo(4);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void initFormsNoClusterBesideASilentMemberThatAnEmptyNodeHasSeen(int witnessIndex) {
+    String clusterId = formCluster("0 0 0");
+    nodes.subList(0, 2).forEach(SimulatedNode::wipe);
+    nodes.get(witnessIndex).start();
+    fixture.runFor(3 * SECOND);
+    nodes.get(2).kill();
+    nodes.get(1 - witnessIndex).start();
+    fixture.runFor(30 * SECOND);
+
+    for (SimulatedNode node : nodes.subList(0, 2)) {
+      assertThat(fixture.runCommand(node, "init", "{}").path("message").asString())
+          .contains("cannot reach host2:7400", "a member of a cluster ran there");
+      assertThat(fixture.runCommand(node, "status", "").toString()).doesNotContain("cluster init");
+    }
+    nodes.get(2).start();
+    fixture.runFor(3 * SECOND);
+    assertThat(fixture.runCommand(nodes.get(0), "init", "{}").path("cluster_id").asString())
+        .isEqualTo(clusterId);
+  }
+
+  @Test
+  void statusAdvisesInitOnlyIfTheWholeJoinListIsEmpty() {
+    formCluster("012 012 012");
+    nodes.get(2).kill();
+    nodes.subList(0, 2).forEach(SimulatedNode::wipe);
+    nodes.subList(0, 2).forEach(SimulatedNode::start);
+    assertThat(getSummaryLater()).contains("host2:7400").doesNotContain("init");
+
+    nodes.get(2).start();
+    assertThat(getSummaryLater()).contains("existing cluster").doesNotContain("init");
+
+    nodes.get(2).wipe();
+    nodes.get(2).start();
+    assertThat(getSummaryLater()).contains("tandem cluster init");
+  }
+
+  @Test
+  void everyNodeServesWhenInitReturns() {
+    startNodes(5, "012 012 012 012 012 012 012 012");
+    fixture.runFor(SECOND);
+
+    JsonNode result = fixture.runCommand(nodes.get(1), "init", "{\"expected_nodes\":8}");
+
+    assertThat(result.path("created").asBoolean()).isTrue();
+    assertThat(nodes).allMatch(SimulatedNode::isServing);
+  }
+
   @Test
   void secondProcessWithTheSameAddressReplacesNoMember() {
     formCluster("012 012 012");
@@ -145,7 +194,7 @@ class BootstrapTest {
           init          | [1]                                   | must be a JSON object
           init          | {"partitions":                        | not valid JSON
           join.register | {"disk":1,"address":"x","zone":""}    | expected HOST:PORT
-          drain         | {"node":1}                            | run "cluster init" first
+          drain         | {"node":1}                            | needs a cluster
           """)
   void badCommandIsRefusedWithItsCause(String command, String arguments, String expectedMessage) {
     startNodes(3, "-");
@@ -154,6 +203,11 @@ class BootstrapTest {
     assertThat(fixture.runCommand(nodes.get(0), command, arguments).path("message").asString())
         .contains(expectedMessage);
     assertThat(nodes.get(0).getNode().getNodeId()).isZero();
+  }
+
+  private String getSummaryLater() {
+    fixture.runFor(3 * SECOND);
+    return fixture.runCommand(nodes.get(0), "status", "").path("summary").asString();
   }
 
   private String formCluster(String joinLists) {

@@ -70,6 +70,13 @@ final class ControlFixture {
     return result;
   }
 
+  /** See {@link SimulatedCluster#createCopy}. */
+  ControlFixture createCopy(String hostPrefix) {
+    ControlFixture copy = new ControlFixture(cluster.createCopy(hostPrefix));
+    copy.committedCount = committedCount;
+    return copy;
+  }
+
   JsonNode runCommand(SimulatedNode node, String command, String arguments) {
     return cluster.waitFor(startCommand(node, command, arguments));
   }

@@ -127,7 +127,12 @@ final class SessionCluster {
       this.loopCount = loops.size();
       loops.forEach(_ -> counters.add(new Counters()));
       NodeIdentity identity =
-          new NodeIdentity(clusterId, nodeId, process.getHost().getName() + ":7400");
+          new NodeIdentity(
+              clusterId,
+              nodeId,
+              nodeId,
+              process.getLoop(0).getRandom().nextLong(),
+              process.getHost().getName() + ":7400");
       this.sessions = new SessionLayer(loops, counters, identity, settings, SharedSecret.NONE);
       loops.forEach(loop -> observeLoop(loop.getIndex()));
       sessions.addLinkListener(

@@ -68,6 +68,7 @@ public final class SessionFuzzTarget {
               .writeByte(0)
               .writeByte(0);
       Wire.writeString(identity, "host3:7400");
+      identity.writeByte(3).writeLong(3).writeLong(1).writeLong(0).writeLong(0).writeBoolean(false);
       ByteBuf frame = Unpooled.buffer();
       Hello.ofPeer(SessionCluster.CLUSTER_ID, "", ByteBufUtil.getBytes(identity)).writeFrame(frame);
       connection.write(frame);

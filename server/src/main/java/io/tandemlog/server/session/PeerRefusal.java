@@ -1,0 +1,35 @@
+package io.tandemlog.server.session;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.MalformedFrameException;
+
+/** Why a node of the same cluster id gets no session. The ordinal is the wire format. */
+public enum PeerRefusal {
+  OTHER_INCARNATION(
+      "the two nodes belong to different copies of the cluster, or one has just moved"),
+  NOT_MEMBER("the disk is no longer a member of the cluster"),
+  DUPLICATE("another running process has a copy of the same disk");
+
+  private final String description;
+
+  PeerRefusal(String description) {
+    this.description = description;
+  }
+
+  String getDescription() {
+    return description;
+  }
+
+  static PeerRefusal read(ByteBuf input) {
+    int ordinal = input.readUnsignedByte();
+    if (ordinal >= values().length) {
+      throw new MalformedFrameException("unknown peer refusal " + ordinal);
+    }
+    return values()[ordinal];
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  void write(ByteBuf output) {
+    output.writeByte(ordinal());
+  }
+}

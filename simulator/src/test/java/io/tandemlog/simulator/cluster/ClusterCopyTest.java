@@ -1,0 +1,284 @@
+package io.tandemlog.simulator.cluster;
+
+import static io.tandemlog.simulator.cluster.ControlFixture.startCluster;
+import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tandemlog.simulator.runtime.SimulatedHost;
+import io.tandemlog.storage.memory.MemoryStorage;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** Nodes that start at new addresses, alone or together, with their own disks or with copies. */
+class ClusterCopyTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void copyAndOriginalStaySeparateInAnyOrderOfStarts(int seed) {
+    ControlFixture original = startClusterWithRecords(seed, seed % 2 == 0 ? 3 : 5);
+    ControlFixture copy = stopAndCopy(original, "copy");
+    List<SimulatedNode> nodes = new ArrayList<>(original.cluster.getNodes());
+    nodes.addAll(copy.cluster.getNodes());
+    Random random = new Random(seed);
+    Collections.shuffle(nodes, random);
+
+    for (SimulatedNode node : nodes) {
+      node.start();
+      original.runFor(random.nextBoolean() ? random.nextLong(4 * SECOND) : 0);
+    }
+
+    assertHealthyAtOwnAddresses(original);
+    assertHealthyAtOwnAddresses(copy);
+    copy.commitRecords();
+    copy.assertAllRecordsRemain();
+    original.assertAllRecordsRemain();
+    assertThat(original.getCount("cluster.old_disk_detected")).isZero();
+  }
+
+  @Test
+  void copyNeverSendsClientsToTheOriginal() {
+    ControlFixture original = startClusterWithRecords(1, 3);
+    SimulatedCluster copy = original.cluster.createCopy("copy");
+    copy.getNodes().forEach(SimulatedNode::start);
+
+    List<String> offeredAddresses = new ArrayList<>();
+    for (int step = 0; step < 1000; step++) {
+      original.runFor(5 * MILLISECOND);
+      copy.getNodes().stream()
+          .filter(SimulatedNode::isServing)
+          .forEach(
+              node -> offeredAddresses.addAll(ControlFixture.getView(node).getGatewayAddresses()));
+    }
+
+    assertThat(offeredAddresses).isNotEmpty().allMatch(address -> address.startsWith("copy"));
+  }
+
+  @Test
+  void incompleteCopyTakesNoEmptyNodeAtAnAddressOfTheOriginal() {
+    ControlFixture original = startClusterWithRecords(1, 7);
+    ControlFixture copy = stopAndCopy(original, "copy");
+    copy.cluster.getNodes().subList(0, 6).forEach(SimulatedNode::start);
+    SimulatedNode replacement = original.cluster.getNode(6);
+    replacement.wipe();
+    replacement.start();
+
+    original.runFor(15 * SECOND);
+
+    assertThat(copy.getStatus().path("controller").path("leader").asInt()).isPositive();
+    assertThat(replacement.getNode().getNodeId()).isZero();
+  }
+
+  @Test
+  void memberThatMissedTwoChangesOfAllAddressesJoinsLate() {
+    ControlFixture fixture = startClusterWithRecords(1, 3);
+    for (String prefix : List.of("second", "third")) {
+      fixture = stopAndCopy(fixture, prefix);
+      fixture.cluster.getNodes().subList(1, 3).forEach(SimulatedNode::start);
+      fixture.runFor(5 * SECOND);
+      assertThat(fixture.cluster.getNode(2).isServing()).isTrue();
+    }
+
+    fixture.cluster.getNode(0).start();
+
+    assertHealthyAtOwnAddresses(fixture);
+    fixture.assertAllRecordsRemain();
+  }
+
+  @Test
+  void powerLossAtAnyPointOfTheChangeLeavesOneCluster() {
+    for (int step = 0; step < 20; step++) {
+      ControlFixture moved = stopAndCopy(startClusterWithRecords(step, 3), "new");
+      moved.cluster.getNodes().forEach(SimulatedNode::start);
+      moved.runFor(MILLISECOND * step * step * 2);
+      moved.cluster.getNodes().forEach(SimulatedNode::powerOff);
+      moved.cluster.getNodes().forEach(SimulatedNode::start);
+
+      assertHealthyAtOwnAddresses(moved);
+    }
+  }
+
+  /** Each word is one node's only join address: a star, a chain and a cycle. */
+  @ParameterizedTest
+  @ValueSource(strings = {"6 6 6 6 6 6 6", "1 2 3 4 5 6 6", "1 2 3 4 5 6 0"})
+  void clusterFormsAgainWithAnyConnectedJoinLists(String joinLists) {
+    ControlFixture fixture = startClusterWithRecords(1, 7);
+    fixture.cluster.getNodes().forEach(SimulatedNode::kill);
+    List<SimulatedNode> moved = new ArrayList<>();
+    for (String next : List.of(joinLists.split(" ", -1))) {
+      SimulatedNode source = fixture.cluster.getNode(moved.size());
+      moved.add(startCopy(fixture, source, "new" + moved.size(), "new" + next + ":7400"));
+    }
+
+    moved.forEach(node -> fixture.pollCommand(node, "status", "{}", "healthy"));
+  }
+
+  @Test
+  void lateMemberAtItsOldAddressFollowsOnlyItsJoinList() {
+    ControlFixture original = startClusterWithRecords(1, 3);
+    ControlFixture moved = stopAndCopy(original, "new");
+    moved.cluster.getNodes().subList(1, 3).forEach(SimulatedNode::start);
+    SimulatedNode late = original.cluster.getNode(0);
+    late.start();
+    original.runFor(10 * SECOND);
+    assertThat(late.getNode().countSessions(false)).isZero();
+
+    late.kill();
+    startCopy(original, late, late.getHost(), "newhost1:7400");
+
+    moved.waitUntilHealthy();
+    moved.assertAllRecordsRemain();
+  }
+
+  @Test
+  void nodeOfTheOriginalRefusesACopyInItsJoinList() {
+    ControlFixture original = startClusterWithRecords(1, 3);
+    ControlFixture copy = stopAndCopy(original, "copy");
+    copy.cluster.getNodes().subList(1, 3).forEach(SimulatedNode::start);
+    original.cluster.getNodes().forEach(SimulatedNode::start);
+    original.commitRecords();
+    original.runFor(5 * SECOND);
+    SimulatedNode node = original.cluster.getNode(0);
+    original.cluster.getNodes().forEach(SimulatedNode::kill);
+
+    SimulatedNode misdirected = startCopy(original, node, node.getHost(), "copyhost1:7400");
+    original.runFor(10 * SECOND);
+
+    assertThat(misdirected.getNode().countSessions(false)).isZero();
+    assertThat(getSummary(original, misdirected)).contains("different copies", "--join");
+  }
+
+  @Test
+  void singleNodeChangesItsAddressAfterAPowerLoss() {
+    ControlFixture fixture = startClusterWithRecords(1, 3);
+    SimulatedNode source = fixture.cluster.getNode(2);
+    source.powerOff();
+
+    startCopy(fixture, source, "new", "host0:7400");
+
+    fixture.cluster.waitUntil(
+        "the new address", () -> getAddresses(fixture.waitUntilHealthy()).contains("new:7400"));
+    assertThat(fixture.getNodeFields("id")).containsExactly(1, 2, 3);
+  }
+
+  /** The copy advertises an address of its own, or that of the first process. */
+  @ParameterizedTest
+  @ValueSource(strings = {"clone:7400", "host2:7400"})
+  void secondCopyOfANodeIsRefusedAndKeepsItsData(String address) {
+    ControlFixture fixture = startClusterWithRecords(1, 3);
+    SimulatedNode first = fixture.cluster.getNode(2);
+    long resetCount = fixture.getCount("session.reset");
+    SimulatedNode second =
+        startCopyAt(
+            fixture, first, fixture.cluster.getNetwork().addHost("clone"), address, "host0:7400");
+    fixture.runFor(5 * SECOND);
+
+    assertThat(getSummary(fixture, second)).contains("second copy of node 3");
+    assertThat(fixture.getCount("session.reset")).isEqualTo(resetCount);
+
+    first.kill();
+    fixture.runFor(5 * SECOND);
+    first.start();
+    assertHealthyAtOwnAddresses(fixture);
+    assertThat(second.getNode().getNodeId()).isEqualTo(3);
+    assertThat(second.getDiskGeneration()).isZero();
+  }
+
+  @Test
+  void onlySurvivorRecoversAtANewAddress() {
+    ControlFixture moved = stopAndCopy(startClusterWithRecords(1, 3), "new");
+    SimulatedNode survivor = moved.cluster.getNode(0);
+    survivor.start();
+    moved.runFor(5 * SECOND);
+    assertThat(getSummary(moved, survivor)).contains("new address").doesNotContain("init");
+
+    moved.pollCommand(
+        survivor, "recover", "{\"lost\":[\"2\",\"3\"],\"accept_data_loss\":true}", "done");
+
+    moved.assertAllRecordsRemain();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void snapshotsOfDifferentTimesRestoreTheNewestState(boolean hasNewAddresses) {
+    ControlFixture fixture = startClusterWithRecords(1, 3);
+    List<MemoryStorage> snapshots = new ArrayList<>();
+    for (SimulatedNode node : fixture.cluster.getNodes()) {
+      fixture.commitRecords();
+      fixture.runFor(3 * SECOND);
+      snapshots.add(node.getDisk().getStorage().copy());
+    }
+    for (SimulatedNode node : fixture.cluster.getNodes()) {
+      node.powerOff();
+      node.getDisk().getStorage().restore(snapshots.removeFirst());
+    }
+
+    ControlFixture restored = hasNewAddresses ? stopAndCopy(fixture, "new") : fixture;
+    restored.cluster.getNodes().forEach(SimulatedNode::start);
+
+    assertHealthyAtOwnAddresses(restored);
+    restored.assertAllRecordsRemain();
+  }
+
+  private static ControlFixture startClusterWithRecords(long seed, int nodeCount) {
+    ControlFixture fixture = startCluster(seed, nodeCount, nodeCount);
+    fixture.commitRecords();
+    fixture.runFor(2 * SECOND);
+    return fixture;
+  }
+
+  private static ControlFixture stopAndCopy(ControlFixture original, String hostPrefix) {
+    original.cluster.getNodes().forEach(SimulatedNode::kill);
+    return original.createCopy(hostPrefix);
+  }
+
+  private static SimulatedNode startCopy(
+      ControlFixture fixture, SimulatedNode source, String hostName, String joinAddress) {
+    return startCopy(fixture, source, fixture.cluster.getNetwork().addHost(hostName), joinAddress);
+  }
+
+  private static SimulatedNode startCopy(
+      ControlFixture fixture, SimulatedNode source, SimulatedHost host, String joinAddress) {
+    return startCopyAt(fixture, source, host, host.getName() + ":7400", joinAddress);
+  }
+
+  private static SimulatedNode startCopyAt(
+      ControlFixture fixture,
+      SimulatedNode source,
+      SimulatedHost host,
+      String address,
+      String joinAddress) {
+    ClusterSettings settings = fixture.cluster.getSettings();
+    SimulatedNode node =
+        new SimulatedNode(
+            fixture.cluster.getScheduler(),
+            host,
+            settings,
+            settings.createNodeSettings(
+                fixture.cluster.getNodes().indexOf(source), address, List.of(joinAddress), ""));
+    node.getDisk().getStorage().restore(source.getDisk().getStorage());
+    node.start();
+    return node;
+  }
+
+  private static String getSummary(ControlFixture fixture, SimulatedNode node) {
+    return fixture.runCommand(node, "status", "{}").path("summary").asString();
+  }
+
+  private static List<String> getAddresses(JsonNode status) {
+    return status.path("nodes").valueStream().map(node -> node.path("address").asString()).toList();
+  }
+
+  private static void assertHealthyAtOwnAddresses(ControlFixture fixture) {
+    List<SimulatedNode> nodes = fixture.cluster.getNodes();
+    for (SimulatedNode node : nodes) {
+      assertThat(getAddresses(fixture.pollCommand(node, "status", "{}", "healthy")))
+          .isEqualTo(nodes.stream().map(SimulatedNode::getAddress).toList());
+    }
+  }
+}
