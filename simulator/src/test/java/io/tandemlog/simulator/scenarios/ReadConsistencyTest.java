@@ -1,10 +1,12 @@
 package io.tandemlog.simulator.scenarios;
 
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static io.tandemlog.simulator.scenarios.Scenario.STEP_NANOS;
 import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
 import static io.tandemlog.simulator.scenarios.Scenario.getTexts;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tandemlog.client.Follow;
 import io.tandemlog.client.FollowOptions;
 import io.tandemlog.client.Position;
 import io.tandemlog.client.Snapshot;
@@ -16,7 +18,9 @@ import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -106,6 +110,69 @@ class ReadConsistencyTest {
     }
     assertThat(positions).hasSizeGreaterThan(10);
     assertThat(scenario.getCount("read.snapshot_too_old")).isZero();
+  }
+
+  @Test
+  void changesBeyondTheUndoBudgetCauseANewSnapshot() {
+    var read = startReadAndHoldSecondPhase(Position.earliest());
+    List<CompletableFuture<?>> commits = new ArrayList<>();
+    for (int count = 1; count <= 80; count++) {
+      Transaction.Builder step = appendToAll("step", outbox);
+      for (int index = 0; index < 1000; index++) {
+        step.setCursor(inbox, "c".repeat(200) + index, count);
+      }
+      commits.add(writer.commit(step.build()));
+    }
+    commits.forEach(cluster::waitFor);
+    scenario.network.heal();
+
+    assertThat(cluster.waitFor(read).states().get(inbox).cursors().values()).containsOnly(80L);
+    assertThat(records).hasSize(80);
+    assertThat(scenario.getCount("read.snapshot_too_old")).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {25, 35})
+  void stalledReadGetsTrimmedRecordsFor30Seconds(int stallSeconds) {
+    scenario.commit(
+        writer, appendToAll("record", Collections.nCopies(500, inbox).toArray(String[]::new)));
+    TandemClient stalling =
+        cluster.addClient(builder -> builder.requestTimeout(Duration.ofMinutes(5))).client();
+    var read =
+        stalling.read(
+            List.of(inbox),
+            Position.earliest(),
+            Long.MAX_VALUE,
+            record -> {
+              if (records.isEmpty()) {
+                stalling.setReading(false);
+              }
+              records.add(record);
+            });
+    cluster.waitUntil("the first record", () -> !records.isEmpty());
+    cluster.waitFor(writer.trim(inbox, 499));
+    scenario.runFor(stallSeconds * SECOND);
+    assertThat(read).isNotDone();
+    stalling.setReading(true);
+
+    if (stallSeconds < 30) {
+      assertThat(cluster.waitFor(read).recordCount()).isEqualTo(records.size()).isEqualTo(500);
+    } else {
+      assertThat(scenario.awaitError(read).getCode()).isEqualTo(ErrorCode.OFFSET_TRIMMED);
+    }
+  }
+
+  @Test
+  void followChecksThePartitionHistoryOfItsPosition() {
+    scenario.commit(writer, appendToAll("record", inbox));
+    Follow follow = reader.follow(inbox, 0, records::add);
+    cluster.waitUntil("the open", () -> follow.getHistory() != null);
+    String otherHistory = follow.getHistory().substring(0, 16) + "02";
+    FollowEvents other = FollowEvents.followStream(writer, inbox, Position.offset(0, otherHistory));
+
+    FollowEvents.followStream(writer, inbox, Position.parse("0@" + follow.getHistory()))
+        .awaitTexts(scenario, List.of("record"));
+    assertThat(other.error.getCode()).isEqualTo(ErrorCode.HISTORY_CHANGED);
   }
 
   @Test
