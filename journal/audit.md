@@ -43,7 +43,7 @@ crash and reconnect at random. The cluster must be healthy within 90 s after eac
 | P3: a sender's order, pipelined; an abort aborts its chain | `P3.sender_order`, `P3.chain` |
 | P3: after what the client had seen, and after earlier acknowledgements | `P3.causal`, `P3.real_time` |
 | P4: no gap or duplicate, across reconnects | `P4.contiguous`; `P4.start` for offset, earliest, tail and last |
-| A follow from a cursor; the caught-up event of a first open | `P4.start`, `P4.caught_up` |
+| A follow from a cursor; the caught-up event, also after a resume | `P4.start`, `P4.caught_up` |
 | P4: a trimmed offset is an error, never a skip | `P4.start`, `P4.ended`, `P4.trim` |
 | P5: a retry never duplicates; keys hold across client restarts; `KEY_MISMATCH` carries the original | `P5.duplicate`, `P5.key`, `P5.key_result` |
 | P6: one connection per client and per node pair | `P6.connections`, from `/proc` twice a second: no two sockets coexist for 3 s, and without a fault there are never several for 3 s |

@@ -51,10 +51,9 @@ follow now resolves its start through the leader, whatever its kind, and only a 
   condition in the background, and the retry returned that. The checker now dates a retry from the
   client's first call.
 - **The caught-up event is not linearizable for a resumed follow** (2 of 8,000): it can use a cut-off
-  gateway's stale tail. The check covers only follows without a reconnect or rewind. The records
-  stay contiguous.
-- **A snapshot can end inside a transaction**, if a concurrent trim ended there. No record of it is
-  visible then.
+  gateway's stale tail. The check exempted such follows, until [the server was fixed](follow-ends.md).
+- **A snapshot can end inside a transaction**, if a concurrent trim ended there. Exempting that was
+  a mistake, which hid [wrong reads](snapshot-reads.md).
 - **A full disk ran out of its reserve** (1 of 2,000). Refused transactions still log a fence, one block
   per sync, and the simulated reserve was 512 KiB. Raising it to 8 MiB hid that. With the cause fixed
   ([overload.md](overload.md)), 512 KiB still failed 4 of 100,100 seeds ([follower-limits.md](follower-limits.md)). It is now four
