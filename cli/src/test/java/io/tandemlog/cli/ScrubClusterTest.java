@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -31,7 +30,7 @@ class ScrubClusterTest {
   @TempDir Path directory;
 
   @Test
-  void recordIsRepairedAndStoreIsRebuilt() throws Exception {
+  void recordAndTableAreRepairedAndAMissingStoreIsRebuilt() throws Exception {
     LocalClusterOptions options =
         new LocalClusterOptions(directory, 3)
             .partitionCount(3)
@@ -43,19 +42,28 @@ class ScrubClusterTest {
       try (TandemClient client = TandemClient.builder().servers(cluster.getAddress(1)).connect()) {
         TEXTS.forEach(
             text -> client.commit(Transaction.builder().append("a", text).build()).join());
-        int nodeId = awaitNode(client, cluster, _ -> true).path("id").asInt();
+        int nodeId = awaitNode(client, cluster).path("id").asInt();
         Path data = cluster.getDataDirectory(0).resolve("tandem");
+
+        cluster.stopNode(0);
+        LocalCluster.deleteRecursively(data.resolve("store"));
+        cluster.restartNode(0);
+        awaitNode(client, cluster);
 
         cluster.stopNode(0);
         flipBit(findFile(data.resolve("log"), ".segment"), "text 7.");
         cluster.restartNode(0);
-        JsonNode repaired = awaitNode(client, cluster, _ -> true);
+        JsonNode repaired = awaitNode(client, cluster);
         assertThat(repaired.path("id").asInt()).isEqualTo(nodeId);
         assertThat(repaired.path("counters").path("record.repaired").asInt(0)).isPositive();
 
+        cluster.stopNode(0);
         flipBit(findFile(data.resolve("store"), ".sst"), "");
-        awaitNode(client, cluster, node -> node.path("id").asInt() != nodeId);
-        assertThat(data.resolveSibling("tandem.quarantined")).exists();
+        cluster.restartNode(0);
+        awaitNode(client, cluster);
+        assertThat(data.resolve("store.damaged.2")).doesNotExist();
+        assertThat(awaitNode(client, cluster).path("id").asInt()).isEqualTo(nodeId);
+        assertThat(data.resolveSibling("tandem.quarantined")).doesNotExist();
         assertThat(client.readAll(List.of("a"), Position.earliest()).join())
             .map(StreamRecord::getText)
             .isEqualTo(TEXTS);
@@ -63,9 +71,8 @@ class ScrubClusterTest {
     }
   }
 
-  /** Returns node 0 once it meets {@code condition} in a healthy and verified cluster. */
-  private static JsonNode awaitNode(
-      TandemClient client, LocalCluster cluster, Predicate<JsonNode> condition)
+  /** Returns node 0 once the cluster is healthy and verified. */
+  private static JsonNode awaitNode(TandemClient client, LocalCluster cluster)
       throws InterruptedException {
     while (true) {
       JsonNode status =
@@ -73,8 +80,7 @@ class ScrubClusterTest {
       for (JsonNode node : status.path("nodes")) {
         if (status.path("healthy").asBoolean()
             && status.path("verified").asBoolean()
-            && node.path("address").asString().equals(cluster.getAdvertisedAddress(0))
-            && condition.test(node)) {
+            && node.path("address").asString().equals(cluster.getAdvertisedAddress(0))) {
           return node;
         }
       }

@@ -4,7 +4,7 @@ import java.util.function.Consumer;
 
 /**
  * An ordered map of byte strings (unsigned lexicographic order). All methods block, are
- * thread-safe, and throw {@link CorruptionException} on damaged data.
+ * thread-safe, and throw {@link StoreDamageException} on damage that the open store cannot repair.
  *
  * <p>A write is atomic and visible at once, but durable only after {@link #flush}. A crash keeps a
  * prefix of the writes, which includes all those that were flushed.
@@ -14,6 +14,12 @@ public interface KeyValueStore extends KeyValueReader {
   void write(Consumer<Batch> writer);
 
   void flush();
+
+  /**
+   * Durably replaces the store's one backup by the present entries of a small key range. {@link
+   * NodeStorage#repairStore} restores them even if nothing else of the store is readable.
+   */
+  void backUpRange(byte[] startKey, byte[] endKey);
 
   /** Returns a view of the current contents, which the caller closes. Does not block. */
   Snapshot openSnapshot();

@@ -38,6 +38,13 @@ public interface NodeStorage extends AutoCloseable {
    */
   void quarantine();
 
+  /**
+   * Closes the log and the store after a {@link StoreDamageException}, and makes the store
+   * readable. If its damage cannot be undone, a new store replaces it in one atomic step. That one
+   * starts with the entries of {@link KeyValueStore#backUpRange}, and {@code salvager} fills it.
+   */
+  void repairStore(Salvager salvager);
+
   /** Returns the latest sample of disk usage. Does not block. */
   DiskUsage getDiskUsage();
 
@@ -50,4 +57,9 @@ public interface NodeStorage extends AutoCloseable {
   /** Releases all resources. Unsynced records and unflushed writes may be lost. */
   @Override
   void close();
+
+  /** Decides which parts of a damaged store are still usable. */
+  interface Salvager {
+    void copyIntactParts(KeyValueReader source, KeyValueStore target);
+  }
 }

@@ -22,6 +22,15 @@ public final class StoreKeys {
     return ByteBuffer.allocate(PREFIX_BYTES + suffixBytes).putInt(groupId << 8 | tableId);
   }
 
+  /** Returns the lowest of the node-wide keys outside replication, such as the cluster metadata. */
+  public static byte[] getNodeValuesStart() {
+    return getTableStart(NODE_GROUP, FIRST_STATE_MACHINE_TABLE);
+  }
+
+  public static byte[] getNodeValuesEnd() {
+    return getTableStart(NODE_GROUP + 1, 0);
+  }
+
   /** Returns the lowest key of a table, which is also the exclusive end of the preceding table. */
   public static byte[] getTableStart(int groupId, int tableId) {
     return allocateKey(groupId, tableId, 0).array();

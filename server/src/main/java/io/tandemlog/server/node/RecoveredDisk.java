@@ -47,19 +47,20 @@ record RecoveredDisk(
       throw new CorruptionException(
           "the store belongs to a cluster, but the node's identity is missing");
     }
-    ReplicationNode replication =
-        ReplicationNode.recover(storage.getLog(), store, loopCount, settings);
     DiskIdentity identity =
         storedIdentity == null
             ? new DiskIdentity(newDiskId, ClusterView.NO_NODE).writeTo(storage)
             : DiskIdentity.decode(storedIdentity);
-    if (identity.nodeId() == ClusterView.NO_NODE) {
-      return new RecoveredDisk(identity, replication, null, storedIdentity == null);
-    } else if (metadata == null) {
+    boolean isMember = identity.nodeId() != ClusterView.NO_NODE;
+    if (isMember && metadata == null) {
       throw new CorruptionException(
           "the store of node " + identity.nodeId() + " has no cluster metadata");
     }
-    return new RecoveredDisk(identity, replication, metadata, false);
+    StoredMetadata.flushNodeValues(store);
+    ReplicationNode replication =
+        ReplicationNode.recover(storage.getLog(), store, loopCount, settings);
+    return new RecoveredDisk(
+        identity, replication, isMember ? metadata : null, storedIdentity == null);
   }
 
   /** Stores a new membership. The identity is written last, and is the commit point. Blocks. */

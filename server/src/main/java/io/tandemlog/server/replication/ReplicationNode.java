@@ -23,6 +23,7 @@ public final class ReplicationNode {
   final CheckpointRounds rounds;
   private final List<LoopSlot> slots = new ArrayList<>();
   private final SharedLog log;
+  private final LostReplicas lostReplicas;
   private volatile long unreferencedPosition;
   private volatile @Nullable Continuity continuity;
 
@@ -41,6 +42,7 @@ public final class ReplicationNode {
       SharedLog log, KeyValueStore store, int loopCount, ReplicationSettings settings) {
     this.settings = settings;
     this.log = log;
+    this.lostReplicas = new LostReplicas(settings);
     for (int i = 0; i < loopCount; i++) {
       slots.add(new LoopSlot(settings.operationsBytes() / loopCount));
     }
@@ -50,12 +52,16 @@ public final class ReplicationNode {
         store,
         (groupId, checkpoint) -> {
           LoopSlot slot = getSlot(groupId);
-          GroupState state = new GroupState(groupId, slot.budget, checkpoint);
+          GroupState state = lostReplicas.createState(store, groupId, slot.budget, checkpoint);
           state.importPosition = ReplicationTables.readImportPosition(store, groupId);
           slot.recovered.put(groupId, state);
         });
     long replayPosition = ReplicationTables.readReplayPosition(store);
-    log.recover(replayPosition, this::replayRecord);
+    log.recover(
+        lostReplicas.getScanPosition(log, replayPosition),
+        replayPosition,
+        lostReplicas.filterRecords(replayPosition, this::replayRecord));
+    lostReplicas.storeReplicas(store);
     long recoveryPosition = replayPosition;
     for (LoopSlot slot : slots) {
       for (GroupState state : slot.recovered.values()) {
@@ -98,8 +104,13 @@ public final class ReplicationNode {
       ReplicationListener listener) {
     LoopSlot slot = slots.get(context.loop().getIndex());
     HostServices services = new HostServices(context, this, factories, listener);
+    List<Integer> lostGroupIds =
+        lostReplicas.getGroupIds().stream().filter(slot.recovered::containsKey).toList();
+    lostGroupIds.forEach(services.continuity::withdrawProof);
     ReplicationHost host =
         new ReplicationHost(services, rounds, slot.budget, slot.recovered.values());
+    lostGroupIds.forEach(
+        id -> lostReplicas.awaitRestoration(services, requireNonNull(services.groups.get(id))));
     slot.recovered.clear();
     slot.services = services;
     if (context.loop().getIndex() == 0) {

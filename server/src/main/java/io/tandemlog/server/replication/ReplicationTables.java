@@ -23,6 +23,9 @@ final class ReplicationTables {
   /** In each group: the value of {@link GroupState#importPosition}, unless it has none. */
   private static final int IMPORT_TABLE = 2;
 
+  /** In each group: its mark of {@link LostReplicas}, unless it has none. */
+  private static final int LOSS_TABLE = 3;
+
   private static final int ENTRIES_PER_CHUNK = 1024;
 
   private ReplicationTables() {}
@@ -72,6 +75,19 @@ final class ReplicationTables {
 
   static void deleteImportPosition(KeyValueStore.Batch batch, int groupId) {
     batch.delete(StoreKeys.getTableStart(groupId, IMPORT_TABLE));
+  }
+
+  static byte readLossMark(KeyValueReader store, int groupId) {
+    byte[] value = store.get(StoreKeys.getTableStart(groupId, LOSS_TABLE));
+    return value == null ? LostReplicas.NO_MARK : value[0];
+  }
+
+  static void putLossMark(KeyValueStore.Batch batch, int groupId, byte mark) {
+    batch.put(StoreKeys.getTableStart(groupId, LOSS_TABLE), new byte[] {mark});
+  }
+
+  static void deleteLossMark(KeyValueStore.Batch batch, int groupId) {
+    batch.delete(StoreKeys.getTableStart(groupId, LOSS_TABLE));
   }
 
   static boolean hasGroupTables(KeyValueReader store, int groupId) {
@@ -142,7 +158,7 @@ final class ReplicationTables {
     return StoreKeys.getTableStart(StoreKeys.NODE_GROUP, CHECKPOINT_TABLE);
   }
 
-  private static byte[] getCheckpointKey(int groupId) {
+  static byte[] getCheckpointKey(int groupId) {
     return StoreKeys.allocateKey(StoreKeys.NODE_GROUP, CHECKPOINT_TABLE, Integer.BYTES)
         .putInt(groupId)
         .array();

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.tandemlog.protocol.transport.netty.TlsContexts;
 import io.tandemlog.server.core.NodeLoop;
 import io.tandemlog.server.node.Node;
+import io.tandemlog.server.node.NodeSalvager;
+import io.tandemlog.storage.StoreDamageException;
 import io.tandemlog.storage.disk.ContinuityFile;
 import io.tandemlog.storage.disk.DataDirectory;
 import java.io.IOException;
@@ -26,6 +28,11 @@ public final class Server implements AutoCloseable {
   /** A quarantine replaces the previous one, so a node must not repeat them in a tight loop. */
   private static final Duration MIN_QUARANTINE_INTERVAL = Duration.ofSeconds(5);
 
+  /** A disk that needs more repairs of its store within {@link #REPAIR_PERIOD} stops the node. */
+  private static final int MAX_REPAIRS_PER_PERIOD = 8;
+
+  private static final Duration REPAIR_PERIOD = Duration.ofMinutes(1);
+
   private static final long TLS_RELOAD_SECONDS = 1;
 
   private final ServerSettings settings;
@@ -38,6 +45,8 @@ public final class Server implements AutoCloseable {
           Thread.ofPlatform().name("tandem-tls-reload").daemon().factory());
   private volatile @Nullable Instance instance;
   private long nextQuarantineNanos = System.nanoTime();
+  private long repairPeriodEndNanos = System.nanoTime();
+  private int repairCount;
   private boolean isClosed;
 
   private Server(ServerSettings settings, Consumer<Throwable> failureHandler) throws IOException {
@@ -161,7 +170,10 @@ public final class Server implements AutoCloseable {
   }
 
   private void handleFailure(Throwable failure) {
-    if (Node.requiresQuarantine(failure)) {
+    if (failure instanceof StoreDamageException) {
+      LOGGER.error("the node restarts to repair its store: {}", failure.getMessage());
+      Thread.ofPlatform().name("tandem-restart").daemon().start(() -> restartAfterRepair(failure));
+    } else if (Node.requiresQuarantine(failure)) {
       LOGGER.error(
           "the node's data is unusable: it is moved aside and rebuilt from peers", failure);
       // The failed thread is one of those that the restart waits for.
@@ -188,6 +200,30 @@ public final class Server implements AutoCloseable {
       requireNonNull(instance).loops.close();
       directory.quarantine();
       nextQuarantineNanos = System.nanoTime() + MIN_QUARANTINE_INTERVAL.toNanos();
+      startInstance();
+    } catch (IOException | RuntimeException e) {
+      failPermanently(e);
+    }
+  }
+
+  private synchronized void restartAfterRepair(Throwable cause) {
+    if (isClosed) {
+      return;
+    }
+    if (System.nanoTime() - repairPeriodEndNanos >= 0) {
+      repairPeriodEndNanos = System.nanoTime() + REPAIR_PERIOD.toNanos();
+      repairCount = 0;
+    }
+    try {
+      if (++repairCount > MAX_REPAIRS_PER_PERIOD) {
+        throw new IllegalStateException(
+            "the store is damaged again after "
+                + MAX_REPAIRS_PER_PERIOD
+                + " repairs; replace the disk",
+            cause);
+      }
+      requireNonNull(instance).loops.close();
+      directory.repairStore(new NodeSalvager());
       startInstance();
     } catch (IOException | RuntimeException e) {
       failPermanently(e);

@@ -6,12 +6,14 @@ import io.tandemlog.server.cluster.ControlSettings;
 import io.tandemlog.server.core.Targets;
 import io.tandemlog.server.data.DataPlane;
 import io.tandemlog.server.node.Node;
+import io.tandemlog.server.node.NodeSalvager;
 import io.tandemlog.server.node.NodeSettings;
 import io.tandemlog.server.replication.ReplicaStatus;
 import io.tandemlog.server.session.SessionSettings;
 import io.tandemlog.simulator.runtime.Scheduler;
 import io.tandemlog.simulator.runtime.SimulatedHost;
 import io.tandemlog.simulator.runtime.SimulatedProcess;
+import io.tandemlog.storage.StoreDamageException;
 import io.tandemlog.storage.memory.MemoryStorage;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -120,6 +122,11 @@ public final class SimulatedNode {
   /** Declares that the disk was damaged. Otherwise a node that discards its data fails the run. */
   public void allowQuarantine() {
     isQuarantineAllowed = true;
+  }
+
+  /** See {@link io.tandemlog.storage.memory.MemoryStore#addDamage}. */
+  public void damageStore(byte[] startKey, byte[] endKey, boolean isLatent) {
+    disk.getStorage().getStore().addDamage(startKey, endKey, isLatent);
   }
 
   /** Kills the process and empties the disk. */
@@ -233,6 +240,10 @@ public final class SimulatedNode {
       earlierCounts.merge("node.stopped_by_sync_failure", 1L, Long::sum);
       continuityFiles.clear();
       kill();
+    } else if (failure instanceof StoreDamageException) {
+      earlierCounts.merge("node.store_repaired", 1L, Long::sum);
+      kill();
+      disk.getStorage().repairStore(new NodeSalvager());
     } else if (isQuarantineAllowed && Node.requiresQuarantine(failure)) {
       earlierCounts.merge("node.quarantined", 1L, Long::sum);
       wipe();

@@ -4,6 +4,7 @@ import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static java.util.Objects.requireNonNull;
 
+import io.tandemlog.server.core.StoreKeys;
 import io.tandemlog.server.scrub.ScrubStatus;
 import io.tandemlog.simulator.cluster.ReplicaCensus;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
@@ -45,6 +46,10 @@ final class DiskLossFaults {
 
   /** Returns whether every earlier loss has been repaired. */
   boolean canLoseDisk() {
+    if (cluster.getNodes().stream()
+        .anyMatch(node -> node.getDisk().getStorage().getStore().isDamaged())) {
+      return false;
+    }
     if (damagedNode != null && isVerifiedSinceDamage(damagedNode)) {
       damagedNode = null;
       isRebuildPending = true;
@@ -119,11 +124,7 @@ final class DiskLossFaults {
     MemoryStorage storage = node.getDisk().getStorage();
     if (random.nextInt(4) == 0) {
       scheduler.trace(() -> "FAULT corrupt store of " + node);
-      if (random.nextBoolean()) {
-        storage.corruptStore();
-      } else {
-        storage.addLatentStoreDamage();
-      }
+      node.damageStore(new byte[0], StoreKeys.getNodeValuesEnd(), random.nextBoolean());
     } else {
       scheduler.trace(() -> "FAULT bit flips in the log of " + node);
       // Damage after the last mark is outside the fault model.

@@ -180,7 +180,7 @@ class NodeFaultTest {
     cluster.getNodes().forEach(SimulatedNode::kill);
     leader.allowQuarantine();
     if (damagedFiles.equals("store")) {
-      leader.getDisk().getStorage().corruptStore();
+      leader.damageStore(new byte[0], new byte[] {-1}, false);
     } else {
       IntStream.range(0, 500).forEach(_ -> leader.getDisk().getStorage().flipBit());
     }

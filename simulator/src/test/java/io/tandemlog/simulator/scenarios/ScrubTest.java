@@ -130,52 +130,18 @@ class ScrubTest {
   void latentStoreDamageIsRebuiltBeforeTheClusterIsHealthy() {
     appendRecords(20);
     third.kill();
-    third.allowQuarantine();
-    third.getDisk().getStorage().addLatentStoreDamage();
+    third.damageStore(new byte[0], new byte[] {-1}, true);
     third.start();
     for (int i = 0; !runCommand("status", "{}").path("healthy").asBoolean(); i++) {
       assertThat(i).isLessThan(3000);
       scenario.runFor(SECOND / 100);
     }
 
-    assertThat(third.getDiskGeneration()).isPositive();
+    assertThat(third.getDisk().getStorage().getStore().isDamaged()).isFalse();
     first.wipe();
     first.start();
     appendRecords(1);
     assertThat(scenario.readTexts("stream")).isEqualTo(texts);
-  }
-
-  @Test
-  void damagedStoreIsKeptWhileTheMajorityNeedsIt() {
-    appendRecords(20);
-    second.kill();
-    third.getDisk().getStorage().addLatentStoreDamage();
-    scenario.runFor(PASS_NANOS);
-    assertThat(getState(third)).isEqualTo(State.STORE_DAMAGED);
-    appendRecords(5);
-
-    third.allowQuarantine();
-    second.start();
-    cluster.waitUntil("the quarantine", () -> third.getDiskGeneration() > 0);
-    scenario.runFor(PASS_NANOS);
-    assertHealthyAndVerified();
-    assertThat(scenario.readTexts("stream")).isEqualTo(texts);
-  }
-
-  @Test
-  void damagedStoresDoNotCountTowardsAMajority() {
-    appendRecords(5);
-    second.getDisk().getStorage().addLatentStoreDamage();
-    third.getDisk().getStorage().addLatentStoreDamage();
-    cluster.getNodes().forEach(SimulatedNode::kill);
-    cluster.getNodes().forEach(SimulatedNode::start);
-    scenario.runFor(PASS_NANOS);
-
-    appendRecords(5);
-    JsonNode result = runCommand("safe-to-stop", "{\"node\":\"" + first.getAddress() + "\"}");
-    assertThat(result.path("safe").asBoolean()).isFalse();
-    assertThat(result.path("reasons").toString()).contains("damaged store does not count");
-    assertThat(runCommand("status", "{}").path("problems").toString()).contains("a damaged store");
   }
 
   private void assertHealthyAndVerified() {

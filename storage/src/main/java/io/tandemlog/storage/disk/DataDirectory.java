@@ -33,7 +33,6 @@ public final class DataDirectory implements NodeStorage {
   private static final String CURRENT = "tandem";
   private static final String INCOMPLETE = "tandem.new";
   private static final String QUARANTINED = "tandem.quarantined";
-  private static final int MAX_QUARANTINED_COUNT = 8;
   private static final String LOG = "log";
   private static final String STORE = "store";
   private static final String METADATA = "metadata";
@@ -127,12 +126,23 @@ public final class DataDirectory implements NodeStorage {
     closeContents();
     try {
       if (!FileTrees.isMissing(path.resolve(CURRENT))) {
-        String name = findFreeQuarantineName();
+        String name = FileTrees.findFreeName(path.resolve(QUARANTINED));
         FileTrees.renameDurably(path.resolve(CURRENT), name);
         LOGGER.warn("Moved the node's data to {}; delete it to free its space", path.resolve(name));
       }
     } catch (IOException e) {
       throw new UncheckedIOException("cannot quarantine the data in " + path + ": " + e, e);
+    }
+  }
+
+  @Override
+  public synchronized void repairStore(Salvager salvager) {
+    checkOpen();
+    closeContents();
+    try {
+      createStoreRepair().repairStore(salvager);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot repair the store in " + path + ": " + e, e);
     }
   }
 
@@ -161,20 +171,8 @@ public final class DataDirectory implements NodeStorage {
     }
   }
 
-  /** An earlier copy is never deleted, because it may hold the only replica of some records. */
-  private String findFreeQuarantineName() throws IOException {
-    for (int number = 1; number <= MAX_QUARANTINED_COUNT; number++) {
-      String name = number == 1 ? QUARANTINED : QUARANTINED + "." + number;
-      if (FileTrees.isMissing(path.resolve(name))) {
-        return name;
-      }
-    }
-    throw new IOException(
-        "it has "
-            + MAX_QUARANTINED_COUNT
-            + " copies named "
-            + QUARANTINED
-            + "*; delete some, or replace the disk");
+  private StoreRepair createStoreRepair() {
+    return new StoreRepair(path.resolve(CURRENT).resolve(STORE), settings.storeMemoryBytes());
   }
 
   private static int readFormatVersion(Path directory) throws IOException {
@@ -192,14 +190,9 @@ public final class DataDirectory implements NodeStorage {
     }
     try (Stream<Path> entries = Files.list(root)) {
       for (Path entry : entries.toList()) {
-        if (!Set.of(
-                FormatFile.NAME,
-                FormatFile.COPY_NAME,
-                FormatFile.TEMPORARY_NAME,
-                METADATA,
-                LOG,
-                STORE)
-            .contains(entry.getFileName().toString())) {
+        if (!Set.of(FormatFile.NAME, FormatFile.COPY_NAME, FormatFile.TEMPORARY_NAME, METADATA, LOG)
+                .contains(entry.getFileName().toString())
+            && !entry.getFileName().toString().matches(STORE + "(\\..+)?")) {
           throw new IOException(
               "%s is not a node's data: it has no valid format file, and contains %s"
                   .formatted(root, entry.getFileName()));
@@ -226,6 +219,7 @@ public final class DataDirectory implements NodeStorage {
       }
       // A killed process may have left the rename of the contents unsynced.
       FileTrees.syncPath(path);
+      createStoreRepair().finishReplacement();
       ReserveFiles.releaseForStart(new LocalDirectory(root.resolve(LOG), false), settings);
       int version = FormatFile.readVersion(root);
       if (version == 0) {
@@ -240,7 +234,8 @@ public final class DataDirectory implements NodeStorage {
     }
     RedundantFile metadata =
         RedundantFile.open(new LocalDirectory(root, false), METADATA, MAX_METADATA_BYTES);
-    RocksStore store = new RocksStore(root.resolve(STORE), settings.storeMemoryBytes(), false);
+    RocksStore store =
+        new RocksStore(root.resolve(STORE), settings.storeMemoryBytes(), RocksStore.Mode.OPEN);
     try {
       LocalDirectory logDirectory = new LocalDirectory(root.resolve(LOG), true);
       // A full compaction needs room for a second copy of the store.
@@ -266,7 +261,8 @@ public final class DataDirectory implements NodeStorage {
     Files.createDirectories(root.resolve(LOG));
     Files.createDirectories(root.resolve(STORE));
     FormatFile.writeVersion(root, FormatFile.VERSION);
-    new RocksStore(root.resolve(STORE), settings.storeMemoryBytes(), true).close();
+    new RocksStore(root.resolve(STORE), settings.storeMemoryBytes(), RocksStore.Mode.CREATE)
+        .close();
     SegmentedLog.create(
         new LocalDirectory(root.resolve(LOG), true), settings, new SecureRandom().nextLong());
     // Last, because it also syncs the entries of the root.

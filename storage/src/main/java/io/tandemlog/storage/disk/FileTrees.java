@@ -21,6 +21,8 @@ final class FileTrees {
   static final Set<PosixFilePermission> OWNER_ONLY =
       Set.copyOf(PosixFilePermissions.fromString("rwx------"));
 
+  private static final int MAX_COPY_COUNT = 8;
+
   private FileTrees() {}
 
   /** Syncs a file, or the entries of a directory. */
@@ -58,6 +60,22 @@ final class FileTrees {
   static void renameDurably(Path source, String newName) throws IOException {
     Files.move(source, source.resolveSibling(newName), StandardCopyOption.ATOMIC_MOVE);
     syncPath(requireNonNull(source.getParent()));
+  }
+
+  /**
+   * Returns the name of {@code path}, with a number if it is taken, for data that is set aside. An
+   * earlier copy is never deleted, because it may hold the only replica of some records.
+   */
+  static String findFreeName(Path path) throws IOException {
+    for (int number = 1; number <= MAX_COPY_COUNT; number++) {
+      String name = path.getFileName() + (number == 1 ? "" : "." + number);
+      if (isMissing(path.resolveSibling(name))) {
+        return name;
+      }
+    }
+    throw new IOException(
+        "it has %d copies named %s*; delete some, or replace the disk"
+            .formatted(MAX_COPY_COUNT, path.getFileName()));
   }
 
   static void deleteTree(Path root) throws IOException {

@@ -63,7 +63,8 @@ final class RocksOptions implements AutoCloseable {
         .setBytesPerSync(1 << 20)
         .setAllowFAllocate(false)
         .setAvoidFlushDuringShutdown(true)
-        .setMaxManifestFileSize(16 << 20)
+        // Its parity is written again after each change.
+        .setMaxManifestFileSize(1 << 20)
         .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
         .setMaxLogFileSize(1 << 20)
         .setKeepLogFileNum(2)

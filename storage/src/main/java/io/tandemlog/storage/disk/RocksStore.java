@@ -2,6 +2,7 @@ package io.tandemlog.storage.disk;
 
 import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.KeyValueStore;
+import io.tandemlog.storage.StoreDamageException;
 import io.tandemlog.storage.Verifier;
 import io.tandemlog.storage.file.RedundantFile;
 import java.io.IOException;
@@ -11,11 +12,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.LiveFileMetaData;
@@ -31,10 +39,20 @@ import org.rocksdb.WriteOptions;
 /**
  * The {@link KeyValueStore} on RocksDB. Its write-ahead log is off, because the shared log replays
  * whatever was not flushed. With one column family, memtables are flushed whole and in order, so a
- * crash keeps a prefix of the writes.
+ * crash keeps a prefix of the writes. A read that meets damage repairs it from {@link StoreParity}.
  */
 final class RocksStore implements KeyValueStore, AutoCloseable {
   private static final String FLUSH_MARK = "flush-mark";
+
+  /** Compactions also create tables, and nothing reports them. */
+  private static final long PARITY_INTERVAL_SECONDS = 1;
+
+  /** Bounds the delay of a close. The next start covers the remaining tables. */
+  private static final long MAX_TABLE_BYTES_AT_CLOSE = 64 << 20;
+
+  /** The Java binding has no sub-codes for a missing file or a failed read. */
+  private static final Pattern DAMAGE_MESSAGE =
+      Pattern.compile("No such file or directory|While (pread|reading|prefetching)");
 
   private final Path path;
   private final RocksOptions options;
@@ -53,36 +71,55 @@ final class RocksStore implements KeyValueStore, AutoCloseable {
   /** Held for reading by every operation: using a closed native handle would crash the JVM. */
   private final StampedLock closeLock = new StampedLock();
 
+  private final StoreParity parity;
+  private final ScheduledThreadPoolExecutor parityWriter =
+      new ScheduledThreadPoolExecutor(
+          1,
+          Thread.ofPlatform().name("store-parity").daemon().factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
+  private final Mode mode;
+
   private volatile boolean isClosed;
+
+  enum Mode {
+    CREATE,
+    OPEN,
+    /** Read-only. A table that cannot be opened fails only the reads that need it. */
+    SALVAGE
+  }
 
   private interface Operation<T extends @Nullable Object> {
     T run() throws RocksDBException;
   }
 
   /** Opens the store in the existing directory {@code path}, after {@link RocksLibrary#load}. */
-  RocksStore(Path path, long memoryBytes, boolean createsStore) {
+  RocksStore(Path path, long memoryBytes, Mode mode) {
     this.path = path;
-    if (!createsStore && Files.notExists(path.resolve("CURRENT"))) {
-      throw new CorruptionException("the store in " + path + " is missing");
+    this.mode = mode;
+    this.parity = new StoreParity(path);
+    if (Files.notExists(path)) {
+      throw new StoreDamageException("the store in " + path + " is missing");
     }
-    LocalDirectory directory = new LocalDirectory(path, false);
-    this.flushMark =
-        createsStore
-            ? RedundantFile.create(directory, FLUSH_MARK, Long.BYTES, new byte[Long.BYTES])
-            : RedundantFile.open(directory, FLUSH_MARK, Long.BYTES);
-    this.options = new RocksOptions(memoryBytes, createsStore);
+    parity.repairManifest();
+    parity.repairCurrentFile();
+    if (mode != Mode.CREATE && Files.notExists(path.resolve("CURRENT"))) {
+      throw new StoreDamageException("the store in " + path + " has no file CURRENT");
+    }
+    this.flushMark = openFlushMark(new LocalDirectory(path, false));
+    this.options = new RocksOptions(memoryBytes, mode == Mode.CREATE);
     try {
-      this.database = RocksDB.open(options.getOptions(), path.toString());
+      this.database = retryAfterRepair(this::openDatabase);
     } catch (RocksDBException e) {
       closeOptions();
       throw translateFailure(e);
+    } catch (StoreDamageException e) {
+      closeOptions();
+      throw e;
     }
-    long sequence = database.getLatestSequenceNumber();
-    if (sequence < getFlushedSequence()) {
-      close();
-      throw new CorruptionException(
-          "the store in %s ends at sequence number %d, but had been flushed up to %d"
-              .formatted(path, sequence, getFlushedSequence()));
+    if (mode != Mode.SALVAGE) {
+      var _ =
+          parityWriter.scheduleWithFixedDelay(
+              this::updateParity, 0, PARITY_INTERVAL_SECONDS, TimeUnit.SECONDS);
     }
   }
 
@@ -110,16 +147,25 @@ final class RocksStore implements KeyValueStore, AutoCloseable {
           advanceFlushMark(sequence);
           return true;
         });
+    parityWriter.execute(this::updateParity);
+  }
+
+  @Override
+  public void backUpRange(byte[] startKey, byte[] endKey) {
+    RangeBackup.ofStore(path).saveEntries(this, startKey, endKey);
   }
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    return this.<byte @Nullable []>runOperation(() -> database.get(latestReadOptions, key));
+    return this.<byte @Nullable []>runOperation(() -> readValue(latestReadOptions, key));
   }
 
   @Override
   public void scan(byte[] startKey, byte[] endKey, BiPredicate<byte[], byte[]> visitor) {
-    runOperation(() -> scanRange(latestReadOptions, startKey, endKey, visitor));
+    // A scan that resumes after a repair must see the same contents.
+    try (Snapshot snapshot = openSnapshot()) {
+      snapshot.scan(startKey, endKey, visitor);
+    }
   }
 
   @Override
@@ -134,11 +180,34 @@ final class RocksStore implements KeyValueStore, AutoCloseable {
 
   @Override
   public Verifier openVerifier() {
-    return new TableVerifier(this);
+    parity.repairManifest();
+    return new TableVerifier(this, parity);
   }
 
   List<LiveFileMetaData> listTables() {
     return runOperation(database::getLiveFilesMetaData);
+  }
+
+  static String getTableName(LiveFileMetaData table) {
+    return table.fileName().substring(table.fileName().lastIndexOf('/') + 1);
+  }
+
+  /** Repeats {@code read} after a repair of each damaged table, until one failure recurs. */
+  private <T extends @Nullable Object> T retryAfterRepair(Operation<T> read)
+      throws RocksDBException {
+    List<String> messages = List.of();
+    while (true) {
+      try {
+        return read.run();
+      } catch (RocksDBException e) {
+        String message = String.valueOf(e.getMessage());
+        if (!isDamage(e) || messages.contains(message)) {
+          throw e;
+        }
+        messages = Stream.concat(messages.stream(), Stream.of(message)).toList();
+        parity.repairTables(message);
+      }
+    }
   }
 
   long getFileBytes() {
@@ -148,17 +217,69 @@ final class RocksStore implements KeyValueStore, AutoCloseable {
   /** Waits for running operations, and drops unflushed writes. */
   @Override
   public void close() {
+    parityWriter.close();
     long stamp = closeLock.writeLock();
     try {
       if (!isClosed) {
         isClosed = true;
         openSnapshots.forEach(RocksSnapshot::release);
-        database.close();
+        closeDatabase();
         closeOptions();
       }
     } finally {
       closeLock.unlockWrite(stamp);
     }
+  }
+
+  /** The mark only checks the MANIFEST, so its own loss is no reason to give up the store. */
+  private static RedundantFile openFlushMark(LocalDirectory directory) {
+    try {
+      return RedundantFile.open(directory, FLUSH_MARK, Long.BYTES);
+    } catch (CorruptionException _) {
+      return RedundantFile.create(directory, FLUSH_MARK, Long.BYTES, new byte[Long.BYTES]);
+    }
+  }
+
+  private RocksDB openDatabase() throws RocksDBException {
+    if (mode == Mode.SALVAGE) {
+      options.getOptions().setParanoidChecks(false);
+      return openReadOnly();
+    }
+    if (mode == Mode.OPEN) {
+      // A writable database would delete the tables that a damaged MANIFEST no longer lists.
+      openReadOnly().close();
+    }
+    return RocksDB.open(options.getOptions(), path.toString());
+  }
+
+  private RocksDB openReadOnly() throws RocksDBException {
+    RocksDB opened = RocksDB.openReadOnly(options.getOptions(), path.toString());
+    long sequence = opened.getLatestSequenceNumber();
+    if (sequence < getFlushedSequence()) {
+      opened.close();
+      throw new StoreDamageException(
+          "the store in %s ends at sequence number %d, but had been flushed up to %d"
+              .formatted(path, sequence, getFlushedSequence()));
+    }
+    return opened;
+  }
+
+  private void closeDatabase() {
+    if (mode != Mode.SALVAGE) {
+      database.cancelAllBackgroundWork(true);
+      parity.updateParity(getTableSizes(), MAX_TABLE_BYTES_AT_CLOSE, () -> false);
+    }
+    database.close();
+  }
+
+  /** Runs on {@link #parityWriter}, which ends before the database is closed. */
+  private void updateParity() {
+    parity.updateParity(getTableSizes(), Long.MAX_VALUE, parityWriter::isShutdown);
+  }
+
+  private Map<String, Long> getTableSizes() {
+    return database.getLiveFilesMetaData().stream()
+        .collect(Collectors.toMap(RocksStore::getTableName, LiveFileMetaData::size));
   }
 
   private long getFlushedSequence() {
@@ -184,17 +305,32 @@ final class RocksStore implements KeyValueStore, AutoCloseable {
     if (Arrays.compareUnsigned(startKey, endKey) >= 0) {
       return true;
     }
-    try (Slice bound = new Slice(endKey);
-        ReadOptions readOptions = new ReadOptions(view);
-        RocksIterator iterator = database.newIterator(readOptions.setIterateUpperBound(bound))) {
-      for (iterator.seek(startKey); iterator.isValid(); iterator.next()) {
-        if (!visitor.test(iterator.key(), iterator.value())) {
-          return false;
-        }
-      }
-      iterator.status();
-      return true;
-    }
+    byte[][] visitedKey = {startKey};
+    boolean[] hasVisited = {false};
+    return retryAfterRepair(
+        () -> {
+          byte[] lastKey = visitedKey[0];
+          try (Slice bound = new Slice(endKey);
+              ReadOptions readOptions = new ReadOptions(view);
+              RocksIterator iterator =
+                  database.newIterator(readOptions.setIterateUpperBound(bound))) {
+            iterator.seek(Arrays.copyOf(lastKey, lastKey.length + (hasVisited[0] ? 1 : 0)));
+            for (; iterator.isValid(); iterator.next()) {
+              byte[] key = iterator.key();
+              visitedKey[0] = key;
+              hasVisited[0] = true;
+              if (!visitor.test(key, iterator.value())) {
+                return false;
+              }
+            }
+            iterator.status();
+            return true;
+          }
+        });
+  }
+
+  private byte @Nullable [] readValue(ReadOptions view, byte[] key) throws RocksDBException {
+    return this.<byte @Nullable []>retryAfterRepair(() -> database.get(view, key));
   }
 
   private <T extends @Nullable Object> T runOperation(Operation<T> operation) {
@@ -215,15 +351,18 @@ final class RocksStore implements KeyValueStore, AutoCloseable {
   }
 
   RuntimeException translateFailure(RocksDBException cause) {
-    Status status = cause.getStatus();
     String detail = String.valueOf(cause.getMessage());
-    // The Java binding has no sub-code for a missing file.
-    if ((status != null && status.getCode() == Status.Code.Corruption)
-        || detail.contains("No such file or directory")) {
-      return new CorruptionException("the store in " + path + " is damaged: " + detail, cause);
+    if (isDamage(cause)) {
+      return new StoreDamageException("the store in " + path + " is damaged: " + detail, cause);
     }
     return new UncheckedIOException(
         "the store in " + path + " failed: " + detail, new IOException(cause));
+  }
+
+  private static boolean isDamage(RocksDBException failure) {
+    Status status = failure.getStatus();
+    return (status != null && status.getCode() == Status.Code.Corruption)
+        || DAMAGE_MESSAGE.matcher(String.valueOf(failure.getMessage())).find();
   }
 
   private final class RocksSnapshot implements Snapshot {
@@ -242,7 +381,7 @@ final class RocksStore implements KeyValueStore, AutoCloseable {
 
     @Override
     public byte @Nullable [] get(byte[] key) {
-      return this.<byte @Nullable []>runRead(() -> database.get(readOptions, key));
+      return this.<byte @Nullable []>runRead(() -> readValue(readOptions, key));
     }
 
     @Override

@@ -7,10 +7,7 @@ import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
 
-/**
- * Verifies the store's table files, one per step. Opening the store has verified its other files,
- * and a compaction verifies the tables that it replaces.
- */
+/** Verifies the store's table files, one per step. It repairs what their parity can restore. */
 final class TableVerifier implements Verifier {
   /**
    * Each file gets a cache of its own, because the store's may hold intact copies of its blocks.
@@ -18,13 +15,15 @@ final class TableVerifier implements Verifier {
   private static final long MEMORY_BYTES = 4 << 20;
 
   private final RocksStore store;
+  private final StoreParity parity;
   private final ArrayDeque<LiveFileMetaData> tables;
   private long remainingBytes;
 
   /** The page cache would hide damage on the device, and lose more useful pages to this scan. */
   private boolean usesDirectReads = true;
 
-  TableVerifier(RocksStore store) {
+  TableVerifier(RocksStore store, StoreParity parity) {
+    this.parity = parity;
     this.store = store;
     tables = new ArrayDeque<>(store.listTables());
     remainingBytes = tables.stream().mapToLong(LiveFileMetaData::size).sum();
@@ -40,13 +39,26 @@ final class TableVerifier implements Verifier {
     LiveFileMetaData table = tables.remove();
     remainingBytes -= table.size();
     try {
-      verifyTable(table);
+      verifyOrRepairTable(table);
     } catch (RocksDBException e) {
       if (isLive(table)) {
         throw store.translateFailure(e);
       }
     }
+    parity.verifyParity(RocksStore.getTableName(table));
     return table.size();
+  }
+
+  /** Repairs by name, because some of RocksDB's messages do not name the damaged file. */
+  private void verifyOrRepairTable(LiveFileMetaData table) throws RocksDBException {
+    try {
+      verifyTable(table);
+    } catch (RocksDBException _) {
+      if (isLive(table)) {
+        parity.repairTables(RocksStore.getTableName(table));
+        verifyTable(table);
+      }
+    }
   }
 
   private void verifyTable(LiveFileMetaData table) throws RocksDBException {

@@ -1,7 +1,6 @@
 package io.tandemlog.storage.memory;
 
 import io.tandemlog.storage.DiskUsage;
-import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.NodeStorage;
 import io.tandemlog.storage.SharedLog;
 import io.tandemlog.storage.StorageSettings;
@@ -93,36 +92,6 @@ public final class MemoryStorage implements NodeStorage {
     return directory.flipBit(random);
   }
 
-  /** Makes every read of the store throw {@link CorruptionException}. */
-  public void corruptStore() {
-    store.corrupt();
-  }
-
-  /** See {@link MemoryStore#addLatentDamage}. */
-  public void addLatentStoreDamage() {
-    store.addLatentDamage();
-  }
-
-  /**
-   * Damages the byte of the log at {@code position}.
-   *
-   * @param isUnreadable whether reads of its block fail, instead of returning a flipped bit
-   */
-  public void damageLog(long position, boolean isUnreadable) {
-    String name = "%016x.segment".formatted(position / settings.segmentBytes());
-    if (isUnreadable) {
-      directory.makeUnreadable(name, position % settings.segmentBytes());
-    } else {
-      directory.flipBit(name, position % settings.segmentBytes());
-    }
-  }
-
-  /** Deletes the log's manifest, without which none of the log can be read. */
-  public void deleteLogManifest() {
-    directory.deleteFile("manifest");
-    directory.sync();
-  }
-
   /** Returns a backup of the whole disk for {@link #restore}. */
   public MemoryStorage copy() {
     MemoryStorage backup = new MemoryStorage(settings, random.nextLong());
@@ -179,7 +148,7 @@ public final class MemoryStorage implements NodeStorage {
   }
 
   @Override
-  public KeyValueStore getStore() {
+  public MemoryStore getStore() {
     return store;
   }
 
@@ -197,6 +166,12 @@ public final class MemoryStorage implements NodeStorage {
   @Override
   public void quarantine() {
     wipe();
+  }
+
+  @Override
+  public void repairStore(Salvager salvager) {
+    crashProcess();
+    store = store.repairStore(salvager);
   }
 
   @Override

@@ -1,7 +1,8 @@
 package io.tandemlog.storage.memory;
 
-import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.KeyValueStore;
+import io.tandemlog.storage.NodeStorage;
+import io.tandemlog.storage.StoreDamageException;
 import io.tandemlog.storage.Verifier;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +35,11 @@ public final class MemoryStore implements KeyValueStore {
   private int sharerCount;
 
   private final List<List<Undo>> unflushedWrites = new ArrayList<>();
-  private volatile boolean isCorrupt;
-  private volatile boolean hasLatentDamage;
+  private final List<Damage> damages = new CopyOnWriteArrayList<>();
+  private Map<byte[], byte[]> backup = Map.of();
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Damage(byte[] startKey, byte[] endKey, boolean isLatent) {}
 
   /** Loses a random number of the latest unflushed writes. */
   public synchronized void crash(SplittableRandom random) {
@@ -45,22 +50,39 @@ public final class MemoryStore implements KeyValueStore {
     unflushedWrites.clear();
   }
 
-  /** Makes every later read throw {@link CorruptionException}. */
-  public void corrupt() {
-    isCorrupt = true;
+  /**
+   * Makes the keys from {@code startKey} to {@code endKey} (exclusive) unreadable, as damage beyond
+   * the parity does. Latent damage is hidden by a cache from all but a {@link Verifier} and a
+   * repair.
+   */
+  public void addDamage(byte[] startKey, byte[] endKey, boolean isLatent) {
+    damages.add(new Damage(startKey, endKey, isLatent));
   }
 
-  /** Damages a part that only a {@link Verifier} reads. */
-  public void addLatentDamage() {
-    hasLatentDamage = true;
+  public boolean isDamaged() {
+    return !damages.isEmpty();
+  }
+
+  /** Returns this store if it is intact, and otherwise its replacement. */
+  MemoryStore repairStore(NodeStorage.Salvager salvager) {
+    if (!isDamaged()) {
+      return this;
+    }
+    damages.replaceAll(damage -> new Damage(damage.startKey, damage.endKey, false));
+    MemoryStore target = new MemoryStore();
+    target.backup = backup;
+    target.entries.putAll(backup);
+    salvager.copyIntactParts(this, target);
+    target.flush();
+    return target;
   }
 
   /** Returns an independent store in which the current contents are all flushed. */
   public synchronized MemoryStore copy() {
     MemoryStore copy = new MemoryStore();
     copy.entries = new TreeMap<>(entries);
-    copy.isCorrupt = isCorrupt;
-    copy.hasLatentDamage = hasLatentDamage;
+    copy.damages.addAll(damages);
+    copy.backup = backup;
     return copy;
   }
 
@@ -78,6 +100,12 @@ public final class MemoryStore implements KeyValueStore {
   @Override
   public synchronized void flush() {
     unflushedWrites.clear();
+  }
+
+  @Override
+  public synchronized void backUpRange(byte[] startKey, byte[] endKey) {
+    checkIntact(startKey, endKey);
+    backup = new TreeMap<>(entries.subMap(startKey, endKey));
   }
 
   @Override
@@ -110,10 +138,9 @@ public final class MemoryStore implements KeyValueStore {
 
       @Override
       public long verifyNextPart() {
-        if (hasLatentDamage) {
-          throw new CorruptionException("injected latent damage in the store");
+        if (isDamaged()) {
+          throw new StoreDamageException("the verifier found injected damage in the store");
         }
-        checkIntact();
         remainingBytes = 0;
         return 1;
       }
@@ -129,15 +156,23 @@ public final class MemoryStore implements KeyValueStore {
   }
 
   private byte @Nullable [] readValue(NavigableMap<byte[], byte[]> source, byte[] key) {
-    checkIntact();
+    checkIntact(key, getSuccessor(key));
     byte[] value = source.get(key);
     return value == null ? null : value.clone();
   }
 
-  private void checkIntact() {
-    if (isCorrupt) {
-      throw new CorruptionException("injected damage in the store");
+  private void checkIntact(byte[] startKey, byte[] endKey) {
+    for (Damage damage : damages) {
+      if (!damage.isLatent
+          && Arrays.compareUnsigned(startKey, damage.endKey) < 0
+          && Arrays.compareUnsigned(damage.startKey, endKey) < 0) {
+        throw new StoreDamageException("a read met injected damage in the store");
+      }
     }
+  }
+
+  private static byte[] getSuccessor(byte[] key) {
+    return Arrays.copyOf(key, key.length + 1);
   }
 
   private static Map<byte[], byte[]> selectRange(
@@ -196,12 +231,13 @@ public final class MemoryStore implements KeyValueStore {
     @Override
     public void scan(byte[] startKey, byte[] endKey, BiPredicate<byte[], byte[]> visitor) {
       checkOpen();
-      checkIntact();
       for (Map.Entry<byte[], byte[]> entry : selectRange(view, startKey, endKey).entrySet()) {
+        checkIntact(startKey, getSuccessor(entry.getKey()));
         if (!visitor.test(entry.getKey().clone(), entry.getValue().clone())) {
           return;
         }
       }
+      checkIntact(startKey, endKey);
     }
 
     @Override

@@ -16,8 +16,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
@@ -123,15 +121,7 @@ class DataDirectoryTest extends StorageContract {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "metadata",
-        "store",
-        "store/CURRENT",
-        "log",
-        "log/manifest",
-        "log/0000000000000001.segment"
-      })
+  @ValueSource(strings = {"metadata", "log", "log/manifest", "log/0000000000000001.segment"})
   void missingPartIsCorruptionThatQuarantineClears(String part) throws IOException {
     appendSynced(40_000);
     storage.close();
@@ -193,41 +183,6 @@ class DataDirectoryTest extends StorageContract {
   }
 
   @Test
-  void damagedOrMissingTableIsCorruption() throws IOException {
-    putKeys(1, 2, 3);
-    storage.getStore().flush();
-    storage.close();
-    Path table = findFile("store", ".sst");
-    flipBit(table, 5);
-    assertStoreIsCorrupt();
-    Files.delete(table);
-    assertStoreIsCorrupt();
-  }
-
-  @Test
-  void truncatedStoreManifestNeverLosesAFlushedWriteSilently() throws Exception {
-    List<String> messages = new ArrayList<>();
-    for (int removedBytes = 1; removedBytes < 200; removedBytes += 20) {
-      putKeys(1);
-      storage.getStore().flush();
-      storage.close();
-      Path store = path.resolve("tandem/store");
-      Path manifest = store.resolve(Files.readString(store.resolve("CURRENT")).strip());
-      byte[] bytes = Files.readAllBytes(manifest);
-      Files.write(manifest, Arrays.copyOf(bytes, bytes.length - removedBytes));
-      try {
-        restart(0);
-        assertThat(scanKeys(storage.getStore(), 0, 9)).containsExactly(1);
-      } catch (CorruptionException e) {
-        messages.add(e.getMessage());
-      }
-      storage.quarantine();
-      FileTrees.deleteTree(path.resolve("tandem.quarantined"));
-    }
-    assertThat(messages).anyMatch(message -> message.contains("had been flushed"));
-  }
-
-  @Test
   void closedStoreThrowsInsteadOfUsingNativeHandles() {
     KeyValueStore store = storage.getStore();
     KeyValueStore.Snapshot snapshot = store.openSnapshot();
@@ -235,16 +190,6 @@ class DataDirectoryTest extends StorageContract {
     assertThatThrownBy(() -> store.get(new byte[1])).hasMessageContaining("is closed");
     assertThatThrownBy(() -> snapshot.get(new byte[1])).hasMessageContaining("is closed");
     snapshot.close();
-  }
-
-  private void assertStoreIsCorrupt() {
-    assertThatThrownBy(
-            () -> {
-              restart(0);
-              scanKeys(storage.getStore(), 0, 9);
-            })
-        .isInstanceOf(CorruptionException.class);
-    storage.close();
   }
 
   private Path findFile(String directoryName, String suffix) throws IOException {

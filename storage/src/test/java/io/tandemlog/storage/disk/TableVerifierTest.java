@@ -4,12 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tandemlog.storage.CorruptionException;
+import io.tandemlog.storage.StoreDamageException;
 import io.tandemlog.storage.Verifier;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -25,7 +26,9 @@ class TableVerifierTest {
   @BeforeEach
   void createStore() throws IOException {
     RocksLibrary.load(directory.resolve("native"));
-    store = new RocksStore(Files.createDirectory(directory.resolve("store")), 16 << 20, true);
+    store =
+        new RocksStore(
+            Files.createDirectory(directory.resolve("store")), 16 << 20, RocksStore.Mode.CREATE);
   }
 
   @AfterEach
@@ -35,17 +38,18 @@ class TableVerifierTest {
 
   /** The table is large enough for several partitions of its filter. */
   @Test
-  void damageAnywhereInATableIsFoundAlthoughTheStoreHasCachedIt() throws IOException {
+  void damageAnywhereInATableIsRepairedAlthoughTheStoreHasCachedIt() throws IOException {
     Path table = writeTable();
+    reopenStore();
+    byte[] original = Files.readAllBytes(table);
     for (int index = 0; index < KEY_COUNT; index++) {
       assertThat(store.get(createKey(index))).isNotNull();
     }
     long size = Files.size(table);
     for (long offset = 0; offset < size; offset += offset < size - 3000 ? 499 : 7) {
       flipBit(table, offset);
-      assertThatThrownBy(() -> verifyAll(store.openVerifier()), "offset %d of %d", offset, size)
-          .isInstanceOf(CorruptionException.class);
-      flipBit(table, offset);
+      verifyAll(store.openVerifier());
+      assertThat(Arrays.mismatch(Files.readAllBytes(table), original)).isEqualTo(-1);
     }
     assertThat(verifyAll(store.openVerifier())).isEqualTo(size);
   }
@@ -54,7 +58,7 @@ class TableVerifierTest {
   void missingTableIsDamage() throws IOException {
     Files.delete(writeTable());
     assertThatThrownBy(() -> verifyAll(store.openVerifier()))
-        .isInstanceOf(CorruptionException.class);
+        .isInstanceOf(StoreDamageException.class);
   }
 
   @Test
@@ -65,6 +69,12 @@ class TableVerifierTest {
       writeTable();
     }
     assertThat(verifyAll(verifier)).isPositive();
+  }
+
+  /** Closing the store writes the parity of its tables. */
+  private void reopenStore() {
+    store.close();
+    store = new RocksStore(directory.resolve("store"), 16 << 20, RocksStore.Mode.OPEN);
   }
 
   /** Returns the first table of the store. */

@@ -1,0 +1,147 @@
+package io.tandemlog.server.replication;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.storage.KeyValueStore;
+import io.tandemlog.storage.SharedLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Rebuilds, during a node's recovery, the replicas whose tables a {@link StoreSalvage} has lost, as
+ * far as the node's own log allows. Their leaders send the rest.
+ */
+final class LostReplicas {
+  // The values of a group's loss mark in the store.
+  static final byte NO_MARK = 0;
+  static final byte NEEDS_REPLAY = 1;
+  private static final byte NEEDS_PROOF = 2;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(LostReplicas.class);
+  private static final long PROOF_POLL_NANOS = 1_000_000_000;
+
+  /** The heap that the location of one unapplied entry takes, with its copy in a checkpoint. */
+  private static final int ENTRY_HEAP_BYTES = 40;
+
+  private static final int MIN_ENTRY_LIMIT = 100_000;
+
+  private final Map<Integer, LostReplicaReplay> replays = new TreeMap<>();
+  private final List<Integer> markedGroupIds = new ArrayList<>();
+  private long remainingEntryCount;
+
+  LostReplicas(ReplicationSettings settings) {
+    remainingEntryCount = Math.max(MIN_ENTRY_LIMIT, settings.operationsBytes() / ENTRY_HEAP_BYTES);
+  }
+
+  /** Returns the state in {@code checkpoint}, or an empty one if the group has lost its tables. */
+  GroupState createState(
+      KeyValueStore store, int groupId, Operations.Budget budget, GroupCheckpoint checkpoint) {
+    byte mark = ReplicationTables.readLossMark(store, groupId);
+    if (mark != NO_MARK) {
+      markedGroupIds.add(groupId);
+    }
+    if (mark != NEEDS_REPLAY) {
+      return new GroupState(groupId, budget, checkpoint);
+    }
+    LostReplicaReplay replay = new LostReplicaReplay(new GroupState(groupId, budget), checkpoint);
+    replays.put(groupId, replay);
+    return replay.state;
+  }
+
+  /** Returns the groups that have lost their tables, and have not been restored since. */
+  List<Integer> getGroupIds() {
+    return markedGroupIds;
+  }
+
+  /** Returns where recovery starts to read. A replica can be rebuilt only from its first entry. */
+  long getScanPosition(SharedLog log, long replayPosition) {
+    return replays.isEmpty() || log.getStartPosition() > 0 ? replayPosition : 0;
+  }
+
+  /** Returns a visitor that passes on only other groups' records, from {@code replayPosition}. */
+  SharedLog.RecordVisitor filterRecords(long replayPosition, SharedLog.RecordVisitor others) {
+    return replays.isEmpty()
+        ? others
+        : new SharedLog.RecordVisitor() {
+          @Override
+          public void visitRecord(long position, ByteBuf record) {
+            if (!replayRecord(position, record) && position >= replayPosition) {
+              others.visitRecord(position, record);
+            }
+          }
+
+          @Override
+          public void visitDamage(long start, long end) {
+            replays.values().forEach(LostReplicaReplay::onMissingRecords);
+            if (end > replayPosition) {
+              others.visitDamage(Math.max(start, replayPosition), end);
+            }
+          }
+        };
+  }
+
+  /** Stores the replayed replicas durably, so that later starts recover them as usual. Blocks. */
+  void storeReplicas(KeyValueStore store) {
+    for (LostReplicaReplay replay : replays.values()) {
+      GroupState state = replay.state;
+      GroupCheckpoint checkpoint = replay.finishReplay();
+      store.write(
+          batch -> {
+            ReplicationTables.putCheckpoint(batch, state.groupId, checkpoint);
+            ReplicationTables.putLossMark(batch, state.groupId, NEEDS_PROOF);
+          });
+      if (!state.isRemoved) {
+        LOGGER.warn(
+            "Group {} has lost its tables. The log restores it up to entry {}, of at least {}",
+            state.groupId,
+            state.raftLog.getLastIndex(),
+            state.hardState.voteFloor().index());
+      }
+    }
+    if (!replays.isEmpty()) {
+      store.flush();
+    }
+  }
+
+  /**
+   * No index refers to the records of a replica that has lost its tables, and they may be the last
+   * copies. So this pins the log until a leader has restored or replaced the replica.
+   */
+  void awaitRestoration(HostServices host, ReplicaGroup group) {
+    if (replays.containsKey(group.state.groupId) && !group.state.isRemoved) {
+      host.counters.increment("replication.tables_lost");
+    }
+    pollRestoration(host, group, host.importPins.pinPosition(host.log.getStartPosition()));
+  }
+
+  /** Returns whether the record belongs to a lost replica. */
+  private boolean replayRecord(long position, ByteBuf record) {
+    ByteBuf header = record.slice();
+    LostReplicaReplay replay =
+        header.readUnsignedByte() < RecordType.FIRST_FOREIGN
+            ? replays.get(Wire.readVarintAsInt(header))
+            : null;
+    if (replay != null && replay.replayRecord(position, record, remainingEntryCount > 0)) {
+      remainingEntryCount--;
+    }
+    return replay != null;
+  }
+
+  private static void pollRestoration(HostServices host, ReplicaGroup group, Runnable unpin) {
+    int groupId = group.state.groupId;
+    if (group.state.isRemoved
+        || group.getGeneration() > 0
+        || host.continuity.getClaim(groupId).hasProof()) {
+      HostServices.runMaintenance(
+          host.loop,
+          () -> host.store.write(batch -> ReplicationTables.deleteLossMark(batch, groupId)),
+          unpin);
+    } else {
+      host.loop.schedule(PROOF_POLL_NANOS, () -> pollRestoration(host, group, unpin));
+    }
+  }
+}

@@ -1,0 +1,173 @@
+package io.tandemlog.simulator.scenarios;
+
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.protocol.Names;
+import io.tandemlog.server.core.StoreKeys;
+import io.tandemlog.server.stream.PartitionKeys;
+import io.tandemlog.simulator.cluster.SimulatedCluster;
+import io.tandemlog.simulator.cluster.SimulatedNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Damage to stores that parity cannot undo. Each of the three partitions has one stream. */
+class StoreDamageTest {
+  private static final int PARTITION_COUNT = 3;
+
+  private final Scenario scenario = Scenario.startCluster(3, PARTITION_COUNT);
+  private final SimulatedCluster cluster = scenario.cluster;
+  private final List<SimulatedNode> nodes = cluster.getNodes();
+  private final TandemClient client = scenario.connectClient();
+  private final String[] streams =
+      IntStream.range(0, PARTITION_COUNT)
+          .mapToObj(StoreDamageTest::findStream)
+          .toArray(String[]::new);
+  private final List<String> texts = new ArrayList<>();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void differentTablesOfOnePartitionOnEveryNodeAreRebuiltFromTheOwnLogs(boolean isStopped) {
+    appendRecords(30);
+    if (isStopped) {
+      nodes.forEach(SimulatedNode::powerOff);
+    }
+    damageTable(nodes.get(0), 0, PartitionKeys.STATE_TABLE);
+    damageTable(nodes.get(1), 0, PartitionKeys.STREAM_TABLE);
+    damageTable(nodes.get(2), 0, PartitionKeys.CHUNK_TABLE);
+    nodes.forEach(SimulatedNode::start);
+
+    assertRepaired();
+    assertThat(scenario.getCount("replication.tables_lost")).isEqualTo(3);
+    assertThat(scenario.getCount("replication.snapshot_started")).isZero();
+  }
+
+  @Test
+  void wholeStoresOfAllNodesAreRebuiltWhileOneLogIsBehind() {
+    appendRecords(20);
+    nodes.get(2).kill();
+    appendRecords(10);
+    for (SimulatedNode node : nodes) {
+      node.kill();
+      node.damageStore(new byte[0], StoreKeys.getNodeValuesEnd(), false);
+    }
+    nodes.forEach(SimulatedNode::start);
+
+    assertRepaired();
+  }
+
+  @Test
+  void differentPartitionsOnEveryNodeAreRebuiltFromPeersAfterTheLogsWereReleased() {
+    releaseLogs();
+    appendRecords(10);
+    nodes.forEach(SimulatedNode::powerOff);
+    for (int index = 0; index < PARTITION_COUNT; index++) {
+      damageTable(nodes.get(index), index, PartitionKeys.CHUNK_TABLE);
+    }
+    nodes.forEach(SimulatedNode::start);
+
+    assertRepaired();
+    assertThat(scenario.getCount("replication.snapshot_installed")).isEqualTo(PARTITION_COUNT);
+  }
+
+  @Test
+  void intactReplicasOfADamagedStoreServeWhileAnotherNodeIsDown() {
+    appendRecords(10);
+    nodes.get(1).kill();
+    damageTable(nodes.get(2), 0, PartitionKeys.CHUNK_TABLE);
+    awaitRepairedStores();
+
+    scenario.commit(client, appendToAll("later", streams[1], streams[2]));
+    assertThat(scenario.readTexts(streams[1])).hasSize(11);
+    nodes.get(1).start();
+    assertThat(scenario.readTexts(streams[0])).isEqualTo(texts);
+  }
+
+  @Test
+  void lastCopiesStayInTheLogAndAReplicaThatLacksThemIsNotElected() {
+    releaseLogs();
+    nodes.get(2).kill();
+    long recordPosition = nodes.getFirst().getDisk().getStorage().getLog().getEndPosition();
+    appendRecords(10);
+    for (SimulatedNode node : nodes.subList(0, 2)) {
+      node.kill();
+      damageTable(node, 0, PartitionKeys.STATE_TABLE);
+    }
+    nodes.forEach(SimulatedNode::start);
+    awaitRepairedStores();
+    scenario.runFor(5 * SECOND);
+    scenario.restartNode(nodes.getFirst());
+    writeGarbage();
+
+    assertThat(cluster.findLeader(0)).isNull();
+    assertThat(getLogStart(nodes.getFirst())).isLessThanOrEqualTo(recordPosition);
+  }
+
+  private void assertRepaired() {
+    awaitRepairedStores();
+    cluster.waitUntilReplicated();
+    appendRecords(1);
+    for (SimulatedNode node : nodes) {
+      assertThat(node.getDiskGeneration()).isZero();
+      node.kill();
+      for (String stream : streams) {
+        assertThat(scenario.readTexts(stream)).isEqualTo(texts);
+      }
+      node.start();
+      cluster.waitUntilReplicated();
+    }
+  }
+
+  private void awaitRepairedStores() {
+    cluster.waitUntil(
+        "no store is damaged",
+        () -> nodes.stream().noneMatch(node -> node.getDisk().getStorage().getStore().isDamaged()));
+  }
+
+  private void appendRecords(int count) {
+    for (int i = 0; i < count; i++) {
+      texts.add("text " + texts.size());
+      scenario.commit(client, appendToAll(texts.getLast(), streams));
+    }
+    scenario.runFor(5 * SECOND);
+  }
+
+  private void releaseLogs() {
+    writeGarbage();
+    assertThat(nodes).allMatch(node -> getLogStart(node) > 0);
+  }
+
+  private void writeGarbage() {
+    for (int i = 0; i < 40; i++) {
+      scenario.commit(client, appendToAll(".".repeat(10_000), streams[1]));
+    }
+    cluster.waitFor(client.trim(streams[1], texts.size() + 40L));
+    scenario.runFor(20 * SECOND);
+  }
+
+  private static long getLogStart(SimulatedNode node) {
+    return node.getDisk().getStorage().getLog().getStartPosition();
+  }
+
+  private static void damageTable(SimulatedNode node, int partitionId, int tableId) {
+    node.damageStore(
+        StoreKeys.getTableStart(partitionId, tableId),
+        StoreKeys.getTableStart(partitionId, tableId + 1),
+        false);
+  }
+
+  private static String findStream(int partitionId) {
+    return IntStream.range(0, 1000)
+        .mapToObj(index -> "stream-" + index)
+        .filter(name -> Names.getPartition(name.getBytes(UTF_8), PARTITION_COUNT) == partitionId)
+        .findFirst()
+        .orElseThrow();
+  }
+}
