@@ -127,7 +127,7 @@ final class RequestSubmitter {
     }
     List<StreamState> states = new ArrayList<>(stateCount);
     for (int i = 0; i < stateCount; i++) {
-      states.add(StreamState.read(input));
+      states.add(StreamState.readCompact(input));
     }
     context.observeTimestamp(timestamp);
     return new StatResult(timestamp, states);

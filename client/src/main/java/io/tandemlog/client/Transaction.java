@@ -34,6 +34,13 @@ public final class Transaction {
     return content.isKeyed;
   }
 
+  /** Returns whether a client still holds and sends this transaction, as it may after a timeout. */
+  public boolean isPending() {
+    synchronized (content) {
+      return submission != null && submission.result == null && submission.error == null;
+    }
+  }
+
   /** Builds a transaction. An invalid name or an exceeded limit is reported by the commit. */
   public static final class Builder {
     private final TransactionEncoder encoder = new TransactionEncoder();

@@ -12,13 +12,14 @@ import org.jspecify.annotations.Nullable;
 final class BatchedOutput {
   private static final int MAX_BATCH_BYTES = 48 << 10;
 
-  /** Smaller batches are bounded by the client count and each client's delivery budget. */
-  private static final int LARGE_BATCH_BYTES = 512 << 10;
+  /** A connection's unsent output up to this size is bounded by the client count. */
+  private static final int UNCHARGED_OUTPUT_BYTES = 512 << 10;
 
   private final Channel channel;
   private final Quota quota;
   private final Function<ByteBuf, Object> messageFactory;
   private @Nullable ByteBuf batch;
+  private long unchargedBytes;
   private boolean isAborted;
 
   /** {@code messageFactory} wraps a batch for the channel's codec. */
@@ -40,6 +41,14 @@ final class BatchedOutput {
     return batch;
   }
 
+  private long computeCharge(int batchBytes) {
+    if (batchBytes >= UNCHARGED_OUTPUT_BYTES) {
+      // While a large record waits for the socket, the next one may wait in the bridge.
+      return Math.min(2L * batchBytes, quota.getLimit());
+    }
+    return unchargedBytes < UNCHARGED_OUTPUT_BYTES ? 0 : batchBytes;
+  }
+
   @SuppressWarnings("FutureReturnValueIgnored") // The listener handles a failure.
   void flush() {
     ByteBuf written = batch;
@@ -47,11 +56,8 @@ final class BatchedOutput {
       return;
     }
     batch = null;
-    // While a large record waits for the socket, the next one may wait in the bridge.
-    long chargedBytes =
-        written.readableBytes() < LARGE_BATCH_BYTES
-            ? 0
-            : Math.min(2L * written.readableBytes(), quota.getLimit());
+    int batchBytes = written.readableBytes();
+    long chargedBytes = computeCharge(batchBytes);
     isAborted = isAborted || (chargedBytes > 0 && !quota.tryAcquire(chargedBytes));
     if (isAborted) {
       // Nothing may follow a dropped record, so the close bypasses TLS, which would delay it.
@@ -67,6 +73,9 @@ final class BatchedOutput {
             .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     if (chargedBytes > 0) {
       write.addListener(_ -> quota.release(chargedBytes));
+    } else {
+      unchargedBytes += batchBytes;
+      write.addListener(_ -> unchargedBytes -= batchBytes);
     }
   }
 }

@@ -37,6 +37,7 @@ final class CommitEndpoint {
   private final TandemClient client;
   private final Duration timeout;
   private final ByteBuf body;
+  private final CommitCharge charge;
 
   /** The response to one transaction. */
   private record Outcome(HttpResponseStatus status, Consumer<JsonGenerator> fieldWriter) {
@@ -71,6 +72,7 @@ final class CommitEndpoint {
                 .getLong("timeout_ms", DEFAULT_TIMEOUT_MILLIS, 1, MAX_TIMEOUT_MILLIS));
     client = exchange.getClient();
     body = exchange.getBody();
+    charge = new CommitCharge(exchange.services.commitBytes(), client);
   }
 
   static void commit(Exchange exchange) {
@@ -79,15 +81,20 @@ final class CommitEndpoint {
     RunningCommits running = exchange.services.runningCommits();
     running.beginRequest();
     exchange.setEndListener(running::endRequest);
-    if (!hasJsonLines(exchange.request)) {
-      exchange.respondWhenDone(
-          endpoint.submit(0, endpoint.body.writerIndex(), key),
-          outcome -> exchange.sendJson(outcome.status, outcome.fieldWriter));
-    } else if (key == null) {
-      endpoint.commitLines(exchange);
-    } else {
-      throw HttpError.ofInvalidRequest(
-          "Idempotency-Key applies to one transaction; give each line an idempotency_key");
+    try {
+      if (!hasJsonLines(exchange.request)) {
+        endpoint.charge.acquire(endpoint.body.readableBytes(), 1);
+        exchange.respondWhenDone(
+            endpoint.submit(0, endpoint.body.writerIndex(), key),
+            outcome -> exchange.sendJson(outcome.status, outcome.fieldWriter));
+      } else if (key == null) {
+        endpoint.commitLines(exchange);
+      } else {
+        throw HttpError.ofInvalidRequest(
+            "Idempotency-Key applies to one transaction; give each line an idempotency_key");
+      }
+    } finally {
+      endpoint.charge.release();
     }
   }
 
@@ -113,6 +120,7 @@ final class CommitEndpoint {
   private void commitLines(Exchange exchange) {
     List<Line> lines = splitLines();
     exchange.reserveMemory((long) lines.size() * Limits.COMMIT_OVERHEAD_BYTES);
+    charge.acquire(body.readableBytes(), lines.size());
     List<CompletableFuture<Outcome>> outcomes =
         lines.stream().map(line -> submit(line.startIndex, line.endIndex, null)).toList();
     exchange.respondWhenDone(
@@ -162,9 +170,9 @@ final class CommitEndpoint {
       Transaction transaction =
           TransactionParser.parseLine(body.array(), textIndex, endIndex - textIndex, key);
       boolean hasKey = transaction.hasIdempotencyKey();
-      return client
-          .commit(transaction, timeout)
-          .handle((result, failure) -> Outcome.fromResult(result, failure, hasKey));
+      CompletableFuture<CommitResult> commit = client.commit(transaction, timeout);
+      charge.holdWhilePending(transaction, commit);
+      return commit.handle((result, failure) -> Outcome.fromResult(result, failure, hasKey));
     } catch (MalformedLineException e) {
       HttpError error = new HttpError(e.getCode(), e.getMessage());
       return CompletableFuture.completedFuture(new Outcome(error.getStatus(), error::writeFields));

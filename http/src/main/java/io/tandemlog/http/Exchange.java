@@ -1,10 +1,10 @@
 package io.tandemlog.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -52,9 +52,10 @@ final class Exchange {
   final HttpRequest request;
   private final HttpConnection connection;
   private final HttpHeaders responseHeaders = new DefaultHttpHeaders();
-  private final QueryStringDecoder uri;
+  private final String path;
   private ByteBuf body = Unpooled.EMPTY_BUFFER;
   private long reservedBytes;
+  private int pendingOperationCount;
   private @Nullable Route route;
   private @Nullable BridgedClient client;
   private @Nullable CommitRefusal refusal;
@@ -70,8 +71,7 @@ final class Exchange {
     this.request = request;
     channel = connection.channel;
     services = connection.services;
-    // Parameters decodes the bytes, because this decoder would replace invalid UTF-8 silently.
-    uri = new QueryStringDecoder(request.uri(), ISO_8859_1, true, Integer.MAX_VALUE, true);
+    path = createUriDecoder().rawPath();
     isKeepAlive = HttpUtil.isKeepAlive(request);
   }
 
@@ -92,7 +92,7 @@ final class Exchange {
     if (foreignOrigin != null) {
       responseHeaders.set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, foreignOrigin);
     }
-    route = Route.find(uri.rawPath());
+    route = Route.find(path);
     if (!route.methods().contains(request.method())) {
       sendAllowedMethods(route);
     } else if (route.clientUse() == Route.ClientUse.NONE) {
@@ -151,7 +151,7 @@ final class Exchange {
       sendError(e);
     } catch (RuntimeException | Error e) {
       // A commit may have been submitted, so no response may claim that the request failed.
-      LOGGER.error("{} {} failed", request.method(), uri.rawPath(), e);
+      LOGGER.error("{} {} failed", request.method(), path, e);
       channel.close();
     }
   }
@@ -159,22 +159,28 @@ final class Exchange {
   /** Passes the result to {@code responder} on this thread, or responds with the client's error. */
   <T extends @Nullable Object> void respondWhenDone(
       CompletableFuture<T> future, Consumer<T> responder) {
+    pendingOperationCount++;
     future.whenCompleteAsync(
-        (result, failure) ->
-            runStep(
-                () -> {
-                  if (failure != null) {
-                    throw HttpError.fromClientFailure(failure);
-                  }
-                  responder.accept(result);
-                }),
+        (result, failure) -> {
+          pendingOperationCount--;
+          if (!channel.isActive()) {
+            releaseResources();
+          }
+          runStep(
+              () -> {
+                if (failure != null) {
+                  throw HttpError.fromClientFailure(failure);
+                }
+                responder.accept(result);
+              });
+        },
         channel.eventLoop());
   }
 
   /** Returns the parameters of the query string. */
   Parameters getQuery() {
     try {
-      return Parameters.fromQuery(uri.parameters());
+      return Parameters.fromQuery(createUriDecoder().parameters());
     } catch (IllegalArgumentException e) {
       throw HttpError.ofInvalidRequest("invalid query string: " + e.getMessage());
     }
@@ -184,7 +190,7 @@ final class Exchange {
   Parameters getParameters() {
     if (!request.method().equals(HttpMethod.POST)) {
       return getQuery();
-    } else if (!uri.rawQuery().isEmpty()) {
+    } else if (!createUriDecoder().rawQuery().isEmpty()) {
       throw HttpError.ofInvalidRequest(
           "a POST to this path takes its parameters in the body, not in the query string");
     }
@@ -217,7 +223,7 @@ final class Exchange {
       throw new HttpError(
           ErrorDetail.ofLimit(
               "the request's memory in bytes", reservedBytes + byteCount, quota.getLimit()));
-    } else if (!quota.tryAcquire(byteCount)) {
+    } else if (byteCount > 0 && !quota.tryAcquire(byteCount)) {
       throw new HttpError(quota.createError());
     }
     reservedBytes += byteCount;
@@ -237,9 +243,13 @@ final class Exchange {
   void sendJsonWhenDone(CompletableFuture<String> document) {
     respondWhenDone(
         document,
-        text ->
-            sendBody(
-                HttpResponseStatus.OK, JSON, ByteBufUtil.writeUtf8(channel.alloc(), text + "\n")));
+        text -> sendDocument(JSON, Unpooled.wrappedBuffer((text + "\n").getBytes(UTF_8))));
+  }
+
+  /** Responds with unpooled {@code content}, whose size the request does not bound. */
+  void sendDocument(String contentType, ByteBuf content) {
+    reserveMemory(Math.max(0, content.readableBytes() - HttpSettings.UNCHARGED_BYTES));
+    sendBody(HttpResponseStatus.OK, contentType, content);
   }
 
   void sendBody(HttpResponseStatus status, String contentType, ByteBuf content) {
@@ -305,8 +315,11 @@ final class Exchange {
       endListener = null;
     }
     body = Unpooled.EMPTY_BUFFER;
-    services.requestBytes().release(reservedBytes);
-    reservedBytes = 0;
+    // An operation holds its memory until it ends, also if the caller has left.
+    if (pendingOperationCount == 0) {
+      services.requestBytes().release(reservedBytes);
+      reservedBytes = 0;
+    }
     BridgedClient released = client;
     client = null;
     if (released != null) {
@@ -314,10 +327,16 @@ final class Exchange {
     }
   }
 
+  /** The decoder is not kept, because it caches a map that is many times the size of the URI. */
+  private QueryStringDecoder createUriDecoder() {
+    // Parameters decodes the bytes, because this decoder would replace invalid UTF-8 silently.
+    return new QueryStringDecoder(request.uri(), ISO_8859_1, true, Integer.MAX_VALUE, true);
+  }
+
   private boolean isCommitRequest() {
     return request.decoderResult().isSuccess()
         && request.method().equals(HttpMethod.POST)
-        && uri.rawPath().equals(CommitEndpoint.PATH);
+        && path.equals(CommitEndpoint.PATH);
   }
 
   private void refuseCommit(HttpError error) {

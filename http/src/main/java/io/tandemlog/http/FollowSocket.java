@@ -74,6 +74,7 @@ final class FollowSocket extends FollowEvents {
     } finally {
       handshake.release();
     }
+    SocketInputMeter.install(exchange, socket::endResponse);
     exchange
         .channel
         .pipeline()

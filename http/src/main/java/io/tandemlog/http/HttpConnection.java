@@ -40,6 +40,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   final HttpServices services;
   final ClientPool pool;
   private final Queue<HttpObject> input = new ArrayDeque<>();
+  private final DecoderGate gate = new DecoderGate(input::isEmpty);
   private @Nullable Exchange exchange;
   private @Nullable Future<?> timeout;
   private boolean isDraining;
@@ -56,8 +57,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_HEAD_BYTES)
             .setMaxHeaderSize(MAX_HEAD_BYTES)
-            .setMaxChunkSize(64 << 10);
-    channel.pipeline().addLast(new HttpServerCodec(limits), connection);
+            .setHeadersFactory(BoundedHeaders.FACTORY)
+            .setTrailersFactory(BoundedHeaders.FACTORY);
+    channel.pipeline().addLast(connection.gate, new HttpServerCodec(limits), connection);
     connection.restartTimeout();
   }
 
@@ -139,6 +141,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     } finally {
       isDraining = false;
     }
+    gate.forwardInput();
     channel.config().setAutoRead(input.isEmpty());
   }
 
@@ -153,7 +156,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
           failure instanceof TooLongFrameException
               ? new HttpError(
                   ErrorCode.LIMIT_EXCEEDED,
-                  "the request line or the headers exceed " + MAX_HEAD_BYTES + " bytes")
+                  "the request line or the headers exceed "
+                      + MAX_HEAD_BYTES
+                      + " bytes, or there are over "
+                      + BoundedHeaders.MAX_COUNT
+                      + " headers")
               : HttpError.ofInvalidRequest("the request is not valid HTTP/1.1"));
     } else if (part instanceof HttpContent content) {
       current.runStep(() -> current.onContent(content));

@@ -12,11 +12,18 @@ import tools.jackson.core.JsonGenerator;
 final class HttpError extends RuntimeException {
   private static final long serialVersionUID = 1;
 
+  /** A message may quote a value of many megabytes. */
+  private static final int MAX_MESSAGE_LENGTH = 2000;
+
   private final int statusCode;
   private final ErrorCode code;
 
   HttpError(HttpResponseStatus status, ErrorCode code, String message) {
-    super(message, null, false, false);
+    super(
+        message.length() > MAX_MESSAGE_LENGTH ? abbreviateMessage(message) : message,
+        null,
+        false,
+        false);
     this.statusCode = status.code();
     this.code = code;
   }
@@ -56,6 +63,10 @@ final class HttpError extends RuntimeException {
               ? HttpResponseStatus.SERVICE_UNAVAILABLE
               : HttpResponseStatus.INTERNAL_SERVER_ERROR;
     };
+  }
+
+  private static String abbreviateMessage(String message) {
+    return message.substring(0, message.offsetByCodePoints(0, MAX_MESSAGE_LENGTH / 2)) + "...";
   }
 
   HttpResponseStatus getStatus() {

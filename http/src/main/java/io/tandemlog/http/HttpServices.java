@@ -15,6 +15,7 @@ record HttpServices(
     Quota connections,
     Quota clients,
     Quota requestBytes,
+    Quota commitBytes,
     Quota largeRecordBytes,
     Quota follows) {
   static HttpServices create(Server server, HttpSettings settings) {
@@ -29,11 +30,12 @@ record HttpServices(
                 .limitConnectionCount("HTTP", (int) settings.getMaxConnectionCount())),
         new Quota("clients", settings.maxClientCount()),
         new Quota("request_bytes", settings.getRequestBudgetBytes()),
+        new Quota("commit_bytes", settings.getRequestBudgetBytes()),
         new Quota("large_record_bytes", settings.getLargeRecordBudgetBytes()),
         new Quota("follows", settings.getMaxFollowCount()));
   }
 
   List<Quota> listQuotas() {
-    return List.of(connections, clients, requestBytes, largeRecordBytes, follows);
+    return List.of(connections, clients, requestBytes, commitBytes, largeRecordBytes, follows);
   }
 }

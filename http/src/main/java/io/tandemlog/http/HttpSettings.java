@@ -25,6 +25,9 @@ public record HttpSettings(
   /** Holds the largest transaction in base64. A small heap lowers the limit. */
   static final int MAX_BODY_BYTES = 32 << 20;
 
+  /** What a connection may hold of one document or message without a charge to any budget. */
+  static final int UNCHARGED_BYTES = 64 << 10;
+
   public static HttpSettings createDefault(String listenAddress, long memoryBytes) {
     int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
     return new HttpSettings(

@@ -43,7 +43,7 @@ final class MonitorEndpoints {
         sample -> {
           ByteBuf text = Unpooled.buffer(16 << 10);
           PrometheusExport.writeMetrics(sample, exchange.services.listQuotas(), text);
-          exchange.sendBody(HttpResponseStatus.OK, PrometheusExport.CONTENT_TYPE, text);
+          exchange.sendDocument(PrometheusExport.CONTENT_TYPE, text);
         });
   }
 

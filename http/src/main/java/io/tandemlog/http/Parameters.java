@@ -3,6 +3,7 @@ package io.tandemlog.http;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.tandemlog.client.Position;
+import io.tandemlog.json.Utf8;
 import io.tandemlog.protocol.Limits;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.Map;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -21,10 +23,14 @@ import tools.jackson.databind.node.ObjectNode;
  * HttpError}.
  */
 final class Parameters {
-  /** The token limit bounds the tree, which can be many times larger than its text. */
+  /**
+   * The token limit bounds the tree, which can be many times larger than its text. Canonical names
+   * would stay in a table that all parsers share.
+   */
   private static final JsonMapper MAPPER =
       JsonMapper.builder(
               JsonFactory.builder()
+                  .disable(TokenStreamFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
                   .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
                   .streamReadConstraints(
                       StreamReadConstraints.builder()
@@ -64,9 +70,13 @@ final class Parameters {
   }
 
   static Parameters fromJson(ByteBuf text) {
+    byte[] bytes = ByteBufUtil.getBytes(text);
+    if (!Utf8.isValid(bytes, 0, bytes.length)) {
+      throw HttpError.ofInvalidRequest("invalid JSON: the text is not valid UTF-8");
+    }
     JsonNode values;
     try {
-      values = MAPPER.readTree(ByteBufUtil.getBytes(text));
+      values = MAPPER.readTree(bytes);
     } catch (JacksonException e) {
       throw HttpError.ofInvalidRequest("invalid JSON: " + e.getOriginalMessage());
     }

@@ -5,21 +5,22 @@ import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.tandemlog.client.StreamSummary;
 import io.tandemlog.json.StreamFormat;
 import io.tandemlog.protocol.Limits;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonGenerator;
 
 /** Reads, describes and lists streams. A response has the JSON lines of the matching command. */
 final class StreamEndpoints {
   private static final int DEFAULT_PAGE_STREAMS = 1000;
 
-  /** What a stream's name, state and response line take. */
+  private static final int STAT_PAGE_STREAMS = 10_000;
+
+  /** What a typical stream's name, state and response line take. Any excess is charged later. */
   private static final long BYTES_PER_STREAM = 256;
 
   private StreamEndpoints() {}
@@ -36,11 +37,23 @@ final class StreamEndpoints {
           return output.getBuffer();
         };
     CompletableFuture<@Nullable HttpError> end = new CompletableFuture<>();
+    List<String> streams = reserveStreams(exchange, parameters);
+    // The read holds its streams' cursors until it ends.
+    exchange
+        .getBridgedClient()
+        .setResponseListener(
+            stateBytes -> {
+              try {
+                exchange.reserveMemory(Math.max(0, stateBytes - streams.size() * BYTES_PER_STREAM));
+              } catch (HttpError e) {
+                end.complete(e);
+              }
+            });
     var _ =
         exchange
             .getClient()
             .read(
-                reserveStreams(exchange, parameters),
+                streams,
                 parameters.getStart(),
                 parameters.getLong("limit", Long.MAX_VALUE, 0, Long.MAX_VALUE),
                 record -> {
@@ -73,11 +86,26 @@ final class StreamEndpoints {
 
   static void statStreams(Exchange exchange) {
     List<String> streams = reserveStreams(exchange, exchange.getParameters().checkNames("streams"));
-    Iterator<String> names = streams.iterator();
-    sendLines(
-        exchange,
-        exchange.getClient().stat(streams),
-        (json, state) -> StreamFormat.writeState(json, names.next(), state));
+    statRemainingStreams(
+        exchange, streams, new ResponseLines(exchange, streams.size() * BYTES_PER_STREAM));
+  }
+
+  /** Requests one page at a time, so that each is charged before the next can arrive. */
+  private static void statRemainingStreams(
+      Exchange exchange, List<String> streams, ResponseLines lines) {
+    if (streams.isEmpty()) {
+      lines.sendResponse();
+      return;
+    }
+    int pageSize = Math.min(streams.size(), STAT_PAGE_STREAMS);
+    exchange.respondWhenDone(
+        exchange.getClient().stat(streams.subList(0, pageSize)),
+        states -> {
+          Iterator<String> names = streams.iterator();
+          states.forEach(
+              state -> lines.addLine(json -> StreamFormat.writeState(json, names.next(), state)));
+          statRemainingStreams(exchange, streams.subList(pageSize, streams.size()), lines);
+        });
   }
 
   static void listStreams(Exchange exchange) {
@@ -85,15 +113,21 @@ final class StreamEndpoints {
     int limit =
         (int) parameters.getLong("limit", DEFAULT_PAGE_STREAMS, 1, Limits.MAX_LIST_PAGE_STREAMS);
     exchange.reserveMemory(limit * BYTES_PER_STREAM);
-    sendLines(
-        exchange,
+    exchange.respondWhenDone(
         exchange
             .getClient()
             .listStreams(
                 parameters.getString("prefix", ""), parameters.getString("after", ""), limit),
-        (json, stream) ->
-            StreamFormat.writeOffsets(
-                json, stream.name(), stream.firstOffset(), stream.nextOffset()));
+        page -> {
+          ResponseLines lines = new ResponseLines(exchange, limit * BYTES_PER_STREAM);
+          for (StreamSummary stream : page) {
+            lines.addLine(
+                json ->
+                    StreamFormat.writeOffsets(
+                        json, stream.name(), stream.firstOffset(), stream.nextOffset()));
+          }
+          lines.sendResponse();
+        });
   }
 
   static void explainStream(Exchange exchange) {
@@ -105,19 +139,5 @@ final class StreamEndpoints {
     List<String> streams = parameters.getStreams();
     exchange.reserveMemory(streams.size() * BYTES_PER_STREAM);
     return streams;
-  }
-
-  private static <T> void sendLines(
-      Exchange exchange,
-      CompletableFuture<List<T>> result,
-      BiConsumer<JsonGenerator, T> fieldWriter) {
-    exchange.respondWhenDone(
-        result,
-        items -> {
-          ByteBuf lines = exchange.channel.alloc().buffer();
-          items.forEach(
-              item -> JsonOutput.writeLine(lines, json -> fieldWriter.accept(json, item)));
-          exchange.sendBody(HttpResponseStatus.OK, Exchange.JSON_LINES, lines);
-        });
   }
 }

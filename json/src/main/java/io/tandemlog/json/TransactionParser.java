@@ -15,8 +15,10 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.TokenStreamFactory;
+import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.core.exc.UnexpectedEndOfInputException;
 import tools.jackson.core.json.JsonFactory;
 
@@ -25,11 +27,23 @@ import tools.jackson.core.json.JsonFactory;
  * was ignored would write a wrong record. A null optional field counts as absent.
  */
 public final class TransactionParser {
+  /** Its parsers keep every name in a shared table, so it accepts only short names. */
   private static final JsonFactory FACTORY =
       JsonFactory.builder()
           .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .streamReadConstraints(StreamReadConstraints.builder().maxNameLength(128).build())
           .build();
+
+  /** Its parsers keep no name, and are slower. */
+  private static final JsonFactory LONG_NAME_FACTORY =
+      FACTORY
+          .rebuild()
+          .disable(TokenStreamFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
+          .streamReadConstraints(
+              StreamReadConstraints.builder().maxNameLength(Limits.MAX_RECORD_HEADER_BYTES).build())
+          .build();
+
   private static final int MAX_QUOTED_CHARACTERS = 200;
 
   /** Data frames write 4 as 4.0. With more digits, the writer's double may have been rounded. */
@@ -59,8 +73,16 @@ public final class TransactionParser {
     if (!Utf8.isValid(bytes, offset, length)) {
       throw new MalformedLineException("the line is not valid UTF-8");
     }
-    try (JsonParser json = FACTORY.createParser(ObjectReadContext.empty(), bytes, offset, length)) {
-      return new TransactionParser(json).parseTransaction(externalKey);
+    try {
+      try (JsonParser json =
+          FACTORY.createParser(ObjectReadContext.empty(), bytes, offset, length)) {
+        return new TransactionParser(json).parseTransaction(externalKey);
+      } catch (StreamConstraintsException _) {
+        try (JsonParser json =
+            LONG_NAME_FACTORY.createParser(ObjectReadContext.empty(), bytes, offset, length)) {
+          return new TransactionParser(json).parseTransaction(externalKey);
+        }
+      }
     } catch (UnexpectedEndOfInputException e) {
       throw new MalformedLineException(
           "invalid JSON: the line ends inside a value; expected one whole object per line");

@@ -10,15 +10,20 @@ public record StreamState(
     long firstOffset, long nextOffset, boolean isDeleted, Map<String, Long> cursors) {
 
   public static StreamState read(ByteBuf input) {
-    long firstOffset = Wire.readVarint(input);
-    long nextOffset = Wire.readVarint(input);
-    boolean isDeleted = input.readBoolean();
-    int cursorCount = Wire.readLength(input);
-    Map<String, Long> cursors = cursorCount == 0 ? Map.of() : new TreeMap<>();
-    for (int i = 0; i < cursorCount; i++) {
-      cursors.put(Wire.readString(input), input.readLong());
-    }
-    return new StreamState(firstOffset, nextOffset, isDeleted, cursors);
+    StreamState state = readCompact(input);
+    return state.cursors.isEmpty()
+        ? state
+        : new StreamState(
+            state.firstOffset, state.nextOffset, state.isDeleted, new TreeMap<>(state.cursors));
+  }
+
+  /** Returns a state whose immutable cursors take no more memory than their encoding. */
+  public static StreamState readCompact(ByteBuf input) {
+    return new StreamState(
+        Wire.readVarint(input),
+        Wire.readVarint(input),
+        input.readBoolean(),
+        EncodedCursors.read(input));
   }
 
   public void write(ByteBuf output) {

@@ -18,6 +18,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,7 @@ public final class BridgedClient {
   private final CompletableFuture<@Nullable ErrorDetail> handshake = new CompletableFuture<>();
   private final CompletableFuture<ErrorDetail> closeReason = new CompletableFuture<>();
   private final boolean isExclusive;
+  private IntConsumer responseListener = _ -> {};
   private boolean isClusterInitialized;
 
   // Owned by ClientPool.
@@ -93,6 +95,13 @@ public final class BridgedClient {
     var _ = closeReason.thenAccept(consumer);
   }
 
+  /**
+   * Passes the size in bytes of each response to {@code listener}, before the client decodes it.
+   */
+  public void setResponseListener(IntConsumer listener) {
+    responseListener = listener;
+  }
+
   boolean isExclusive() {
     return isExclusive;
   }
@@ -128,6 +137,9 @@ public final class BridgedClient {
 
     @Override
     public void onFrame(int frameType, ByteBuf body) {
+      if (frameType == FrameType.RESPONSE) {
+        responseListener.accept(body.readableBytes());
+      }
       int bodyIndex = body.readerIndex();
       delegate.onFrame(frameType, body);
       body.readerIndex(bodyIndex);

@@ -17,6 +17,7 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.json.JsonFactory;
 
 /**
@@ -24,7 +25,9 @@ import tools.jackson.core.json.JsonFactory;
  * because it runs on a loop, which loading the data binder would stall.
  */
 public final class JsonObject {
-  private static final JsonFactory FACTORY = new JsonFactory();
+  /** Canonical names would stay in a table that all parsers share, however long they are. */
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder().disable(TokenStreamFactory.Feature.CANONICALIZE_PROPERTY_NAMES).build();
 
   private final Map<String, @Nullable Object> fields = new LinkedHashMap<>();
 

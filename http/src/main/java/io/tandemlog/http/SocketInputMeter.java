@@ -1,0 +1,83 @@
+package io.tandemlog.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.tandemlog.http.bridge.Quota;
+import java.util.function.Consumer;
+
+/**
+ * Charges the bytes that a WebSocket has received since its last complete message. The decoder and
+ * the aggregator hold them, and a fragment holds the whole buffer that it arrived in.
+ */
+final class SocketInputMeter extends ChannelInboundHandlerAdapter {
+  private final Quota quota;
+  private final Consumer<HttpError> overloadHandler;
+  private long heldBytes;
+  private long chargedBytes;
+  private boolean isMessageIncomplete;
+  private boolean isOverloaded;
+
+  private SocketInputMeter(Quota quota, Consumer<HttpError> overloadHandler) {
+    this.quota = quota;
+    this.overloadHandler = overloadHandler;
+  }
+
+  /** Called before the aggregator is added. {@code overloadHandler} closes the connection. */
+  static void install(Exchange exchange, Consumer<HttpError> overloadHandler) {
+    SocketInputMeter meter =
+        new SocketInputMeter(exchange.services.requestBytes(), overloadHandler);
+    ChannelPipeline pipeline = exchange.channel.pipeline();
+    pipeline.addAfter(pipeline.context(DecoderGate.class).name(), null, meter);
+    pipeline.addLast(meter.new FrameObserver());
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf bytes = (ByteBuf) message;
+    heldBytes += bytes.readableBytes();
+    if (!isOverloaded && heldBytes > HttpSettings.UNCHARGED_BYTES) {
+      if (quota.tryAcquire(heldBytes - chargedBytes)) {
+        chargedBytes = heldBytes;
+      } else {
+        isOverloaded = true;
+        overloadHandler.accept(new HttpError(quota.createError()));
+      }
+    }
+    if (isOverloaded) {
+      bytes.release();
+    } else {
+      context.fireChannelRead(bytes);
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    releaseCharge();
+    context.fireChannelInactive();
+  }
+
+  private void releaseCharge() {
+    quota.release(chargedBytes);
+    chargedBytes = 0;
+    heldBytes = 0;
+  }
+
+  private final class FrameObserver extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      if (message instanceof WebSocketFrame frame
+          && !(frame instanceof PingWebSocketFrame || frame instanceof PongWebSocketFrame)) {
+        isMessageIncomplete = !frame.isFinalFragment();
+      }
+      context.fireChannelRead(message);
+      if (!isMessageIncomplete) {
+        releaseCharge();
+      }
+    }
+  }
+}
