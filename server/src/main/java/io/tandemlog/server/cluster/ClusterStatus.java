@@ -127,11 +127,12 @@ final class ClusterStatus {
     }
     List<Integer> suspectIds =
         reports.entrySet().stream()
-            .filter(entry -> entry.getKey() != nodeId && entry.getValue().scrub().isStoreSuspect())
+            .filter(
+                entry -> entry.getKey() != nodeId && entry.getValue().scrub().isStoreUnverified())
             .map(Map.Entry::getKey)
             .toList();
     if (!risks.isEmpty() && !suspectIds.isEmpty()) {
-      risks.add(formatProblem("an unverified or damaged store does not count", "node", suspectIds));
+      risks.add(formatProblem("an unverified store does not count", "node", suspectIds));
     }
     NodeReport ownReport = reports.get(nodeId);
     if (ownReport != null && !ownReport.continuity().hasContinuityMemory() && !risks.isEmpty()) {
@@ -148,7 +149,7 @@ final class ClusterStatus {
 
   private boolean hasWorkingReplica(int groupId, int nodeId) {
     NodeReport report = reports.get(nodeId);
-    if (report == null || report.scrub().isStoreSuspect()) {
+    if (report == null || report.scrub().isStoreUnverified()) {
       return false;
     }
     // A leader's flag is about its followers; its own log is always complete.

@@ -238,21 +238,6 @@ public final class ControlPlane {
     replicas.handOverLeaderships(onDone);
   }
 
-  /** Runs {@code task} if a status round finds that the cluster can do without this node. */
-  public void runIfSafeToStop(Runnable task) {
-    try {
-      collector.collectStatus(
-          false,
-          status -> {
-            if (!isStopping && status.findStopRisks(context.nodeId()).isEmpty()) {
-              context.loop().execute(task);
-            }
-          });
-    } catch (CommandException e) {
-      LOGGER.warn("Cannot tell whether this node is safe to stop: {}", e.getMessage());
-    }
-  }
-
   private void awaitWitnesses(long deadlineNanos, Runnable onDiskChecked) {
     if (probes.getContacts().stream().allMatch(contact -> contact.isResolved || !isWitness(contact))
         || context.getNanos() - deadlineNanos >= 0) {

@@ -3,7 +3,6 @@ package io.tandemlog.server.cluster;
 import io.tandemlog.server.controller.ClusterMetadata;
 import io.tandemlog.server.controller.NodeState;
 import io.tandemlog.server.controller.Placement;
-import io.tandemlog.server.scrub.ScrubStatus;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -81,11 +80,7 @@ final class HealthCheck {
       return Problem.ofDegraded(
           "writes refused (starting, stopping or cut off)",
           "if this lasts, check that node's log and network");
-    } else if (report.scrub().state() == ScrubStatus.State.STORE_DAMAGED) {
-      return Problem.ofDegraded(
-          "a damaged store, to be rebuilt once the node is safe to stop",
-          "keep the other nodes running");
-    } else if (report.scrub().isStoreSuspect()) {
+    } else if (report.scrub().isStoreUnverified()) {
       return Problem.ofDegraded(
           "a store that has not been verified since the start", "wait for the scrub");
     } else if (report.scrub().damagedRecordCount() > 0) {

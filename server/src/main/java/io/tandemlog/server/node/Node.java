@@ -323,9 +323,7 @@ public final class Node {
       dataPlane.startCleaner(new LogOwner(replication, host));
       scrubber =
           new Scrubber(
-              context,
-              settings.scrub(),
-              new NodeScrubTarget(loops, dataPlanes, replication, host, control));
+              context, settings.scrub(), new NodeScrubTarget(loops, dataPlanes, replication, host));
       scrubber.start();
     }
     controlLoop.execute(

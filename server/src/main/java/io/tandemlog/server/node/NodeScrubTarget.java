@@ -1,6 +1,5 @@
 package io.tandemlog.server.node;
 
-import io.tandemlog.server.cluster.ControlPlane;
 import io.tandemlog.server.core.NodeLoop;
 import io.tandemlog.server.core.Targets;
 import io.tandemlog.server.data.DataPlane;
@@ -15,8 +14,7 @@ record NodeScrubTarget(
     List<? extends NodeLoop> loops,
     List<DataPlane> dataPlanes,
     ReplicationNode replication,
-    ReplicationHost controlHost,
-    ControlPlane control)
+    ReplicationHost controlHost)
     implements ScrubTarget {
   @Override
   public long getRecoveryPosition() {
@@ -32,10 +30,5 @@ record NodeScrubTarget(
   public void repairRecord(int partitionId, StreamName name, long offset) {
     int index = Targets.getLoopIndex(partitionId, loops.size());
     loops.get(index).execute(() -> dataPlanes.get(index).repairRecord(partitionId, name, offset));
-  }
-
-  @Override
-  public void runIfSafeToStop(Runnable task) {
-    control.runIfSafeToStop(task);
   }
 }

@@ -25,7 +25,6 @@ public record ScrubStatus(
     VERIFYING_STORE,
     VERIFYING_LOG,
     REPAIRING_LOG,
-    STORE_DAMAGED,
     VERIFIED;
 
     public String getLabel() {
@@ -49,8 +48,8 @@ public record ScrubStatus(
     output.writeLong(verifiedAgeMillis).writeLong(damagedRecordCount);
   }
 
-  /** Returns whether damage to the store may yet take all of the node's replicas away. */
-  public boolean isStoreSuspect() {
-    return state == State.VERIFYING_STORE || state == State.STORE_DAMAGED;
+  /** Returns whether undetected damage to the store may yet take the node's replicas away. */
+  public boolean isStoreUnverified() {
+    return state == State.VERIFYING_STORE;
   }
 }

@@ -12,7 +12,4 @@ public interface ScrubTarget {
 
   /** Makes one attempt to replace a record by another replica's copy. */
   void repairRecord(int partitionId, StreamName name, long offset);
-
-  /** Asks the cluster, and runs {@code task} if every group keeps a majority without this node. */
-  void runIfSafeToStop(Runnable task);
 }

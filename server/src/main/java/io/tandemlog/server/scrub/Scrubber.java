@@ -1,13 +1,10 @@
 package io.tandemlog.server.scrub;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tandemlog.server.cleaner.RecordMover;
 import io.tandemlog.server.core.DataMessages;
 import io.tandemlog.server.core.LoopContext;
 import io.tandemlog.server.core.NodeLoop;
 import io.tandemlog.server.scrub.ScrubStatus.State;
-import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.SharedLog;
 import io.tandemlog.storage.Verifier;
 import java.nio.ByteBuffer;
@@ -19,8 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Verifies the store and then the log, after each start and then periodically. Damage in the log
- * costs single records, which are repaired. Damage in the store costs the node's data, which is
- * given up once the cluster can do without it. It runs on loop 0. See {@code journal/scrub.md}.
+ * costs single records, which are repaired. The store repairs small damage itself, and otherwise
+ * throws, so that the host repairs it. It runs on loop 0. See {@code journal/scrub.md}.
  */
 public final class Scrubber {
   private static final Logger LOGGER = LoggerFactory.getLogger(Scrubber.class);
@@ -30,8 +27,6 @@ public final class Scrubber {
 
   /** Apart from that, the scrub works at most an eighth of the time. */
   private static final int MIN_PAUSE_PER_WORK = 7;
-
-  private static final long QUARANTINE_POLL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final LoopContext context;
   private final ScrubSettings settings;
@@ -54,11 +49,7 @@ public final class Scrubber {
   /** The start of the last such pass whose repairs have finished too. */
   private @Nullable Long verifiedNanos;
 
-  private record Step(
-      @Nullable Verifier verifier,
-      long readBytes,
-      long remainingBytes,
-      @Nullable CorruptionException damage) {}
+  private record Step(Verifier verifier, long readBytes, long remainingBytes) {}
 
   public Scrubber(LoopContext context, ScrubSettings settings, ScrubTarget target) {
     this.context = context;
@@ -130,9 +121,7 @@ public final class Scrubber {
         () -> runStep(source),
         step -> {
           remainingBytes = step.remainingBytes;
-          if (step.damage != null) {
-            onFatalDamage(step.damage);
-          } else if (remainingBytes == 0) {
+          if (remainingBytes == 0) {
             onDone.run();
           } else {
             // Steps take longer on a slow disk or a busy node, where the scrub must back off.
@@ -142,19 +131,15 @@ public final class Scrubber {
                 Math.max(
                     periodNanos - workNanos,
                     (state == State.VERIFYING_STORE ? 1 : MIN_PAUSE_PER_WORK) * workNanos),
-                () -> runSteps(() -> requireNonNull(step.verifier), bytesPerSecond, onDone));
+                () -> runSteps(step::verifier, bytesPerSecond, onDone));
           }
         });
   }
 
   private static Step runStep(Supplier<Verifier> source) {
-    try {
-      Verifier verifier = source.get();
-      long readBytes = verifier.getRemainingBytes() == 0 ? 0 : verifier.verifyNextPart();
-      return new Step(verifier, readBytes, verifier.getRemainingBytes(), null);
-    } catch (CorruptionException e) {
-      return new Step(null, 0, 0, e);
-    }
+    Verifier verifier = source.get();
+    long readBytes = verifier.getRemainingBytes() == 0 ? 0 : verifier.verifyNextPart();
+    return new Step(verifier, readBytes, verifier.getRemainingBytes());
   }
 
   private void onRepaired() {
@@ -170,25 +155,6 @@ public final class Scrubber {
       context.counters().increment("scrub.damaged_log");
     }
     repair.addRange(start, end);
-  }
-
-  private void onFatalDamage(CorruptionException damage) {
-    LOGGER.error(
-        "The scrub found damage that needs a rebuild, which starts once it is safe to stop this"
-            + " node: {}",
-        damage.getMessage());
-    context.counters().increment("scrub.damaged_store");
-    state = State.STORE_DAMAGED;
-    quarantineWhenSafe(damage);
-  }
-
-  /** Until then the node serves what it can read, and may be what keeps a majority. */
-  private void quarantineWhenSafe(CorruptionException damage) {
-    context.loop().schedule(QUARANTINE_POLL_NANOS, () -> quarantineWhenSafe(damage));
-    target.runIfSafeToStop(
-        () -> {
-          throw damage;
-        });
   }
 
   /** Runs on the worker. */
