@@ -40,6 +40,9 @@ class DiskReplacementTest {
       SimulatedNode crashed = fixture.cluster.getNode(1 + step % 2);
       crashed.powerOff();
       crashed.start();
+      // A reboot before the lost voter's removal leaves one replica with proof.
+      fixture.runFor(10 * SECOND);
+      fixture.runCommand(crashed, "trust-disk", "{\"all\":true,\"accept_data_loss\":true}");
 
       fixture.waitUntilHealthy();
       fixture.assertAllRecordsRemain();
@@ -48,7 +51,7 @@ class DiskReplacementTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void oldDiskRejoinsAsANewMember(boolean areWitnessesRestarted) {
+  void oldDiskIsDetectedAndCatchesUp(boolean areWitnessesRestarted) {
     ControlFixture fixture = startCluster(2, 3, 6);
     List<SimulatedNode> nodes = fixture.cluster.getNodes();
     SimulatedNode rolledBack = nodes.get(0);
@@ -57,7 +60,6 @@ class DiskReplacementTest {
     fixture.runFor(2 * SECOND);
     (areWitnessesRestarted ? nodes : List.of(rolledBack)).forEach(SimulatedNode::powerOff);
     rolledBack.getDisk().getStorage().restore(backup);
-    rolledBack.allowQuarantine();
 
     // Restarts that no witness sees must not hide the rollback.
     for (int count = 0; count < 3; count++) {
@@ -67,7 +69,8 @@ class DiskReplacementTest {
     }
     nodes.forEach(SimulatedNode::start);
 
-    fixture.cluster.waitUntil("a new id", () -> rolledBack.getNode().getNodeId() > 3);
+    fixture.cluster.waitUntil(
+        "the detection", () -> fixture.getCount("cluster.old_disk_detected") > 0);
     fixture.waitUntilHealthy();
     fixture.assertAllRecordsRemain();
   }

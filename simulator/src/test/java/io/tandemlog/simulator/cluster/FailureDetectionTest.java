@@ -137,7 +137,7 @@ class FailureDetectionTest {
     ControlFixture fixture = startCluster(6, 9, 9);
     fixture.commitRecords();
     List<SimulatedNode> nodes = fixture.cluster.getNodes();
-    nodes.forEach(SimulatedNode::powerOff);
+    nodes.forEach(SimulatedNode::kill);
     // The controller is on the first five nodes, and a partition on three neighbours.
     IntStream.of(1, 3, 5, 6, 7, 8).forEach(index -> nodes.get(index).start());
 

@@ -60,12 +60,12 @@ class UpgradeTest {
     SimulatedNode node = fixture.cluster.getNode(0);
     node.kill();
     byte[] identity = requireNonNull(node.getDisk().getStorage().readMetadata());
-    ByteBuffer.wrap(identity).putInt(2);
+    ByteBuffer.wrap(identity).putInt(3);
     node.getDisk().getStorage().writeMetadata(identity);
     node.allowQuarantine();
     node.start();
 
     assertThatThrownBy(() -> fixture.runFor(SECOND))
-        .hasStackTraceContaining("format version 2, expected 1");
+        .hasStackTraceContaining("format version 3, expected 2");
   }
 }

@@ -1,0 +1,62 @@
+package io.tandemlog.storage.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ContinuityFileTest {
+  @TempDir Path dataDirectory;
+  private Path directory;
+
+  @BeforeEach
+  void storeFirstValue() throws IOException {
+    directory = Files.createTempDirectory(ContinuityFile.DEFAULT_DIRECTORY, "tandem-test");
+    assertThat(exchangeValue(dataDirectory, 1, 7)).isZero();
+  }
+
+  @AfterEach
+  void deleteDirectory() throws IOException {
+    FileTrees.deleteTree(directory);
+  }
+
+  @Test
+  void onlyTheSameDiskInTheSameDirectoryFindsItsBytes(@TempDir Path copy) throws IOException {
+    assertThat(exchangeValue(copy, 1, 8)).isZero();
+    assertThat(exchangeValue(dataDirectory, 2, 9)).isZero();
+    assertThat(exchangeValue(Files.createSymbolicLink(copy.resolve("link"), dataDirectory), 1, 0))
+        .isEqualTo(7);
+  }
+
+  @Test
+  void fileOfAnotherBootIsCleared() throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      Files.writeString(files.findAny().orElseThrow(), "x", StandardOpenOption.WRITE);
+    }
+    assertThat(exchangeValue(dataDirectory, 1, 0)).isZero();
+  }
+
+  @Test
+  void directoryThatIsNotInMemoryIsRefused() {
+    assertThatThrownBy(() -> new ContinuityFile(Path.of("/proc"), dataDirectory).mapBytes(1, 8))
+        .hasMessageContaining("expected tmpfs");
+  }
+
+  private long exchangeValue(Path data, long diskId, long value) throws IOException {
+    try (ContinuityFile file = new ContinuityFile(directory, data)) {
+      ByteBuffer bytes = file.mapBytes(diskId, Long.BYTES);
+      long previous = bytes.getLong(0);
+      bytes.putLong(0, value);
+      return previous;
+    }
+  }
+}
