@@ -95,6 +95,35 @@ class DataFormatTest {
     }
   }
 
+  /**
+   * Release 0.1.0 wrote the stream "before", and then "during" and a retry horizon with a clock 50
+   * years ahead. It refuses commits to that data.
+   */
+  @Test
+  void commitsAndExpiresByAgeAfterAnEarlierReleaseStoredAFutureTime()
+      throws IOException, InterruptedException {
+    extractFixture("release-0.1.0-future-clock.zip");
+    try (Server _ = startServer();
+        TandemClient client = connectClient(SECRET)) {
+      runCommand("retention set --max-age 1d --prefix before");
+      runCommand("retention set --max-age 1s --prefix during");
+      while (client.stat("during").join().firstOffset() == 0) {
+        Thread.sleep(100);
+      }
+
+      assertThat(client.stat("before").join().firstOffset()).isZero();
+      for (String stream : List.of("before", "during")) {
+        Transaction repeat =
+            Transaction.builder().append(stream, "text").idempotencyKey("key").build();
+        assertThat(client.commit(repeat).join().isDuplicate()).isTrue();
+      }
+      for (int index = 0; index < 12; index++) {
+        Transaction append = Transaction.builder().append("after-" + index, "text").build();
+        assertThat(client.commit(append).join().getOffset(0)).isZero();
+      }
+    }
+  }
+
   /** With the property {@code tandem.fixture.output}, it also saves the data to that archive. */
   @Test
   void readsTheDataOfThisBuild() throws IOException {

@@ -35,6 +35,7 @@ final class ClusterClock {
   private final WallClockSamples samples = new WallClockSamples();
   private final BitSet memberIds = new BitSet();
   private boolean isConfirmed;
+  private boolean wasAhead;
 
   /** Until then, a member's first sample repeats the step of a cold start. */
   private long coldStartEndNanos;
@@ -146,12 +147,13 @@ final class ClusterClock {
     if (lagMicros >= MIN_LOGGED_MICROS) {
       context.counters().increment("cluster.time_stepped");
       LOGGER.warn("Cluster time steps {} ms forward, to most wall clocks", lagMicros / 1000);
-    } else if (leadMicros >= MIN_LOGGED_MICROS) {
+    } else if (leadMicros >= MIN_LOGGED_MICROS && !wasAhead) {
       context.counters().increment("cluster.time_slowed");
       LOGGER.warn(
           "Cluster time runs at half speed: it is {} ms ahead of most wall clocks",
           leadMicros / 1000);
     }
+    wasAhead = leadMicros >= MIN_LOGGED_MICROS;
     time.raiseTo(targetMicros);
     time.setMaxOffset(highestOffsetMicros);
   }

@@ -37,6 +37,7 @@ final class LoopView implements ClusterView {
   private ClusterMetadata metadata;
   private List<String> gatewayAddresses = List.of();
   private int assignmentCount;
+  private long clusterMicros;
   private long recoveryEndNanos;
   private long electionEndNanos;
   private boolean isAcceptingWrites;
@@ -89,7 +90,9 @@ final class LoopView implements ClusterView {
 
   @Override
   public long getClusterMicros() {
-    return time.getMicros(loop.getNanos());
+    // A reading that raced with a change to half speed can exceed the next one.
+    clusterMicros = Math.max(clusterMicros, time.getMicros(loop.getNanos()));
+    return clusterMicros;
   }
 
   @Override

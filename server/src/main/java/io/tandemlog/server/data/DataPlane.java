@@ -115,6 +115,12 @@ public final class DataPlane {
     return state == null ? 0 : state.getClock();
   }
 
+  /** Returns the submit time below which a partition's replica here has forgotten all ids. */
+  public long getHorizonMicros(int partitionId) {
+    PartitionState state = findState(partitionId);
+    return state == null ? 0 : state.getTransactions().getHorizonMicros();
+  }
+
   /** Returns a hash of a partition's replicated state, equal on replicas at one applied index. */
   public long computeStateHash(int partitionId) {
     PartitionState state = findState(partitionId);

@@ -45,7 +45,7 @@ final class GroupAge {
   }
 
   void startMarks(long intervalNanos, LongSupplier timestampSource) {
-    new MarkProposer(intervalNanos, timestampSource).scheduleTick();
+    new MarkProposer(intervalNanos, timestampSource).start();
   }
 
   private void continueFromLatestMark() {
@@ -75,8 +75,17 @@ final class GroupAge {
       this.timestampSource = timestampSource;
     }
 
+    /** The previous leader may be restarting, and would return with the age of the latest mark. */
+    void start() {
+      long unmarkedMicros = getAgeMicros() - state.ageMarks.getLatest().ageMicros();
+      if (TimeUnit.MICROSECONDS.toNanos(unmarkedMicros) > intervalNanos && hasDiskSpace()) {
+        proposeMark(markedTimestamp);
+      }
+      scheduleTick();
+    }
+
     /** Ticks are at multiples of the interval, so that a node's marks share syncs and packets. */
-    void scheduleTick() {
+    private void scheduleTick() {
       host.loop.schedule(
           intervalNanos - Math.floorMod(host.loop.getNanos(), intervalNanos), this::onTick);
     }
@@ -103,7 +112,11 @@ final class GroupAge {
               * Integer.highestOneBit(Math.clamp(factor, 1, MAX_IDLE_INTERVAL_FACTOR));
       return Math.floorDiv(nowNanos, idleIntervalNanos)
               != Math.floorDiv(markNanos, idleIntervalNanos)
-          && !host.log.isNearlyFull()
+          && hasDiskSpace();
+    }
+
+    private boolean hasDiskSpace() {
+      return !host.log.isNearlyFull()
           && Arrays.stream(replica.getPeerVoters()).noneMatch(host.cluster::isPeerDiskNearlyFull);
     }
 

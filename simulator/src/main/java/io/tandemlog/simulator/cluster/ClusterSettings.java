@@ -81,9 +81,7 @@ public record ClusterSettings(
             ? ReplicationSettings.createTiny()
             : ReplicationSettings.createDefault(HEAP_BYTES),
         createRandomDataSettings(random),
-        random.nextInt(6) == 0
-            ? ControlSettings.createDefault().withRebuildDelay(Duration.ofSeconds(2))
-            : ControlSettings.createDefault());
+        createRandomControlSettings(random));
   }
 
   public ClusterSettings withData(DataSettings newData) {
@@ -161,6 +159,17 @@ public record ClusterSettings(
         isTiny ? 4 << 20 : defaults.hardLimitBytes(),
         defaults.maxConnectionCount(),
         defaults.isRelayEnabled());
+  }
+
+  private static ControlSettings createRandomControlSettings(RandomGenerator random) {
+    ControlSettings settings =
+        random.nextInt(6) == 0
+            ? ControlSettings.createDefault().withRebuildDelay(Duration.ofSeconds(2))
+            : ControlSettings.createDefault();
+    // Only with a short period does cluster time follow wrong clocks within a run.
+    return random.nextBoolean()
+        ? settings.withClockPeriod(Duration.ofSeconds(random.nextInt(1, 4)))
+        : settings;
   }
 
   private static DataSettings createRandomDataSettings(RandomGenerator random) {

@@ -37,6 +37,7 @@ final class FaultInjector {
   private final MembershipChanges membershipChanges;
   private final MoveFaults moveFaults;
   private final FaultyClients faultyClients;
+  private final ClockFaults clockFaults;
   private final boolean isMajorityLossChosen;
   private final Map<String, Long> counts = new TreeMap<>();
   private boolean hasObstructedSnapshot;
@@ -58,6 +59,7 @@ final class FaultInjector {
     }
     isMajorityLossChosen = faults.remove(Fault.MAJORITY_LOSS);
     transientFaults = new TransientFaults(cluster, random);
+    clockFaults = new ClockFaults(cluster, random, transientFaults);
     faultyClients = new FaultyClients(cluster, random, transientFaults);
     diskLossFaults = new DiskLossFaults(cluster, random, transientFaults);
     membershipChanges = new MembershipChanges(cluster, random, administrator);
@@ -156,8 +158,10 @@ final class FaultInjector {
       case HUNG_DISK -> transientFaults.hangDisk(node);
       case FULL_DISK -> transientFaults.fillDisk(node);
       case SYNC_FAILURE -> node.failNextSync();
-      case CLOCK_SKEW -> transientFaults.skewClocks();
-      case CLOCK_JUMP -> transientFaults.jumpClock();
+      case CLOCK_SKEW -> clockFaults.skewClocks();
+      case CLOCK_JUMP -> clockFaults.stepRandomClocks();
+      case RESTART_WITH_WRONG_CLOCKS -> clockFaults.restartWithWrongClocks();
+      case SUSPEND_OF_ALL -> clockFaults.suspendAllNodes();
       case WIPE, INTERRUPTED_REBUILD, ROLLBACK, BIT_FLIP, NODE_LOSS, UNMOUNTED_VOLUMES ->
           loseDisk(fault, node);
       case OBSTRUCTED_SNAPSHOT -> obstructSnapshot(node);

@@ -43,8 +43,6 @@ final class MajorityLoss {
 
   /** Returns false, without any fault, if the chosen nodes are more than a recovery can replace. */
   boolean run() {
-    // One survivor's clock can decide cluster time.
-    cluster.getNodes().forEach(node -> node.getHost().setClockOffsetMicros(0));
     cluster.waitUntilReplicated();
     ReplicaCensus census = new ReplicaCensus(cluster);
     List<SimulatedNode> voters =

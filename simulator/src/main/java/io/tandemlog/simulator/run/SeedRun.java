@@ -15,6 +15,7 @@ import io.tandemlog.simulator.runtime.Scheduler;
 import io.tandemlog.simulator.runtime.SimulatedHost;
 import io.tandemlog.simulator.runtime.SimulatedProcess;
 import io.tandemlog.simulator.runtime.TrackingAllocator;
+import io.tandemlog.simulator.workload.ExpiryWorkload;
 import io.tandemlog.simulator.workload.RetentionWorkload;
 import io.tandemlog.simulator.workload.Workload;
 import io.tandemlog.simulator.workload.WorkloadSettings;
@@ -94,6 +95,8 @@ public final class SeedRun {
     cluster.initialize();
     cluster.waitUntilReplicated();
     new DiskTrustOperator(cluster).watchGroups();
+    ExpiryWorkload expiry =
+        random.nextBoolean() ? ExpiryWorkload.startWorkload(cluster, counts) : null;
     Workload workload = new Workload(cluster, workloadSettings);
     FaultInjector injector = new FaultInjector(cluster, workload, administrator, allowedFaults);
     workload.start(workloadSettings.burstSize() * ((5 * MILLISECOND) << random.nextInt(3)));
@@ -105,6 +108,9 @@ public final class SeedRun {
 
     scheduler.trace(() -> "faults have ended");
     workload.stop();
+    if (expiry != null) {
+      expiry.stop();
+    }
     if (retention != null) {
       retention.stop();
     }
@@ -124,6 +130,9 @@ public final class SeedRun {
     // A transaction whose caller timed out could still commit, and make the final states stale.
     if (!workloadSettings.features().contains(WorkloadSettings.Feature.SHORT_TIMEOUTS)) {
       workload.checkListing(finalStates);
+    }
+    if (expiry != null) {
+      expiry.finish();
     }
     if (retention != null) {
       retention.finish();

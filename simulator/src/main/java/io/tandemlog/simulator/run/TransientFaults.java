@@ -22,15 +22,11 @@ final class TransientFaults {
   private final RandomGenerator random;
   private final Set<Runnable> pendingRepairs = new LinkedHashSet<>();
 
-  /** The design tolerates one clock that is far off, so every jump hits this node. */
-  private final SimulatedNode wrongClockNode;
-
   TransientFaults(SimulatedCluster cluster, RandomGenerator random) {
     this.cluster = cluster;
     this.random = random;
     scheduler = cluster.getScheduler();
     network = cluster.getNetwork();
-    wrongClockNode = cluster.getNode(random.nextInt(cluster.getNodes().size()));
   }
 
   /** Ends every fault now. Clocks stay wrong. */
@@ -154,22 +150,6 @@ final class TransientFaults {
   void changeLoopUtilization() {
     scheduler.trace(() -> "FAULT busy loops");
     cluster.getNodes().forEach(node -> node.getHost().setLoopUtilization(random.nextDouble()));
-  }
-
-  void skewClocks() {
-    long maxSkewMicros = 1000L << random.nextInt(9);
-    scheduler.trace(() -> "FAULT clock skew up to " + maxSkewMicros + " us");
-    for (SimulatedNode node : cluster.getNodes()) {
-      node.getHost().setClockOffsetMicros(random.nextLong(-maxSkewMicros, maxSkewMicros));
-    }
-  }
-
-  void jumpClock() {
-    long maxOffsetMicros = (SECOND / 1000) << random.nextInt(26);
-    long offsetMicros = random.nextLong(-maxOffsetMicros, maxOffsetMicros);
-    scheduler.trace(
-        () -> "FAULT clock of " + wrongClockNode + " is off by " + offsetMicros + " us");
-    wrongClockNode.getHost().setClockOffsetMicros(offsetMicros);
   }
 
   /** Runs {@code action} after 1 ms to 8 s, so that some faults end before anyone notices. */

@@ -35,6 +35,10 @@ public final class SimulatedHost {
     return START_WALL_MICROS + network.scheduler.getNanos() / 1000 + clockOffsetMicros;
   }
 
+  public long getClockOffsetMicros() {
+    return clockOffsetMicros;
+  }
+
   /** Makes the wall clock jump to {@code clockOffsetMicros} from the true time. */
   public void setClockOffsetMicros(long clockOffsetMicros) {
     this.clockOffsetMicros = clockOffsetMicros;

@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -36,6 +35,7 @@ public final class RetentionWorkload {
 
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
+  private final CallHandler calls;
   private final RandomGenerator random;
   private final Map<String, Long> counts;
   private final TandemClient client;
@@ -57,6 +57,7 @@ public final class RetentionWorkload {
     this.cluster = cluster;
     this.counts = counts;
     scheduler = cluster.getScheduler();
+    calls = new CallHandler(scheduler);
     random = scheduler.splitRandom();
     client = cluster.addClient(builder -> builder.requestTimeout(Duration.ofHours(1))).client();
     Duration shortTimeout = Duration.ofMillis(50L << random.nextInt(6));
@@ -123,7 +124,7 @@ public final class RetentionWorkload {
 
   private void appendRecord(StreamLog stream, Runnable next) {
     stream.submitNanos.add(scheduler.getNanos());
-    handleResult(
+    calls.handleResult(
         client.commit(
             Transaction.builder().append(stream.name, ".".repeat(stream.dataBytes)).build()),
         result -> stream.timestamps.put(result.getOffset(0), result.getTimestamp()),
@@ -133,7 +134,7 @@ public final class RetentionWorkload {
   private void trimStream(StreamLog stream, Runnable next) {
     long offset = requireNonNull(states.get(stream)).nextOffset();
     stream.requestedTrimOffset = offset;
-    handleResult(
+    calls.handleResult(
         client.trim(stream.name, offset),
         _ -> stream.acknowledgedTrims.put(scheduler.getNanos(), offset),
         next);
@@ -146,7 +147,7 @@ public final class RetentionWorkload {
     }
     long startNanos = scheduler.getNanos();
     CompletableFuture<StreamState> stat = client.stat(stream.name);
-    handleResult(
+    calls.handleResult(
         stat,
         state -> {
           long oldFirstOffset = requireNonNull(states.put(stream, state)).firstOffset();
@@ -207,7 +208,7 @@ public final class RetentionWorkload {
     }
     model.addPossibleRules(applyChange(listedRules, change).values());
     unresolvedChanges.add(change);
-    handleResult(
+    calls.handleResult(
         caller.admin("retention", arguments),
         json -> {
           unresolvedChanges.clear();
@@ -226,7 +227,7 @@ public final class RetentionWorkload {
     } else {
       counts.merge("workload.retention_change_timed_out", 1L, Long::sum);
       CompletableFuture<String> listing = client.admin("retention", "{}");
-      handleResult(
+      calls.handleResult(
           listing,
           this::recordListing,
           () ->
@@ -263,17 +264,5 @@ public final class RetentionWorkload {
     Map<String, RetentionRule> changed = new TreeMap<>(rules);
     changed.compute(change.prefix(), (_, _) -> change.isRemoval() ? null : change);
     return changed;
-  }
-
-  /** Runs the handlers as an event of the simulation, so that their exceptions end the run. */
-  private <T> void handleResult(CompletableFuture<T> call, Consumer<T> onSuccess, Runnable next) {
-    Runnable completion =
-        () -> {
-          if (!call.isCompletedExceptionally()) {
-            onSuccess.accept(call.resultNow());
-          }
-          next.run();
-        };
-    var _ = call.whenComplete((_, _) -> scheduler.schedule(0, completion));
   }
 }
