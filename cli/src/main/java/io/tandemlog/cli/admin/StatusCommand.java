@@ -5,6 +5,7 @@ import io.tandemlog.cli.io.Console;
 import io.tandemlog.cli.io.ResultWriter;
 import io.tandemlog.cli.io.Table;
 import io.tandemlog.cli.io.TerminalText;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
@@ -80,6 +81,9 @@ public final class StatusCommand implements Callable<Integer> {
         TerminalText.escape(
             "Controller: leader %s, members %s"
                 .formatted(formatLeader(controller), formatField(controller, "members"))));
+    if (status.hasNonNull("cluster_time_micros")) {
+      writer.writeLine(formatClusterTime(status));
+    }
     for (JsonNode problem : status.path("problems")) {
       writer.writeLine("Problem: " + TerminalText.escape(problem.asString()));
     }
@@ -144,6 +148,15 @@ public final class StatusCommand implements Callable<Integer> {
     }
     writer.writeLine("");
     table.writeTo(writer);
+  }
+
+  private static String formatClusterTime(JsonNode status) {
+    long offsetMillis = status.path("cluster_time_offset_ms").asLong(0);
+    return "Cluster time: %s, %s ms %s the median wall clock"
+        .formatted(
+            Instant.ofEpochSecond(status.path("cluster_time_micros").asLong(0) / 1_000_000),
+            Math.abs(offsetMillis),
+            offsetMillis > 0 ? "ahead of" : "behind");
   }
 
   private static String formatScrub(JsonNode scrub) {

@@ -69,7 +69,11 @@ final class ClusterClock {
     return getMicros() != ClusterTime.UNKNOWN;
   }
 
-  long getMicros() {
+  ClockReport createReport() {
+    return new ClockReport(getMicros(), context.loop().getWallMicros());
+  }
+
+  private long getMicros() {
     return time.getMicros(context.loop().readClockNanos());
   }
 

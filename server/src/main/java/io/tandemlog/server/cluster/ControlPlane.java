@@ -430,6 +430,7 @@ public final class ControlPlane {
                     settings.maxFormatLevel(),
                     wasServing,
                     witness.createReport(),
+                    clock.createReport(),
                     services.scrubStatus().get())));
   }
 

@@ -26,6 +26,7 @@ record NodeReport(
     int maxFormatLevel,
     boolean isServing,
     DiskReport continuity,
+    ClockReport clock,
     ScrubStatus scrub) {
 
   static final String DISK_STALLED = "stalled";
@@ -60,6 +61,7 @@ record NodeReport(
         Wire.readVarintAsInt(input),
         input.readBoolean(),
         DiskReport.read(input),
+        ClockReport.read(input),
         ScrubStatus.read(input));
   }
 
@@ -82,6 +84,7 @@ record NodeReport(
     Wire.writeVarint(output, maxFormatLevel);
     output.writeBoolean(isServing);
     continuity.write(output);
+    clock.write(output);
     scrub.write(output);
   }
 }

@@ -9,7 +9,9 @@ import io.tandemlog.server.core.Targets;
 import io.tandemlog.server.scrub.ScrubStatus;
 import io.tandemlog.storage.DiskUsage;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +66,7 @@ final class StatusDocument {
               replicaCounts[node.id()]);
       nodes.add(addReport(description, report, includesCounters));
     }
+    ClockReport clock = findMedianClock(status);
     ProblemList problems = new ProblemList();
     if (metadata.isRetired(localNodeId)) {
       // A removed node has no sessions, so it would report the whole cluster as down.
@@ -84,6 +87,8 @@ final class StatusDocument {
         .put("verified", status.isVerified())
         .put("metadata_version", metadata.version())
         .put("format_level", metadata.formatLevel())
+        .put("cluster_time_micros", clock == null ? null : clock.clusterMicros())
+        .put("cluster_time_offset_ms", clock == null ? null : clock.getOffsetMillis())
         .put(
             "controller",
             new JsonObject()
@@ -94,6 +99,18 @@ final class StatusDocument {
         .put("in_doubt", inDoubtCount)
         .put("nodes", nodes)
         .put("partitions", partitions);
+  }
+
+  private static @Nullable ClockReport findMedianClock(ClusterStatus status) {
+    List<ClockReport> clocks =
+        status.getMetadata().nodes().keySet().stream()
+            .map(status::getReport)
+            .filter(Objects::nonNull)
+            .map(NodeReport::clock)
+            .filter(ClockReport::isTimeKnown)
+            .sorted(Comparator.comparingLong(ClockReport::getOffsetMillis))
+            .toList();
+    return clocks.isEmpty() ? null : clocks.get(clocks.size() / 2);
   }
 
   private static JsonObject describeNode(
@@ -115,6 +132,11 @@ final class StatusDocument {
         .put("free_bytes", usage.freeBytes())
         .put("written_bytes", usage.writtenBytes())
         .put("sync_count", usage.syncCount())
+        .put(
+            "cluster_time_offset_ms",
+            report != null && report.clock().isTimeKnown()
+                ? report.clock().getOffsetMillis()
+                : null)
         .put("scrub", describeScrub(report == null ? ScrubStatus.UNKNOWN : report.scrub()));
     if (report != null) {
       node.put("continuity", report.continuity().getLabel());

@@ -19,6 +19,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Wrong wall clocks may make timestamps wrong, but expire nothing early and stop no commit. */
 class ClockFaultTest {
@@ -205,6 +207,28 @@ class ClockFaultTest {
     assertExpiryAfter("stream", 3, 20);
   }
 
+  @Test
+  void statusReportsClusterTimeAndItsOffsets() {
+    startCluster(3);
+    setClocks(nodes, -DAY_MICROS);
+    setClocks(nodes.subList(0, 1), 5 * SECOND_MICROS);
+
+    JsonNode status =
+        JsonMapper.shared()
+            .readTree(scenario.cluster.waitFor(scenario.connectClient().admin("status", "{}")));
+
+    assertThat(status.path("cluster_time_micros").asLong())
+        .isCloseTo(getTrueMicros(), within(20_000L));
+    assertThat(status.path("cluster_time_offset_ms").asLong())
+        .isCloseTo(DAY_MICROS / 1000, within(20L));
+    assertThat(status.path("nodes").get(0).path("cluster_time_offset_ms").asLong())
+        .isCloseTo(-5000L, within(20L));
+  }
+
+  private long getTrueMicros() {
+    return SimulatedHost.START_WALL_MICROS + scenario.getNanos() / 1000;
+  }
+
   private void startCluster(int nodeCount) {
     scenario = Scenario.startCluster(nodeCount, 3);
     nodes = scenario.cluster.getNodes();
@@ -245,8 +269,7 @@ class ClockFaultTest {
 
   private void assertTimestampOffset(long expectedMicros) {
     long timestamp = commitToAllPartitions();
-    long trueMicros = SimulatedHost.START_WALL_MICROS + scenario.getNanos() / 1000;
-    assertThat(timestamp - trueMicros).isCloseTo(expectedMicros, within(SECOND_MICROS));
+    assertThat(timestamp - getTrueMicros()).isCloseTo(expectedMicros, within(SECOND_MICROS));
   }
 
   private void assertExpiryAfter(String stream, int retainedSeconds, int maxDelaySeconds) {
