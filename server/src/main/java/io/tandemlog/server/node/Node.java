@@ -55,9 +55,6 @@ import org.slf4j.LoggerFactory;
 public final class Node {
   private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
 
-  /** Bounds a graceful stop, which a stalled disk would otherwise block. */
-  private static final long STOP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
-
   /** Lets the last acknowledgements and route updates leave before the sessions close. */
   private static final long STOP_LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -138,22 +135,14 @@ public final class Node {
 
   /**
    * Sends the clients away, hands over the leaderships, and runs {@code onStopped} on loop 0. The
-   * host then closes the loops and the storage. May be called on any thread.
+   * host then closes the loops and the storage. A stalled disk blocks the stop, which the host
+   * limits with its stop timeout. May be called on any thread.
    */
   public void stop(Runnable onStopped) {
     controlLoop.execute(
         () -> {
           isStopping = true;
-          boolean[] isStopped = {false};
-          Runnable finishOnce =
-              () -> {
-                if (!isStopped[0]) {
-                  isStopped[0] = true;
-                  onStopped.run();
-                }
-              };
-          controlLoop.schedule(STOP_TIMEOUT_NANOS, finishOnce);
-          Runnable linger = () -> controlLoop.schedule(STOP_LINGER_NANOS, finishOnce);
+          Runnable linger = () -> controlLoop.schedule(STOP_LINGER_NANOS, onStopped);
           ReplicationHost host = hosts[0];
           if (controlPlane == null || host == null) {
             linger.run();

@@ -9,6 +9,7 @@ import io.tandemlog.server.node.Node;
 import io.tandemlog.server.node.NodeSalvager;
 import io.tandemlog.server.node.NodeSettings;
 import io.tandemlog.server.replication.ReplicaStatus;
+import io.tandemlog.server.runtime.ServerSettings;
 import io.tandemlog.server.session.SessionSettings;
 import io.tandemlog.simulator.runtime.Scheduler;
 import io.tandemlog.simulator.runtime.SimulatedHost;
@@ -106,6 +107,7 @@ public final class SimulatedNode {
       scheduler.trace(() -> host + " stops gracefully");
       SimulatedProcess stoppedProcess = getProcess();
       getNode().stop(() -> stoppedProcess.schedule(0, this::kill));
+      stoppedProcess.schedule(ServerSettings.DEFAULT_STOP_TIMEOUT.toNanos(), this::kill);
     }
   }
 
