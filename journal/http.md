@@ -62,3 +62,26 @@ unsent records now share a budget, and a connection past it is closed (12 of the
 kept running). This may close a healthy reader of large records while stalled ones hold the budget.
 14 stalled native clients stopped the node in the same way, since the gateway bounds output per
 connection and not per node. The HTTP budget does not cover that, nor the fetches in transit.
+
+## Memory that was not charged
+
+A third wrong guess was that a request's size bounds what it makes the node hold. On release 0.1.0,
+1,858 rejected requests with long field names exhausted a heap, and 65 unread `stat` responses
+exhausted the direct memory. The other rows come from reading the code for the same kind of fault.
+
+| What a caller could make the node hold | Bound |
+|---|---|
+| JSON property names, in the parser's shared table | Only names of up to 128 bytes enter a table |
+| The cursors in a `stat` response, or in a stalled read's snapshot | Charged to `request_bytes`, page by page |
+| Decoded cursors, about ten times their encoding if the names are short | The client keeps them encoded |
+| Requests whose caller has left | Charged until the operation ends |
+| Commits after their timeout, in one full submission buffer per credential and thread | One `commit_bytes` budget |
+| Incomplete WebSocket messages | Charged to `request_bytes` above 64 KiB |
+| Many small unread events | Charged to `large_record_bytes` above 512 KiB |
+| Thousands of decoded headers, chunks or query parameters per connection | 200 headers; waiting input is not decoded; parameters are not cached |
+
+Turning the table off for all transactions was tried first. In three alternating runs on a shared
+machine, parsing 2 KiB of text with escapes then took 10.5 to 12.3 µs instead of 7.2 to 10.1 µs. So
+only a line with a long name is parsed again without the table. Charging small batches by the
+channel's unsent bytes also failed: one large record took the whole budget, and the small event after
+it closed the connection.

@@ -12,7 +12,7 @@ from typing import Any
 
 from .connection import Endpoint
 from .history import History, Submission
-from .json_formats import encode_transaction, record_delivery, record_result
+from .json_formats import check_retry_advice, encode_transaction, record_delivery, record_result
 
 HTTP_PORT_OFFSET = 1000
 SILENCE_TIMEOUT_SECONDS = 2
@@ -55,6 +55,8 @@ class HttpClient:
         while True:
             with contextlib.suppress(OSError, EOFError):
                 objects = [json.loads(line) async for line in self._iterate_lines(target, body)]
+                if target == "/v1/commit":
+                    check_retry_advice(objects[0], has_key=True)
                 if not any(each.get("retryable") for each in objects):
                     return objects
             await asyncio.sleep(RETRY_DELAY_SECONDS)

@@ -38,6 +38,9 @@ paths:
                 oneOf:
                   - $ref: "#/components/schemas/CommitResult"
                   - $ref: "#/components/schemas/Error"
+        "424":
+          $ref: "#/components/responses/Error"
+          description: The transaction has no key and may have been written, so the request must not be repeated.
         default: &error
           $ref: "#/components/responses/Error"
   /v1/read:
@@ -197,6 +200,9 @@ components:
   schemas:
     StreamNames: { type: array, items: { type: string } }
     Offset: { type: integer, format: int64, minimum: 0 }
+    CursorValue:
+      type: [integer, string]
+      description: A signed 64-bit integer. Responses use a decimal string if its magnitude exceeds 2^53 - 1.
     Headers: { type: object, additionalProperties: { type: string } }
     Timestamp: { type: string, description: "Microseconds since 1970, in decimal." }
     Position:
@@ -231,8 +237,8 @@ components:
             properties:
               stream: { type: string }
               name: { type: string }
-              expect: { type: integer, format: int64 }
-              set: { type: integer, format: int64 }
+              expect: { $ref: "#/components/schemas/CursorValue" }
+              set: { $ref: "#/components/schemas/CursorValue" }
         idempotency_key: { type: string }
         sender: { type: string, description: "Default: the first stream." }
         ordered: { type: boolean, default: true }
@@ -254,11 +260,11 @@ components:
           enum: [failed, unknown]
           description: With failed, nothing was or will be written; with unknown, it may have been.
         error: { type: string, examples: [CONDITION_FAILED] }
-        retryable: { type: boolean }
+        retryable: { type: boolean, description: True only if the same request may succeed later and cannot write a duplicate. }
         message: { type: string }
         stream: { type: string }
         condition: { type: string }
-        actual: { type: integer, format: int64 }
+        actual: { $ref: "#/components/schemas/CursorValue" }
         first_offset: { $ref: "#/components/schemas/Offset" }
         original: { type: object, description: "For KEY_MISMATCH, the key's timestamp and offsets." }
     Record:
@@ -282,7 +288,7 @@ components:
         first_offset: { $ref: "#/components/schemas/Offset" }
         next_offset: { $ref: "#/components/schemas/Offset" }
         state: { enum: [empty, active, deleted] }
-        cursors: { type: object, additionalProperties: { type: integer, format: int64 } }
+        cursors: { type: object, additionalProperties: { $ref: "#/components/schemas/CursorValue" } }
     SocketRequest:
       type: object
       required: [type]
