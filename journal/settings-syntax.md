@@ -17,3 +17,6 @@ given in place of its file was printed. `streams | read --streams-file -` omitte
 | An empty path | Fall back to the next source, or refuse | Refuse. With no other source, a fallback still turns authentication off. |
 | A path that may be a secret | Recognize secrets, or recognize paths | Any text can be a secret, so a value is printed only if it or its directory exists |
 | Unusual stream names in a list | Print them raw into a pipe, use JSON quotes, or use `$'...'` | Raw output loses outer spaces and still reaches terminals through `head`. A name may start with `"`. No name starts with `$`, so `$'...'` changes the meaning of no existing list. |
+
+The first version only removed no-break spaces around a value. Generated variants of a sample file
+showed that one inside a value still named another zone, so that is now refused.

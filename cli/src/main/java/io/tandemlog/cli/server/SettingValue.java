@@ -14,6 +14,7 @@ record SettingValue(String text, String source, boolean isDelimited) {
   private static final String QUOTATION_MARK = "[\"'`\\p{Pi}\\p{Pf}\u201A\u201E]";
   private static final Pattern OUTER_QUOTE =
       Pattern.compile("^" + QUOTATION_MARK + "|" + QUOTATION_MARK + "$");
+  private static final Pattern UNUSUAL_SPACE = Pattern.compile("[\u00A0\u2007\u202F\u200B\uFEFF]");
   private static final Pattern COMMENT = Pattern.compile("\\h#");
 
   /**
@@ -23,6 +24,8 @@ record SettingValue(String text, String source, boolean isDelimited) {
   void checkLiteral(String key) {
     if (!text.equals(TerminalText.stripInvisible(text))) {
       throw createError(key + " starts or ends with a space or an invisible character");
+    } else if (UNUSUAL_SPACE.matcher(text).find()) {
+      throw createError(key + " contains a no-break or zero-width space; type the value again");
     } else if (OUTER_QUOTE.matcher(text).find()) {
       throw createError(key + " starts or ends with a quotation mark; remove it");
     } else if (text.startsWith("~")) {

@@ -46,6 +46,7 @@ class SettingSyntaxTest {
   @ValueSource(
       strings = {
         "/a#x",
+        "/a\u00A0b",
         "/a ; x",
         "/a // x",
         "/a,",
