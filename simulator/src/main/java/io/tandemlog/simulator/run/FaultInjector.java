@@ -35,6 +35,7 @@ final class FaultInjector {
   private final TransientFaults transientFaults;
   private final DiskLossFaults diskLossFaults;
   private final MembershipChanges membershipChanges;
+  private final StoreFaults storeFaults;
   private final MoveFaults moveFaults;
   private final FaultyClients faultyClients;
   private final ClockFaults clockFaults;
@@ -63,6 +64,7 @@ final class FaultInjector {
     faultyClients = new FaultyClients(cluster, random, transientFaults);
     diskLossFaults = new DiskLossFaults(cluster, random, transientFaults);
     membershipChanges = new MembershipChanges(cluster, random, administrator);
+    storeFaults = new StoreFaults(cluster, random, workload, transientFaults, diskLossFaults);
     moveFaults = new MoveFaults(cluster, random, transientFaults, membershipChanges);
   }
 
@@ -165,6 +167,8 @@ final class FaultInjector {
       case WIPE, INTERRUPTED_REBUILD, ROLLBACK, BIT_FLIP, NODE_LOSS, UNMOUNTED_VOLUMES ->
           loseDisk(fault, node);
       case OBSTRUCTED_SNAPSHOT -> obstructSnapshot(node);
+      case STORE_DAMAGE -> storeFaults.damageStores();
+      case INTERRUPTED_SNAPSHOT -> storeFaults.interruptSnapshots(node);
       case NODE_ADDITION -> membershipChanges.addNode();
       case NODE_DRAIN -> membershipChanges.drainNode(_ -> {});
       case DRAIN_WITH_STALLED_STORE -> moveFaults.drainWithStalledStore();
