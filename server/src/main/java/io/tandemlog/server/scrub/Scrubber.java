@@ -30,7 +30,6 @@ public final class Scrubber {
 
   private final LoopContext context;
   private final ScrubSettings settings;
-  private final ScrubTarget target;
   private final LogRepair repair;
 
   /** Damaged bytes stay until their segment is released, so every pass finds them again. */
@@ -54,7 +53,6 @@ public final class Scrubber {
   public Scrubber(LoopContext context, ScrubSettings settings, ScrubTarget target) {
     this.context = context;
     this.settings = settings;
-    this.target = target;
     repair = new LogRepair(context, target, this::onRepaired);
   }
 
