@@ -100,6 +100,12 @@ final class ControllerService implements Controller.Environment {
     sendRequest(MessageTypes.DECLARE_LOST, body -> NodeIds.write(body, nodeIds));
   }
 
+  /** Spreads a version that no controller has committed. The next one continues from it. */
+  void publishRecovery(ClusterMetadata recovered) {
+    metadata.offerMetadata(recovered);
+    metadata.pushDelta(recovered, probes::isUp);
+  }
+
   void requestFormatLevel(int formatLevel, int nextNodeId) {
     sendRequest(
         MessageTypes.RAISE_FORMAT_LEVEL, body -> body.writeInt(formatLevel).writeInt(nextNodeId));

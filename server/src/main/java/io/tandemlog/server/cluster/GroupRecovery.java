@@ -21,8 +21,7 @@ import org.jspecify.annotations.Nullable;
  * The {@code recover} command, which restarts the groups that have lost a majority for good.
  *
  * <p>It has no state. Each call takes the next step that a status round calls for, and the caller
- * repeats it: restart the controller, retire the lost nodes, and then restart the partitions. See
- * {@code journal/recovery.md}.
+ * repeats it: retire the lost nodes, and then restart the groups. See {@code journal/recovery.md}.
  */
 final class GroupRecovery {
   private final ControlContext context;
@@ -114,17 +113,22 @@ final class GroupRecovery {
       List<LostGroup> lostGroups,
       IntPredicate isLost) {
     ClusterMetadata metadata = status.getMetadata();
-    if (!lostGroups.isEmpty() && lostGroups.getLast().groupId() == Targets.CONTROLLER_GROUP) {
-      LostGroup group = lostGroups.getLast();
-      // The new controller continues from its own node's copy, so that must be the newest.
-      if (requireNonNull(status.getReport(group.survivorId())).metadataVersion()
-          == metadata.version()) {
-        requestRestart(group, isLost);
-      }
-    } else if (!lostIds.stream().allMatch(metadata::isRetired)) {
-      controller.requestDeclareLost(lostIds);
+    boolean isControllerLost =
+        lostGroups.stream().anyMatch(group -> group.groupId() == Targets.CONTROLLER_GROUP);
+    if (lostIds.stream().allMatch(metadata::isRetired)) {
+      // A survivor that still accepts the lost nodes could elect a leader with them.
+      lostGroups.stream()
+          .filter(
+              group ->
+                  status.getReplicas(group.groupId()).keySet().stream()
+                      .map(nodeId -> requireNonNull(status.getReport(nodeId)))
+                      .allMatch(report -> report.metadataVersion() == metadata.version()))
+          .forEach(group -> requestRestart(group, isLost));
+    } else if (isControllerLost) {
+      // Every other node has answered, and none has a newer version.
+      controller.publishRecovery(metadata.startEpochWithout(lostIds));
     } else {
-      lostGroups.forEach(group -> requestRestart(group, isLost));
+      controller.requestDeclareLost(lostIds);
     }
   }
 

@@ -350,10 +350,7 @@ final class ProbeService {
     metadata.onVersionSeen(sourceId, Wire.readVarint(body));
     witness.checkOwnDisk(sourceId, DiskStamp.read(body));
     if (metadata.getMetadata().isRetired(sourceId)) {
-      // The answer's metadata version makes the node find out.
-      if ((flags & REQUESTS_ANSWER) != 0) {
-        sendProbe(sourceId, IS_ANSWER, sentNanos);
-      }
+      // The probe was already queued when the session ended.
       return;
     }
     witness.recordStamp(sourceId, DiskStamp.read(body));

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.core.HistoryEpochs;
 import io.tandemlog.server.core.RetentionPolicy;
 import io.tandemlog.server.core.Targets;
 import io.tandemlog.server.security.TokenTable;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Each record carries the version that last changed it, so any node can compute the delta from
  * any older version without keeping a history. The delta from version 0 is the whole metadata.
  *
+ * @param version its upper half counts the recoveries of the controller; see {@link HistoryEpochs}
  * @param replicationFactor the requested replicas per partition; a smaller cluster has fewer
  * @param formatLevel the newest formats that nodes may write; a node that lacks them must not run
  * @param nextNodeId above every id that was ever assigned
@@ -124,8 +126,22 @@ public record ClusterMetadata(
     return HexFormat.of().toHexDigits(clusterId);
   }
 
-  /** Returns the delta that brings {@code baseVersion}, or any later version, up to this one. */
-  public byte[] encodeDelta(long baseVersion) {
+  /**
+   * Returns the first version of the next epoch, in which the nodes are retired. It outranks every
+   * version that they may have committed without the survivors.
+   */
+  public ClusterMetadata startEpochWithout(List<Integer> lostIds) {
+    MetadataEditor editor =
+        new MetadataEditor(this, HistoryEpochs.getFirstTerm(HistoryEpochs.getEpoch(version) + 1));
+    editor.retireNodes(lostIds);
+    return editor.getResult();
+  }
+
+  /** Returns the delta that brings {@code knownVersion}, or any later version, up to this one. */
+  public byte[] encodeDelta(long knownVersion) {
+    // A version of an earlier epoch may have changes that this one lacks.
+    long baseVersion =
+        HistoryEpochs.getEpoch(knownVersion) == HistoryEpochs.getEpoch(version) ? knownVersion : 0;
     ByteBuf output = Unpooled.buffer();
     output.writeByte(FORMAT_VERSION).writeLong(clusterId).writeLong(baseVersion).writeLong(version);
     Wire.writeVarint(output, replicationFactor);
@@ -170,6 +186,8 @@ public record ClusterMetadata(
       return this;
     } else if (baseVersion > version) {
       return null;
+    } else if (baseVersion == 0 && version != 0) {
+      return decode(delta);
     }
     int newReplicationFactor = Wire.readVarintAsInt(input);
     int newNextNodeId = Wire.readVarintAsInt(input);

@@ -105,9 +105,7 @@ public final class Controller implements StateMachine {
 
   /** Retires nodes whose data is gone for good. */
   public void declareLost(List<Integer> nodeIds) {
-    addEdit(
-        "lost " + nodeIds,
-        editor -> nodeIds.forEach(id -> editor.setNodeState(id, NodeState.RETIRED)));
+    addEdit("lost " + nodeIds, editor -> editor.retireNodes(nodeIds));
   }
 
   /** Raises the level, unless a node has joined since the requester checked the members. */
@@ -135,7 +133,8 @@ public final class Controller implements StateMachine {
       propose(environment.getKnownMetadata());
       return;
     }
-    if (isLogUnchecked && proposeLostChanges()) {
+    if ((isLogUnchecked || environment.getKnownMetadata().version() > metadata.version())
+        && proposeLostChanges()) {
       return;
     }
     isLogUnchecked = false;

@@ -26,8 +26,12 @@ final class MetadataEditor {
   private boolean isChanged;
 
   MetadataEditor(ClusterMetadata base) {
+    this(base, base.version() + 1);
+  }
+
+  MetadataEditor(ClusterMetadata base, long version) {
     this.base = base;
-    version = base.version() + 1;
+    this.version = version;
     nodes = new TreeMap<>(base.nodes());
     placements = new ArrayList<>(base.placements());
     nextNodeId = base.nextNodeId();
@@ -93,6 +97,10 @@ final class MetadataEditor {
     if (node != null && node.state() != NodeState.RETIRED) {
       putNode(nodeId, state, node.presence(), node.description());
     }
+  }
+
+  void retireNodes(List<Integer> nodeIds) {
+    nodeIds.forEach(nodeId -> setNodeState(nodeId, NodeState.RETIRED));
   }
 
   void raiseFormatLevel(int newLevel) {
