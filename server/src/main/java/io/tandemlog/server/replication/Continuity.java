@@ -2,18 +2,23 @@ package io.tandemlog.server.replication;
 
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.ProofClaim;
+import io.tandemlog.server.core.NodeLoop;
 import io.tandemlog.server.core.Targets;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.IntStream;
 
 /**
  * The proofs of a node's replicas, in {@link io.tandemlog.storage.ContinuityMemory}. A start keeps
- * them if it recovers everything that the previous start may have acknowledged. Thread-safe.
+ * them if it recovers everything that the previous start may have acknowledged. A method that takes
+ * a group is called on its loop.
  *
  * <p>The memory is an array of longs: a header, and then one slot per group. The process can be
  * killed between any two stores, so their order never leaves a proof that does not hold.
@@ -24,12 +29,13 @@ public final class Continuity {
   /** A start id that may or may not have reached the disk. */
   private static final int NEXT_START_ID = 1;
 
-  private static final int SYNCED_POSITION = 2;
-
   /** 1 if continuity is unbroken since the disk was empty. */
-  private static final int IS_UNBROKEN = 3;
+  private static final int IS_UNBROKEN = 2;
 
-  private static final int HEADER_LENGTH = 4;
+  /** One log position per loop. The highest counts. */
+  private static final int SYNCED_POSITIONS = 3;
+
+  private static final int HEADER_LENGTH = SYNCED_POSITIONS + NodeLoop.MAX_LOOP_COUNT;
 
   private static final int PROOF_TERM = 0;
   private static final int PROOF_INDEX = 1;
@@ -44,10 +50,10 @@ public final class Continuity {
 
   private final LongBuffer memory;
   private final AtomicReferenceArray<ProofClaim> claims;
-  private final List<Runnable> withdrawalListeners = new ArrayList<>();
-  private final BitSet openSlots = new BitSet();
+  private final List<Runnable> withdrawalListeners = new CopyOnWriteArrayList<>();
+  private final Set<Integer> openSlots = ConcurrentHashMap.newKeySet();
   private final boolean isDiskOld;
-  private long lastStartId;
+  private final AtomicLong lastStartId;
 
   /**
    * What a start has found on its disk.
@@ -62,8 +68,10 @@ public final class Continuity {
   public Continuity(ByteBuffer bytes, DiskState disk, long startId) {
     memory = bytes.asLongBuffer();
     claims = new AtomicReferenceArray<>((memory.capacity() - HEADER_LENGTH) / SLOT_LENGTH);
-    lastStartId = startId;
-    isDiskOld = disk.logPosition() < memory.get(SYNCED_POSITION);
+    lastStartId = new AtomicLong(startId);
+    isDiskOld =
+        IntStream.range(SYNCED_POSITIONS, HEADER_LENGTH)
+            .anyMatch(index -> memory.get(index) > disk.logPosition());
     if (isDiskOld
         || (disk.startId() != memory.get(START_ID)
             && disk.startId() != memory.get(NEXT_START_ID))) {
@@ -77,7 +85,7 @@ public final class Continuity {
     }
     storeValue(START_ID, disk.startId());
     storeValue(NEXT_START_ID, startId);
-    storeValue(SYNCED_POSITION, Math.max(disk.logPosition(), memory.get(SYNCED_POSITION)));
+
     if (disk.wasEmpty()) {
       storeValue(IS_UNBROKEN, 1);
     }
@@ -96,49 +104,51 @@ public final class Continuity {
    * The disk has stored this start's id, and whether it is old. No replica is open before this
    * call.
    */
-  public synchronized void onStartStored(long logPosition) {
+  public void onStartStored(long logPosition) {
     storeValue(START_ID, memory.get(NEXT_START_ID));
-    storeValue(SYNCED_POSITION, logPosition);
+    for (int index = SYNCED_POSITIONS; index < HEADER_LENGTH; index++) {
+      storeValue(index, logPosition);
+    }
   }
 
   /** Ends the proof of every replica, because any of them may have lost a vote or an entry. */
-  public synchronized void withdrawAllProofs() {
+  public void withdrawAllProofs() {
     storeValue(IS_UNBROKEN, 0);
     for (int slot = 0; slot < claims.length(); slot++) {
-      setClaim(slot, new ProofClaim(++lastStartId, EntryId.NONE));
+      setClaim(slot, new ProofClaim(lastStartId.incrementAndGet(), EntryId.NONE));
     }
     withdrawalListeners.forEach(Runnable::run);
   }
 
   /** Returns whether every open replica has proof. */
-  public synchronized boolean hasAllProofs() {
+  public boolean hasAllProofs() {
     return openSlots.stream().allMatch(slot -> claims.get(slot).hasProof());
   }
 
   /** Adds a listener that runs, on any thread, after {@link #withdrawAllProofs}. */
-  synchronized void addWithdrawalListener(Runnable listener) {
+  void addWithdrawalListener(Runnable listener) {
     withdrawalListeners.add(listener);
   }
 
-  /** Called before anything below {@code position} is acknowledged. */
-  synchronized void recordSync(long position) {
-    storeValue(SYNCED_POSITION, Math.max(position, memory.get(SYNCED_POSITION)));
+  /** Called before that loop acknowledges anything below {@code position}. */
+  void recordSync(int loopIndex, long position) {
+    storeValue(SYNCED_POSITIONS + loopIndex, position);
   }
 
   ProofClaim getClaim(int groupId) {
     return claims.get(getSlot(groupId));
   }
 
-  synchronized void saveProof(int groupId, EntryId proof) {
+  void saveProof(int groupId, EntryId proof) {
     setClaim(getSlot(groupId), new ProofClaim(getClaim(groupId).startId(), proof));
   }
 
-  synchronized void withdrawProof(int groupId) {
-    setClaim(getSlot(groupId), new ProofClaim(++lastStartId, EntryId.NONE));
+  void withdrawProof(int groupId) {
+    setClaim(getSlot(groupId), new ProofClaim(lastStartId.incrementAndGet(), EntryId.NONE));
   }
 
   /** A new group's replica has proof if this node cannot have had an earlier one. */
-  synchronized void onGroupCreated(int groupId) {
+  void onGroupCreated(int groupId) {
     boolean isFirst =
         memory.get(IS_UNBROKEN) == 1 && memory.get(getIndex(getSlot(groupId), IS_USED)) == 0;
     saveProof(groupId, isFirst ? ProofClaim.INITIAL_PROOF : EntryId.NONE);
@@ -149,18 +159,18 @@ public final class Continuity {
    *
    * @param storedIndex the last entry of its durable checkpoint
    */
-  synchronized void onReplicaOpened(int groupId, long storedIndex, long lastIndex) {
+  void onReplicaOpened(int groupId, long storedIndex, long lastIndex) {
     int slot = getSlot(groupId);
     if (lastIndex == 0 || lastIndex < memory.get(getIndex(slot, STORED_INDEX))) {
       withdrawProof(groupId);
     }
     storeValue(getIndex(slot, STORED_INDEX), storedIndex);
     storeValue(getIndex(slot, IS_USED), 1);
-    openSlots.set(slot);
+    openSlots.add(slot);
   }
 
-  synchronized void onReplicaClosed(int groupId) {
-    openSlots.clear(getSlot(groupId));
+  void onReplicaClosed(int groupId) {
+    openSlots.remove(getSlot(groupId));
   }
 
   private void setClaim(int slot, ProofClaim claim) {

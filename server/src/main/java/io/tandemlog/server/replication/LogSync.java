@@ -121,7 +121,7 @@ final class LogSync {
 
   private void runCompletedTasks() {
     long syncedPosition = log.getSyncedPosition();
-    continuity.recordSync(syncedPosition);
+    continuity.recordSync(loop.getIndex(), syncedPosition);
     int queueCount = waitingQueues.size();
     for (int i = 0; i < queueCount; i++) {
       ArrayDeque<Waiter> waiters = waitingQueues.get(i).waiters;

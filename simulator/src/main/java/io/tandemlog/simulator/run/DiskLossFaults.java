@@ -16,11 +16,7 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Faults that destroy synced data, within what P1 promises: one disk at a time. A rollback happens
- * while every other node is reachable, because the design excludes a recent rollback together with
- * an unreachable replica.
- */
+/** Faults that destroy synced data, within what P1 promises: one disk at a time. */
 final class DiskLossFaults {
   private static final long SNAPSHOT_OUTAGE_NANOS = 11 * SECOND;
 
@@ -28,7 +24,8 @@ final class DiskLossFaults {
   private final Scheduler scheduler;
   private final RandomGenerator random;
   private final TransientFaults transientFaults;
-  private final Map<SimulatedNode, MemoryStorage> backups = new LinkedHashMap<>();
+  private final Map<SimulatedNode, Backup> backups = new LinkedHashMap<>();
+  private final OldDiskFaults oldDiskFaults;
   private boolean isRebuildPending;
 
   /** A damaged disk counts as lost until a scrub that began after the damage is complete. */
@@ -36,12 +33,15 @@ final class DiskLossFaults {
 
   private long damageNanos;
 
+  private record Backup(MemoryStorage storage, int diskGeneration) {}
+
   DiskLossFaults(
       SimulatedCluster cluster, RandomGenerator random, TransientFaults transientFaults) {
     this.cluster = cluster;
     this.random = random;
     this.transientFaults = transientFaults;
     scheduler = cluster.getScheduler();
+    oldDiskFaults = new OldDiskFaults(cluster, random, transientFaults);
   }
 
   /** Returns whether every earlier loss has been repaired. */
@@ -97,20 +97,26 @@ final class DiskLossFaults {
   void backUpOrRestore(SimulatedNode node) {
     if (backups.isEmpty()) {
       scheduler.trace(() -> "backup of " + node);
-      backups.put(node, node.getDisk().getStorage().copy());
+      backups.put(node, new Backup(node.getDisk().getStorage().copy(), node.getDiskGeneration()));
       return;
     }
     SimulatedNode victim = backups.keySet().iterator().next();
     transientFaults.repairAll();
     cluster.waitUntilReplicated();
     scheduler.trace(() -> "FAULT rollback of " + victim);
-    victim.allowQuarantine();
-    victim.kill();
-    victim.getDisk().getStorage().restore(requireNonNull(backups.remove(victim)));
-    scheduler.runFor(random.nextLong(SECOND));
-    victim.start();
-    scheduler.runFor(SECOND);
+    Backup backup = requireNonNull(backups.remove(victim));
+    if (backup.diskGeneration() != victim.getDiskGeneration()) {
+      // The backup is of a disk that has been replaced since.
+      victim.allowQuarantine();
+    }
+    oldDiskFaults.rollBackDisk(victim, backup.storage());
+  }
+
+  void cloneNode(SimulatedNode node) {
+    transientFaults.repairAll();
     cluster.waitUntilReplicated();
+    scheduler.trace(() -> "FAULT clone of " + node);
+    oldDiskFaults.cloneNode(node);
   }
 
   void corrupt(SimulatedNode node) {

@@ -1,0 +1,102 @@
+package io.tandemlog.simulator.run;
+
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+
+import io.tandemlog.simulator.cluster.SimulatedCluster;
+import io.tandemlog.simulator.cluster.SimulatedNode;
+import io.tandemlog.storage.memory.MemoryStorage;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * Starts an earlier copy of one node's disk beside replicas that missed the same writes, while the
+ * replicas that hold those writes are away. Each fault returns once the cluster is whole again.
+ */
+final class OldDiskFaults {
+  private final SimulatedCluster cluster;
+  private final RandomGenerator random;
+  private final TransientFaults transientFaults;
+
+  OldDiskFaults(SimulatedCluster cluster, RandomGenerator random, TransientFaults transientFaults) {
+    this.cluster = cluster;
+    this.random = random;
+    this.transientFaults = transientFaults;
+  }
+
+  void rollBackDisk(SimulatedNode victim, MemoryStorage backup) {
+    List<SimulatedNode> others = shuffleOtherNodes(victim);
+    List<SimulatedNode> lagging = others.subList(0, others.size() / 2);
+    List<SimulatedNode> current = others.subList(lagging.size(), others.size());
+    beginOutage(lagging);
+    runUpToSeconds(3);
+    crashNode(victim);
+    victim.getDisk().getStorage().restore(backup);
+    endOutage(lagging);
+    beginOutage(current);
+    victim.start();
+    runUpToSeconds(8);
+    endOutage(current);
+    repairCluster();
+  }
+
+  /** Runs a copy of {@code original} on the other side of a cut, and then ends one of the two. */
+  void cloneNode(SimulatedNode original) {
+    List<SimulatedNode> others = shuffleOtherNodes(original);
+    SimulatedNode copy = cluster.addNode();
+    copy.setZone(original.getZone());
+    copy.getDisk().getStorage().restore(original.getDisk().getStorage());
+    for (int round = 0; round < 2; round++) {
+      Collections.shuffle(others, random);
+      List<SimulatedNode> side =
+          new ArrayList<>(others.subList(0, 1 + random.nextInt(others.size())));
+      side.add(copy);
+      cluster.getNetwork().heal();
+      cluster.partition(side);
+      copy.start();
+      runUpToSeconds(10);
+    }
+    cluster.retireNode(random.nextBoolean() ? copy : original);
+    cluster.getNetwork().heal();
+    repairCluster();
+  }
+
+  private List<SimulatedNode> shuffleOtherNodes(SimulatedNode excluded) {
+    List<SimulatedNode> others = new ArrayList<>(cluster.getNodes());
+    others.remove(excluded);
+    Collections.shuffle(others, random);
+    return others;
+  }
+
+  private void beginOutage(List<SimulatedNode> nodes) {
+    if (random.nextBoolean()) {
+      cluster.partition(nodes);
+    } else {
+      nodes.forEach(this::crashNode);
+    }
+  }
+
+  private void endOutage(List<SimulatedNode> nodes) {
+    cluster.getNetwork().heal();
+    nodes.forEach(SimulatedNode::start);
+  }
+
+  private void crashNode(SimulatedNode node) {
+    if (random.nextBoolean()) {
+      node.powerOff();
+    } else {
+      node.kill();
+    }
+  }
+
+  private void runUpToSeconds(int seconds) {
+    cluster.getScheduler().runFor(random.nextLong(seconds * SECOND));
+  }
+
+  private void repairCluster() {
+    transientFaults.repairAll();
+    cluster.getScheduler().runFor(SECOND);
+    cluster.waitUntilReplicated();
+  }
+}
