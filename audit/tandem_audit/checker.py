@@ -15,7 +15,7 @@ OVERLAP_LIMIT_SECONDS = 3
 """Dials that cross, and a connection that replaces another, overlap briefly."""
 FAILOVER_LIMIT_SECONDS = 5
 """How long a fault of one node or one link may delay a commit: several of the longest timeout."""
-LOST_DISK_FAULTS = ("wipe", "rollback")
+LOST_DISK_FAULTS = ("wipe",)
 NEW_ID_FAULTS = (*LOST_DISK_FAULTS, "damage", "damage-store", "membership")
 
 
