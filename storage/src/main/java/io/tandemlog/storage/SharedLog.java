@@ -35,6 +35,9 @@ public interface SharedLog {
   /** Returns the lowest position that is still stored. */
   long getStartPosition();
 
+  /** Returns false if the log still starts with the first record that it ever had. */
+  boolean hasReleasedRecords();
+
   /** Adds a listener that runs on the writer's thread after each group commit. */
   void addSyncListener(Runnable listener);
 

@@ -59,7 +59,7 @@ final class LostReplicas {
 
   /** Returns where recovery starts to read. A replica can be rebuilt only from its first entry. */
   long getScanPosition(SharedLog log, long replayPosition) {
-    return replays.isEmpty() || log.getStartPosition() > 0 ? replayPosition : 0;
+    return replays.isEmpty() || log.hasReleasedRecords() ? replayPosition : 0;
   }
 
   /** Returns a visitor that passes on only other groups' records, from {@code replayPosition}. */

@@ -31,6 +31,7 @@ class StoreDamageTest {
           .mapToObj(StoreDamageTest::findStream)
           .toArray(String[]::new);
   private final List<String> texts = new ArrayList<>();
+  private long garbageCount;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -136,20 +137,21 @@ class StoreDamageTest {
       texts.add("text " + texts.size());
       scenario.commit(client, appendToAll(texts.getLast(), streams));
     }
-    scenario.runFor(5 * SECOND);
+    // The replay position then is past the records.
+    scenario.runFor(2 * cluster.getSettings().replication().checkpointInterval().toNanos());
   }
 
   private void releaseLogs() {
     writeGarbage();
-    assertThat(nodes).allMatch(node -> getLogStart(node) > 0);
+    assertThat(nodes).allMatch(node -> node.getDisk().getStorage().getLog().hasReleasedRecords());
   }
 
   private void writeGarbage() {
-    for (int i = 0; i < 40; i++) {
+    for (int i = 0; i < 300; i++, garbageCount++) {
       scenario.commit(client, appendToAll(".".repeat(10_000), streams[1]));
     }
-    cluster.waitFor(client.trim(streams[1], texts.size() + 40L));
-    scenario.runFor(20 * SECOND);
+    cluster.waitFor(client.trim(streams[1], texts.size() + garbageCount));
+    scenario.runFor(90 * SECOND);
   }
 
   private static long getLogStart(SimulatedNode node) {

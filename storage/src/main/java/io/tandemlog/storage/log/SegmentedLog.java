@@ -242,6 +242,11 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
   }
 
   @Override
+  public boolean hasReleasedRecords() {
+    return files.getManifest().getStartSegment() > 0;
+  }
+
+  @Override
   public void addSyncListener(Runnable listener) {
     syncListeners.add(listener);
   }

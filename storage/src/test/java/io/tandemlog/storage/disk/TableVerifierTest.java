@@ -61,6 +61,17 @@ class TableVerifierTest {
         .isInstanceOf(StoreDamageException.class);
   }
 
+  /** Reading a directory fails in the same system call as reading a bad sector. */
+  @Test
+  void readErrorIsDamage() throws IOException {
+    Path table = writeTable();
+    Files.delete(table);
+    Files.createFile(Files.createDirectory(table).resolve("entry".repeat(20)));
+    assertThatThrownBy(() -> verifyAll(store.openVerifier()))
+        .isInstanceOf(StoreDamageException.class)
+        .hasMessageContaining("Is a directory");
+  }
+
   @Test
   void tableThatACompactionHasReplacedIsSkipped() {
     Path table = writeTable();
