@@ -282,6 +282,7 @@ final class LogLeader {
   private void updateFollowers() {
     Configuration configuration = log.getConfiguration();
     followers.removeIf(follower -> !configuration.isMember(follower.memberId));
+    proofs.retainMembers(configuration);
     for (int memberId : configuration.getMembers()) {
       if (memberId != state.id && findFollower(memberId) == null) {
         Progress follower = new Progress(memberId);

@@ -81,6 +81,11 @@ final class ProofIssuer {
     }
   }
 
+  /** Drops removed members' requests. One that is added again needs proof from a later entry. */
+  void retainMembers(Configuration configuration) {
+    requests.keySet().removeIf(memberId -> !configuration.isMember(memberId));
+  }
+
   /** Returns the configuration that new requests need as the next entry, or null without any. */
   @Nullable Configuration createProofEntry() {
     Configuration entry = null;

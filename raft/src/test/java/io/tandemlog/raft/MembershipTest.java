@@ -30,6 +30,17 @@ class MembershipTest {
   }
 
   @Test
+  void memberThatIsAddedAgainInOneTermGetsProofAgain() {
+    leader.raft.addLearner(4);
+    group.runMillis(100);
+    assertThat(leader.raft.removeMember(4)).isEqualTo(ChangeResult.STARTED);
+    group.runMillis(100);
+    leader.raft.addLearner(4);
+    group.runMillis(100);
+    assertThat(leader.raft.promoteLearner(4)).isEqualTo(ChangeResult.STARTED);
+  }
+
+  @Test
   void learnerDoesNotCountTowardsACommit() {
     leader.raft.addLearner(4);
     group.runMillis(100);
