@@ -87,6 +87,9 @@ public final class StatusCommand implements Callable<Integer> {
     for (JsonNode problem : status.path("problems")) {
       writer.writeLine("Problem: " + TerminalText.escape(problem.asString()));
     }
+    for (JsonNode warning : status.path("warnings")) {
+      writer.writeLine("Warning: " + TerminalText.escape(warning.asString()));
+    }
   }
 
   private static void writeNodes(ResultWriter writer, JsonNode nodes) {

@@ -214,7 +214,7 @@ public final class ControlPlane {
             services.loops().size(),
             host,
             dataPlane,
-            loopContext.counters(),
+            loopContext,
             (placement, isFinished) ->
                 context.loop().execute(() -> controller.reportMove(placement, isFinished))));
     if (loopIndex == 0) {

@@ -22,6 +22,7 @@ final class HealthCheck {
   }
 
   void addProblems(ProblemList problems) {
+    ZoneWarnings.findWarnings(metadata).forEach(problems::addWarning);
     boolean areGroupsHealthy = true;
     for (Placement placement : metadata.placements()) {
       Problem problem = findGroupProblem(placement);

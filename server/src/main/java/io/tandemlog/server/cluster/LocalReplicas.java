@@ -56,6 +56,10 @@ final class LocalReplicas {
       @Override
       public void onConfigurationChanged(
           int groupId, Configuration configuration, boolean isCommitted) {
+        ReplicaManager manager = managers[Targets.getLoopIndex(groupId, managers.length)];
+        if (isCommitted && manager != null) {
+          manager.getMoves().advanceMove(groupId);
+        }
         controlLoop.execute(
             () -> {
               if (!configuration.equals(configurations.put(groupId, configuration))) {
@@ -99,7 +103,7 @@ final class LocalReplicas {
   void advanceMove(int groupId, long placementVersion) {
     visitManager(
         Targets.getLoopIndex(groupId, managers.length),
-        (manager, _) -> manager.advanceMove(groupId, placementVersion),
+        (manager, _) -> manager.getMoves().onPermit(groupId, placementVersion),
         () -> {});
   }
 

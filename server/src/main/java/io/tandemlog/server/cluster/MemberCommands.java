@@ -252,7 +252,10 @@ final class MemberCommands implements CommandHandler {
     long replicaCount =
         state.isVacating()
             ? current.placements().stream()
-                .filter(placement -> placement.isHostedBy(nodeId))
+                .filter(
+                    placement ->
+                        placement.isHostedBy(nodeId)
+                            || status.getReplica(placement.groupId(), nodeId) != null)
                 .count()
             : 0;
     long leaderCount =

@@ -27,11 +27,15 @@ final class MessageTypes {
   static final int CHANGE_RETENTION = 61;
   static final int READ_RETENTION = 62;
 
-  /** The controller's answer to {@link #MOVE_PROGRESS}. It goes to the group's loop. */
+  /** The controller's answer to {@link #MOVE_PROGRESS}. */
   static final int MOVE_PERMIT = 44;
 
   /** The controller's answer to {@link #READ_RETENTION}. */
   static final int RETENTION_POLICY = 63;
+
+  // Between a replica that has moved away and its group's leader. Both go to the group's loop.
+  static final int REMOVAL_QUERY = 58;
+  static final int REMOVAL_CONFIRMATION = 59;
 
   private MessageTypes() {}
 }

@@ -18,6 +18,7 @@ final class ProblemList {
   private static final int MAX_SHOWN_ID_COUNT = 8;
 
   private final Map<Key, List<Integer>> idsByKey = new LinkedHashMap<>();
+  private final List<String> warnings = new ArrayList<>();
 
   private record Key(Problem problem, String noun) {}
 
@@ -38,7 +39,14 @@ final class ProblemList {
     }
   }
 
-  /** Sets {@code healthy}, {@code state}, {@code summary} and {@code problems}. */
+  /** Adds a risk that no restart or wait ends, and so leaves the cluster healthy. */
+  void addWarning(String warning) {
+    warnings.add(warning);
+  }
+
+  /**
+   * Sets {@code healthy}, {@code state}, {@code summary}, {@code problems} and {@code warnings}.
+   */
   JsonObject writeTo(JsonObject document) {
     List<Problem> problems = new ArrayList<>();
     idsByKey.forEach((key, ids) -> problems.add(mergeIds(key, ids)));
@@ -49,12 +57,9 @@ final class ProblemList {
         .put(
             "state",
             isHealthy ? "healthy" : problems.getFirst().severity().name().toLowerCase(Locale.ROOT))
-        .put(
-            "summary",
-            isHealthy
-                ? "Every partition has a leader and all its replicas; no action is needed."
-                : formatSummary(problems.getFirst()))
-        .put("problems", problems.stream().map(Problem::cause).toList());
+        .put("summary", isHealthy ? formatHealthySummary() : formatSummary(problems.getFirst()))
+        .put("problems", problems.stream().map(Problem::cause).toList())
+        .put("warnings", warnings);
   }
 
   /** Returns a text such as "node 2" or "partitions 0, 1, 2". */
@@ -80,6 +85,11 @@ final class ProblemList {
             problem.severity(),
             problem.cause() + ": " + formatIds(key.noun(), ids),
             problem.nextStep());
+  }
+
+  private String formatHealthySummary() {
+    return "Every partition has a leader and all its replicas%s."
+        .formatted(warnings.isEmpty() ? "; no action is needed" : ", but " + warnings.getFirst());
   }
 
   private static String formatSummary(Problem problem) {

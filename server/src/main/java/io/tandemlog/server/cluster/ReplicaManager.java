@@ -8,24 +8,23 @@ import io.tandemlog.server.controller.Placement;
 import io.tandemlog.server.core.ClusterView;
 import io.tandemlog.server.core.Counters;
 import io.tandemlog.server.core.HistoryEpochs;
+import io.tandemlog.server.core.LoopContext;
 import io.tandemlog.server.core.NodeLoop;
 import io.tandemlog.server.core.Targets;
 import io.tandemlog.server.data.DataPlane;
 import io.tandemlog.server.replication.ReplicaStatus;
 import io.tandemlog.server.replication.ReplicationHost;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes one loop's replicas match the placement: it creates and removes replicas, and for the
- * groups led here it changes members and hands leadership over. Runs on that loop.
+ * Makes one loop's replicas match the placement: it creates replicas, hands leadership over, and
+ * runs the loop's {@link MoveDriver} and {@link ReplicaRemover}. Runs on that loop.
  */
 final class ReplicaManager {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaManager.class);
@@ -64,7 +63,8 @@ final class ReplicaManager {
   private final ReplicationHost host;
   private final DataPlane dataPlane;
   private final Counters counters;
-  private final BiConsumer<Placement, Boolean> moveReporter;
+  private final MoveDriver moves;
+  private final ReplicaRemover remover;
   private final PartitionRates rates = new PartitionRates();
   private final int nodeId;
   private long reconciledVersion;
@@ -74,20 +74,20 @@ final class ReplicaManager {
   private boolean isStopping;
   private boolean canVacateInThisTick;
 
-  /** {@code moveReporter} tells the controller whether a group has reached its placement. */
   ReplicaManager(
       LoopView view,
       int loopCount,
       ReplicationHost host,
       DataPlane dataPlane,
-      Counters counters,
-      BiConsumer<Placement, Boolean> moveReporter) {
+      LoopContext context,
+      MoveDriver.Reporter moveReporter) {
     this.view = view;
     this.loopCount = loopCount;
     this.host = host;
     this.dataPlane = dataPlane;
-    this.counters = counters;
-    this.moveReporter = moveReporter;
+    counters = context.counters();
+    moves = new MoveDriver(view, host, counters, moveReporter, this::transferForMove);
+    remover = new ReplicaRemover(view, host, context.messenger(), counters);
     nodeId = view.getLocalNodeId();
     nextReturnNanos = view.getLoop().getNanos();
     busyUntilNanos = nextReturnNanos;
@@ -116,24 +116,14 @@ final class ReplicaManager {
         }
         host.createLearner(groupId);
       } else if (host.hasReplica(groupId)) {
-        counters.increment("cluster.replica_removed");
-        host.removeReplica(groupId);
+        remover.checkReplica(groupId);
       }
     }
     reconciledVersion = metadata.version();
   }
 
-  /** Takes the next step towards the placement, which the controller has confirmed as current. */
-  void advanceMove(int groupId, long placementVersion) {
-    Placement placement = view.getMetadata().getPlacement(groupId);
-    ReplicaStatus status = host.getStatus(groupId);
-    if (placement.version() == placementVersion
-        && status != null
-        && status.isActiveLeader()
-        && status.isConfigurationCommitted()
-        && changeOneMember(status, placement.target()) == ChangeResult.STARTED) {
-      counters.increment("cluster.move_step_started");
-    }
+  MoveDriver getMoves() {
+    return moves;
   }
 
   /**
@@ -218,16 +208,9 @@ final class ReplicaManager {
             && view.getLoop().getRandom().nextLong(loopCount * BUSY_VACATE_INTERVAL_NANOS)
                 < TICK_NANOS;
     for (ReplicaStatus status : statuses) {
-      if (!status.isActiveLeader()) {
-        continue;
-      }
-      Placement placement = view.getMetadata().getPlacement(status.groupId());
-      boolean isInPlace =
-          status.isConfigurationCommitted()
-              && matchesTarget(status.configuration(), placement.target());
-      if (placement.isMoving() || !isInPlace) {
-        moveReporter.accept(placement, isInPlace);
-      } else if (!hasTransferred) {
+      remover.checkReplica(status.groupId());
+      if (status.isActiveLeader() && !moves.advanceMove(status) && !hasTransferred) {
+        Placement placement = view.getMetadata().getPlacement(status.groupId());
         hasTransferred =
             transferTo(status, choosePreferredLeader(status, placement)) == ChangeResult.STARTED;
       }
@@ -240,48 +223,8 @@ final class ReplicaManager {
         && configuration.voters().containsAll(target);
   }
 
-  private ChangeResult changeOneMember(ReplicaStatus status, List<Integer> target) {
-    int groupId = status.groupId();
-    Configuration configuration = status.configuration();
-    for (int learnerId : configuration.learners()) {
-      if (!target.contains(learnerId)) {
-        return host.removeMember(groupId, learnerId);
-      }
-    }
-    for (int memberId : target) {
-      if (!configuration.isMember(memberId) && !view.isRetired(memberId)) {
-        return host.addLearner(groupId, memberId);
-      }
-    }
-    List<Integer> surplus = new ArrayList<>(configuration.voters());
-    surplus.removeAll(target);
-    surplus.sort(
-        Comparator.comparing((Integer id) -> !view.getMetadata().isLost(id))
-            .thenComparing(view::isPeerAlive)
-            .thenComparing(id -> id == nodeId));
-    boolean isOversized = configuration.voters().size() > target.size();
-    if (!isOversized || surplus.isEmpty()) {
-      for (int learnerId : configuration.learners()) {
-        if (isCaughtUp(status, learnerId)) {
-          // A voter whose disk is gone goes first: with it and the new voter, the quorum would
-          // grow, and the loss of the new disk would then stop the group for good. A voter that is
-          // only down goes last, or the loss of one of the two that remain would do the same.
-          boolean isReplacingLostVoter =
-              !surplus.isEmpty()
-                  && (view.isRetired(surplus.getFirst())
-                      || view.getMetadata().hasState(surplus.getFirst(), NodeState.DISPLACED))
-                  && configuration.voters().size() == target.size();
-          return isReplacingLostVoter
-              ? host.removeMember(groupId, surplus.getFirst())
-              : host.promoteLearner(groupId, learnerId);
-        }
-      }
-      return ChangeResult.NOT_CAUGHT_UP;
-    }
-
-    return surplus.getFirst() == nodeId
-        ? transferTo(status, paceSuccessor(chooseSuccessor(status, getRequiredStableNanos())))
-        : host.removeMember(groupId, surplus.getFirst());
+  private ChangeResult transferForMove(ReplicaStatus status) {
+    return transferTo(status, paceSuccessor(chooseSuccessor(status, getRequiredStableNanos())));
   }
 
   private int choosePreferredLeader(ReplicaStatus status, Placement placement) {
@@ -334,7 +277,7 @@ final class ReplicaManager {
   private boolean canTakeOver(ReplicaStatus status, int memberId, long stableNanos) {
     return isWilling(memberId)
         && view.canLead(memberId, stableNanos)
-        && isCaughtUp(status, memberId);
+        && status.isFollowerCaughtUp(memberId);
   }
 
   /** Under load a node that has just started must first load streams and compile its code. */
@@ -365,7 +308,7 @@ final class ReplicaManager {
         id ->
             !status.configuration().isVoter(id)
                 || !view.canLead(id, stableNanos)
-                || !isCaughtUp(status, id));
+                || !status.isFollowerCaughtUp(id));
     if (candidates.stream().anyMatch(this::isWilling)) {
       candidates.removeIf(id -> !isWilling(id));
     }
@@ -387,10 +330,5 @@ final class ReplicaManager {
       counters.increment("cluster.leader_transfer_started");
     }
     return result;
-  }
-
-  private static boolean isCaughtUp(ReplicaStatus status, int memberId) {
-    return status.followers().stream()
-        .anyMatch(follower -> follower.nodeId() == memberId && follower.isCaughtUp());
   }
 }

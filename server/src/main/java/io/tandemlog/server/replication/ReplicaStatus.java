@@ -32,6 +32,12 @@ public record ReplicaStatus(
   /** A leader's view of another member. */
   public record Follower(int nodeId, long matchIndex, boolean isCaughtUp) {}
 
+  /** Returns whether this replica leads, and {@code nodeId} is another member that is caught up. */
+  public boolean isFollowerCaughtUp(int nodeId) {
+    return followers.stream()
+        .anyMatch(follower -> follower.nodeId() == nodeId && follower.isCaughtUp());
+  }
+
   /**
    * Returns how many committed entries a leader's slowest member lacks, or 0 on another replica.
    */

@@ -130,6 +130,14 @@ public final class ReplicationHost {
     }
   }
 
+  /** See {@link Replica#confirmLeadership}. Does nothing unless this node is the active leader. */
+  public void confirmLeadership(int groupId, Runnable callback) {
+    GroupMember member = findMember(groupId);
+    if (member != null) {
+      member.replica.confirmLeadership(callback);
+    }
+  }
+
   public boolean hasReplica(int groupId) {
     return findMember(groupId) != null || pendingGroupIds.contains(groupId);
   }

@@ -1,0 +1,106 @@
+package io.tandemlog.server.cluster;
+
+import io.tandemlog.raft.ChangeResult;
+import io.tandemlog.server.cluster.MoveStep.Action;
+import io.tandemlog.server.controller.Placement;
+import io.tandemlog.server.core.Counters;
+import io.tandemlog.server.replication.ReplicaStatus;
+import io.tandemlog.server.replication.ReplicationHost;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+
+/**
+ * Takes the {@link MoveStep}s of the groups that one loop leads. Runs on that loop.
+ *
+ * <p>Steps need the controller's permit, so that stale metadata cannot undo a later move. A permit
+ * lasts for its term. A later move can finish only under this leader, which has then dropped the
+ * permit, or in a later term, when this leader commits nothing.
+ */
+final class MoveDriver {
+  private final LoopView view;
+  private final ReplicationHost host;
+  private final Counters counters;
+  private final Reporter reporter;
+  private final Function<ReplicaStatus, ChangeResult> leadershipTransfer;
+  private final Map<Integer, MovePermit> permitsByGroup = new HashMap<>();
+
+  /** Sends a leader's messages to the controller. */
+  interface Reporter {
+    /** Requests a permit, or reports that the group has reached that placement. */
+    void reportMove(Placement placement, boolean isFinished);
+  }
+
+  /** {@code leadershipTransfer} hands a group to a voter of its target, if one can take it now. */
+  MoveDriver(
+      LoopView view,
+      ReplicationHost host,
+      Counters counters,
+      Reporter reporter,
+      Function<ReplicaStatus, ChangeResult> leadershipTransfer) {
+    this.view = view;
+    this.host = host;
+    this.counters = counters;
+    this.reporter = reporter;
+    this.leadershipTransfer = leadershipTransfer;
+  }
+
+  void onPermit(int groupId, long placementVersion) {
+    ReplicaStatus status = host.getStatus(groupId);
+    if (status != null) {
+      permitsByGroup.put(groupId, new MovePermit(groupId, placementVersion, status.term()));
+      advanceMove(groupId);
+    }
+  }
+
+  /** Takes the next step if this node leads the group. */
+  void advanceMove(int groupId) {
+    ReplicaStatus status = host.getStatus(groupId);
+    if (status != null && status.isActiveLeader()) {
+      advanceMove(status);
+    }
+  }
+
+  /** Takes an active leader's next step. Returns false if the group needs none now. */
+  boolean advanceMove(ReplicaStatus status) {
+    if (!status.isConfigurationCommitted()) {
+      return true;
+    }
+    int groupId = status.groupId();
+    Placement placement = view.getMetadata().getPlacement(groupId);
+    MovePermit permit = new MovePermit(groupId, placement.version(), status.term());
+    MoveStep step = MoveStep.chooseStep(placement, status.configuration(), describeMembers(status));
+    if (step.action() == Action.FINISH && placement.isMoving()) {
+      // The report can retire a disk, so it must not come from a deposed leader.
+      host.confirmLeadership(groupId, () -> reporter.reportMove(placement, true));
+    } else if (step.action() == Action.FINISH || step.action() == Action.WAIT) {
+      return placement.isMoving();
+    } else if (!permit.equals(permitsByGroup.get(groupId))) {
+      reporter.reportMove(placement, false);
+    } else if (startStep(status, step) == ChangeResult.STARTED) {
+      counters.increment("cluster.move_step_started");
+    }
+    return true;
+  }
+
+  private ChangeResult startStep(ReplicaStatus status, MoveStep step) {
+    return switch (step.action()) {
+      case ADD_LEARNER -> host.addLearner(status.groupId(), step.nodeId());
+      case PROMOTE_LEARNER -> host.promoteLearner(status.groupId(), step.nodeId());
+      case REMOVE_MEMBER -> host.removeMember(status.groupId(), step.nodeId());
+      case TRANSFER_LEADERSHIP -> leadershipTransfer.apply(status);
+      case WAIT, FINISH -> ChangeResult.UNCHANGED;
+    };
+  }
+
+  private MoveStep.Members describeMembers(ReplicaStatus status) {
+    int localId = view.getLocalNodeId();
+    IntPredicate isAlive = id -> id == localId || (view.isPeerAlive(id) && !view.isRetired(id));
+    return new MoveStep.Members(
+        localId,
+        isAlive,
+        id -> !isAlive.test(id) && view.getMetadata().isLost(id),
+        status::isFollowerCaughtUp);
+  }
+}
