@@ -50,7 +50,8 @@ checkpoint was written. Small virtual machines, where packets cost more, have no
 ## Cluster time
 
 The median of replica peers failed in the simulator (seed 2667): a node with no replicas gave clients its own
-wrong clock, and their commits expired. Probe answers now fill the sample up to five clocks.
+wrong clock, and their commits expired. Probe answers then filled the sample up to five clocks. The median has since
+been replaced; see [cluster-time.md](cluster-time.md).
 
 ## Timeouts follow the jitter
 

@@ -187,7 +187,7 @@ reaches that state, and the second changes no run.
 
 In the two key seeds the duplicates' timestamps were less than the key window apart. In the one that was traced, the real times were
 not: the key had rightly expired, and a wrong clock then pulled cluster time back. Keys now also outlive the window by the partition's own clock, which never
-goes back. The price is that an idle partition keeps its expired keys until its next entry.
+goes back. The price is that an idle partition keeps its expired keys until its next entry. [Age marks](age-marks.md) have since replaced that rule.
 
 Short sweeps between these found two more:
 
