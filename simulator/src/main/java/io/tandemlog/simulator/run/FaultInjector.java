@@ -164,7 +164,7 @@ final class FaultInjector {
       case CLOCK_JUMP -> clockFaults.stepRandomClocks();
       case RESTART_WITH_WRONG_CLOCKS -> clockFaults.restartWithWrongClocks();
       case SUSPEND_OF_ALL -> clockFaults.suspendAllNodes();
-      case WIPE, INTERRUPTED_REBUILD, ROLLBACK, BIT_FLIP, NODE_LOSS, UNMOUNTED_VOLUMES ->
+      case WIPE, INTERRUPTED_REBUILD, ROLLBACK, CLONE, BIT_FLIP, NODE_LOSS, UNMOUNTED_VOLUMES ->
           loseDisk(fault, node);
       case OBSTRUCTED_SNAPSHOT -> obstructSnapshot(node);
       case STORE_DAMAGE -> storeFaults.damageStores();
@@ -183,6 +183,10 @@ final class FaultInjector {
     }
     if (fault == Fault.ROLLBACK) {
       diskLossFaults.backUpOrRestore(node);
+    } else if (fault == Fault.CLONE) {
+      transientFaults.repairAll();
+      cluster.waitUntilNoProblem(this::findPendingMembershipChange);
+      diskLossFaults.cloneNode(pickNode());
     } else if (fault == Fault.INTERRUPTED_REBUILD) {
       diskLossFaults.wipeAndInterruptRebuild(node);
     } else if (fault == Fault.BIT_FLIP) {
