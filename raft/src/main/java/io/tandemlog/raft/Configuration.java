@@ -70,6 +70,19 @@ public record Configuration(
     return voters.size() % 2 == 0 ? getMembers() : voters;
   }
 
+  /** Returns whether the votes of the members with these proofs elect a leader. */
+  public boolean isElectedBy(Map<Integer, EntryId> proofs) {
+    return hasQuorumWithProof(proofs) || proofs.keySet().containsAll(getElectorate());
+  }
+
+  boolean hasQuorumWithProof(Map<Integer, EntryId> proofs) {
+    return hasQuorum(
+        voterId -> {
+          EntryId proof = proofs.get(voterId);
+          return proof != null && acceptsProof(voterId, proof);
+        });
+  }
+
   public boolean acceptsProof(int memberId, EntryId proof) {
     return proof.compareTo(proofFloors.getOrDefault(memberId, ProofClaim.INITIAL_PROOF)) >= 0;
   }

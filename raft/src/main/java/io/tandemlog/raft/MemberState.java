@@ -1,5 +1,6 @@
 package io.tandemlog.raft;
 
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -46,9 +47,13 @@ final class MemberState {
    * Returns whether a log that ends at {@code lastEntry} has all that this member has ever held.
    */
   boolean canVoteFor(EntryId lastEntry) {
-    return lastEntry.compareTo(log.getLastEntry()) >= 0
-        && lastEntry.compareTo(hardState.voteFloor()) >= 0
-        && lastEntry.compareTo(requiredEntry) >= 0;
+    return getVoterState().canVoteFor(lastEntry);
+  }
+
+  VoterState getVoterState() {
+    return new VoterState(
+        Collections.max(List.of(log.getLastEntry(), hardState.voteFloor(), requiredEntry)),
+        environment.getProofClaim().proof());
   }
 
   boolean acceptsProof(int memberId, ProofClaim claim) {

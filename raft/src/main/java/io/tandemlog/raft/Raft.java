@@ -84,6 +84,10 @@ public final class Raft {
     election.stepDown();
   }
 
+  public VoterState getVoterState() {
+    return state.getVoterState();
+  }
+
   public Role getRole() {
     return election.getRole();
   }

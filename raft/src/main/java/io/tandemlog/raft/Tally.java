@@ -16,19 +16,17 @@ final class Tally {
   /** Adds a grant, and returns whether the candidate has won. */
   boolean addGrant(int memberId, ProofClaim claim) {
     grants.put(memberId, claim);
-    return isMajorityWithProof()
-        || grants.keySet().containsAll(state.log.getConfiguration().getElectorate());
+    return state.log.getConfiguration().isElectedBy(getProofs());
   }
 
   boolean isMajorityWithProof() {
-    return state
-        .log
-        .getConfiguration()
-        .hasQuorum(
-            voterId -> {
-              ProofClaim claim = grants.get(voterId);
-              return claim != null && state.acceptsProof(voterId, claim);
-            });
+    return state.log.getConfiguration().hasQuorumWithProof(getProofs());
+  }
+
+  private Map<Integer, EntryId> getProofs() {
+    Map<Integer, EntryId> proofs = new TreeMap<>();
+    grants.forEach((memberId, claim) -> proofs.put(memberId, claim.proof()));
+    return proofs;
   }
 
   void forEachGrant(BiConsumer<Integer, ProofClaim> action) {

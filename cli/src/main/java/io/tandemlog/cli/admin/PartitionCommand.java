@@ -26,7 +26,7 @@ public final class PartitionCommand {
   @Command(
       name = "recover",
       description = {
-        "Restart every partition, and the controller, that has no majority without the lost nodes, from its best surviving replica.",
+        "Restart every partition, and the controller, that can elect no leader without the lost nodes, from its best surviving replica.",
         "Without --accept-data-loss, only report what may be lost."
       })
   static final class RecoverCommand implements Callable<Integer> {
@@ -68,10 +68,33 @@ public final class PartitionCommand {
         // The address of a lost node soon identifies its replacement instead.
         ArrayNode lostIds = arguments.put("accept_data_loss", true).putArray("lost");
         plan.path("lost_nodes").forEach(nodeId -> lostIds.add(nodeId.toString()));
-        JsonNode result = admin.pollUntilDone("recover", arguments);
+        JsonNode result = pollUntilTimeout(admin, arguments);
+        if (!result.path("done").asBoolean(false)) {
+          console.printNotice(
+              "the recovery did not finish within --timeout: %d groups await a restart and %s an election; see \"tandem status\", and repeat the command"
+                  .formatted(result.path("groups").size(), result.path("electing_groups")));
+          return ExitCode.SOFTWARE;
+        }
         console.printNotice("every group with a surviving replica has a leader");
         return result.path("unrecoverable_partitions").isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
       }
+    }
+
+    private JsonNode pollUntilTimeout(AdminClient admin, ObjectNode arguments)
+        throws InterruptedException {
+      long deadlineNanos = System.nanoTime() + clientOptions.getTimeout().toNanos();
+      JsonNode result = admin.execute("recover", arguments);
+      while (!result.path("done").asBoolean(false) && System.nanoTime() - deadlineNanos < 0) {
+        Thread.sleep(AdminClient.POLL_MILLIS);
+        result = admin.execute("recover", arguments);
+      }
+      return result;
+    }
+
+    private static String describeLostCommits(long appliedMicros) {
+      return appliedMicros == 0
+          ? "all its commits"
+          : "commits after " + Instant.EPOCH.plus(appliedMicros, ChronoUnit.MICROS);
     }
 
     private static String formatPlan(JsonNode plan) {
@@ -81,12 +104,11 @@ public final class PartitionCommand {
         lines.add(
             group.has("controller")
                 ? "The controller restarts from node " + survivorId + "."
-                : "Partition %d restarts from node %d: commits after %s may be lost, and %d transactions are in doubt."
+                : "Partition %d restarts from node %d: %s may be lost, and %d transactions are in doubt."
                     .formatted(
                         group.path("partition").asInt(0),
                         survivorId,
-                        Instant.EPOCH.plus(
-                            group.path("applied_timestamp").asLong(0), ChronoUnit.MICROS),
+                        describeLostCommits(group.path("applied_timestamp").asLong(0)),
                         group.path("in_doubt").asInt(0)));
       }
       plan.path("unrecoverable_partitions")
@@ -94,7 +116,7 @@ public final class PartitionCommand {
               id ->
                   lines.add(
                       "Partition " + id + " has no surviving replica, and stays unavailable."));
-      return lines.isEmpty() ? "Every group has a majority." : String.join("\n", lines);
+      return lines.isEmpty() ? "Every group can elect a leader." : String.join("\n", lines);
     }
   }
 }

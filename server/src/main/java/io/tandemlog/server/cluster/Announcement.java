@@ -56,14 +56,17 @@ record Announcement(
     return incarnationId == PeerRules.NO_INCARNATION;
   }
 
-  /** Returns whether the two nodes are, or have worked with, different copies of some disk. */
+  /**
+   * Returns whether the two nodes are of different clusters, or know different copies of a disk.
+   */
   boolean conflictsWith(Announcement other) {
-    return disks.entrySet().stream()
-        .anyMatch(
-            entry -> {
-              KnownDisk otherDisk = other.disks.get(entry.getKey());
-              return otherDisk != null && otherDisk.conflictsWith(entry.getValue());
-            });
+    return clusterId != other.clusterId
+        || disks.entrySet().stream()
+            .anyMatch(
+                entry -> {
+                  KnownDisk otherDisk = other.disks.get(entry.getKey());
+                  return otherDisk != null && otherDisk.conflictsWith(entry.getValue());
+                });
   }
 
   /** Throws a {@link CommandException} if {@code object} is not a member's announcement. */

@@ -2,6 +2,8 @@ package io.tandemlog.server.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tandemlog.raft.Configuration;
+import io.tandemlog.raft.EntryId;
 import io.tandemlog.server.controller.ClusterMetadata;
 import io.tandemlog.server.controller.NodeIds;
 import io.tandemlog.server.controller.NodeRecord;
@@ -12,7 +14,9 @@ import io.tandemlog.server.core.HistoryEpochs;
 import io.tandemlog.server.core.Targets;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +32,7 @@ final class GroupRecovery {
   private final RouteTable routes;
   private final ControllerService controller;
 
-  /** A group without a majority, and the replica with its most recent log. */
+  /** A group that can elect no leader, and the replica with its most recent log. */
   private record LostGroup(int groupId, int survivorId, ReplicaReport survivor) {}
 
   GroupRecovery(
@@ -44,7 +48,8 @@ final class GroupRecovery {
         .register(
             MessageTypes.RESTART_GROUP,
             (_, _, body) ->
-                replicas.restartGroup(body.readInt(), NodeIds.read(body), body.readInt()));
+                replicas.restartGroup(
+                    body.readInt(), NodeIds.read(body), body.readLong(), body.readInt()));
   }
 
   /** Returns what remains to do, and takes the next step if {@code acceptsDataLoss}. */
@@ -67,17 +72,20 @@ final class GroupRecovery {
                     && status.getReport(nodeId) == null);
     List<LostGroup> lostGroups = new ArrayList<>();
     List<Integer> unrecoverableIds = new ArrayList<>();
-    boolean isEveryGroupLed = true;
+    List<Integer> electingIds = new ArrayList<>();
     for (Placement placement : metadata.placements()) {
       int groupId = placement.groupId();
-      boolean hasLeader = status.getLeader(groupId) != ClusterView.NO_NODE;
       LostGroup best = findBestReplica(status, groupId, isLost);
       if (best != null && best.survivor().configuration().hasQuorum(isLost.negate())) {
-        if (!hasLeader) {
-          checkNodesAnswer(status, placement.streamHosts(), isLost);
-          isEveryGroupLed = false;
+        if (status.getLeader(groupId) != ClusterView.NO_NODE) {
+          continue;
         }
-        continue;
+        checkNodesAnswer(status, placement.streamHosts(), isLost);
+        if (canElectLeader(status.getReplicas(groupId))
+            || isOpeningReplica(status, placement, best.survivor(), isLost)) {
+          electingIds.add(groupId);
+          continue;
+        }
       }
       // Any node may hold the newest metadata, and any host the most recent log.
       boolean isController = groupId == Targets.CONTROLLER_GROUP;
@@ -101,9 +109,10 @@ final class GroupRecovery {
       takeNextStep(status, lostIds, lostGroups, isLost);
     }
     return new JsonObject()
-        .put("done", areNodesRetired && lostGroups.isEmpty() && isEveryGroupLed)
+        .put("done", areNodesRetired && lostGroups.isEmpty() && electingIds.isEmpty())
         .put("lost_nodes", namedIds)
         .put("groups", lostGroups.stream().map(GroupRecovery::describeGroup).toList())
+        .put("electing_groups", electingIds.size())
         .put("unrecoverable_partitions", unrecoverableIds);
   }
 
@@ -133,16 +142,48 @@ final class GroupRecovery {
   }
 
   private void requestRestart(LostGroup group, IntPredicate isLost) {
-    List<Integer> lostVoterIds =
-        group.survivor().configuration().voters().stream().filter(isLost::test).toList();
+    List<Integer> lostMemberIds =
+        group.survivor().configuration().getMembers().stream().filter(isLost::test).toList();
     int minEpoch = HistoryEpochs.getEpoch(routes.getTerm(group.groupId())) + 1;
     context.sendMessage(
         group.survivorId(),
         MessageTypes.RESTART_GROUP,
         body -> {
-          NodeIds.write(body.writeInt(group.groupId()), lostVoterIds);
-          body.writeInt(minEpoch);
+          NodeIds.write(body.writeInt(group.groupId()), lostMemberIds);
+          body.writeLong(group.survivor().term()).writeInt(minEpoch);
         });
+  }
+
+  /**
+   * Returns whether some replica would win an election among {@code replicas}. A majority may
+   * survive and elect no one, because a replica lacks proof, or has discarded a longer log.
+   */
+  private static boolean canElectLeader(Map<Integer, ReplicaReport> replicas) {
+    for (Map.Entry<Integer, ReplicaReport> candidate : replicas.entrySet()) {
+      Configuration configuration = candidate.getValue().configuration();
+      Map<Integer, EntryId> proofs = new HashMap<>();
+      replicas.forEach(
+          (nodeId, replica) -> {
+            if (configuration.isMember(nodeId)
+                && replica.voterState().canVoteFor(candidate.getValue().lastEntry())) {
+              proofs.put(nodeId, replica.voterState().proof());
+            }
+          });
+      if (proofs.containsKey(candidate.getKey()) && configuration.isElectedBy(proofs)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A member's replica that is not open is missing from its node's report. */
+  private static boolean isOpeningReplica(
+      ClusterStatus status, Placement placement, ReplicaReport best, IntPredicate isLost) {
+    return placement
+        .target()
+        .intStream()
+        .filter(isLost.negate().and(best.configuration()::isMember))
+        .anyMatch(nodeId -> status.getReplica(placement.groupId(), nodeId) == null);
   }
 
   /** Compares logs as an election does, so the result has all that any survivor has committed. */

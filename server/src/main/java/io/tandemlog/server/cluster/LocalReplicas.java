@@ -107,10 +107,10 @@ final class LocalReplicas {
         () -> {});
   }
 
-  void restartGroup(int groupId, List<Integer> lostIds, int minEpoch) {
+  void restartGroup(int groupId, List<Integer> lostIds, long term, int minEpoch) {
     visitManager(
         Targets.getLoopIndex(groupId, managers.length),
-        (manager, _) -> manager.restartGroup(groupId, lostIds, minEpoch),
+        (manager, _) -> manager.restartGroup(groupId, lostIds, term, minEpoch),
         () -> {});
   }
 

@@ -102,8 +102,7 @@ final class MemberSearch {
     if (!isMember()) {
       throw CommandException.ofUnavailable("this node has left its cluster");
     }
-    if (caller.clusterId() == current.clusterId()
-        && caller.nodeId() != context.nodeId()
+    if (caller.nodeId() != context.nodeId()
         && current.getNode(caller.nodeId()) != null
         && !admission.isConnected(caller.nodeId())
         && !caller.conflictsWith(createAnnouncement(Map.of()))) {
@@ -176,11 +175,11 @@ final class MemberSearch {
   }
 
   private void addAnswer(String address, Announcement answer, List<Announcement> answers) {
-    if (answer.clusterId() != metadata.getMetadata().clusterId()
-        || answer.startId() == services.startId()) {
+    if (answer.startId() == services.startId()) {
       return;
     }
-    if (answer.nodeId() == context.nodeId()) {
+    if (answer.nodeId() == context.nodeId()
+        && answer.clusterId() == metadata.getMetadata().clusterId()) {
       if (incarnation.isWaiting() && !answer.isWaiting()) {
         admission.excludeAsDuplicate("at " + answer.address());
       }
@@ -210,9 +209,12 @@ final class MemberSearch {
     members.removeIf(Announcement::isWaiting);
     List<Announcement> conflicting = members.stream().filter(own::conflictsWith).toList();
     conflicting.forEach(
-        other -> members.removeIf(member -> member.incarnationId() == other.incarnationId()));
-    // The session may be that of a dead process, so only an answer from its address excludes this
-    // one.
+        other ->
+            members.removeIf(
+                member ->
+                    member.clusterId() == other.clusterId()
+                        && member.incarnationId() == other.incarnationId()));
+    // The session may be with a dead process, so the next round calls its address.
     duplicateAddress =
         members.stream()
             .filter(member -> member.incarnationId() != own.incarnationId())
@@ -233,9 +235,13 @@ final class MemberSearch {
     return conflicting.isEmpty()
         ? null
         : Problem.ofUnavailable(
-            "this disk and the node at %s are from different copies of the cluster"
-                .formatted(conflicting.getFirst().address()),
-            "correct --join or --data-dir, or start with an empty directory to join that copy");
+            "this disk and the node at %s are from different %s"
+                .formatted(
+                    conflicting.getFirst().address(),
+                    conflicting.getFirst().clusterId() == own.clusterId()
+                        ? "copies of the cluster"
+                        : "clusters"),
+            "correct --join or --data-dir, or start with an empty directory to join that node");
   }
 
   private void followMembers(List<Announcement> members) {

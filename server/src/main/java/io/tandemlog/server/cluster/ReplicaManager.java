@@ -127,18 +127,15 @@ final class ReplicaManager {
   }
 
   /**
-   * Restarts the group from this replica, in a history epoch of at least {@code minEpoch}, if its
-   * voters have no majority without {@code lostIds}. So a repeated request has no effect.
+   * Restarts the group from this replica, in a history epoch of at least {@code minEpoch}, if it is
+   * still in {@code term} and {@code lostIds} are retired. So a repeated request has no effect.
    */
-  void restartGroup(int groupId, List<Integer> lostIds, int minEpoch) {
+  void restartGroup(int groupId, List<Integer> lostIds, long term, int minEpoch) {
     ReplicaStatus status = host.getStatus(groupId);
-    // Only the controller can retire the lost nodes, so it alone restarts before that.
-    boolean areLostNodesExcluded =
-        groupId == Targets.CONTROLLER_GROUP || lostIds.stream().allMatch(view::isRetired);
     if (status == null
         || status.lastIndex() == 0
-        || !areLostNodesExcluded
-        || status.configuration().hasQuorum(id -> !lostIds.contains(id))) {
+        || status.term() != term
+        || !lostIds.stream().allMatch(view::isRetired)) {
       return;
     }
     int epoch = Math.max(minEpoch, HistoryEpochs.getEpoch(status.term()) + 1);

@@ -4,8 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.raft.Configuration;
 import io.tandemlog.raft.EntryId;
+import io.tandemlog.raft.VoterState;
 import io.tandemlog.server.controller.NodeIds;
 import io.tandemlog.server.replication.ReplicaStatus;
+import java.util.List;
 
 /**
  * One replica's part of a status report.
@@ -25,6 +27,7 @@ record ReplicaReport(
     int inDoubtCount,
     long publishedCount,
     EntryId lastEntry,
+    VoterState voterState,
     long clockMicros) {
 
   static ReplicaReport fromStatus(
@@ -46,6 +49,7 @@ record ReplicaReport(
         inDoubtCount,
         publishedCount,
         new EntryId(status.lastTerm(), status.lastIndex()),
+        status.voterState(),
         clockMicros);
   }
 
@@ -60,8 +64,13 @@ record ReplicaReport(
         Wire.readVarint(input),
         Wire.readVarintAsInt(input),
         Wire.readVarint(input),
-        new EntryId(Wire.readVarint(input), Wire.readVarint(input)),
+        readEntryId(input),
+        new VoterState(readEntryId(input), readEntryId(input)),
         Wire.readVarint(input));
+  }
+
+  private static EntryId readEntryId(ByteBuf input) {
+    return new EntryId(Wire.readVarint(input), Wire.readVarint(input));
   }
 
   void write(ByteBuf output) {
@@ -73,8 +82,10 @@ record ReplicaReport(
     Wire.writeVarint(output, lag);
     Wire.writeVarint(output, inDoubtCount);
     Wire.writeVarint(output, publishedCount);
-    Wire.writeVarint(output, lastEntry.term());
-    Wire.writeVarint(output, lastEntry.index());
+    for (EntryId entry : List.of(lastEntry, voterState.minCandidateEntry(), voterState.proof())) {
+      Wire.writeVarint(output, entry.term());
+      Wire.writeVarint(output, entry.index());
+    }
     Wire.writeVarint(output, clockMicros);
   }
 }

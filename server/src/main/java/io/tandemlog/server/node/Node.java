@@ -204,6 +204,11 @@ public final class Node {
     return host == null ? List.of() : host.getStatuses();
   }
 
+  /** Returns a loop's replicas, or null until they are open. The result belongs to that loop. */
+  public @Nullable ReplicationHost getReplicationHost(int loopIndex) {
+    return hosts[loopIndex];
+  }
+
   /** Returns the number of open sessions that are relayed, or direct. Called on loop 0. */
   public int countSessions(boolean isRelayed) {
     return sessionLayer == null ? 0 : sessionLayer.countSessions(isRelayed);

@@ -160,6 +160,7 @@ final class GroupMember implements RaftEnvironment {
         state.appliedIndex,
         isCaughtUp,
         raft.hasProof(),
+        raft.getVoterState(),
         followers);
   }
 

@@ -2,6 +2,7 @@ package io.tandemlog.server.replication;
 
 import io.tandemlog.raft.Configuration;
 import io.tandemlog.raft.Role;
+import io.tandemlog.raft.VoterState;
 import java.util.List;
 
 /**
@@ -27,6 +28,7 @@ public record ReplicaStatus(
     long appliedIndex,
     boolean isCaughtUp,
     boolean hasProof,
+    VoterState voterState,
     List<Follower> followers) {
 
   /** A leader's view of another member. */

@@ -65,21 +65,39 @@ final class MajorityLoss {
     List<SimulatedNode> staleNodes =
         random.nextInt(4) == 0 ? List.of() : voters.subList(lostNodes.size(), voters.size());
     staleNodes.forEach(SimulatedNode::kill);
+    changeMetadata(lostNodes.getFirst());
     workload.submitCommits(random.nextInt(10, 60));
     scheduler.trace(() -> "FAULT loss of the majority " + lostNodes);
-    lostNodes.forEach(SimulatedNode::powerOff);
+    // A killed node keeps its proof, so the lost nodes can elect leaders when they return.
+    lostNodes.forEach(random.nextBoolean() ? SimulatedNode::powerOff : SimulatedNode::kill);
     workload.onMajorityLost();
     staleNodes.forEach(SimulatedNode::start);
     scheduler.runFor(random.nextLong(3 * SECOND));
     workload.forgetAnsweredCommits();
 
     cluster.waitUntilNoProblem(() -> advanceRecovery(arguments, lostNodes));
+    if (random.nextInt(4) > 0) {
+      scheduler.trace(() -> "FAULT the lost nodes return with their disks");
+      lostNodes.forEach(SimulatedNode::start);
+      scheduler.runFor(random.nextLong(5 * SECOND));
+    }
     lostNodes.forEach(SimulatedNode::wipe);
     lostNodes.forEach(SimulatedNode::start);
     cluster.waitUntilReplicated();
     cluster.waitUntilNoProblem(administrator::findStatusProblem);
     workload.checkAndClose();
     return true;
+  }
+
+  /**
+   * Commits metadata versions that the stale nodes miss. Each command rewrites the node's record.
+   */
+  private void changeMetadata(SimulatedNode node) {
+    String arguments = "{\"cancel\":true,\"node\":" + node.getNode().getNodeId() + "}";
+    for (int count = random.nextInt(-3, 8); count > 0; count--) {
+      administrator.execute("drain", arguments, _ -> {});
+      scheduler.runFor(2 * POLL_INTERVAL_NANOS);
+    }
   }
 
   /** Repeats the command, sometimes across a power loss of a survivor. Returns null when done. */

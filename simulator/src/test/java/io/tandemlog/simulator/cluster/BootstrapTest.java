@@ -126,6 +126,23 @@ class BootstrapTest {
   }
 
   @Test
+  void memberThatWasAwayRefusesAClusterFormedWithoutIt() {
+    String clusterId = formCluster("0 0 0");
+    nodes.forEach(SimulatedNode::kill);
+    nodes.subList(0, 2).forEach(SimulatedNode::wipe);
+    nodes.subList(0, 2).forEach(SimulatedNode::start);
+    fixture.pollCommand(nodes.get(0), "init", "{\"expected_nodes\":2}", "created");
+
+    nodes.get(2).start();
+    fixture.runFor(10 * SECOND);
+
+    JsonNode status = fixture.runCommand(nodes.get(2), "status", "");
+    assertThat(status.path("cluster_id").asString()).isEqualTo(clusterId);
+    assertThat(status.path("summary").asString()).contains("host0:7400", "different clusters");
+    assertThat(nodes.get(2).getReplicaStatuses()).hasSize(7);
+  }
+
+  @Test
   void statusAdvisesInitOnlyIfTheWholeJoinListIsEmpty() {
     formCluster("012 012 012");
     nodes.get(2).kill();

@@ -15,6 +15,8 @@ import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.server.core.Targets;
+import io.tandemlog.server.replication.ReplicationHost;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -141,6 +143,50 @@ class RecoveryTest {
     assertThat(fresh.error).isNull();
     assertThat(fresh.texts).containsExactly("kept", "new-1", "new-2", "new-3");
     assertThat(readTexts(cluster, List.of("inbox"))).isEqualTo(fresh.texts);
+  }
+
+  @Test
+  void endsIfASurvivingVoterHasDiscardedALongerLog() {
+    ControlFixture fixture = startCluster(1, 3, 1);
+    SimulatedCluster cluster = fixture.cluster;
+    SimulatedNode lost = requireNonNull(cluster.findLeader(0));
+    List<SimulatedNode> survivors = new ArrayList<>(cluster.getNodes());
+    survivors.remove(lost);
+    TandemClient writer = connectClient(cluster, lost);
+    appendText(cluster, writer, "kept");
+    fixture.runFor(SECOND);
+    survivors.getFirst().kill();
+    appendText(cluster, writer, "lost");
+    lost.kill();
+    fixture.runFor(SECOND);
+    int loopIndex = Targets.getLoopIndex(0, cluster.getSettings().loopCount());
+    ReplicationHost host =
+        requireNonNull(survivors.getLast().getNode().getReplicationHost(loopIndex));
+    survivors.getLast().getProcess().getLoop(loopIndex).execute(() -> host.rebuildReplica(0));
+    fixture.runFor(SECOND);
+    survivors.getFirst().start();
+    fixture.runFor(5 * SECOND);
+    assertThat(cluster.findLeader(0)).isNull();
+
+    fixture.pollCommand(
+        survivors.getFirst(), "recover", createArguments(List.of(lost), true), "done");
+
+    assertThat(readTexts(cluster, List.of("inbox"))).containsExactly("kept");
+    assertThat(fixture.getCount("cluster.group_restarted")).isEqualTo(1);
+  }
+
+  @Test
+  void endsIfTheSurvivingMajorityLacksProof() {
+    ControlFixture fixture = startCluster(1, 3, 3);
+    List<SimulatedNode> nodes = fixture.cluster.getNodes();
+    fixture.commitRecords();
+    nodes.forEach(SimulatedNode::powerOff);
+    nodes.subList(0, 2).forEach(SimulatedNode::start);
+
+    fixture.pollCommand(
+        nodes.getFirst(), "recover", createArguments(nodes.subList(2, 3), true), "done");
+
+    fixture.assertAllRecordsRemain();
   }
 
   @Test
