@@ -1,17 +1,20 @@
 package io.tandemlog.simulator.scenarios;
 
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.Names;
 import io.tandemlog.server.replication.ReplicationSettings;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What retention rules trim, and when, as a client sees it. */
 class RetentionTest {
+  private static final int PARTITION_COUNT = 10;
   private static final int RECORD_BYTES = 1000;
 
   /** Several checkpoints and rounds of retention. */
@@ -36,7 +40,8 @@ class RetentionTest {
   /** With one replica per partition, a node that is down makes only its partitions unavailable. */
   RetentionTest() {
     ClusterSettings settings =
-        ClusterSettings.createDefault(5, 10).withReplication(ReplicationSettings.createTiny());
+        ClusterSettings.createDefault(5, PARTITION_COUNT)
+            .withReplication(ReplicationSettings.createTiny());
     scenario = new Scenario(1, Scenario.changeSettings(settings, 1, settings.storage()));
     cluster = scenario.cluster;
     firstNode = cluster.findLeader(0);
@@ -82,6 +87,61 @@ class RetentionTest {
     firstNode.start();
     scenario.runFor(SETTLE_NANOS);
     assertThat(getFirstOffset(older)).isEqualTo(100);
+  }
+
+  @Test
+  void deletedBytesStopCountingBeforeTheirCheckpoint() {
+    String older = scenario.findStream(firstNode, "logs/");
+    String deleted = scenario.findStream(secondNode, "logs/");
+    setRule("{'prefix':'logs/','max_bytes':900000}");
+    appendRecords(older, 100);
+    appendRecords(deleted, 150);
+    scenario.runFor(SETTLE_NANOS);
+
+    cluster.waitFor(client.delete(deleted));
+    setRule("{'prefix':'logs/','max_bytes':120000}");
+    scenario.runFor(SETTLE_NANOS);
+
+    assertThat(getFirstOffset(older)).isZero();
+  }
+
+  @Test
+  void acknowledgedRemovalEndsARunningPass() {
+    List<String> streams =
+        IntStream.range(0, 50_000)
+            .mapToObj(index -> "logs/" + index)
+            .filter(name -> Names.getPartition(name.getBytes(UTF_8), PARTITION_COUNT) == 0)
+            .toList();
+    streams.stream()
+        .gather(Gatherers.windowFixed(100))
+        .forEach(
+            group ->
+                scenario.commit(client, Scenario.appendToAll("", group.toArray(String[]::new))));
+    scenario.runFor(SETTLE_NANOS);
+    firstNode.getProcess().setWorkDelayNanos(SECOND / 2);
+    setRule("{'prefix':'logs/','max_age_s':1}");
+    cluster.waitUntil("the first trims", () -> scenario.getCount("retention.trimmed") > 0);
+
+    setRule("{'prefix':'logs/','remove':true}");
+    firstNode.getProcess().setWorkDelayNanos(cluster.getSettings().syncDelayNanos());
+    long pageCount = scenario.getCount("retention.trimmed");
+    scenario.runFor(SETTLE_NANOS);
+
+    assertThat(scenario.getCount("retention.trimmed")).isEqualTo(pageCount);
+    assertThat(getFirstOffset(streams.getFirst())).isOne();
+    assertThat(getFirstOffset(streams.getLast())).isZero();
+  }
+
+  @Test
+  void ruleCanBeSetAndTrimsWhileEveryDiskIsNearlyFull() {
+    appendRecords("logs/a", 10);
+    cluster.getNodes().forEach(node -> node.getDisk().setNearlyFull(true));
+    scenario.runFor(SECOND);
+
+    setRule("{'prefix':'logs/','max_age_s':5}");
+    scenario.runFor(SETTLE_NANOS);
+
+    assertThat(getFirstOffset("logs/a")).isEqualTo(10);
   }
 
   @Test
@@ -152,7 +212,7 @@ class RetentionTest {
     scenario.runFor(SETTLE_NANOS);
     assertThat(scenario.getCount("retention.page_read") - pageCount)
         .as("lookups of the next expiry")
-        .isEqualTo(cluster.getSettings().partitionCount());
+        .isEqualTo(PARTITION_COUNT);
   }
 
   @Test
