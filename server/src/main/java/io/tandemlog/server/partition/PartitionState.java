@@ -408,8 +408,8 @@ public final class PartitionState {
     long newFirstOffset = Math.min(firstOffset, stream.nextOffset);
     if (newFirstOffset > stream.firstOffset) {
       observer.beforeTrim(stream);
+      retentionIndex.recordTrim(stream, stream.firstOffset, newFirstOffset);
       stream.firstOffset = newFirstOffset;
-      retentionIndex.recordTrim(stream, newFirstOffset);
       hasUnstoredTrims = true;
       streams.markDirty(stream);
     }

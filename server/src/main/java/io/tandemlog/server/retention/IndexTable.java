@@ -31,12 +31,6 @@ record IndexTable(KeyValueReader store, int partitionId) {
   /** A stream's name to its bytes above that limit. */
   private static final int EXCESS = 3;
 
-  /** Receives the records of a stream in order. */
-  interface RecordVisitor {
-    /** Returns whether to continue. */
-    boolean visitRecord(long offset, long timestamp, int length);
-  }
-
   /** Receives streams in order of their oldest record. */
   interface ExpiryVisitor {
     /** Returns whether to continue. */
@@ -149,21 +143,8 @@ record IndexTable(KeyValueReader store, int partitionId) {
     return PartitionKeys.readFirstOffset(store, partitionId, name);
   }
 
-  /** Visits the stream's checkpointed records from {@code firstOffset} on. */
-  void scanRecords(StreamName name, long firstOffset, RecordVisitor visitor) {
-    PartitionKeys.scanChunks(
-        store,
-        partitionId,
-        name,
-        firstOffset,
-        chunk -> {
-          long offset = Math.max(firstOffset, chunk.getFirstOffset());
-          while (offset < chunk.getEndOffset()
-              && visitor.visitRecord(offset, chunk.getTimestamp(offset), chunk.getLength(offset))) {
-            offset++;
-          }
-          return offset == chunk.getEndOffset();
-        });
+  RecordScan createRecordScan() {
+    return new RecordScan(store, partitionId);
   }
 
   /** Visits one page of the chunks that the index lacks, and returns whether there may be more. */

@@ -3,7 +3,9 @@ package io.tandemlog.server.retention;
 import io.tandemlog.server.stream.IndexChunk;
 import io.tandemlog.server.stream.StreamName;
 import io.tandemlog.storage.KeyValueStore;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -13,15 +15,18 @@ import java.util.Set;
 public final class IndexUpdate {
   private final IndexTable table;
   private final KeyValueStore.Batch batch;
-  private final Set<StreamName> trimmedStreams;
   private final IndexTable.Summaries summaries;
   private final Set<RangeSummary> changedSummaries = new LinkedHashSet<>();
+  private final Object2LongOpenHashMap<StreamName> trimmedBytes = new Object2LongOpenHashMap<>();
 
-  IndexUpdate(IndexTable table, KeyValueStore.Batch batch, Set<StreamName> trimmedStreams) {
+  IndexUpdate(
+      IndexTable table, KeyValueStore.Batch batch, Map<StreamName, RetentionIndex.Trim> trims) {
     this.table = table;
     this.batch = batch;
-    this.trimmedStreams = trimmedStreams;
     summaries = table.readSummaries();
+    RecordScan scan = table.createRecordScan();
+    trims.forEach((name, trim) -> addTrim(scan, name, trim));
+    scan.visitStreams();
   }
 
   /** Adds a changed stream, with at least its untrimmed records since the last checkpoint. */
@@ -30,21 +35,16 @@ public final class IndexUpdate {
     if (summary == null) {
       return;
     }
-    long indexedEndOffset = summary.getIndexedEndOffset(name);
-    long oldTotalBytes = summary.sizes.getTotalBytes();
-    if (trimmedStreams.contains(name)) {
-      removeRecords(
-          summary, name, firstOffset, Math.min(appended.getFirstOffset(), indexedEndOffset));
-    }
+    long appendedBytes = 0;
     long appendedOffset = Math.max(firstOffset, appended.getFirstOffset());
-    if (appendedOffset < Math.min(appended.getEndOffset(), indexedEndOffset)) {
+    if (appendedOffset < Math.min(appended.getEndOffset(), summary.getIndexedEndOffset(name))) {
       markChanged(summary);
-      summary.addRecords(appended, appendedOffset);
+      appendedBytes = summary.addRecords(appended, appendedOffset);
       if (appendedOffset == firstOffset) {
         table.putExpiry(batch, summary, appended.getTimestamp(firstOffset), name, firstOffset);
       }
     }
-    table.addStreamBytes(batch, summary, name, summary.sizes.getTotalBytes() - oldTotalBytes);
+    table.addStreamBytes(batch, summary, name, appendedBytes - trimmedBytes.getLong(name));
   }
 
   /** Stores the totals. Called after the last {@link #addStream}. */
@@ -52,26 +52,27 @@ public final class IndexUpdate {
     changedSummaries.forEach(summary -> table.putSummary(batch, summary));
   }
 
-  /** Removes the records below {@code firstOffset}, of those indexed below {@code endOffset}. */
-  private void removeRecords(
-      RangeSummary summary, StreamName name, long firstOffset, long endOffset) {
-    long oldFirstOffset = table.readFirstOffset(name);
-    if (oldFirstOffset >= endOffset) {
+  /** Makes {@code scan} remove the trimmed records that the index covers. */
+  private void addTrim(RecordScan scan, StreamName name, RetentionIndex.Trim trim) {
+    RangeSummary summary = summaries.findSummary(name);
+    long endOffset = summary == null ? 0 : summary.getIndexedEndOffset(name);
+    if (summary == null || trim.oldFirstOffset() >= endOffset) {
       return;
     }
     markChanged(summary);
-    table.scanRecords(
+    scan.addStream(
         name,
-        oldFirstOffset,
+        trim.oldFirstOffset(),
         (offset, timestamp, length) -> {
-          if (offset == oldFirstOffset) {
+          if (offset == trim.oldFirstOffset()) {
             table.deleteExpiry(batch, summary, timestamp, name);
           }
-          if (offset == firstOffset) {
+          if (offset == trim.firstOffset()) {
             table.putExpiry(batch, summary, timestamp, name, offset);
             return false;
           }
           summary.sizes.removeBytes(timestamp, length);
+          trimmedBytes.addTo(name, length);
           return offset + 1 < endOffset;
         });
   }

@@ -70,7 +70,7 @@ public final class RetentionEnforcer {
     boolean isClosed;
 
     private final ArrayDeque<RetentionPass> runningPasses = new ArrayDeque<>();
-    private final Map<NameRange, RetentionPass> finishedPasses = new HashMap<>();
+    private final Map<NameRange, RetentionPass> passes = new HashMap<>();
     private @Nullable SizeMeter meter;
     private SizeMeter.Measurement measurement = SizeMeter.Measurement.EMPTY;
     private long measuredChangeCount = -1;
@@ -105,9 +105,15 @@ public final class RetentionEnforcer {
         long ageCutoff =
             rule.maxAgeMicros() > 0 ? partition.getExpiredTimestamp(rule.maxAgeMicros()) : 0;
         long cutoff = Math.max(ageCutoff, sizeCutoffs.getOrDefault(rule.prefix(), 0L));
-        RetentionPass finished = finishedPasses.get(range.names());
-        if (finished == null || !finished.coversPass(range, cutoff)) {
-          runningPasses.add(new RetentionPass(range, cutoff));
+        RetentionPass pass = passes.get(range.names());
+        if (pass != null && pass.range.equals(range)) {
+          pass.repeatIfDue(cutoff);
+        } else {
+          pass = new RetentionPass(range, cutoff);
+          passes.put(range.names(), pass);
+        }
+        if (!pass.isFinished()) {
+          runningPasses.add(pass);
         }
       }
       runNextPage();
@@ -144,8 +150,7 @@ public final class RetentionEnforcer {
 
     private void runNextPage() {
       if (!runningPasses.isEmpty() && runningPasses.element().isFinished()) {
-        RetentionPass finished = runningPasses.remove();
-        finishedPasses.put(finished.range.names(), finished);
+        runningPasses.remove();
       }
       if (!runningPasses.isEmpty()) {
         context.counters().increment("retention.page_read");

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -19,29 +18,35 @@ import java.util.function.Function;
 public final class RetentionIndex {
   final int partitionId;
 
-  // The first offsets of the trimmed streams: since the last checkpoint began, and in that one.
-  private Map<StreamName, Long> recentTrims = new LinkedHashMap<>();
-  private Map<StreamName, Long> checkpointTrims = Map.of();
+  // The trims since the last checkpoint began, and in that one.
+  private Map<StreamName, Trim> recentTrims = new LinkedHashMap<>();
+  private Map<StreamName, Trim> checkpointTrims = Map.of();
 
   private long changeCount;
   private long builtVersion = -1;
+
+  /** The change of a stream's first offset between two checkpoints. */
+  record Trim(long oldFirstOffset, long firstOffset) {}
 
   public RetentionIndex(int partitionId) {
     this.partitionId = partitionId;
   }
 
   /** Records that a stream's first offset has risen, for any reason. */
-  public void recordTrim(StreamName name, long firstOffset) {
-    recentTrims.put(name, firstOffset);
+  public void recordTrim(StreamName name, long oldFirstOffset, long firstOffset) {
+    recentTrims.merge(
+        name,
+        new Trim(oldFirstOffset, firstOffset),
+        (earlier, later) -> new Trim(earlier.oldFirstOffset, later.firstOffset));
     changeCount++;
   }
 
   /** Returns what the checkpoint's worker calls with its batch, while the store is unchanged. */
   public Function<KeyValueStore.Batch, IndexUpdate> startCheckpoint(KeyValueReader store) {
-    Set<StreamName> trimmedStreams = recentTrims.keySet();
+    Map<StreamName, Trim> trims = recentTrims;
     checkpointTrims = recentTrims;
     recentTrims = new LinkedHashMap<>();
-    return batch -> new IndexUpdate(new IndexTable(store, partitionId), batch, trimmedStreams);
+    return batch -> new IndexUpdate(new IndexTable(store, partitionId), batch, trims);
   }
 
   public void finishCheckpoint() {
@@ -57,8 +62,8 @@ public final class RetentionIndex {
   /** Returns the first offsets that the store may lack. A stream's later entry is the higher. */
   List<Map.Entry<StreamName, Long>> listUnstoredTrims() {
     List<Map.Entry<StreamName, Long>> trims = new ArrayList<>();
-    checkpointTrims.forEach((name, offset) -> trims.add(Map.entry(name, offset)));
-    recentTrims.forEach((name, offset) -> trims.add(Map.entry(name, offset)));
+    checkpointTrims.forEach((name, trim) -> trims.add(Map.entry(name, trim.firstOffset)));
+    recentTrims.forEach((name, trim) -> trims.add(Map.entry(name, trim.firstOffset)));
     return trims;
   }
 

@@ -2,6 +2,7 @@ package io.tandemlog.server.retention;
 
 import io.tandemlog.server.stream.PartitionKeys;
 import io.tandemlog.server.stream.StreamName;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -20,7 +21,14 @@ final class RetentionPass {
 
   final SizeMeter.BuiltRange range;
 
-  private final long cutoffTimestamp;
+  /**
+   * For each stream that this pass has trimmed in the index's {@code trimmedRevision}, the
+   * timestamp of its oldest remaining record. The stream's entry in that revision has an older one.
+   */
+  private final Map<StreamName, Long> remainingTimestamps = new HashMap<>();
+
+  private long trimmedRevision;
+  private long cutoffTimestamp;
   private Phase phase = Phase.EXPIRIES;
   private long nextTimestamp;
   private StreamName nextName;
@@ -42,9 +50,15 @@ final class RetentionPass {
     return phase == Phase.FINISHED;
   }
 
-  /** Returns whether this finished pass makes a pass with these arguments unnecessary. */
-  boolean coversPass(SizeMeter.BuiltRange newRange, long newCutoffTimestamp) {
-    return range.equals(newRange) && newCutoffTimestamp < repeatTimestamp;
+  /** Starts this finished pass again, if {@code newCutoffTimestamp} is high enough for that. */
+  void repeatIfDue(long newCutoffTimestamp) {
+    if (newCutoffTimestamp >= repeatTimestamp) {
+      cutoffTimestamp = newCutoffTimestamp;
+      repeatTimestamp = Long.MAX_VALUE;
+      phase = Phase.EXPIRIES;
+      nextTimestamp = 0;
+      nextName = range.names().start();
+    }
   }
 
   /** Returns the new first offsets of the next page. {@code table} must be an immutable view. */
@@ -65,7 +79,12 @@ final class RetentionPass {
   }
 
   private void selectExpiries(IndexTable table, RangeSummary summary, Map<StreamName, Long> trims) {
+    if (summary.revision != trimmedRevision) {
+      trimmedRevision = summary.revision;
+      remainingTimestamps.clear();
+    }
     long remainingSpan = summary.sizes.getNewestTimestamp() - cutoffTimestamp;
+    RecordScan scan = table.createRecordScan();
     table.scanExpiries(
         summary,
         Math.max(nextTimestamp, summary.oldestTimestamp),
@@ -78,52 +97,55 @@ final class RetentionPass {
             return false;
           }
           repeatTimestamp = cutoffTimestamp + Math.max(1, remainingSpan / REPEAT_DIVISOR);
-          trims.put(
-              name,
-              findEndOffset(
-                  table, name, firstOffset, (_, timestamp, _) -> timestamp <= cutoffTimestamp));
+          if (remainingTimestamps.getOrDefault(name, oldestTimestamp) <= cutoffTimestamp) {
+            trims.put(name, firstOffset);
+            remainingTimestamps.put(name, Long.MAX_VALUE);
+            scan.addStream(name, firstOffset, createExpiryVisitor(name, trims));
+          }
           return trims.size() < PAGE_STREAM_COUNT;
         });
+    scan.visitStreams();
     if (trims.size() < PAGE_STREAM_COUNT) {
       phase = Phase.EXCESSES;
       nextName = range.names().start();
     }
   }
 
+  private RecordScan.Visitor createExpiryVisitor(StreamName name, Map<StreamName, Long> trims) {
+    return (offset, timestamp, _) -> {
+      if (timestamp > cutoffTimestamp) {
+        remainingTimestamps.put(name, timestamp);
+        return false;
+      }
+      trims.put(name, offset + 1);
+      return true;
+    };
+  }
+
   private void selectExcesses(IndexTable table, RangeSummary summary, Map<StreamName, Long> trims) {
+    RecordScan scan = table.createRecordScan();
     table.scanExcesses(
         summary,
         nextName,
         (name, excessBytes) -> {
           nextName = getSuccessor(name);
+          long firstOffset = table.readFirstOffset(name);
           long[] remainingBytes = {excessBytes};
-          IndexTable.RecordVisitor isTrimmed =
-              (_, _, length) -> {
-                boolean hasExcess = remainingBytes[0] > 0;
+          trims.putIfAbsent(name, firstOffset);
+          scan.addStream(
+              name,
+              firstOffset,
+              (offset, _, length) -> {
+                trims.merge(name, offset + 1, Math::max);
                 remainingBytes[0] -= length;
-                return hasExcess;
-              };
-          trims.merge(
-              name, findEndOffset(table, name, table.readFirstOffset(name), isTrimmed), Math::max);
+                return remainingBytes[0] > 0;
+              });
           return trims.size() < PAGE_STREAM_COUNT;
         });
+    scan.visitStreams();
     if (trims.size() < PAGE_STREAM_COUNT) {
       phase = Phase.FINISHED;
     }
-  }
-
-  /** Returns the end of the records from {@code firstOffset} on that {@code isTrimmed} accepts. */
-  private static long findEndOffset(
-      IndexTable table, StreamName name, long firstOffset, IndexTable.RecordVisitor isTrimmed) {
-    long[] endOffset = {firstOffset};
-    table.scanRecords(
-        name,
-        firstOffset,
-        (offset, timestamp, length) -> {
-          endOffset[0] = isTrimmed.visitRecord(offset, timestamp, length) ? offset + 1 : offset;
-          return endOffset[0] > offset;
-        });
-    return endOffset[0];
   }
 
   private static StreamName getSuccessor(StreamName name) {

@@ -46,12 +46,16 @@ final class SizeMeter {
       builtRanges = storedRanges;
       subtractedOffsets.clear();
     }
-    for (Map.Entry<StreamName, Long> trim : unstoredTrims) {
+    Map<StreamName, Long> firstOffsets = new LinkedHashMap<>();
+    unstoredTrims.forEach(trim -> firstOffsets.put(trim.getKey(), trim.getValue()));
+    RecordScan scan = table.createRecordScan();
+    for (Map.Entry<StreamName, Long> trim : firstOffsets.entrySet()) {
       RangeSummary summary = summaries.findSummary(trim.getKey());
       if (summary != null && findSizeRule(summary) != null) {
-        subtractTrim(table, summary, trim.getKey(), trim.getValue());
+        addTrim(table, scan, summary, trim.getKey(), trim.getValue());
       }
     }
+    scan.visitStreams();
     return new Measurement(builtRanges, sumByRule(summaries));
   }
 
@@ -71,12 +75,12 @@ final class SizeMeter {
     return rule != null && rule.maxBytes() > 0 && summary.isBuilt() ? rule : null;
   }
 
-  private void subtractTrim(
-      IndexTable table, RangeSummary summary, StreamName name, long firstOffset) {
+  private void addTrim(
+      IndexTable table, RecordScan scan, RangeSummary summary, StreamName name, long firstOffset) {
     long subtractedOffset = subtractedOffsets.computeIfAbsent(name, table::readFirstOffset);
     if (subtractedOffset < firstOffset) {
       subtractedOffsets.put(name, firstOffset);
-      table.scanRecords(
+      scan.addStream(
           name,
           subtractedOffset,
           (offset, timestamp, length) -> {

@@ -130,7 +130,24 @@ class RetentionIndexTest {
 
     assertThat(trims).hasSize(10);
     assertThat(selectTrims(policy, 10)).isEmpty();
-    assertThat(readCount).isLessThan(100);
+    // For each stream, the pass and the checkpoint may each step over 16 chunks of other streams.
+    assertThat(readCount).isLessThan(trims.size() * 2L * (16 + 4));
+  }
+
+  @Test
+  void repeatedPassSkipsTheStreamsThatItHasEmptied() {
+    RetentionPolicy policy = RetentionPolicy.ofRules(List.of(new RetentionRule("", 1, 0, 0)));
+    advanceBuild(policy);
+    List.of("busy", "finished", "busy").forEach(this::appendRecord);
+    writeCheckpoint();
+    RetentionPass pass =
+        new RetentionPass(
+            new SizeMeter(policy).measureSizes(table, List.of()).ranges().getFirst(), 2);
+    assertThat(pass.selectTrims(table)).hasToString("{busy=1, finished=1}");
+
+    pass.repeatIfDue(3);
+
+    assertThat(pass.selectTrims(table)).hasToString("{busy=2}");
   }
 
   private void changeRandomStreams(Random random, int streamCount) {
@@ -157,9 +174,9 @@ class RetentionIndexTest {
 
   private void trimStream(String name, int firstOffset) {
     ModelStream stream = requireNonNull(streams.get(name));
+    index.recordTrim(stream.name, stream.firstOffset, firstOffset);
     stream.firstOffset = firstOffset;
     changedStreams.add(stream);
-    index.recordTrim(stream.name, firstOffset);
   }
 
   private void writeCheckpoint() {
