@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class LocalReplicas {
   private static final long HANDOVER_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-  private static final long HANDOVER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private final NodeServices services;
   private final ProbeService probes;
@@ -134,14 +133,12 @@ final class LocalReplicas {
 
   /** Hands over every leadership that another node can take, then runs {@code onDone}. */
   void handOverLeaderships(Runnable onDone) {
-    long deadlineNanos = services.getControlLoop().getNanos() + HANDOVER_TIMEOUT_NANOS;
-    visitManagers((manager, done) -> pollHandover(manager, deadlineNanos, done), onDone);
+    visitManagers(LocalReplicas::pollHandover, onDone);
   }
 
-  private static void pollHandover(ReplicaManager manager, long deadlineNanos, Runnable done) {
-    NodeLoop loop = manager.getLoop();
-    if (manager.handOverLeaderships() && loop.getNanos() - deadlineNanos < 0) {
-      loop.schedule(HANDOVER_POLL_NANOS, () -> pollHandover(manager, deadlineNanos, done));
+  private static void pollHandover(ReplicaManager manager, Runnable done) {
+    if (manager.handOverLeaderships()) {
+      manager.getLoop().schedule(HANDOVER_POLL_NANOS, () -> pollHandover(manager, done));
     } else {
       done.run();
     }
