@@ -54,6 +54,9 @@ final class DiskLossFaults {
       damagedNode = null;
       isRebuildPending = true;
     }
+    // A node that stays down for the rebuild delay leaves its groups, like a lost disk.
+    isRebuildPending |=
+        cluster.getSettings().control().rebuildDelay().toNanos() < SimulatedCluster.TIMEOUT_NANOS;
     isRebuildPending =
         isRebuildPending && new ReplicaCensus(cluster).findReplicationProblem() != null;
     return !isRebuildPending && damagedNode == null;

@@ -38,6 +38,24 @@ class LostVoterTest {
   }
 
   @Test
+  void eitherOfTwoRemainingVotersHasEveryRecord() {
+    ControlFixture fixture = startCluster(3, 6, 0);
+    List<SimulatedNode> nodes = fixture.cluster.getNodes();
+    nodes.get(2).kill();
+    fixture.runFor(REBUILD_DELAY.toNanos() + 3 * SECOND);
+    fixture.commitRecords();
+
+    nodes.get(1).wipe();
+    nodes.get(2).start();
+    fixture.runFor(3 * SECOND);
+    assertThat(fixture.findLeaderlessPartitions()).hasSize(6);
+    fixture.pollCommand(
+        nodes.get(0), "recover", "{\"lost\":[\"2\"],\"accept_data_loss\":true}", "done");
+
+    fixture.assertAllRecordsRemain();
+  }
+
+  @Test
   void onlyOneOfFiveVotersIsRemovedWithoutAReplacement() {
     ControlFixture fixture = startCluster(5, 1, 0);
     fixture.cluster.getNodes().subList(3, 5).forEach(SimulatedNode::powerOff);
