@@ -52,6 +52,9 @@ enum Fault {
   ZONE_LOSS(30),
   UNMOUNTED_VOLUMES(12),
 
+  /** Happens once, after the history has been checked; see {@link ClusterCopy}. */
+  CLUSTER_COPY(15),
+
   /** Happens once, after the history has been checked; see {@link MajorityLoss}. */
   MAJORITY_LOSS(12);
 

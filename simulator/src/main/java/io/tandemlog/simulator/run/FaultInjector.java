@@ -39,6 +39,7 @@ final class FaultInjector {
   private final MoveFaults moveFaults;
   private final FaultyClients faultyClients;
   private final ClockFaults clockFaults;
+  private final boolean isClusterCopyChosen;
   private final boolean isMajorityLossChosen;
   private final Map<String, Long> counts = new TreeMap<>();
   private boolean hasObstructedSnapshot;
@@ -58,6 +59,7 @@ final class FaultInjector {
         faults.add(fault);
       }
     }
+    isClusterCopyChosen = faults.remove(Fault.CLUSTER_COPY);
     isMajorityLossChosen = faults.remove(Fault.MAJORITY_LOSS);
     transientFaults = new TransientFaults(cluster, random);
     clockFaults = new ClockFaults(cluster, random, transientFaults);
@@ -91,8 +93,12 @@ final class FaultInjector {
     return membershipChanges.getPendingChange();
   }
 
-  /** Runs {@link MajorityLoss}, if this seed uses it and every replica is known to be intact. */
-  void runMajorityLoss() {
+  /** Runs this seed's faults that have their own checks, if every replica is known to be intact. */
+  void runFinalFaults() {
+    if (isClusterCopyChosen && diskLossFaults.canLoseDisk()) {
+      ClusterCopy.runCopy(cluster, random);
+      counts.put("fault." + Fault.CLUSTER_COPY, 1L);
+    }
     if (isMajorityLossChosen
         && diskLossFaults.canLoseDisk()
         && new MajorityLoss(cluster, random, administrator, workload.getCommitNanos()).run()) {
@@ -150,7 +156,7 @@ final class FaultInjector {
       case UNREAD_RESPONSES -> faultyClients.sendRequestsWithoutReading(node);
       case LOAD_SPIKE -> issueLoadSpike(node);
       case BUSY_LOOPS -> transientFaults.changeLoopUtilization();
-      case MAJORITY_LOSS ->
+      case CLUSTER_COPY, MAJORITY_LOSS ->
           throw new IllegalStateException(fault + " is not injected under the workload");
       case CLIENT_CUT -> cutClient();
       case MINORITY -> isolateMinority();

@@ -140,9 +140,9 @@ public final class SeedRun {
     cluster.waitUntilNoProblem(administrator::findStatusProblem);
     cluster.waitUntilQuiescent();
     workload.closeClients();
-    // Retention would trim the records that the recovery is checked with.
+    // Retention would trim the records that these faults are checked with.
     if (!workloadSettings.features().contains(WorkloadSettings.Feature.RETENTION)) {
-      injector.runMajorityLoss();
+      injector.runFinalFaults();
     }
     if (random.nextInt(8) == 0) {
       cluster.waitUntilNoProblem(this::findActivity);
