@@ -3,6 +3,7 @@ package io.tandemlog.server.cluster;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.server.controller.Placement;
 import io.tandemlog.server.core.AdminService;
+import io.tandemlog.server.core.ClusterView;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -99,8 +100,9 @@ final class DiskTrust {
             groupId -> {
               ReplicaReport replica = status.getReplica(groupId, nodeId);
               return replica != null
-                  && !replica.hasProof()
-                  && !status.findAwaitedNodes(groupId).isEmpty();
+                  && (replica.lacksEntries()
+                      ? status.getLeader(groupId) == ClusterView.NO_NODE
+                      : !replica.hasProof() && !status.findAwaitedNodes(groupId).isEmpty());
             })
         .toList();
   }

@@ -55,6 +55,11 @@ final class HealthCheck {
           "start or reconnect "
               + nodes
               + ", or see \"tandem node trust-disk --help\" if that is impossible");
+    } else if (leader == null
+        && status.getReplicas(groupId).values().stream().anyMatch(ReplicaReport::lacksEntries)) {
+      return Problem.ofUnavailable(
+          "no leader until a replica can supply damaged entries",
+          "start or reconnect every replica; if none has the entries, see \"tandem node trust-disk --help\"");
     } else if (leader == null) {
       return Problem.ofUnavailable(
           "no leader",

@@ -21,6 +21,7 @@ record ReplicaReport(
     boolean isLeader,
     boolean isCaughtUp,
     boolean hasProof,
+    boolean lacksEntries,
     long term,
     Configuration configuration,
     long lag,
@@ -43,6 +44,7 @@ record ReplicaReport(
         status.isActiveLeader(),
         isCaughtUp,
         status.hasProof(),
+        status.lacksEntries(),
         status.term(),
         status.configuration(),
         status.computeLag(),
@@ -56,6 +58,7 @@ record ReplicaReport(
   static ReplicaReport read(ByteBuf input) {
     return new ReplicaReport(
         Wire.readVarintAsInt(input),
+        input.readBoolean(),
         input.readBoolean(),
         input.readBoolean(),
         input.readBoolean(),
@@ -76,6 +79,7 @@ record ReplicaReport(
   void write(ByteBuf output) {
     Wire.writeVarint(output, groupId);
     output.writeBoolean(isLeader).writeBoolean(isCaughtUp).writeBoolean(hasProof);
+    output.writeBoolean(lacksEntries);
     Wire.writeVarint(output, term);
     NodeIds.write(output, configuration.voters());
     NodeIds.write(output, configuration.learners());

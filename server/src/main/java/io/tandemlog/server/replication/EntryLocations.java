@@ -4,7 +4,9 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
-/** The log positions and lengths of consecutive entries, whose positions ascend. */
+/**
+ * The log positions and lengths of consecutive entries. Positions ascend, except after a repair.
+ */
 final class EntryLocations {
   private final LongArrayList positions = new LongArrayList();
 
@@ -28,6 +30,11 @@ final class EntryLocations {
 
   long getPosition(long index) {
     return positions.getLong(toOffset(index));
+  }
+
+  /** Returns the lowest position, or {@link Long#MAX_VALUE} if there is no entry. */
+  long getLowestPosition() {
+    return positions.longStream().min().orElse(Long.MAX_VALUE);
   }
 
   int getLength(long index) {

@@ -33,7 +33,7 @@ final class EntryReader {
           return output.writerIndex(validBytes);
         }
       } catch (CorruptionException e) {
-        LOGGER.warn("Entry {} of group {} is damaged: {}", index, groupId, e.getMessage());
+        LOGGER.warn("An entry of group {} is damaged: {}", groupId, e.getMessage());
         return output.writerIndex(validBytes);
       }
     }

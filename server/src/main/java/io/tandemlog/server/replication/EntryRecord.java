@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A view of one entry, whose bytes are the same in every replica's log and on the wire: the type,
  * then as varints the group id, index, term, distance to the leader's commit index and length of
- * the operations, then the operations and the payload.
+ * the operations, then the operations and the payload. A no-op or a configuration can be the first
+ * entry of its term, so its payload is the term of the previous entry.
  *
  * @param commitIndex an index that was committed when the entry was created, so that a restarted
  *     replica can apply up to it without a leader
@@ -26,6 +27,8 @@ record EntryRecord(
     long commitIndex,
     int operationsOffset,
     int operationsLength) {
+
+  static final long NO_TERM = 0;
 
   /** Reads the header of the record at the reader index, which does not change. */
   static EntryRecord parse(ByteBuf input) {
@@ -54,6 +57,20 @@ record EntryRecord(
       ByteBuf output, int type, int groupId, EntryId id, long commitIndex, int operationsLength) {
     RaftCodec.writeFields(
         output, type, groupId, id.index(), id.term(), id.index() - commitIndex, operationsLength);
+  }
+
+  EntryId getId() {
+    return new EntryId(term, index);
+  }
+
+  /** Returns the previous entry's term, or {@link #NO_TERM} if the record does not tell it. */
+  long readPreviousTerm() {
+    if (type != RecordType.NO_OP && type != RecordType.CONFIGURATION) {
+      return term;
+    }
+    ByteBuf payload =
+        bytes.duplicate().readerIndex(startIndex + operationsOffset + operationsLength);
+    return payload.isReadable() ? Wire.readVarint(payload) : NO_TERM;
   }
 
   @Nullable Configuration readConfiguration() {

@@ -231,8 +231,9 @@ final class EntrySender {
     if (follower.getNextIndex() <= state.appliedIndex) {
       requireSnapshot();
     } else {
-      // No snapshot of this leader covers the entry, so another voter has to supply it.
-      member.replica.onEntryDamaged(follower.getNextIndex());
+      // No snapshot of this leader covers the entry, so another replica has to supply it.
+      long index = follower.getNextIndex();
+      member.group.repair.onEntryDamaged(index, state.entries.locations.getPosition(index));
     }
   }
 

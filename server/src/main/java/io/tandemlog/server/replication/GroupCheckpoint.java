@@ -20,7 +20,8 @@ record GroupCheckpoint(
     long commitIndex,
     RaftLog.Image logImage,
     EntryLocations unapplied,
-    AgeMarks ageMarks) {
+    AgeMarks ageMarks,
+    DetachedEntries.Image detached) {
   private static final int FORMAT_VERSION = 2;
 
   /** The version of release 0.1.0, which has no age marks. */
@@ -36,18 +37,17 @@ record GroupCheckpoint(
         image.lastIndex(),
         image,
         new EntryLocations(image.lastIndex() + 1),
-        AgeMarks.EMPTY);
+        AgeMarks.EMPTY,
+        DetachedEntries.Image.EMPTY);
   }
 
   long getAppliedIndex() {
     return unapplied.getFirstIndex() - 1;
   }
 
-  /** Returns the position of the first unapplied entry, or {@link Long#MAX_VALUE}. */
+  /** Returns the lowest position of an unapplied or detached entry, or {@link Long#MAX_VALUE}. */
   long getLowestNeededPosition() {
-    return unapplied.getFirstIndex() == unapplied.getEndIndex()
-        ? Long.MAX_VALUE
-        : unapplied.getPosition(unapplied.getFirstIndex());
+    return Math.min(unapplied.getLowestPosition(), detached.getLowestPosition());
   }
 
   byte[] encode() {
@@ -58,6 +58,9 @@ record GroupCheckpoint(
     RaftCodec.writeLogImage(output, logImage);
     unapplied.write(output);
     ageMarks.write(output);
+    if (!detached.equals(DetachedEntries.Image.EMPTY)) {
+      detached.write(output);
+    }
     return ByteBufUtil.getBytes(output);
   }
 
@@ -75,6 +78,7 @@ record GroupCheckpoint(
         Wire.readVarint(input),
         RaftCodec.readLogImage(input),
         EntryLocations.read(input),
-        version == FIRST_VERSION ? AgeMarks.EMPTY : AgeMarks.read(input));
+        version == FIRST_VERSION ? AgeMarks.EMPTY : AgeMarks.read(input),
+        input.isReadable() ? DetachedEntries.Image.read(input) : DetachedEntries.Image.EMPTY);
   }
 }

@@ -1,6 +1,7 @@
 package io.tandemlog.server.replication;
 
 import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
 import io.tandemlog.raft.Configuration;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.HardState;
@@ -160,6 +161,7 @@ final class GroupMember implements RaftEnvironment {
         state.appliedIndex,
         isCaughtUp,
         raft.hasProof(),
+        !state.detached.isEmpty(),
         raft.getVoterState(),
         followers);
   }
@@ -195,6 +197,7 @@ final class GroupMember implements RaftEnvironment {
     ByteBuf record =
         GroupWriter.encodeInternalEntry(
             state.groupId, new EntryId(term, index), state.commitIndex, configuration);
+    Wire.writeVarint(record, state.raftLog.getTerm(index - 1));
     return group.writer.appendEntry(record, EntryRecord.parse(record));
   }
 

@@ -2,9 +2,12 @@ package io.tandemlog.server.replication;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.HardState;
 import io.tandemlog.raft.Raft;
 import io.tandemlog.raft.RaftLog;
+import java.util.Collections;
+import java.util.List;
 
 /** A group's persistent state, as its last checkpoint and its later log records define it. */
 final class GroupState {
@@ -21,6 +24,7 @@ final class GroupState {
   HardState hardState;
   RaftLog raftLog;
   EntryTable entries;
+  final DetachedEntries detached;
   long commitIndex;
   long appliedIndex;
 
@@ -38,6 +42,9 @@ final class GroupState {
 
   /** The lowest position that the last checkpoint needs to apply its remaining entries. */
   long checkpointPosition;
+
+  /** Whether the replay has passed damage that may hide records of this group. */
+  boolean hasReplayedDamage;
 
   /** Whether the state differs from the last checkpoint. */
   boolean isDirty;
@@ -62,6 +69,7 @@ final class GroupState {
     hardState = checkpoint.hardState();
     raftLog = new RaftLog(checkpoint.logImage());
     entries = new EntryTable(checkpoint.unapplied(), budget);
+    detached = new DetachedEntries(checkpoint.detached());
     commitIndex = checkpoint.commitIndex();
     appliedIndex = checkpoint.getAppliedIndex();
     ageMarks = checkpoint.ageMarks();
@@ -99,9 +107,7 @@ final class GroupState {
   }
 
   private void replayEntry(long position, int length, EntryRecord entry) {
-    raftLog.putEntry(entry.index(), entry.term(), entry.readConfiguration());
-    putEntry(position, length, entry);
-    commitIndex = Math.max(commitIndex, entry.commitIndex());
+    EntryLinker.replayEntry(this, position, length, entry);
     if (entry.type() == RecordType.AGE_MARK) {
       recoverClusterTime(entry.readAgeMark());
     }
@@ -123,7 +129,19 @@ final class GroupState {
         entries.hasRoomForOperations() ? entry.copyOperations() : null);
   }
 
+  /** Returns the highest entry that this replica may have acknowledged, even if it now lacks it. */
+  EntryId getLastKnownEntry() {
+    return Collections.max(
+        List.of(raftLog.getLastEntry(), detached.getRequiredEntry(), hardState.voteFloor()));
+  }
+
+  RaftLog.ConfigurationEntry getLatestConfiguration() {
+    return new RaftLog.ConfigurationEntry(
+        raftLog.getConfigurationIndex(), raftLog.getConfiguration());
+  }
+
   void discardLog(boolean isRemoval) {
+    detached.clear();
     replaceLog(RaftLog.Image.EMPTY);
     ageMarks = AgeMarks.EMPTY;
     isRemoved = isRemoval;
@@ -158,6 +176,7 @@ final class GroupState {
         commitIndex,
         raftLog.captureImage(),
         unapplied,
-        ageMarks);
+        ageMarks,
+        detached.captureImage());
   }
 }

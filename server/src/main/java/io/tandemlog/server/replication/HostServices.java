@@ -24,6 +24,8 @@ final class HostServices {
   static final int RAFT_MESSAGE = 0;
   static final int SNAPSHOT_CHUNK_MESSAGE = 1;
   static final int SNAPSHOT_REPLY_MESSAGE = 2;
+  static final int REPAIR_REQUEST_MESSAGE = 3;
+  static final int REPAIR_REPLY_MESSAGE = 4;
 
   final NodeLoop loop;
   final Messenger messenger;

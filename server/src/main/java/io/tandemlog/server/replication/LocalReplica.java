@@ -234,18 +234,6 @@ final class LocalReplica implements Replica {
     }
   }
 
-  /** Has the replica restored from its peers, because an unapplied entry cannot be read. */
-  void onEntryDamaged(long index) {
-    if (!member.group.scheduleRebuild()) {
-      throw new IllegalStateException(
-          "entry "
-              + index
-              + " of group "
-              + state.groupId
-              + " is damaged, and there is no other voter");
-    }
-  }
-
   /**
    * A follower applies in bursts. A transaction's operations then meet its state in the processor's
    * cache, instead of milliseconds apart. See {@code journal/speed.md}.
@@ -373,7 +361,7 @@ final class LocalReplica implements Replica {
     }
   }
 
-  /** Reads committed operations that are not on the heap. Committed entries never move. */
+  /** Reads committed operations that are not on the heap. Only a repair moves a committed entry. */
   private void reloadOperations(long startIndex) {
     if (isReloading) {
       return;
@@ -391,17 +379,17 @@ final class LocalReplica implements Replica {
         () -> EntryReader.readEntries(host.log, state.groupId, locations),
         entries -> {
           if (!member.isClosed()) {
-            onOperationsReloaded(startIndex, entries);
+            onOperationsReloaded(locations, entries);
           }
         });
   }
 
-  private void onOperationsReloaded(long startIndex, ByteBuf entries) {
+  private void onOperationsReloaded(EntryLocations locations, ByteBuf entries) {
+    long startIndex = locations.getFirstIndex();
     if (!entries.isReadable()) {
-      onEntryDamaged(startIndex);
-      return;
+      member.group.repair.onEntryDamaged(startIndex, locations.getPosition(startIndex));
     }
-    for (long index = startIndex; entries.isReadable(); index++) {
+    for (long index = startIndex; entries.isReadable() && index <= state.commitIndex; index++) {
       state.entries.setOperations(
           index, EntryRecord.parse(entries.readSlice(Wire.readLength(entries))).copyOperations());
     }

@@ -76,7 +76,8 @@ final class ReceivedEntries implements EntryBatch {
     }
     long backlogBytes = Math.max(1, leaderCommitIndex + 1 - index) * record.readableBytes();
     long allowedBytes = host.log.getFreeBytes() / FREE_BYTES_PER_BACKLOG_BYTE;
-    if (record.readableBytes() == parsed.operationsOffset() + parsed.operationsLength()) {
+    if (parsed.type() != RecordType.COMMAND
+        || record.readableBytes() == parsed.operationsOffset() + parsed.operationsLength()) {
       allowedBytes = Math.max(allowedBytes, host.settings.chunkBytes());
     } else if (!group.state.raftLog.getConfiguration().isVoter(host.cluster.getLocalNodeId())) {
       allowedBytes = 0;

@@ -14,7 +14,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The life cycle of one group on this node. A removal, a rebuild or a snapshot ends the current
+ * The life cycle of one group on this node. A removal, a reset or a snapshot ends the current
  * {@link GroupMember} and its state machine, and starts a new generation.
  *
  * <p>Discarding a replica takes one log record, which also raises its vote floor. So does replacing
@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaGroup {
   final GroupState state;
   final GroupWriter writer;
+  final EntryRepair repair;
+  final RepairResponder repairResponder;
   private final HostServices host;
   private @Nullable GroupMember member;
   private @Nullable SnapshotReceiver receiver;
@@ -37,6 +39,8 @@ final class ReplicaGroup {
     this.host = host;
     this.state = state;
     this.writer = new GroupWriter(host, state, this::onRoomAvailable);
+    this.repair = new EntryRepair(host, this);
+    this.repairResponder = new RepairResponder(host, this);
   }
 
   /** Returns the running member, or null if the replica was removed. */
@@ -58,6 +62,7 @@ final class ReplicaGroup {
       host.markDirty(state);
     }
     GroupMember opened = state.isRemoved ? null : startMember();
+    repair.start();
 
     // Imported records stay pinned until the group's own tables refer to them.
     Runnable unpin = host.importPins.pinPosition(state.importPosition);
@@ -88,23 +93,8 @@ final class ReplicaGroup {
     open();
   }
 
-  /** Resets the replica soon, if another voter can restore it, and returns whether one can. */
-  boolean scheduleRebuild() {
-    if (listPeerVoters().isEmpty()) {
-      return false;
-    }
-    int damagedGeneration = generation;
-    host.loop.deferWork(
-        () -> {
-          if (generation == damagedGeneration) {
-            host.counters.increment("replication.replica_rebuilt");
-            reset();
-          }
-        });
-    return true;
-  }
-
   void onMessage(int sourceNodeId, RaftMessage message, ByteBuf entries) {
+    repair.notePeer(sourceNodeId);
     requireNonNull(member).onMessage(sourceNodeId, message, entries);
   }
 
@@ -165,7 +155,7 @@ final class ReplicaGroup {
     List<Integer> peerIds = listPeerVoters();
     formerPeerIds = peerIds.isEmpty() ? formerPeerIds : peerIds;
     closeGeneration();
-    state.hardState = state.hardState.withDiscardedLog(state.raftLog.getLastEntry());
+    state.hardState = state.hardState.withDiscardedLog(state.getLastKnownEntry());
     state.discardLog(recordType == RecordType.REMOVAL);
     writer.writeHardState(recordType);
   }

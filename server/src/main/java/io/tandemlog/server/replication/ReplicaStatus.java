@@ -12,6 +12,7 @@ import java.util.List;
  * @param isActiveLeader whether it leads and has applied every entry of earlier terms
  * @param configuration the latest configuration in its log; empty before it has received any
  * @param isCaughtUp whether it has a leader and proof, and has applied about all that is committed
+ * @param lacksEntries whether damage has taken entries that it has not fetched again yet
  * @param followers the other members on a leader, and empty on any other replica
  */
 public record ReplicaStatus(
@@ -28,6 +29,7 @@ public record ReplicaStatus(
     long appliedIndex,
     boolean isCaughtUp,
     boolean hasProof,
+    boolean lacksEntries,
     VoterState voterState,
     List<Follower> followers) {
 

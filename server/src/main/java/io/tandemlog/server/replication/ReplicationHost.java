@@ -48,6 +48,8 @@ public final class ReplicationHost {
     host.messenger.register(HostServices.RAFT_MESSAGE, this::onRaftMessage);
     host.messenger.register(HostServices.SNAPSHOT_CHUNK_MESSAGE, this::onSnapshotChunk);
     host.messenger.register(HostServices.SNAPSHOT_REPLY_MESSAGE, this::onSnapshotReply);
+    host.messenger.register(HostServices.REPAIR_REQUEST_MESSAGE, this::onRepairRequest);
+    host.messenger.register(HostServices.REPAIR_REPLY_MESSAGE, this::onRepairReply);
     PeerListener listener = new PeerListener();
     host.messenger.addListener(listener);
     host.cluster.addListener(listener);
@@ -89,15 +91,6 @@ public final class ReplicationHost {
     }
   }
 
-  /**
-   * Discards the replica's damaged state, which its leader then sends again. Returns false, and
-   * does nothing, if there is no replica or the group has no other voter. Tests use it to choose
-   * the moment of a rebuild, which otherwise starts when an entry is found damaged.
-   */
-  public boolean rebuildReplica(int groupId) {
-    return findMember(groupId) != null && groupsById.get(groupId).scheduleRebuild();
-  }
-
   public ChangeResult addLearner(int groupId, int nodeId) {
     return requestChange(groupId, raft -> raft.addLearner(nodeId));
   }
@@ -127,6 +120,7 @@ public final class ReplicationHost {
     GroupMember member = findMember(groupId);
     if (member != null) {
       member.raft.trustDisk();
+      member.group.repair.acceptLoss();
     }
   }
 
@@ -230,6 +224,21 @@ public final class ReplicationHost {
     GroupMember member = findMember(groupId);
     if (member != null) {
       member.onSnapshotReply(sourceNodeId, SnapshotReply.read(body));
+    }
+  }
+
+  private void onRepairRequest(int sourceNodeId, int groupId, ByteBuf body) {
+    RepairRequest request = RepairRequest.read(body);
+    if (findMember(groupId) != null) {
+      groupsById.get(groupId).repairResponder.onRequest(sourceNodeId, request);
+    } else {
+      RepairReply.ofNoReplica(request.missingEntry()).send(host, sourceNodeId, groupId);
+    }
+  }
+
+  private void onRepairReply(int sourceNodeId, int groupId, ByteBuf body) {
+    if (findMember(groupId) != null && !host.cluster.isRetired(sourceNodeId)) {
+      groupsById.get(groupId).repair.onReply(sourceNodeId, RepairReply.read(body));
     }
   }
 

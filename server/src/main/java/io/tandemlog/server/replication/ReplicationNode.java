@@ -15,15 +15,21 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The node-wide part of replication: recovery, and the part of the log that it still needs. */
 public final class ReplicationNode {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicationNode.class);
+
   final ReplicationSettings settings;
   final CheckpointRounds rounds;
   private final List<LoopSlot> slots = new ArrayList<>();
   private final SharedLog log;
   private final LostReplicas lostReplicas;
+  private boolean hasReplayedDamage;
   private volatile long unreferencedPosition;
   private volatile @Nullable Continuity continuity;
 
@@ -57,17 +63,14 @@ public final class ReplicationNode {
           slot.recovered.put(groupId, state);
         });
     long replayPosition = ReplicationTables.readReplayPosition(store);
-    log.recover(
-        lostReplicas.getScanPosition(log, replayPosition),
-        replayPosition,
-        lostReplicas.filterRecords(replayPosition, this::replayRecord));
+    replayLog(replayPosition);
     lostReplicas.storeReplicas(store);
     long recoveryPosition = replayPosition;
     for (LoopSlot slot : slots) {
       for (GroupState state : slot.recovered.values()) {
         recoveryPosition = Math.min(recoveryPosition, state.checkpointPosition);
         recoveryPosition = Math.min(recoveryPosition, state.importPosition);
-        checkRecoveredGroup(state, log, store);
+        checkRecoveredGroup(state, store);
       }
     }
     rounds = new CheckpointRounds(this, replayPosition, recoveryPosition, log.getStartPosition());
@@ -77,7 +80,7 @@ public final class ReplicationNode {
    * Rebuilds every replica's Raft state from its checkpoint and the log after it. Blocks, and is
    * the one caller of {@link SharedLog#recover}.
    *
-   * @throws CorruptionException if the store or the replayed part of the log is damaged
+   * @throws CorruptionException if the store refers to positions outside the log's segments
    */
   public static ReplicationNode recover(
       SharedLog log, KeyValueStore store, int loopCount, ReplicationSettings settings) {
@@ -87,6 +90,10 @@ public final class ReplicationNode {
   /** Sets the replicas' proofs. Called once, before {@link #startHost}. */
   public void setContinuity(Continuity newContinuity) {
     continuity = newContinuity;
+    // Damage may hide a vote or the last entries.
+    streamRecoveredGroups()
+        .filter(state -> state.hasReplayedDamage)
+        .forEach(state -> newContinuity.withdrawProof(state.groupId));
   }
 
   Continuity getContinuity() {
@@ -123,11 +130,7 @@ public final class ReplicationNode {
    * Returns the highest cluster time that the disk records, or 0. Called before any host starts.
    */
   public long getRecoveredClusterMicros() {
-    return slots.stream()
-        .flatMap(slot -> slot.recovered.values().stream())
-        .mapToLong(state -> state.recoveredClusterMicros)
-        .max()
-        .orElse(0);
+    return streamRecoveredGroups().mapToLong(state -> state.recoveredClusterMicros).max().orElse(0);
   }
 
   /** Returns the lowest log position that a restart reads. Thread-safe. */
@@ -185,27 +188,55 @@ public final class ReplicationNode {
     return slots.get(Targets.getLoopIndex(groupId, slots.size()));
   }
 
+  private void replayLog(long replayPosition) {
+    // A checkpoint is written only after the records that it covers are synced.
+    long syncedPosition =
+        streamRecoveredGroups().mapToLong(state -> state.endPosition).max().orElse(0);
+    SharedLog.RecordVisitor visitor =
+        new SharedLog.RecordVisitor() {
+          @Override
+          public void visitRecord(long position, ByteBuf record) {
+            replayRecord(position, record);
+          }
+
+          @Override
+          public void visitDamage(long start, long end) {
+            LOGGER.warn("The replay skips damage between log positions {} and {}", start, end);
+            hasReplayedDamage = true;
+            streamRecoveredGroups()
+                .forEach(state -> state.hasReplayedDamage |= state.endPosition < end);
+          }
+        };
+    log.recover(
+        lostReplicas.getScanPosition(log, replayPosition),
+        Math.max(replayPosition, syncedPosition),
+        lostReplicas.filterRecords(replayPosition, visitor));
+    streamRecoveredGroups().forEach(EntryLinker::attachEntries);
+  }
+
+  private Stream<GroupState> streamRecoveredGroups() {
+    return slots.stream().flatMap(each -> each.recovered.values().stream());
+  }
+
+  private GroupState createGroupState(int groupId) {
+    GroupState state = new GroupState(groupId, getSlot(groupId).budget);
+    state.hasReplayedDamage = hasReplayedDamage;
+    return state;
+  }
+
   private void replayRecord(long position, ByteBuf record) {
     int startIndex = record.readerIndex();
     if (record.readUnsignedByte() < RecordType.FIRST_FOREIGN) {
       int groupId = Wire.readVarintAsInt(record);
       LoopSlot slot = getSlot(groupId);
       slot.recovered
-          .computeIfAbsent(groupId, _ -> new GroupState(groupId, slot.budget))
+          .computeIfAbsent(groupId, this::createGroupState)
           .replayRecord(position, record.readerIndex(startIndex));
     }
   }
 
-  private static void checkRecoveredGroup(GroupState state, SharedLog log, KeyValueStore store) {
-    if (state.endPosition > log.getEndPosition()) {
-      throw new CorruptionException(
-          "the checkpoint of group "
-              + state.groupId
-              + " covers the log up to position "
-              + state.endPosition
-              + ", but the log ends at "
-              + log.getEndPosition());
-    }
+  private static void checkRecoveredGroup(GroupState state, KeyValueStore store) {
+
     // Tables without an applied entry are the remains of an unfinished import of release 0.1.0.
     if (state.appliedIndex == 0 && ReplicationTables.hasGroupTables(store, state.groupId)) {
       state.hasStaleTables = true;

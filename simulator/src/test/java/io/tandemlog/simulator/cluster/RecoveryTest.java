@@ -162,7 +162,15 @@ class RecoveryTest {
     int loopIndex = Targets.getLoopIndex(0, cluster.getSettings().loopCount());
     ReplicationHost host =
         requireNonNull(survivors.getLast().getNode().getReplicationHost(loopIndex));
-    survivors.getLast().getProcess().getLoop(loopIndex).execute(() -> host.rebuildReplica(0));
+    survivors
+        .getLast()
+        .getProcess()
+        .getLoop(loopIndex)
+        .execute(
+            () -> {
+              host.removeReplica(0);
+              host.createLearner(0);
+            });
     fixture.runFor(SECOND);
     survivors.getFirst().start();
     fixture.runFor(5 * SECOND);

@@ -145,7 +145,12 @@ class ReplicationScenarioTest {
     third.kill();
     cluster.commitValues(GROUP, 10);
     first.kill();
-    second.runOnHost(GROUP, host -> host.rebuildReplica(GROUP));
+    second.runOnHost(
+        GROUP,
+        host -> {
+          host.removeReplica(GROUP);
+          host.createLearner(GROUP);
+        });
     cluster.scheduler.runFor(SECOND);
     second.powerOff();
     second.start();
@@ -168,15 +173,6 @@ class ReplicationScenarioTest {
     assertThat(third.machines.get(GROUP).values.toLongArray())
         .isNotEmpty()
         .isEqualTo(first.machines.get(GROUP).values.toLongArray());
-  }
-
-  @Test
-  void rebuiltFollowerOfAnIdleLeaderIsRestored() {
-    third.runOnHost(GROUP, host -> host.rebuildReplica(GROUP));
-    cluster.waitUntil(
-        "the replica is discarded",
-        () -> cluster.sumCounters().containsKey("replication.replica_rebuilt"));
-    cluster.awaitConvergence();
   }
 
   @Test

@@ -179,8 +179,8 @@ final class TestNode {
                 throw new CorruptionException("injected damage at position " + arguments[0]);
               }
               if (method.getName().equals("recover")) {
-                SharedLog.RecordVisitor visitor = (SharedLog.RecordVisitor) arguments[1];
-                arguments[1] =
+                SharedLog.RecordVisitor visitor = (SharedLog.RecordVisitor) arguments[2];
+                arguments[2] =
                     (SharedLog.RecordVisitor)
                         (position, record) -> {
                           replayedRecordCount++;

@@ -92,6 +92,26 @@ public final class MemoryStorage implements NodeStorage {
     return directory.flipBit(random);
   }
 
+  /**
+   * Damages the byte of the log at {@code position}.
+   *
+   * @param isUnreadable whether reads of its block fail, instead of returning a flipped bit
+   */
+  public void damageLog(long position, boolean isUnreadable) {
+    String name = "%016x.segment".formatted(position / settings.segmentBytes());
+    if (isUnreadable) {
+      directory.makeUnreadable(name, position % settings.segmentBytes());
+    } else {
+      directory.flipBit(name, position % settings.segmentBytes());
+    }
+  }
+
+  /** Deletes the log's manifest, without which none of the log can be read. */
+  public void deleteLogManifest() {
+    directory.deleteFile("manifest");
+    directory.sync();
+  }
+
   /** Returns a backup of the whole disk for {@link #restore}. */
   public MemoryStorage copy() {
     MemoryStorage backup = new MemoryStorage(settings, random.nextLong());

@@ -1,0 +1,157 @@
+package io.tandemlog.server.replication;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.raft.Configuration;
+import io.tandemlog.raft.EntryId;
+import io.tandemlog.raft.RaftLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entries that a replica has on disk but not in its Raft log, because damage has taken an
+ * earlier one. Each names its predecessor, so they form a chain from {@link #getRequiredEntry} down
+ * to a missing entry. See {@code journal/log-damage.md}.
+ */
+final class DetachedEntries {
+  private final NavigableMap<EntryId, Entry> entries = new TreeMap<>();
+  private EntryId requiredEntry;
+  private long knownCommitIndex;
+
+  record Entry(
+      EntryId id,
+      long previousTerm,
+      long position,
+      int length,
+      @Nullable Configuration configuration) {
+    EntryId getPreviousId() {
+      return new EntryId(previousTerm, id.index() - 1);
+    }
+  }
+
+  /** An immutable copy, for a checkpoint. */
+  record Image(EntryId requiredEntry, long knownCommitIndex, List<Entry> entries) {
+    static final Image EMPTY = new Image(EntryId.NONE, 0, List.of());
+
+    long getLowestPosition() {
+      return entries.stream().mapToLong(Entry::position).min().orElse(Long.MAX_VALUE);
+    }
+
+    void write(ByteBuf output) {
+      RaftCodec.writeEntryId(output, requiredEntry);
+      Wire.writeVarint(output, knownCommitIndex);
+      Wire.writeVarint(output, entries.size());
+      for (Entry entry : entries) {
+        RaftCodec.writeEntryId(output, entry.id);
+        Wire.writeVarint(output, entry.previousTerm);
+        Wire.writeVarint(output, entry.position);
+        Wire.writeVarint(output, entry.length);
+        output.writeBoolean(entry.configuration != null);
+        if (entry.configuration != null) {
+          RaftCodec.writeConfiguration(output, entry.configuration);
+        }
+      }
+    }
+
+    static Image read(ByteBuf input) {
+      EntryId requiredEntry = RaftCodec.readEntryId(input);
+      long knownCommitIndex = Wire.readVarint(input);
+      List<Entry> entries = new ArrayList<>();
+      for (int remaining = Wire.readLength(input); remaining > 0; remaining--) {
+        entries.add(
+            new Entry(
+                RaftCodec.readEntryId(input),
+                Wire.readVarint(input),
+                Wire.readVarint(input),
+                Wire.readVarintAsInt(input),
+                input.readBoolean() ? RaftCodec.readConfiguration(input) : null));
+      }
+      return new Image(requiredEntry, knownCommitIndex, entries);
+    }
+  }
+
+  DetachedEntries(Image image) {
+    image.entries.forEach(entry -> entries.put(entry.id, entry));
+    requiredEntry = image.requiredEntry;
+    knownCommitIndex = image.knownCommitIndex;
+  }
+
+  Image captureImage() {
+    return new Image(requiredEntry, knownCommitIndex, List.copyOf(entries.values()));
+  }
+
+  boolean isEmpty() {
+    return requiredEntry.equals(EntryId.NONE);
+  }
+
+  /** Returns the last entry that the replica may have acknowledged, or {@link EntryId#NONE}. */
+  EntryId getRequiredEntry() {
+    return requiredEntry;
+  }
+
+  long getKnownCommitIndex() {
+    return knownCommitIndex;
+  }
+
+  /** Notes that the log had reached {@code id}, and that {@code commitIndex} is committed. */
+  void raiseRequiredEntry(EntryId id, long commitIndex) {
+    if (id.compareTo(requiredEntry) > 0) {
+      requiredEntry = id;
+    }
+    knownCommitIndex = Math.max(knownCommitIndex, commitIndex);
+  }
+
+  /** Gives up the entries above {@code id}. */
+  void lowerRequiredEntry(EntryId id) {
+    entries.tailMap(id, false).clear();
+    requiredEntry = id;
+    knownCommitIndex = Math.min(knownCommitIndex, id.index());
+  }
+
+  void addEntry(Entry entry) {
+    entries.put(entry.id, entry);
+  }
+
+  /** Returns the highest entry below {@code id}, or {@link EntryId#NONE}. */
+  EntryId findEntryBelow(EntryId id) {
+    EntryId lower = entries.lowerKey(id);
+    return lower == null ? EntryId.NONE : lower;
+  }
+
+  /** Returns {@code lastId} and its predecessors, down to one that is missing or in {@code log}. */
+  List<Entry> listChain(EntryId lastId, RaftLog log) {
+    List<Entry> chain = new ArrayList<>();
+    for (Entry entry = entries.get(lastId);
+        entry != null && !log.containsEntry(entry.id.index(), entry.id.term());
+        entry = entries.get(entry.getPreviousId())) {
+      chain.add(entry);
+    }
+    return chain;
+  }
+
+  /** Returns the entry that precedes the chain of {@code lastId}: missing, or in {@code log}. */
+  EntryId findChainBase(EntryId lastId, RaftLog log) {
+    List<Entry> chain = listChain(lastId, log);
+    return chain.isEmpty() ? lastId : chain.getLast().getPreviousId();
+  }
+
+  /** Returns the members of every detached configuration. */
+  List<Integer> listMembers() {
+    List<Integer> memberIds = new ArrayList<>();
+    for (Entry entry : entries.values()) {
+      if (entry.configuration != null) {
+        memberIds.addAll(entry.configuration.getMembers());
+      }
+    }
+    return memberIds;
+  }
+
+  void clear() {
+    entries.clear();
+    requiredEntry = EntryId.NONE;
+    knownCommitIndex = 0;
+  }
+}

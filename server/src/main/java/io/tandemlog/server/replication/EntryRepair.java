@@ -1,0 +1,253 @@
+package io.tandemlog.server.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.raft.Configuration;
+import io.tandemlog.raft.EntryId;
+import io.tandemlog.raft.Raft;
+import io.tandemlog.raft.RaftLog.ConfigurationEntry;
+import io.tandemlog.raft.RaftMessage.LeaderQuery;
+import io.tandemlog.raft.RaftMessage.Resignation;
+import io.tandemlog.server.core.HistoryEpochs;
+import io.tandemlog.storage.SharedLog;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fetches the entries that a group's {@link DetachedEntries} lack, from any replica and without a
+ * leader. Meanwhile the replica does not campaign, and votes for no log that ends before its
+ * detached entries.
+ */
+final class EntryRepair {
+  private static final Logger LOGGER = LoggerFactory.getLogger(EntryRepair.class);
+  private static final long RETRY_NANOS = 250_000_000;
+
+  private final HostServices host;
+  private final ReplicaGroup group;
+  private final GroupState state;
+
+  /** The members, and the senders of messages, because damage may hide the configuration. */
+  private final Set<Integer> peerIds = new TreeSet<>();
+
+  /** The last known entry of each replica that cannot supply {@link #missingEntry}. */
+  private final Map<Integer, EntryId> lastKnownEntries = new HashMap<>();
+
+  private ConfigurationEntry latestConfiguration;
+  private EntryId missingEntry = EntryId.NONE;
+  private boolean isRetryScheduled;
+  private boolean isLossAccepted;
+
+  EntryRepair(HostServices host, ReplicaGroup group) {
+    this.host = host;
+    this.group = group;
+    this.state = group.state;
+    this.latestConfiguration = state.getLatestConfiguration();
+  }
+
+  /** Starts to fetch for the running member, if entries are detached. */
+  void start() {
+    if (!state.detached.isEmpty()) {
+      host.counters.increment("replication.entries_detached");
+      LOGGER.warn(
+          "Group {} lacks damaged entries after entry {}, and asks its other replicas for them",
+          state.groupId,
+          state.raftLog.getLastIndex());
+      missingEntry = EntryId.NONE;
+      isLossAccepted = false;
+      latestConfiguration = state.getLatestConfiguration();
+      peerIds.addAll(latestConfiguration.configuration().getMembers());
+      peerIds.addAll(state.detached.listMembers());
+      onLogRewritten();
+      scheduleRetry(0);
+    }
+  }
+
+  /** Repairs the unapplied entry at {@code index}, unless it is no longer at {@code position}. */
+  void onEntryDamaged(long index, long position) {
+    host.loop.deferWork(
+        () -> {
+          if (index > state.appliedIndex
+              && index <= state.raftLog.getLastIndex()
+              && state.entries.locations.getPosition(index) == position) {
+            peerIds.addAll(state.raftLog.getConfiguration().getMembers());
+            EntryLinker.removeDamagedEntry(state, index);
+            start();
+          }
+        });
+  }
+
+  void notePeer(int nodeId) {
+    if (!state.detached.isEmpty()) {
+      peerIds.add(nodeId);
+    }
+  }
+
+  /** Lets the running repair give up what the live replicas lack, even if it was committed. */
+  void acceptLoss() {
+    isLossAccepted = true;
+  }
+
+  void onReply(int nodeId, RepairReply reply) {
+    if (!updateMissingEntry() || !reply.missingEntry().equals(missingEntry)) {
+      return;
+    }
+    if (reply.configuration().index() > latestConfiguration.index()) {
+      latestConfiguration = reply.configuration();
+      peerIds.addAll(latestConfiguration.configuration().getMembers());
+    }
+    // A leader sends a snapshot instead, and may still count this replica's acknowledgements.
+    if (reply.entries().isReadable() || reply.hasLeader()) {
+      lastKnownEntries.remove(nodeId);
+    } else {
+      lastKnownEntries.put(nodeId, reply.lastKnownEntry());
+    }
+    if (storeEntries(reply.entries())) {
+      requestMissingEntry();
+    }
+  }
+
+  private void scheduleRetry(long delayNanos) {
+    if (isRetryScheduled) {
+      return;
+    }
+    isRetryScheduled = true;
+    host.loop.schedule(
+        delayNanos,
+        () -> {
+          isRetryScheduled = false;
+          if (updateMissingEntry()) {
+            giveUpUncommittedEntries();
+            requestMissingEntry();
+            scheduleRetry(RETRY_NANOS);
+          }
+        });
+  }
+
+  /** Ends the repair if no entry is missing, and returns whether one is. */
+  private boolean updateMissingEntry() {
+    if (state.detached.isEmpty()) {
+      return false;
+    }
+    if (EntryLinker.attachEntries(state)) {
+      LOGGER.info(
+          "The log of group {} is complete up to entry {}",
+          state.groupId,
+          state.raftLog.getLastIndex());
+      onLogRewritten();
+      peerIds.clear();
+      return false;
+    }
+    EntryId base = state.detached.findChainBase(state.detached.getRequiredEntry(), state.raftLog);
+    if (!base.equals(missingEntry)) {
+      missingEntry = base;
+      lastKnownEntries.clear();
+    }
+    return true;
+  }
+
+  private void requestMissingEntry() {
+    if (updateMissingEntry()) {
+      long presentIndex =
+          Math.max(
+              state.detached.findEntryBelow(missingEntry).index(), state.raftLog.getLastIndex());
+      RepairRequest request =
+          new RepairRequest(missingEntry, Math.min(presentIndex + 1, missingEntry.index()));
+      listPeers().forEach(peerId -> request.send(host, peerId, state.groupId));
+    }
+  }
+
+  /** Stores the entries as long as each is the predecessor of the last. Returns whether any was. */
+  private boolean storeEntries(ByteBuf entries) {
+    EntryId expectedId = missingEntry;
+    while (entries.isReadable()) {
+      ByteBuf record = entries.readSlice(Wire.readLength(entries));
+      EntryRecord entry = EntryRecord.parse(record);
+      long position =
+          entry.getId().equals(expectedId) ? group.writer.append(record) : SharedLog.BUFFER_FULL;
+      if (position == SharedLog.BUFFER_FULL) {
+        break;
+      }
+      host.counters.increment("replication.entry_repaired");
+      expectedId = EntryLinker.addDetachedEntry(state, position, record.readableBytes(), entry);
+    }
+    return !expectedId.equals(missingEntry);
+  }
+
+  /**
+   * Once no member can supply the missing entry, gives up those after it that no majority of the
+   * voters has reached. If the missing entry itself may be committed, the group keeps waiting.
+   */
+  private void giveUpUncommittedEntries() {
+    Configuration members = latestConfiguration.configuration();
+    lastKnownEntries.put(host.cluster.getLocalNodeId(), state.getLastKnownEntry());
+    if (members.voters().isEmpty()
+        || requireNonNull(group.getMember()).raft.getLeaderId() != Raft.NO_MEMBER
+        || peerIds.stream().anyMatch(this::isReplyAwaited)) {
+      return;
+    }
+    EntryId lastKept = state.detached.findEntryBelow(missingEntry);
+    if (!isLossAccepted) {
+      lastKept = Collections.max(List.of(lastKept, findLastEntryOfMajority(members.voters())));
+    }
+    EntryId requiredEntry = state.detached.getRequiredEntry();
+    if (lastKept.compareTo(requiredEntry) < 0
+        && (isLossAccepted || lastKept.index() >= state.detached.getKnownCommitIndex())) {
+      LOGGER.warn(
+          "No replica of group {} has {}, so this one gives up its entries from {} (exclusive) to {}",
+          state.groupId,
+          missingEntry,
+          lastKept,
+          requiredEntry);
+      host.counters.increment("replication.detached_entries_dropped");
+      state.detached.lowerRequiredEntry(lastKept);
+      onLogRewritten();
+      if (isLossAccepted) {
+        // Offsets will be used again, so follows must end, as after any recovery with data loss.
+        long term = HistoryEpochs.getFirstTerm(HistoryEpochs.getEpoch(state.hardState.term()) + 1);
+        requireNonNull(group.getMember()).raft.onMessage(Raft.NO_MEMBER, new Resignation(term));
+      }
+    }
+  }
+
+  private boolean isReplyAwaited(int memberId) {
+    return !lastKnownEntries.containsKey(memberId)
+        && (host.cluster.isPeerAlive(memberId)
+            || (!isLossAccepted
+                && (!host.cluster.isRetired(memberId)
+                    || latestConfiguration.configuration().isVoter(memberId))));
+  }
+
+  private EntryId findLastEntryOfMajority(List<Integer> voterIds) {
+    return voterIds.stream()
+        .map(voterId -> requireNonNull(lastKnownEntries.get(voterId)))
+        .sorted(Comparator.reverseOrder())
+        .toList()
+        .get(voterIds.size() / 2);
+  }
+
+  private void onLogRewritten() {
+    GroupMember member = requireNonNull(group.getMember());
+    member.raft.onLogRewritten(state.commitIndex, state.detached.getRequiredEntry());
+    member.scheduleUpdate();
+    host.markDirty(state);
+    // An idle leader would not notice that this follower's log has changed.
+    listPeers()
+        .forEach(
+            peerId -> host.send(peerId, state.groupId, new LeaderQuery(state.hardState.term())));
+  }
+
+  private List<Integer> listPeers() {
+    return peerIds.stream()
+        .filter(id -> id != host.cluster.getLocalNodeId() && !host.cluster.isRetired(id))
+        .toList();
+  }
+}

@@ -1,0 +1,87 @@
+package io.tandemlog.server.replication;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.raft.EntryId;
+import io.tandemlog.raft.Raft;
+import io.tandemlog.server.core.Lane;
+import io.tandemlog.server.core.NodeLoop;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** Answers one group's {@link RepairRequest}s, from its log or its detached entries. */
+final class RepairResponder {
+  private final HostServices host;
+  private final ReplicaGroup group;
+  private final GroupState state;
+  private final Set<Integer> pendingNodeIds = new HashSet<>();
+
+  RepairResponder(HostServices host, ReplicaGroup group) {
+    this.host = host;
+    this.group = group;
+    this.state = group.state;
+  }
+
+  /** Drops the request while an earlier reply is pending. The sender repeats it. */
+  void onRequest(int nodeId, RepairRequest request) {
+    if (host.messenger.isCongested(nodeId, Lane.BULK) || !pendingNodeIds.add(nodeId)) {
+      return;
+    }
+    Supplier<EntryLocations> locations = locateEntries(request);
+    host.loop.runBlocking(
+        NodeLoop.WorkClass.READ,
+        () -> EntryReader.readEntries(host.log, state.groupId, locations.get()),
+        entries -> {
+          pendingNodeIds.remove(nodeId);
+          sendReply(nodeId, request.missingEntry(), entries);
+        });
+  }
+
+  /** The result may block. It lists the locations from the highest index down. */
+  private Supplier<EntryLocations> locateEntries(RepairRequest request) {
+    EntryId id = request.missingEntry();
+    EntryLocations known = state.entries.locations;
+    if (!state.raftLog.containsEntry(id.index(), id.term())) {
+      var chain = state.detached.listChain(id, state.raftLog);
+      known = new EntryLocations(id.index() + 1 - chain.size());
+      for (DetachedEntries.Entry entry : chain.reversed()) {
+        known.add(entry.position(), entry.length());
+      }
+    } else if (id.index() < known.getFirstIndex()) {
+      return () ->
+          selectBatch(
+              request, ReplicationTables.readLocations(host.store, state.groupId, id.index()));
+    }
+    EntryLocations batch = selectBatch(request, known);
+    return () -> batch;
+  }
+
+  private EntryLocations selectBatch(RepairRequest request, EntryLocations known) {
+    EntryLocations batch = new EntryLocations(0);
+    long lowestIndex = Math.max(request.lowestIndex(), known.getFirstIndex());
+    for (long index = Math.min(request.missingEntry().index(), known.getEndIndex() - 1);
+        index >= lowestIndex;
+        index--) {
+      long batchBytes = batch.sumLengths();
+      if (batchBytes > 0 && batchBytes + known.getLength(index) > host.settings.chunkBytes()) {
+        break;
+      }
+      batch.add(known.getPosition(index), known.getLength(index));
+    }
+    return batch;
+  }
+
+  private void sendReply(int nodeId, EntryId missingEntry, ByteBuf entries) {
+    GroupMember member = group.getMember();
+    if (member != null) {
+      boolean hasLeader = member.raft.getLeaderId() != Raft.NO_MEMBER;
+      new RepairReply(
+              missingEntry,
+              state.getLastKnownEntry(),
+              hasLeader,
+              state.getLatestConfiguration(),
+              entries)
+          .send(host, nodeId, state.groupId);
+    }
+  }
+}

@@ -1,0 +1,250 @@
+package io.tandemlog.simulator.scenarios;
+
+import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.simulator.cluster.LogContents;
+import io.tandemlog.simulator.cluster.LogContents.LogRecord;
+import io.tandemlog.simulator.cluster.SimulatedCluster;
+import io.tandemlog.simulator.cluster.SimulatedNode;
+import io.tandemlog.storage.memory.MemoryStorage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Damage in the part of the log that a start replays. */
+class ReplayDamageTest {
+  private static final String STREAM = "stream";
+
+  private final Scenario scenario = Scenario.startCluster(3, 1);
+  private final SimulatedCluster cluster = scenario.cluster;
+  private final TandemClient client = scenario.connectClient();
+  private final SimulatedNode leader = scenario.findLeader(STREAM);
+  private final SimulatedNode second = scenario.listOtherNodes(leader).getFirst();
+  private final SimulatedNode third = scenario.listOtherNodes(leader).getLast();
+  private final List<String> texts = new ArrayList<>();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void differentEntriesDamagedOnEveryReplicaAreRepaired(boolean isUnreadable) {
+    appendRecords(10);
+    killAllNodes();
+    damageText(leader, 3, isUnreadable);
+    damageText(second, 4, isUnreadable);
+    damageText(third, 5, isUnreadable);
+    damageText(leader, 7, isUnreadable);
+    damageText(second, 7, isUnreadable);
+    damageText(third, 9, isUnreadable);
+
+    assertRepairedAfterStart();
+    assertThat(scenario.getCount("replication.snapshot_installed")).isZero();
+  }
+
+  @Test
+  void longestUndamagedLogDoesNotWinOverEntriesBehindDamage() {
+    appendRecords(5);
+    third.kill();
+    appendRecords(5);
+    killAllNodes();
+    damageText(leader, 1, false);
+    damageText(leader, 6, false);
+    damageText(second, 2, false);
+    damageText(second, 9, false);
+
+    assertRepairedAfterStart();
+  }
+
+  @Test
+  void detachedEntriesSurviveCheckpointsAndRestarts() {
+    appendRecords(10);
+    killAllNodes();
+    damageText(leader, 2, false);
+    damageText(second, 9, false);
+    damageText(third, 9, false);
+    checkpointAlone(leader);
+    leader.powerOff();
+
+    assertRepairedAfterStart();
+  }
+
+  @Test
+  void hiddenOverwriteDoesNotReviveTheOldEntries() {
+    appendRecords(2);
+    long firstStaleIndex = appendUncommittedEntries(2);
+    second.start();
+    third.start();
+    appendRecords(5);
+    leader.start();
+    cluster.waitUntilReplicated();
+    killAllNodes();
+    List<LogRecord> entries =
+        listRecords(
+            leader, record -> isPartitionEntry(record) && record.getIndex() >= firstStaleIndex);
+    int staleCount =
+        entries.stream().map(LogRecord::getIndex).toList().lastIndexOf(firstStaleIndex);
+    assertThat(staleCount).isPositive();
+    // The indexes of the remaining entries have no gap.
+    entries
+        .subList(staleCount, 2 * staleCount)
+        .forEach(entry -> damageRecord(leader, entry, false));
+
+    assertRepairedAfterStart();
+  }
+
+  @Test
+  void damagedUncommittedEntryDoesNotBlockAUnanimousElection() {
+    appendRecords(2);
+    appendUncommittedEntries(3);
+    damageRecord(
+        leader,
+        listRecords(leader, record -> record.containsText("uncommitted")).getFirst(),
+        false);
+    cluster.getNodes().forEach(SimulatedNode::powerOff);
+
+    assertRepairedAfterStart();
+    assertThat(scenario.getCount("replication.detached_entries_dropped")).isPositive();
+  }
+
+  @Test
+  void damagedUnappliedEntryOfACheckpointCostsOnlyTheUncommittedEntries() {
+    appendRecords(2);
+    appendUncommittedEntries(3);
+    checkpointAlone(leader);
+    damageRecord(
+        leader, listRecords(leader, record -> record.containsText("uncommitted")).getFirst(), true);
+    // Only the longest log wins a unanimous election, so the leader finds the damage as it sends.
+    cluster.getNodes().forEach(SimulatedNode::powerOff);
+
+    assertRepairedAfterStart();
+    assertThat(scenario.getCount("replication.detached_entries_dropped")).isPositive();
+    assertThat(scenario.getCount("replication.snapshot_installed")).isZero();
+  }
+
+  @Test
+  void replicaWhoseLastEntriesMayBeHiddenDoesNotElectAShorterLog() {
+    appendRecords(2);
+    scenario.runFor(SECOND);
+    third.kill();
+    long lastSharedIndex =
+        listRecords(third, ReplayDamageTest::isPartitionEntry).getLast().getIndex();
+    appendRecords(2);
+    killAllNodes();
+    listRecords(second, record -> isPartitionEntry(record) && record.getIndex() > lastSharedIndex)
+        .forEach(record -> damageRecord(second, record, false));
+    second.start();
+    third.start();
+    scenario.runFor(10 * SECOND);
+
+    assertThat(cluster.findLeader(0)).isNull();
+    assertRepairedAfterStart();
+  }
+
+  @Test
+  void damagedConfigurationIsFetched() {
+    appendRecords(3);
+    killAllNodes();
+    for (SimulatedNode node : List.of(leader, second)) {
+      listRecords(node, record -> record.isEntry() && record.getIndex() == 1)
+          .forEach(record -> damageRecord(node, record, false));
+    }
+
+    assertRepairedAfterStart();
+  }
+
+  @Test
+  void committedEntryDamagedOnEveryReplicaIsGivenUpOnlyByTheOperator() {
+    appendRecords(10);
+    killAllNodes();
+    cluster.getNodes().forEach(node -> damageText(node, 6, false));
+    cluster.getNodes().forEach(SimulatedNode::start);
+    scenario.runFor(30 * SECOND);
+
+    assertThat(cluster.findLeader(0)).isNull();
+    assertThat(cluster.waitFor(client.admin("status", "{}")))
+        .contains("damaged entries", "trust-disk");
+
+    cluster.waitFor(client.admin("trust-disk", "{\"all\":true,\"accept_data_loss\":true}"));
+    texts.subList(6, 10).clear();
+    assertRepairedAfterStart();
+  }
+
+  /**
+   * Leaves entries that only the leader has, kills all nodes, and returns the first one's index.
+   */
+  private long appendUncommittedEntries(int count) {
+    try (TandemClient writer = scenario.connectClient(leader)) {
+      scenario.runFor(SECOND);
+      long firstIndex =
+          listRecords(leader, ReplayDamageTest::isPartitionEntry).getLast().getIndex() + 1;
+      cluster.partition(List.of(leader));
+      for (int number = 0; number < count; number++) {
+        var _ = writer.commit(appendToAll("uncommitted", "other-" + number).build());
+        scenario.runFor(20 * MILLISECOND);
+      }
+      killAllNodes();
+      scenario.network.heal();
+      return firstIndex;
+    }
+  }
+
+  /** The second round replays the damage together with its repair. */
+  private void assertRepairedAfterStart() {
+    for (int round = 0; round < 2; round++) {
+      cluster.getNodes().forEach(SimulatedNode::start);
+      cluster.waitUntilReplicated();
+      appendRecords(1);
+      cluster.waitUntilQuiescent();
+      assertThat(scenario.readTexts(STREAM)).isEqualTo(texts);
+      killAllNodes();
+    }
+  }
+
+  private void checkpointAlone(SimulatedNode node) {
+    long roundCount = scenario.getCount("replication.checkpoint_round");
+    node.start();
+    cluster.waitUntil("the start", node::isServing);
+    node.stop();
+    cluster.waitUntil("the stop", () -> !node.isRunning());
+    assertThat(scenario.getCount("replication.checkpoint_round")).isGreaterThan(roundCount);
+  }
+
+  private void appendRecords(int count) {
+    for (int i = 0; i < count; i++) {
+      texts.add("text " + texts.size() + ".".repeat(1000));
+      scenario.commit(client, appendToAll(texts.getLast(), STREAM));
+    }
+  }
+
+  private void killAllNodes() {
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.getDisk().getStorage().commitAll();
+      node.kill();
+    }
+  }
+
+  private void damageText(SimulatedNode node, int offset, boolean isUnreadable) {
+    damageRecord(
+        node,
+        listRecords(node, record -> record.containsText(texts.get(offset))).getFirst(),
+        isUnreadable);
+  }
+
+  private static void damageRecord(SimulatedNode node, LogRecord record, boolean isUnreadable) {
+    node.getDisk().getStorage().damageLog((record.start() + record.end()) / 2, isUnreadable);
+  }
+
+  private static List<LogRecord> listRecords(SimulatedNode node, Predicate<LogRecord> filter) {
+    MemoryStorage storage = node.getDisk().getStorage();
+    return LogContents.read(storage).records().stream().filter(filter).toList();
+  }
+
+  private static boolean isPartitionEntry(LogRecord record) {
+    return record.isEntry() && record.getGroupId() == 0;
+  }
+}
