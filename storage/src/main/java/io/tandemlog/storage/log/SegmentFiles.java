@@ -77,7 +77,7 @@ final class SegmentFiles {
     return unallocatedBytes;
   }
 
-  /** See {@link SegmentedLog#getFreeBytes}. */
+  /** Returns the space for new segments if the store keeps only the size of one. */
   long getWritableBytes() {
     return writableBytes;
   }

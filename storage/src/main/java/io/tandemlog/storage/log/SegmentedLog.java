@@ -324,7 +324,8 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
 
   @Override
   public long getFreeBytes() {
-    return files.getWritableBytes();
+    long unwrittenBytes = Math.max(0, files.getManifest().getAllocatedEnd() - getEndPosition());
+    return files.getWritableBytes() + unwrittenBytes;
   }
 
   @Override
