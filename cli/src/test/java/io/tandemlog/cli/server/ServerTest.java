@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
+import io.tandemlog.server.cluster.DiskNotNeededException;
 import io.tandemlog.server.core.NodeLoop;
 import io.tandemlog.server.node.Node;
 import io.tandemlog.server.runtime.Server;
@@ -57,13 +58,13 @@ class ServerTest {
   }
 
   @Test
-  void corruptionRestartsTheNodeEmptyAndOtherFailuresStopIt() throws Exception {
+  void onlyADiskThatIsNotNeededIsQuarantined() throws Exception {
     try (Server server = startServer();
         TandemClient client = TandemClient.builder().servers(address).build()) {
       initializeCluster(client);
       appendRecord(client);
       Node corruptNode = server.getNode();
-      failInWorker(server, new CorruptionException("injected"));
+      failInWorker(server, new DiskNotNeededException("injected"));
       while (server.getNode().equals(corruptNode)) {
         Thread.sleep(10);
       }
@@ -71,8 +72,9 @@ class ServerTest {
       assertThat(server.getNode().getNodeId()).isZero();
       assertThat(failures).isEmpty();
 
-      failInWorker(server, new IllegalStateException("injected"));
-      assertThat(failures.take()).isInstanceOf(IllegalStateException.class).hasMessage("injected");
+      failInWorker(server, new CorruptionException("injected"));
+      assertThat(failures.take()).isInstanceOf(CorruptionException.class).hasMessage("injected");
+      assertThat(directory.resolve("tandem.quarantined.2")).doesNotExist();
     }
   }
 

@@ -14,7 +14,6 @@ import io.tandemlog.server.replication.ReplicationNode;
 import io.tandemlog.server.replication.StateMachine;
 import io.tandemlog.server.session.LinkListener;
 import io.tandemlog.server.session.SessionLayer;
-import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.NodeStorage;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -262,7 +261,7 @@ public final class ControlPlane {
     }
     if (current.isRetired(context.nodeId())) {
       if (current.findNodeAt(services.self().address()) != null) {
-        throw new CorruptionException(
+        throw new DiskNotNeededException(
             "node "
                 + context.nodeId()
                 + " was replaced by another disk at "

@@ -9,10 +9,12 @@ import io.tandemlog.server.cluster.ClusterJoiner;
 import io.tandemlog.server.cluster.CommandException;
 import io.tandemlog.server.cluster.CommandHandler;
 import io.tandemlog.server.cluster.ControlPlane;
+import io.tandemlog.server.cluster.DiskNotNeededException;
 import io.tandemlog.server.cluster.JsonObject;
 import io.tandemlog.server.cluster.Membership;
 import io.tandemlog.server.cluster.NodeServices;
 import io.tandemlog.server.cluster.StoredIncarnation;
+import io.tandemlog.server.cluster.UnusableDisk;
 import io.tandemlog.server.controller.NodeDescription;
 import io.tandemlog.server.core.AdminService;
 import io.tandemlog.server.core.ClusterView;
@@ -108,12 +110,13 @@ public final class Node {
   }
 
   /**
-   * Returns whether {@code failure}, which stopped a node, means that its data is unusable. The
-   * host then calls {@link NodeStorage#quarantine} and starts a new node on new loops.
+   * Returns whether {@code failure}, which stopped a node, means that a majority of the cluster
+   * does not need its data. The host then calls {@link NodeStorage#quarantine} and starts a new
+   * node on new loops.
    */
   public static boolean requiresQuarantine(Throwable failure) {
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
-      if (cause instanceof CorruptionException) {
+      if (cause instanceof DiskNotNeededException) {
         return true;
       }
     }
@@ -125,11 +128,7 @@ public final class Node {
     controlLoop.execute(
         () -> {
           long newDiskId = controlLoop.getRandom().nextLong();
-          runStartStep(
-              () ->
-                  RecoveredDisk.recoverDisk(
-                      storage, loops.size(), settings.replication(), newDiskId),
-              disk -> onRecovered(disk, _ -> {}));
+          runStartStep(() -> recoverDisk(newDiskId), Runnable::run);
         });
   }
 
@@ -231,18 +230,37 @@ public final class Node {
     commands.executeCommand(command, JsonObject.parse(argumentsJson), reply);
   }
 
+  /** Blocks, and returns the next step of the start. */
+  private Runnable recoverDisk(long newDiskId) {
+    try {
+      RecoveredDisk disk =
+          RecoveredDisk.recoverDisk(storage, loops.size(), settings.replication(), newDiskId);
+      return () -> onRecovered(disk, _ -> {});
+    } catch (CorruptionException e) {
+      return () -> {
+        UnusableDisk unusableDisk =
+            new UnusableDisk(createServices(newDiskId), String.valueOf(e.getMessage()));
+        commands = unusableDisk;
+        acceptor.setMemberListener(unusableDisk::addAddress);
+        unusableDisk.start();
+      };
+    }
+  }
+
+  private NodeServices createServices(long diskId) {
+    return new NodeServices(
+        loops,
+        counters,
+        storage,
+        new NodeDescription(diskId, settings.advertisedAddress(), settings.zone()),
+        settings.joinAddresses(),
+        controlLoop.getRandom().nextLong(1, Long.MAX_VALUE),
+        authenticator,
+        this::getScrubStatus);
+  }
+
   private void onRecovered(RecoveredDisk disk, Consumer<CommandHandler> onMemberStarted) {
-    NodeServices services =
-        new NodeServices(
-            loops,
-            counters,
-            storage,
-            new NodeDescription(
-                disk.identity().diskId(), settings.advertisedAddress(), settings.zone()),
-            settings.joinAddresses(),
-            controlLoop.getRandom().nextLong(1, Long.MAX_VALUE),
-            authenticator,
-            this::getScrubStatus);
+    NodeServices services = createServices(disk.identity().diskId());
     if (disk.metadata() != null) {
       runStartStep(
           () ->

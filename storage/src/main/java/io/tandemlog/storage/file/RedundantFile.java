@@ -36,12 +36,7 @@ public final class RedundantFile {
   public static RedundantFile create(
       BlockDirectory directory, String name, int maxValueBytes, byte[] value) {
     RedundantFile created = new RedundantFile(directory, name, maxValueBytes);
-    String temporaryName = name + ".new";
-    try (BlockFile file = directory.createFile(temporaryName, 2L * created.copyBytes)) {
-      created.writeCopies(file, value);
-    }
-    directory.renameFile(temporaryName, name);
-    directory.sync();
+    created.createFile(value);
     return created;
   }
 
@@ -66,20 +61,39 @@ public final class RedundantFile {
 
   /** Replaces the value durably. */
   public void writeValue(byte[] newValue) {
-    try (BlockFile file = directory.openFile(name)) {
+    try (BlockFile file = reopenFile()) {
       writeCopies(file, newValue);
     }
   }
 
   /** Writes the value again if a copy is damaged, before damage to the other one loses it. */
   public void repairCopies() {
-    try (BlockFile file = directory.openFile(name)) {
+    try (BlockFile file = reopenFile()) {
       for (int copy = 0; copy < 2; copy++) {
         if (loadCopy(file, copy) < 0) {
           staleCopy = copy;
           writeCopies(file, value);
         }
       }
+    }
+  }
+
+  private void createFile(byte[] newValue) {
+    String temporaryName = name + ".new";
+    try (BlockFile file = directory.createFile(temporaryName, 2L * copyBytes)) {
+      writeCopies(file, newValue);
+    }
+    directory.renameFile(temporaryName, name);
+    directory.sync();
+  }
+
+  /** Opens the file, which is created again from memory if it has disappeared. */
+  private BlockFile reopenFile() {
+    try {
+      return directory.openFile(name);
+    } catch (CorruptionException _) {
+      createFile(value);
+      return directory.openFile(name);
     }
   }
 

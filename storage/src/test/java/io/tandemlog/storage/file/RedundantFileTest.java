@@ -24,6 +24,15 @@ class RedundantFileTest {
   }
 
   @Test
+  void fileThatIsDeletedWhileOpenIsCreatedAgain() {
+    MemoryDirectory directory = new MemoryDirectory();
+    RedundantFile file = RedundantFile.create(directory, "value", VALUE_BYTES, new byte[] {7});
+    directory.deleteFile("value");
+    file.repairCopies();
+    assertThat(RedundantFile.open(directory, "value", VALUE_BYTES).getValue()).containsExactly(7);
+  }
+
+  @Test
   void consecutiveCrashesLeaveTheOldOrTheNewValue() {
     SplittableRandom random = new SplittableRandom(1);
     MemoryDirectory directory = new MemoryDirectory();
