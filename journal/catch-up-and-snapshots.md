@@ -35,11 +35,21 @@ in step, and it reads mostly foreign entries in a large cluster.
 
 | Option | Outcome |
 |---|---|
-| Import beside the old state, then switch | Not built: every key of the state machine would need a generation, and the disk room for two copies. |
-| Discard the old state first, and keep a vote floor | Chosen. The old state lacks committed entries anyway, so another voter has all that it held. |
+| Discard the old state first, and keep a vote floor | Built first, on the guess that another voter has all that the old state held. But a lost sender then costs a copy: the replica is empty while the group is already short of one. |
+| A generation in every key of the state machine | Not built: it changes every key of existing data and every reader. |
+| Keep the chunks only in the log, and import them at the end | Not built: it reads all records a second time, and recovery must repeat that. |
+| Import under a second key prefix, and move the keys after the switch | Chosen. It writes the index twice, which is 1 to 2% of the records' size, and no state machine knows of it. |
 
-The stored replica is empty until one flushed write installs the snapshot's checkpoint. Recovery
-deletes any tables of a replica that has applied nothing. The sender keeps its unacknowledged
+The switch is one log record, written after a flush of the staged tables. A store write as the switch would need the old replica to be frozen during
+the flush; a log record is ordered with its entries and votes anyway. The moved keys are deleted only at the end, so a restart repeats the move. The
+price is disk room for two copies. A replica without it would stay behind for ever, so it discards its old copy if its leader says that a
+majority without it is up to date.
+
+A partition's clients and transactions are one value. After 2,400 clients had ended without closing, it had 30 MB, above the limit of a message,
+and each leader that exported it stopped. Splitting it in the partition's exporter would have left the same trap for any other value. So
+replication splits whatever an exporter produces, and values no longer pass through the log, whose records have a limit too.
+
+The sender keeps its unacknowledged
 chunks, so a transfer survives a session reset; it does not survive a restart or a change of leader.
 
 ## Mistakes

@@ -20,7 +20,7 @@ The options were compared by arithmetic; only the last was built.
 | `healthy` waits for nothing, and a new field tells | Every script that waits for `healthy` keeps the defect. |
 | `healthy` and `safe-to-stop` wait for the store; `verified` also for the log | Chosen |
 
-The two kinds of damage differ in cost. A damaged table takes all of the node's replicas away. A damaged record costs that one
+The two kinds of damage differ in cost. A table that is damaged beyond its parity can take all of the node's replicas away. A damaged record costs that one
 copy, and is lost only if the same record is damaged or missing on the other replicas too. And the store was 1 to 2% of the log's size in the soak.
 
 ## What happens on damage
@@ -29,10 +29,8 @@ copy, and is lost only if the same record is damaged or missing on the other rep
 [retention.md](retention.md) again: two replicas with one flipped bit each would lose a majority that has every record. The scrub reads the log in
 order, which needs no index, and only a damaged range costs a walk of the index. Scrubbing by index would be one random read per record.
 
-**The store waits with its quarantine** until the node is safe to stop. Otherwise the scrub would cause the outage that it is meant to prevent:
-when another node is down, when two nodes find damage after a power loss, and in a cluster with one replica, where one bad block would set all data aside. The
-price is that two damaged nodes of one replica set wait for each other, and for an operator. Repairing one partition instead of the node was not built: a table spans partitions,
-and RocksDB cannot compact a damaged one away.
+**The store is repaired at once;** see [store-damage.md](store-damage.md). At first a node quarantined its data once it was safe to stop. Two damaged
+nodes of one replica set then waited for each other, and a start that met the damage did not wait at all.
 
 Four things would have let a pass end as `verified` with damage left:
 

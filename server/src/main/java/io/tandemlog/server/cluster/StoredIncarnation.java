@@ -42,7 +42,7 @@ public record StoredIncarnation(long id, String address, Map<Integer, AddressHis
     Wire.writeString(output, address);
     NodeMaps.write(output, histories, AddressHistory::write);
     store.write(batch -> batch.put(getKey(), ByteBufUtil.getBytes(output)));
-    store.flush();
+    StoredMetadata.flushNodeValues(store);
     return this;
   }
 
