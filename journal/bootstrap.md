@@ -106,6 +106,16 @@ The 200 nodes then ran `large-cluster.json`: 6,751 exchanges at 290/s, a deliver
 118 MiB per node, and no violation in a complete check. The simulated figure is of `bdb6294`, where `ClusterSizeTest` passed again.
 The simulator has no figures for CPU and memory.
 
+## What `init` knows
+
+An empty node used to forget a member as soon as one call to it failed, so `init` could form a second cluster a moment after the
+node had seen the first. It now keeps the address until that answers as empty, and reports it when it registers at the root. The
+root does not pass such reports on, or a dead address would circulate for as long as any empty node runs.
+
+`init` used to answer after the root's write, while the other nodes learned of it at their next registration. A command in between got
+`NOT_INITIALIZED`. Retrying that error in the clients was rejected: it would not help HTTP callers or released clients, and would hide a
+forgotten `init` behind a timeout. The answer now waits until every node serves, for at most 4 s, and the command line repeats that wait.
+
 ## A gap that stays
 
 An emptied node with no `--join` address, which its old cluster has not reached yet, has exactly the state

@@ -9,15 +9,34 @@ moves then add replicas. Three things make that safe against the rest of the clu
 |---|---|
 | The lost nodes are retired first, and Raft ignores retired nodes. | Two of them that return are a majority of the old configuration, elect a leader, and overwrite the survivor. |
 | The term jumps to the next multiple of 2^32. | The survivor may not know the last leader's term. Gateways would ignore its claim as stale. |
-| The survivor checks for itself that its voters have no majority. | A delayed request would shrink a group that has been rebuilt since. |
+| The survivor must still be in the term that it reported. | A delayed request would shrink a group that has been rebuilt since. |
 
-The controller must go first, because only it can retire nodes. Its survivor can be behind the metadata that
+The controller's survivor can be behind the metadata that
 other nodes have stored, and its last entry can even be an uncommitted delta with the same version number. So
 a new controller leader compares its state with its node's copy, and logs that copy whole if it is ahead or
 differs. In normal operation the two are equal.
 
 The operator names the lost nodes. Taking every silent node as lost was rejected: a node that is only
 restarting would be retired together with its data.
+
+## Lost nodes that return
+
+At first the controller restarted before it retired the lost nodes, and the metadata version then rose by one. Lost nodes that had
+committed more versions overwrote the survivors' metadata when they returned (`LostNodeReturnTest`).
+
+| Change | Result |
+|---|---|
+| Refuse the sessions of retired nodes | The survivor's metadata stayed. But the lost nodes ignored its lower version, and acknowledged a client's write. A node that only they had admitted was not retired, and still overwrote the metadata. |
+| Also put an epoch in the upper half of the version, and refuse an unknown node id with an older version | Both tests pass. A delta across epochs is the whole metadata. |
+
+The node that runs the command now publishes that version itself, before the controller restarts. Every other node has answered by
+then, so none has a newer one, and the controller needs no exception to the first step above.
+
+## A majority that elects no one
+
+The command took every surviving voter for a usable one, and polled for ever if one lacked proof or had discarded a log longer than the
+best survivor's. Each replica now reports its proof and the shortest log that it would vote for, and the command applies the election's own rule.
+Restarting any group that stays leaderless for some time was rejected, because a slow election would then end its follows for nothing.
 
 ## Telling follows
 
