@@ -7,6 +7,7 @@ import contextlib
 import dataclasses
 import logging
 import os
+import random
 import shutil
 import signal
 import sys
@@ -108,12 +109,12 @@ async def record_given_servers(arguments: argparse.Namespace, history: History) 
 
 
 async def record_own_cluster(
-    arguments: argparse.Namespace, history: History, directory: Path
+    arguments: argparse.Namespace, history: History, directory: Path, memory_directory: Path
 ) -> None:
-    cluster = Cluster(directory, arguments.nodes, history)
+    cluster = Cluster(directory, memory_directory, arguments.nodes, history)
 
     async def inject_faults(workload: Workload) -> None:
-        injector = FaultInjector(cluster, workload, history, arguments.seed)
+        injector = FaultInjector(cluster, workload, history, random.Random(arguments.seed))
         await injector.run(arguments.duration, arguments.faults)
 
     await cluster.start()
@@ -137,6 +138,8 @@ def report_history(history: History, arguments: argparse.Namespace) -> bool:
         f"resumes, {len(history.deliveries)} deliveries, {len(history.stats)} stats, "
         f"{len(history.trims)} trims, {len(history.connection_samples)} connection samples"
     )
+    read_outcomes = collections.Counter(each.error or "complete" for each in history.reads)
+    print(f"reads during trims: {dict(read_outcomes.most_common())}")
     for description in describe_minorities(history):
         print(description)
     violations = check_history(history)
@@ -165,7 +168,8 @@ def main() -> int:
         if arguments.servers:
             asyncio.run(record_given_servers(arguments, history))
         else:
-            asyncio.run(record_own_cluster(arguments, history, directory))
+            with tempfile.TemporaryDirectory(prefix="tandem-audit-", dir="/dev/shm") as memory_path:
+                asyncio.run(record_own_cluster(arguments, history, directory, Path(memory_path)))
     except Exception as error:
         traceback.print_exc()
         history.failures.append(repr(error))

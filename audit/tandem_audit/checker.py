@@ -9,6 +9,8 @@ from collections.abc import Iterator, Sequence
 from .history import COMMITTED, DUPLICATE, FAILED, KEY_MISMATCH, History, Submission
 from .log_model import LogModel, Transaction, Violation
 from .minority import check_minorities
+from .read_rules import check_reads
+from .retention_rules import check_retention
 from .wire import RETRYABLE_ERRORS
 
 OVERLAP_LIMIT_SECONDS = 3
@@ -16,7 +18,7 @@ OVERLAP_LIMIT_SECONDS = 3
 FAILOVER_LIMIT_SECONDS = 5
 """How long a fault of one node or one link may delay a commit: several of the longest timeout."""
 LOST_DISK_FAULTS = ("wipe",)
-NEW_ID_FAULTS = (*LOST_DISK_FAULTS, "damage", "damage-store", "membership")
+NEW_ID_FAULTS = (*LOST_DISK_FAULTS, "membership")
 
 
 def check_history(history: History) -> list[Violation]:
@@ -145,18 +147,10 @@ def check_stats(history: History, model: LogModel) -> Iterator[Violation]:
                 log.transactions, stat.snapshot_timestamp, key=lambda each: each.timestamp
             ):
                 yield "P2.snapshot", f"{description} in {streams} at {stat.snapshot_timestamp}"
-            if state.first_offset not in get_first_offsets(
-                history, state.stream, stat.start_time, stat.end_time
+            if state.first_offset not in model.get_first_offsets(
+                state.stream, stat.start_time, stat.end_time
             ):
                 yield "P4.trim", description
-
-
-def get_first_offsets(history: History, stream: str, start_time: float, end_time: float) -> range:
-    """Returns the first offsets that a request in that interval may observe."""
-    trims = [trim for trim in history.trims if trim.stream == stream]
-    lowest = max((trim.offset for trim in trims if trim.end_time < start_time), default=0)
-    highest = max((trim.offset for trim in trims if trim.start_time < end_time), default=0)
-    return range(lowest, highest + 1)
 
 
 def check_follows(history: History, model: LogModel) -> Iterator[Violation]:
@@ -176,11 +170,13 @@ def check_follows(history: History, model: LogModel) -> Iterator[Violation]:
             yield "P7.progress", f"stopped at offset {end}: {follow}"
         if follow.record_limit is not None and len(received) > follow.record_limit:
             yield "P6.credit", f"{len(received)} records: {follow}"
-        firsts = get_first_offsets(history, follow.stream, follow.open_time, follow.opened_time)
+        firsts = model.get_first_offsets(follow.stream, follow.open_time, follow.opened_time)
         if follow.end_error:
-            highest = get_first_offsets(history, follow.stream, 0, math.inf)[-1]
+            highest = model.get_first_offsets(follow.stream, 0, math.inf)[-1]
             if follow.end_error != "OFFSET_TRIMMED" or end >= highest:
                 yield "P4.ended", f"at offset {end}: {follow}"
+            elif follow.start_offset is None and follow.start_kind in ("earliest", "last", "tail"):
+                yield "P4.relative_start", f"a trim prevented the start of {follow}"
         if follow.start_offset is not None:
             log = model.get_log(follow.stream)
             ends = log.get_linearizable_ends(follow.open_time, follow.opened_time)
@@ -229,7 +225,7 @@ def check_availability(history: History, model: LogModel) -> Iterator[Violation]
         each for each in history.submissions if each.client in ("command-line", "python")
     ]
     for fault in history.faults:
-        if len(fault.addresses) != 1:
+        if len(fault.addresses) != 1 or fault.is_overlapping:
             continue
         for submission in submissions:
             end_time = min(submission.result_time, fault.end_time)
@@ -239,7 +235,7 @@ def check_availability(history: History, model: LogModel) -> Iterator[Violation]
 
 
 def check_node_ids(history: History, model: LogModel) -> Iterator[Violation]:
-    """A lost or old disk rejoins as a new member, and an intact disk never does."""
+    """An empty disk joins as a new member, and an intact, old or damaged disk never does."""
     for address in dict.fromkeys(sample.address for sample in history.node_id_samples):
         samples = [each for each in history.node_id_samples if each.address == address]
         faults = [each for each in history.faults if address in each.addresses]
@@ -265,6 +261,8 @@ CHECKS = (
     check_client_order,
     check_conditions,
     check_stats,
+    check_reads,
+    check_retention,
     check_follows,
     check_minorities,
     check_connections,

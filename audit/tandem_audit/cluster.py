@@ -1,6 +1,7 @@
 """Node processes, each in its own network namespace, routed through the recorder's namespace."""
 
 import asyncio
+import collections
 import os
 import secrets
 import subprocess
@@ -14,6 +15,8 @@ from .connection import Endpoint
 from .history import ConnectionSample, History
 from .membership import MembershipObserver
 from .sockets import list_connections
+from .volume import delete_directory
+from .wall_clock import DAY_SECONDS, MAX_OFFSET_SECONDS, WallClock, build_clock_library
 from .workload import PROGRESS_TIMEOUT_SECONDS
 
 PORT = 12000
@@ -33,7 +36,10 @@ class Node:
     host: str
     directory: Path
     enter_namespace: tuple[str, ...]
+    continuity_directory: Path
+    clock: WallClock
     process: subprocess.Popen[bytes] | None = None
+    may_exit: bool = False
 
     @property
     def address(self) -> str:
@@ -42,6 +48,16 @@ class Node:
     @property
     def data_directory(self) -> Path:
         return self.directory / "data"
+
+    @property
+    def backup_directory(self) -> Path:
+        return self.directory / "backup"
+
+    def clear_continuity(self) -> None:
+        """Makes the next start of the stopped node a reboot."""
+        for path in self.continuity_directory.rglob("*"):
+            if path.is_file():
+                path.unlink()
 
     def send_signal(self, signal_number: int) -> None:
         assert self.process is not None
@@ -57,7 +73,12 @@ class Node:
 class Cluster:
     """The caller must be root in private user, network and PID namespaces."""
 
-    def __init__(self, directory: Path, node_count: int, history: History) -> None:
+    def __init__(
+        self, directory: Path, memory_directory: Path, node_count: int, history: History
+    ) -> None:
+        self._memory_directory = memory_directory
+        self._clock_library = build_clock_library(directory)
+        self._block_counts: collections.Counter[tuple[Node, Node]] = collections.Counter()
         self._directory = directory
         self._history = history
         self._secret_file = directory / "secret"
@@ -66,6 +87,7 @@ class Cluster:
         run_ip("link set lo up")
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
         *self.members, self.spare = (self._create_node(index) for index in range(node_count + 1))
+        self.copy_nodes = [self._create_node(100 + index) for index in range(node_count)]
         self._join_addresses = [node.address for node in self.members]
         ca_file = str(directory / "tls" / "ca.pem")
         addresses = list(self._join_addresses)
@@ -88,22 +110,34 @@ class Cluster:
             f"route add default via {subnet}.1",
             enter_namespace,
         )
-        node = Node(f"{subnet}.2", self._directory / f"node-{index}", enter_namespace)
-        node.directory.mkdir()
-        return node
+        directory = self._directory / f"node-{index}"
+        continuity_directory = self._memory_directory / directory.name
+        directory.mkdir()
+        continuity_directory.mkdir()
+        clock = WallClock(self._clock_library, directory / "clock-offset")
+        return Node(f"{subnet}.2", directory, enter_namespace, continuity_directory, clock)
+
+    def _create_certificates(self) -> None:
+        """Backdates them, so that they are valid on every wrong clock."""
+        clock = WallClock(self._clock_library, self._directory / "clock-offset")
+        clock.set_offset(-MAX_OFFSET_SECONDS - DAY_SECONDS)
+        hosts = [node.host for node in [*self.members, self.spare, *self.copy_nodes]]
+        command = [LAUNCHER, "tls", "create", f"--dir={self._directory}/tls", *hosts]
+        environment = {**os.environ, **clock.environment}
+        subprocess.run(command, env=environment, check=True, capture_output=True)
 
     async def start(self) -> None:
-        hosts = [node.host for node in [*self.members, self.spare]]
-        await run_command(Endpoint([]), "tls", "create", f"--dir={self._directory}/tls", *hosts)
+        self._create_certificates()
+        self.start_nodes()
         for node in self.members:
-            self.start_node(node)
-        for node in self.members:
-            await self._wait_until_listening(node)
+            await self.wait_until_listening(node)
         expected_nodes = f"--expected-nodes={len(self.members)}"
         await run_command(self.administrator, "cluster", "init", "--partitions=8", expected_nodes)
         await self.wait_until_healthy()
+        # No record reaches this age, so any trim by the rule is a violation.
+        await run_command(self.administrator, "retention", "set", "--prefix=audit/", "--max-age=2d")
 
-    async def _wait_until_listening(self, node: Node) -> None:
+    async def wait_until_listening(self, node: Node) -> None:
         async with asyncio.timeout(PROGRESS_TIMEOUT_SECONDS):
             while True:
                 try:
@@ -112,12 +146,16 @@ class Cluster:
                 except OSError:
                     await asyncio.sleep(0.2)
 
-    def start_node(self, node: Node) -> None:
+    def start_nodes(self) -> None:
+        for node in self.members:
+            self.start_node(node)
+
+    def start_node(self, node: Node, join_addresses: list[str] | None = None) -> None:
         certificate = self._directory / "tls" / node.host
         options = {
             "data-dir": node.data_directory,
             "listen": node.address,
-            "join": ",".join(self._join_addresses),
+            "join": ",".join(join_addresses or self._join_addresses),
             "secret-file": self._secret_file,
             "tls-ca": self.administrator.ca_file,
             "tls-cert": f"{certificate}.pem",
@@ -127,26 +165,50 @@ class Cluster:
         command += [f"--{name}={value}" for name, value in options.items()]
         java_options = f"-Xms512m -Xmx512m -Djava.io.tmpdir={self._directory}"
         java_options += " " + os.environ.get("TANDEM_JAVA_OPTS", "")
-        environment = {**os.environ, "TANDEM_JAVA_OPTS": java_options}
+        environment = {**os.environ, **node.clock.environment, "TANDEM_JAVA_OPTS": java_options}
+        # Release 0.1.0 ignores the variable, but would refuse the flag.
+        environment["TANDEM_CONTINUITY_DIR"] = str(node.continuity_directory)
         with (node.directory / "server.log").open("ab") as log:
             node.process = subprocess.Popen(command, stdout=log, stderr=log, env=environment)
 
     async def kill_nodes(self) -> None:
         await asyncio.gather(*(node.stop(SIGKILL) for node in self.members))
 
-    def set_members(self, members: list[Node]) -> None:
+    async def add_spare(self) -> None:
+        self.start_node(self.spare)
+        self._set_members([*self.members, self.spare])
+        await self.wait_until_healthy()
+
+    async def retire_node(self, node: Node) -> None:
+        """Stops and erases a removed node, which becomes the spare."""
+        await node.stop(SIGKILL)
+        await delete_directory(node.data_directory)
+        self._set_members([member for member in self.members if member is not node])
+        self.spare = node
+
+    def _set_members(self, members: list[Node]) -> None:
         self.members = members
         self.administrator.addresses[:] = [node.address for node in members]
 
     def set_blocked_links(self, links: list[tuple[Node, Node]], is_blocked: bool) -> None:
         """Silently drops the packets from the first node of each pair to the second."""
         action = "add" if is_blocked else "delete"
-        run_ip(
-            "\n".join(
-                f"rule {action} from {source.host} to {target.host} priority 10 blackhole"
-                for source, target in links
-            )
-        )
+        commands = []
+        for source, target in links:
+            # Overlapping faults can block one link twice.
+            self._block_counts[source, target] += 1 if is_blocked else -1
+            if self._block_counts[source, target] == int(is_blocked):
+                selector = f"from {source.host} to {target.host}"
+                commands.append(f"rule {action} {selector} priority 10 blackhole")
+        run_ip("\n".join(commands))
+
+    async def list_replica_sets(self) -> list[list[Node]]:
+        status = await MembershipObserver(self.administrator, self._history).get_status()
+        node_ids = {node["address"]: node["id"] for node in status["nodes"]}
+        return [
+            [node for node in self.members if node_ids.get(node.address) in partition["replicas"]]
+            for partition in status["partitions"]
+        ]
 
     async def wait_until_healthy(self) -> None:
         observer = MembershipObserver(self.administrator, self._history)
@@ -161,7 +223,7 @@ class Cluster:
         nodes = [*self.members, self.spare]
         while True:
             for node in nodes:
-                if node.process is None:
+                if node.process is None or (node.may_exit and node.process.poll() is not None):
                     continue
                 if node.process.poll() is not None:
                     raise RuntimeError(f"{node.address} exited with {node.process.returncode}")

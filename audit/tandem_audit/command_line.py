@@ -10,7 +10,13 @@ from .connection import Endpoint
 from .history import History, Submission
 from .json_formats import encode_transaction, record_delivery, record_result
 
-LAUNCHER = str(Path(__file__).resolve().parents[2] / "bin" / "tandem")
+PROJECT_DIRECTORY = Path(os.environ.get("AUDIT_PROJECT", Path(__file__).resolve().parents[2]))
+LAUNCHER = str(PROJECT_DIRECTORY / "bin" / "tandem")
+REPEAT_TIMEOUT_SECONDS = 120
+
+
+class CommandError(RuntimeError):
+    """A command's exit code was not 0."""
 
 
 async def start_command(endpoint: Endpoint, *arguments: str) -> Process:
@@ -28,10 +34,21 @@ async def run_command(endpoint: Endpoint, *arguments: str) -> str:
     process = await start_command(endpoint, *arguments)
     output, errors = await process.communicate()
     if process.returncode != 0:
-        raise RuntimeError(
+        raise CommandError(
             f"tandem {arguments} exited with {process.returncode}: {errors[-500:]!r}"
         )
     return output.decode()
+
+
+async def repeat_command(endpoint: Endpoint, *arguments: str) -> str:
+    """Runs an idempotent command until it succeeds, as an operator would during an outage."""
+    async with asyncio.timeout(REPEAT_TIMEOUT_SECONDS):
+        while True:
+            try:
+                return await run_command(endpoint, *arguments)
+            except CommandError as error:
+                print(f"        repeating: {error}")
+                await asyncio.sleep(1)
 
 
 async def read_line(process: Process) -> bytes:
@@ -61,7 +78,7 @@ class CommitCommand:
     async def record_results(self) -> None:
         while True:
             result = json.loads(await read_line(self.process))
-            record_result(self.pending.pop(result["line"]), result)
+            record_result(self._history, self.pending.pop(result["line"]), result)
 
 
 async def record_follow_command(process: Process, streams: list[str], history: History) -> None:

@@ -8,6 +8,9 @@ from pathlib import Path
 ANY_LABEL = rb"content-\d+#"
 EARLY_LABEL = rb"content-[1-3]\d#"
 """The records of a few of the first transactions."""
+SAMPLED_LABEL = rb"content-\d*00#"
+"""The records of every hundredth transaction."""
+BLOCK_BYTES = 4096
 TABLE_MARK = b"damaged by the audit"
 TABLE_MARK_POSITION = 16
 
@@ -36,15 +39,30 @@ def damage_oldest_segment(data_directory: Path, generator: random.Random) -> Non
             return
 
 
-def damage_early_records(data_directory: Path) -> int:
-    """Damages every copy of the records with EARLY_LABEL, and returns the number of copies."""
+def damage_records(data_directory: Path, pattern: bytes) -> int:
+    """Damages every copy of the records whose label matches `pattern`, and returns their count."""
     copy_count = 0
     for segment in list_segments(data_directory):
         with contextlib.suppress(FileNotFoundError):
-            positions = find_labels(segment, EARLY_LABEL)
+            positions = find_labels(segment, pattern)
             overwrite_bytes(segment, positions, b"X")
             copy_count += len(positions)
     return copy_count
+
+
+def erase_log_tail(data_directory: Path, generator: random.Random) -> None:
+    """Zeroes a stopped node's log from one of its newest records on, like a torn write."""
+    segments = list_segments(data_directory)
+    records = sorted(
+        (int(match[1]), index, match.start())
+        for index, segment in enumerate(segments)
+        for match in re.finditer(rb"content-(\d+)#", segment.read_bytes())
+    )
+    _, first_index, position = generator.choice(records[-100:])
+    position -= position % BLOCK_BYTES
+    for segment in segments[first_index:]:
+        overwrite_bytes(segment, [position], bytes(segment.stat().st_size - position))
+        position = 0
 
 
 def list_tables(data_directory: Path) -> list[Path]:

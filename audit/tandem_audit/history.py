@@ -113,6 +113,33 @@ class Stat:
 
 
 @dataclass
+class Read:
+    """One snapshot from `earliest`."""
+
+    client: str
+    start_time: float
+    offsets: dict[str, list[int]]
+    """The offsets received, for each requested stream."""
+    newest_timestamp: int = 0
+    end_time: float = math.inf
+    error: str = ""
+
+    def add_record(self, stream: str, offset: int, timestamp: int) -> None:
+        self.offsets[stream].append(offset)
+        self.newest_timestamp = max(self.newest_timestamp, timestamp)
+
+
+@dataclass
+class RetentionSample:
+    """The state after a `retention set` of a new prefix. The streams are read before the rules."""
+
+    prefix: str
+    is_acknowledged: bool
+    trimmed_count: int
+    is_listed: bool
+
+
+@dataclass
 class Trim:
     stream: str
     offset: int
@@ -127,6 +154,8 @@ class Fault:
     end_time: float
     addresses: list[str]
     """The affected nodes. For "minority", they are cut off for the whole interval."""
+    is_overlapping: bool = False
+    """Other nodes may have been faulty too, so partitions may have waited."""
 
 
 @dataclass
@@ -154,6 +183,8 @@ class History:
     follows: list[Follow] = field(default_factory=list)
     deliveries: list[Delivery] = field(default_factory=list)
     stats: list[Stat] = field(default_factory=list)
+    reads: list[Read] = field(default_factory=list)
+    retention_samples: list[RetentionSample] = field(default_factory=list)
     trims: list[Trim] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     connection_samples: list[ConnectionSample] = field(default_factory=list)
@@ -189,6 +220,10 @@ class History:
             for stream in streams
         ]
         self.stats.append(Stat(start_time, time.monotonic(), timestamp, states))
+
+    def finish_read(self, read: Read) -> None:
+        read.end_time = time.monotonic()
+        self.reads.append(read)
 
     def add_follow(self, follow: Follow) -> int:
         self.follows.append(follow)

@@ -11,7 +11,7 @@ from collections.abc import AsyncGenerator
 from typing import Any
 
 from .connection import Endpoint
-from .history import History, Submission
+from .history import History, Read, Submission
 from .json_formats import check_retry_advice, encode_transaction, record_delivery, record_result
 
 HTTP_PORT_OFFSET = 1000
@@ -56,7 +56,7 @@ class HttpClient:
             with contextlib.suppress(OSError, EOFError):
                 objects = [json.loads(line) async for line in self._iterate_lines(target, body)]
                 if target == "/v1/commit":
-                    check_retry_advice(objects[0], has_key=True)
+                    check_retry_advice(self._history, objects[0], has_key=True)
                 if not any(each.get("retryable") for each in objects):
                     return objects
             await asyncio.sleep(RETRY_DELAY_SECONDS)
@@ -65,7 +65,7 @@ class HttpClient:
         submission.key = submission.content_id
         self._history.add_submission(submission, "http")
         (result,) = await self._request_objects("/v1/commit", encode_transaction(submission))
-        record_result(submission, result)
+        record_result(self._history, submission, result)
 
     async def read_last_records(self, streams: list[str]) -> None:
         start_time = time.monotonic()
@@ -77,6 +77,20 @@ class HttpClient:
             each["stream"]: (each["offset"], int(each["timestamp"])) for each in records
         }
         self._history.add_read(start_time, streams, last_records)
+
+    async def read_from_earliest(self, streams: list[str]) -> None:
+        read = Read("http", time.monotonic(), {stream: [] for stream in streams})
+        request = json.dumps({"streams": streams}).encode()
+        try:
+            async for line in self._iterate_lines("/v1/read", request):
+                record = json.loads(line)
+                if "error" in record:
+                    read.error = record["error"]
+                else:
+                    read.add_record(record["stream"], record["offset"], int(record["timestamp"]))
+        except (OSError, EOFError):
+            read.error = read.error or "UNAVAILABLE"
+        self._history.finish_read(read)
 
     async def record_follow(self, stream: str) -> None:
         """Resumes as an EventSource does: from the id of the last complete event."""

@@ -13,15 +13,17 @@ def encode_transaction(submission: Submission) -> bytes:
     return json.dumps({"appends": appends, "idempotency_key": submission.key or None}).encode()
 
 
-def check_retry_advice(result: dict[str, Any], has_key: bool) -> None:
+def check_retry_advice(history: History, result: dict[str, Any], has_key: bool) -> None:
     """A retryable commit has not had its key checked, or else must have written nothing."""
     expected_status = UNKNOWN if has_key else FAILED
     if result.get("retryable") and result["status"] != expected_status:
-        raise RuntimeError(f"expected status {expected_status} for a retryable commit: {result}")
+        history.failures.append(
+            f"expected status {expected_status} for a retryable commit: {result}"
+        )
 
 
-def record_result(submission: Submission, result: dict[str, Any]) -> None:
-    check_retry_advice(result, bool(submission.key))
+def record_result(history: History, submission: Submission, result: dict[str, Any]) -> None:
+    check_retry_advice(history, result, bool(submission.key))
     submission.result_time = time.monotonic()
     submission.status, submission.error = result["status"], result.get("error", "")
     if submission.status == COMMITTED:

@@ -7,7 +7,7 @@ import zlib
 from collections import defaultdict
 from dataclasses import dataclass, field
 
-from .history import COMMITTED, DUPLICATE, Delivery, History, Submission, create_payload
+from .history import COMMITTED, DUPLICATE, Delivery, History, Submission, Trim, create_payload
 
 Violation = tuple[str, str]
 """A rule's name and a description."""
@@ -64,6 +64,9 @@ class LogModel:
         self._by_content = {
             each.content_id: each for each in history.submissions if not each.transaction_id
         }
+        self._trims: dict[str, list[Trim]] = defaultdict(list)
+        for trim in history.trims:
+            self._trims[trim.stream].append(trim)
         records: dict[tuple[str, int], Delivery] = {}
         owners: dict[str, dict[int, Transaction]] = defaultdict(dict)
         for delivery in history.deliveries:
@@ -88,6 +91,13 @@ class LogModel:
 
     def get_log(self, stream: str) -> StreamLog:
         return self._logs.get(stream) or StreamLog([], stream)
+
+    def get_first_offsets(self, stream: str, start_time: float, end_time: float) -> range:
+        """Returns the first offsets that a request in that interval may observe."""
+        trims = self._trims[stream]
+        lowest = max((trim.offset for trim in trims if trim.end_time < start_time), default=0)
+        highest = max((trim.offset for trim in trims if trim.start_time < end_time), default=0)
+        return range(lowest, highest + 1)
 
     def list_logs(self) -> list[tuple[str, StreamLog]]:
         return list(self._logs.items())

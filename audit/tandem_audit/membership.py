@@ -65,6 +65,12 @@ class MembershipObserver:
         self._record_node_ids(status, request_time)
         return list_addresses(status)
 
+    async def get_status(self) -> dict[str, Any]:
+        status, _ = await self._wait_for_status(
+            "no status lists the partitions", lambda status, _: bool(status.get("partitions"))
+        )
+        return status
+
     async def wait_until_verified(self, address: str) -> None:
         """Returns once the node has completed a scrub that began after this call."""
         start_time = time.monotonic()

@@ -7,7 +7,8 @@ import time
 import tandemlog
 
 from .connection import Endpoint
-from .history import COMMITTED, DUPLICATE, FAILED, UNKNOWN, Follow, History, Submission
+from .history import COMMITTED, DUPLICATE, FAILED, UNKNOWN, Follow, History, Read, Submission
+from .wire import RETRYABLE_ERRORS
 
 
 class PythonClient:
@@ -18,7 +19,6 @@ class PythonClient:
             endpoint.addresses,
             credential=endpoint.credential,
             tls=endpoint.ca_file,
-            request_timeout=600,
         )
 
     def submit(self, submission: Submission) -> None:
@@ -56,9 +56,24 @@ class PythonClient:
 
     async def read_last_records(self, streams: list[str]) -> None:
         start_time = time.monotonic()
-        records = [each async for each in self._client.read(streams, tandemlog.Position.last(1))]
+        try:
+            reader = self._client.read(streams, tandemlog.Position.last(1))
+            records = [each async for each in reader]
+        except tandemlog.TandemError as error:
+            if error.code.name in RETRYABLE_ERRORS:
+                return
+            raise
         last_records = {each.stream: (each.offset, each.timestamp) for each in records}
         self._history.add_read(start_time, streams, last_records)
+
+    async def read_from_earliest(self, streams: list[str]) -> None:
+        read = Read("python", time.monotonic(), {stream: [] for stream in streams})
+        try:
+            async for record in self._client.read(streams):
+                read.add_record(record.stream, record.offset, record.timestamp)
+        except tandemlog.TandemError as error:
+            read.error = error.code.name
+        self._history.finish_read(read)
 
     async def follow_until_caught_up(self, stream: str) -> None:
         follow = Follow(stream, "last", 5, time.monotonic())

@@ -11,6 +11,7 @@ from collections.abc import Callable, Coroutine
 from .client import MAX_CREDIT, Client
 from .command_line import CommitCommand, record_follow_command, start_command
 from .connection import Endpoint, stop_task
+from .curl_client import commit_with_curl
 from .history import ConnectionSample, Follow, History, Submission
 from .http_client import HttpClient
 from .python_client import PythonClient
@@ -39,10 +40,10 @@ class Workload:
         self._random = random.Random(seed)
         self._rate = rate
         prefix = f"audit/{time.time_ns() // 1000:x}/"
-        self._agents = [f"{prefix}agent-{index}" for index in range(24)]
+        self.agents = [f"{prefix}agent-{index}" for index in range(24)]
         self._counters = [f"{prefix}cursor", f"{prefix}expected-offset"]
-        self._trimmed = f"{prefix}trimmed"
-        self._streams = [*self._agents, *self._counters, self._trimmed]
+        self._trimmed = [f"{prefix}trimmed-{index}" for index in range(2)]
+        self._streams = [*self.agents, *self._counters, *self._trimmed]
         self._content_ids = (f"content-{index}" for index in itertools.count())
         self._keyed: list[Submission] = []
         self._clients: dict[Client, asyncio.Task[None]] = {}
@@ -68,7 +69,7 @@ class Workload:
 
     def _create_submission(self, sender: str) -> Submission:
         receiver_count = self._random.choice([0, 1, 1, 1, 1, 2, 5])
-        weights = [1 / (rank + 2) for rank in range(len(self._agents))] + [0.1, 0.1, 0.2]
+        weights = [1 / (rank + 2) for rank in range(len(self.agents))] + [0.1, 0.1, 0.3, 0.3]
         receivers = self._random.choices(self._streams, weights, k=receiver_count)
         streams = [
             stream
@@ -81,7 +82,7 @@ class Workload:
     def _create_keyed_submission(self) -> Submission:
         """Returns a new key, a repeat of a key, or a repeat with other content."""
         if not self._keyed or self._random.random() < 0.5:
-            submission = self._create_submission(self._random.choice(self._agents))
+            submission = self._create_submission(self._random.choice(self.agents))
             submission.key = submission.content_id
             self._keyed.append(submission)
             return submission
@@ -101,10 +102,10 @@ class Workload:
             self._follower.open_follow(Follow(stream, "offset", 0, now, record_limit=3))
         self._stalled_client.record_credit = MAX_CREDIT
         self._stalled_client.is_reading = False
-        for stream in self._agents[:4] * 8:
+        for stream in self.agents[:4] * 8:
             self._stalled_client.open_follow(Follow(stream, "offset", 0, time.monotonic()))
         commit = await start_command(self._endpoint, "commit")
-        follow = await start_command(self._endpoint, "follow", "--json", *self._agents)
+        follow = await start_command(self._endpoint, "follow", "--json", *self.agents)
         self._processes = {"tandem commit": commit, "tandem follow": follow}
         commit_command = CommitCommand(commit, self._history)
         self._pipelining_clients.append(commit_command)
@@ -112,9 +113,9 @@ class Workload:
             self._task_group.create_task(coroutine)
             for coroutine in (
                 commit_command.record_results(),
-                self._python_client.record_follows(self._agents),
-                self._http_client.record_follow(self._agents[0]),
-                record_follow_command(follow, self._agents, self._history),
+                self._python_client.record_follows(self.agents),
+                self._http_client.record_follow(self.agents[0]),
+                record_follow_command(follow, self.agents, self._history),
                 self._sample_connections(),
             )
         ]
@@ -123,9 +124,13 @@ class Workload:
         self._start_generator(self._run_http_sender())
         self._start_generator(self._run_reads(self._python_client))
         self._start_generator(self._run_reads(self._http_client))
+        self._start_generator(self._run_trimmed_reads(self._python_client))
+        self._start_generator(self._run_trimmed_reads(self._http_client))
+        self._start_generator(self._run_curl_sender())
         self._start_generator(self._run_short_follows())
         self._start_generator(self._run_follow_changes())
-        self._start_generator(self._run_trims())
+        for stream in self._trimmed:
+            self._start_generator(self._run_trims(stream))
         for _ in range(2):
             self._start_generator(self._run_pipelined_sender())
             self._start_generator(self._run_keyed_sender())
@@ -137,7 +142,7 @@ class Workload:
         client = self._add_client()
         while True:
             await self._sleep_for_rate(0.2 / 3)
-            sender = self._random.choice(self._agents)
+            sender = self._random.choice(self.agents)
             for _ in range(self._random.choice([1, 1, 2, 8])):
                 if len(client.pending) < MAX_PENDING_COUNT:
                     client.submit(self._create_submission(sender))
@@ -160,7 +165,7 @@ class Workload:
     async def _run_shipped_sender(self, client: CommitCommand | PythonClient) -> None:
         while True:
             await self._sleep_for_rate(0.15 / 3)
-            sender = self._random.choice(self._agents)
+            sender = self._random.choice(self.agents)
             for _ in range(self._random.choice([1, 1, 2, 8])):
                 if len(client.pending) < 4 * MAX_PENDING_COUNT:
                     submission = self._create_submission(sender)
@@ -171,19 +176,34 @@ class Workload:
     async def _run_http_sender(self) -> None:
         while True:
             await self._sleep_for_rate(0.04)
-            sender = self._random.choice(self._agents)
+            sender = self._random.choice(self.agents)
             await self._http_client.commit(self._create_submission(sender))
 
     async def _run_reads(self, client: HttpClient | PythonClient) -> None:
         while True:
             await self._sleep_for_rate(0.02)
             count = self._random.choice([1, 3, 12])
-            await client.read_last_records(self._random.sample(self._agents, count))
+            await client.read_last_records(self._random.sample(self.agents, count))
+
+    async def _run_trimmed_reads(self, client: HttpClient | PythonClient) -> None:
+        while True:
+            await self._sleep_for_rate(0.04)
+            await client.read_from_earliest(self._random.sample(self._trimmed, 2))
+
+    async def _run_curl_sender(self) -> None:
+        while True:
+            await self._sleep_for_rate(0.004)
+            await self.send_curl_commits(self._random.choice(self._endpoint.addresses), 5)
+
+    async def send_curl_commits(self, address: str, count: int) -> None:
+        senders = self._random.choices(self.agents, k=count)
+        submissions = [self._create_submission(sender) for sender in senders]
+        await commit_with_curl(self._endpoint, address, submissions, self._history)
 
     async def _run_short_follows(self) -> None:
         while True:
             await self._sleep_for_rate(0.02)
-            await self._python_client.follow_until_caught_up(self._random.choice(self._agents))
+            await self._python_client.follow_until_caught_up(self._random.choice(self.agents))
 
     async def _run_conditional_sender(self, stream: str) -> None:
         client = self._add_client()
@@ -198,7 +218,7 @@ class Workload:
             finished = client.submit(submission)
             if self._random.random() < 0.3:
                 # An append without a condition races with the condition.
-                sender = self._random.choice(self._agents)
+                sender = self._random.choice(self.agents)
                 client.submit(
                     Submission("", next(self._content_ids), sender, [sender, stream], [0, 0])
                 )
@@ -218,23 +238,24 @@ class Workload:
             if self._random.random() < 0.02:
                 client.reconnect()
 
-    async def _run_trims(self) -> None:
+    async def _run_trims(self, stream: str) -> None:
         """Trims only what the permanent follow has received, so every record is observed."""
         client = self._add_client()
         state = next(
             state
             for state in self._follower.follows.values()
-            if state.follow.stream == self._trimmed and state.follow.must_reach_tail
+            if state.follow.stream == stream and state.follow.must_reach_tail
         )
         while True:
-            await asyncio.sleep(2)
-            await client.trim_stream(self._trimmed, state.next_offset or 0)
+            await self._sleep_for_rate(0.012)
+            kept_count = self._random.choice([0, 1, 3, 3])
+            await client.trim_stream(stream, max(0, (state.next_offset or 0) - kept_count))
 
     async def _run_follow_changes(self) -> None:
         client = self._add_client()
         while True:
             await asyncio.sleep(self._random.expovariate(6))
-            stream = self._random.choice([*self._streams, *[self._trimmed] * 5])
+            stream = self._random.choice([*self._streams, *self._trimmed * 3])
             start_kind = self._random.choice(START_KINDS)
             if start_kind == "cursor":
                 stream = self._counters[0]
@@ -259,7 +280,7 @@ class Workload:
         try:
             while True:
                 if client.is_connected() and len(client.pending) < 4 * MAX_PENDING_COUNT:
-                    client.submit(self._create_submission(self._random.choice(self._agents)))
+                    client.submit(self._create_submission(self._random.choice(self.agents)))
                 await asyncio.sleep(0.05)
         finally:
             self._crash_client(client)
@@ -269,7 +290,7 @@ class Workload:
         client = self._add_client()
         client.obeys_commit_window = False
         await wait_until("a client connects", client.is_connected)
-        submissions = [self._create_submission(sender) for sender in self._agents * 8]
+        submissions = [self._create_submission(sender) for sender in self.agents * 8]
         for submission in submissions:
             submission.key, submission.sizes[0] = submission.content_id, 32_768
         async with asyncio.timeout(PROGRESS_TIMEOUT_SECONDS):

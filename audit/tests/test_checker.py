@@ -17,6 +17,8 @@ from tandem_audit.history import (
     Follow,
     History,
     NodeIdSample,
+    Read,
+    RetentionSample,
     Stat,
     StreamState,
     Submission,
@@ -62,6 +64,16 @@ def create_history() -> History:
         Stat(15, 16, None, [StreamState("a", 0, 2, 2)]),
         Stat(19, 25, 101, [StreamState("a", 0, 2, 2), StreamState("b", 0, 2, 0)]),
         Stat(70, 71, None, [StreamState("b", 2, 4, 0)]),
+    ]
+    history.reads = [
+        Read("python", 59, {"a": [0, 1, 2, 3], "b": [2, 3]}, 103, 62),
+        Read("python", 59, {"b": [0]}, 100, 62, "OFFSET_TRIMMED"),
+        Read("http", 0, {"a": [], "b": []}, 0, 0.5),
+        Read("http", 59, {"b": []}, 0, 62, "UNAVAILABLE"),
+    ]
+    history.retention_samples = [
+        RetentionSample("r/", is_acknowledged=False, trimmed_count=count, is_listed=is_listed)
+        for count, is_listed in [(0, False), (0, True), (0, True), (32, True)]
     ]
     history.trims = [Trim("b", 2, 60, 61)]
     history.add_follow(Follow("a", "tail", 0, 15, 16, 2))
@@ -145,6 +157,13 @@ PLANTED_FAULTS: list[tuple[str, Callable[[History], object]]] = [
     ("P2.stale_read", read_after_delivery),
     ("P2.cursor_read", lambda history: set_fields(history.stats[0].states[0], cursor=1)),
     ("P2.snapshot", lambda history: set_fields(history.stats[1].states[1], next_offset=3)),
+    ("P2.incomplete_read", lambda history: history.reads[0].offsets["b"].clear()),
+    ("P2.incomplete_read", lambda history: history.reads[0].offsets["b"].pop()),
+    ("P2.incomplete_read", lambda history: history.reads[0].offsets["b"].pop(0)),
+    ("P2.incomplete_read", lambda history: history.reads[0].offsets["a"].pop(1)),
+    ("P2.incomplete_read", lambda history: set_fields(history.reads[1], error="")),
+    ("P2.failed_read", lambda history: history.reads[1].offsets["b"].clear()),
+    ("P2.failed_read", lambda history: set_fields(history.reads[1], error="UNKNOWN")),
     ("P3.timestamp", lambda history: set_fields(history.deliveries[1], timestamp=99)),
     ("P3.sorted", lambda history: swap_records(history, {1})),
     ("P3.sorted", lambda history: swap_records(history, {1}, timestamp=150)),
@@ -165,6 +184,8 @@ PLANTED_FAULTS: list[tuple[str, Callable[[History], object]]] = [
         ),
     ),
     ("P4.ended", lambda history: set_fields(history.follows[4], start_value=2)),
+    ("P4.relative_start", lambda history: set_fields(history.follows[4], start_kind="earliest")),
+    ("P4.trim", lambda history: set_fields(history.stats[0].states[0], first_offset=1)),
     ("P4.trim", lambda history: set_fields(history.stats[2].states[0], first_offset=0)),
     ("P5.duplicate", lambda history: repeat_exchange(history, f"{CLIENT_ID}-1")),
     ("P5.duplicate", repeat_command_line),
@@ -194,7 +215,21 @@ PLANTED_FAULTS: list[tuple[str, Callable[[History], object]]] = [
     ),
     ("identity.changed", lambda history: set_fields(history.node_id_samples[1], node_id=3)),
     ("identity.changed", lambda history: set_fields(history.faults[1], name="power-loss")),
+    ("identity.changed", lambda history: set_fields(history.faults[1], name="damage")),
+    ("identity.changed", lambda history: set_fields(history.faults[1], name="damage-store")),
     ("identity.kept", lambda history: set_fields(history.node_id_samples[2], node_id=1)),
+    (
+        "retention.unlisted",
+        lambda history: set_fields(history.retention_samples[0], trimmed_count=1),
+    ),
+    (
+        "retention.lost_rule",
+        lambda history: set_fields(history.retention_samples[0], is_acknowledged=True),
+    ),
+    (
+        "retention.lost_rule",
+        lambda history: set_fields(history.retention_samples[2], is_listed=False),
+    ),
     ("recorder", lambda history: history.failures.append("a node exited")),
     ("recorder", lambda history: history.final_states.clear()),
 ]
@@ -209,6 +244,13 @@ def test_detects_planted_fault(rule: str, plant_fault: Callable[[History], objec
     history = create_history()
     plant_fault(history)
     assert rule in {violated_rule for violated_rule, _ in check_history(history)}
+
+
+def test_allows_commits_to_wait_during_overlapping_faults() -> None:
+    history = create_history()
+    set_fields(history.submissions[1], client="python", result_time=16)
+    history.faults[0].is_overlapping = True
+    assert check_history(history) == []
 
 
 def test_describes_what_a_minority_answered() -> None:

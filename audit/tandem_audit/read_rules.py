@@ -1,0 +1,39 @@
+"""Checks reads from `earliest` of streams that are being trimmed."""
+
+import bisect
+from collections.abc import Iterator
+
+from .history import History, Read
+from .log_model import LogModel, Violation
+from .wire import RETRYABLE_ERRORS
+
+
+def check_reads(history: History, model: LogModel) -> Iterator[Violation]:
+    for read in history.reads:
+        if not read.error:
+            for stream in read.offsets:
+                if not is_stream_complete(read, stream, model):
+                    yield "P2.incomplete_read", f"{stream} in {read}"
+        elif read.error not in RETRYABLE_ERRORS and not is_interrupted_by_trim(read):
+            yield "P2.failed_read", f"{read}"
+
+
+def is_interrupted_by_trim(read: Read) -> bool:
+    """A read that has delivered nothing must take a new snapshot instead."""
+    return read.error == "OFFSET_TRIMMED" and any(read.offsets.values())
+
+
+def is_stream_complete(read: Read, stream: str, model: LogModel) -> bool:
+    log, offsets = model.get_log(stream), read.offsets[stream]
+    firsts = model.get_first_offsets(stream, read.start_time, read.end_time)
+    ends = log.get_linearizable_ends(read.start_time, read.end_time)
+    snapshot_end = bisect.bisect_right(
+        log.transactions, read.newest_timestamp, key=lambda each: each.timestamp
+    )
+    if not offsets:
+        return max(ends.start, snapshot_end) <= firsts[-1]
+    return (
+        offsets[0] in firsts
+        and snapshot_end in ends
+        and offsets == list(range(offsets[0], snapshot_end))
+    )
