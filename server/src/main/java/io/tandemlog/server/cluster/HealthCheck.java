@@ -82,6 +82,9 @@ final class HealthCheck {
   private static @Nullable Problem findNodeProblem(NodeReport report, boolean areGroupsHealthy) {
     if (report.disk().equals(NodeReport.DISK_STALLED)) {
       return Problem.ofDegraded("a stalled disk", "check or replace the device");
+    } else if (report.continuity().isOld()) {
+      return Problem.ofDegraded(
+          "a disk that has lost synced data and is catching up", "keep the other nodes running");
     } else if (!report.isAcceptingWrites()) {
       return Problem.ofDegraded(
           "writes refused (starting, stopping or cut off)",

@@ -2,6 +2,7 @@ package io.tandemlog.simulator.run;
 
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 
+import io.tandemlog.server.cluster.DiskIdentity;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.storage.memory.MemoryStorage;
@@ -98,5 +99,13 @@ final class OldDiskFaults {
     transientFaults.repairAll();
     cluster.getScheduler().runFor(SECOND);
     cluster.waitUntilReplicated();
+    cluster.waitUntil(
+        "no old disk", () -> cluster.getNodes().stream().noneMatch(OldDiskFaults::isMarkedOld));
+  }
+
+  /** Such a disk still counts as lost: status is not healthy, and trust-disk refuses it. */
+  private static boolean isMarkedOld(SimulatedNode node) {
+    byte[] identity = node.getDisk().getStorage().readMetadata();
+    return identity != null && DiskIdentity.decode(identity).isOld();
   }
 }
