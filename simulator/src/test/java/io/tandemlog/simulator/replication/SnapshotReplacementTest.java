@@ -9,6 +9,8 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node 3 has an old replica, and needs a snapshot because its peers have released their logs. */
 class SnapshotReplacementTest {
@@ -55,6 +57,21 @@ class SnapshotReplacementTest {
     assertThat(ListMachineFactory.readValues(receiver.storage.getStore(), GROUP).size())
         .isEqualTo(OLD_VALUE_COUNT);
     assertThat(countStoreEntries(receiver)).isLessThan(2 * OLD_VALUE_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fullDiskCostsTheOldReplicaOnlyIfTheOthersAreAMajority(boolean isSecondNodeDown) {
+    TestCluster cluster = createCluster();
+    TestNode receiver = startTransfer(cluster);
+    receiver.storage.setCapacityBytes(receiver.storage.getDiskUsage().usedBytes() + (200 << 10));
+    if (isSecondNodeDown) {
+      cluster.getNode(2).kill();
+    }
+    cluster.scheduler.runFor(25 * SECOND);
+
+    assertThat(receiver.machines.get(GROUP).values.size())
+        .isEqualTo(isSecondNodeDown ? OLD_VALUE_COUNT : 0);
   }
 
   @Test
