@@ -252,10 +252,7 @@ final class MemberCommands implements CommandHandler {
     long replicaCount =
         state.isVacating()
             ? current.placements().stream()
-                .filter(
-                    placement ->
-                        placement.isHostedBy(nodeId)
-                            || status.getReplica(placement.groupId(), nodeId) != null)
+                .filter(placement -> placement.isHostedBy(nodeId))
                 .count()
             : 0;
     long leaderCount =

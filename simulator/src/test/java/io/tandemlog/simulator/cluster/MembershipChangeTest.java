@@ -51,7 +51,8 @@ class MembershipChangeTest {
     assertThat(fixture.getNodeFields("replica_count")).containsOnly(6);
 
     fixture.pollCommand(node, "drain", "{\"node\":\"" + node.getAddress() + "\"}", "done");
-    assertThat(node.getReplicaStatuses()).isEmpty();
+    assertThat(fixture.measureUntil(() -> node.getReplicaStatuses().isEmpty()))
+        .isLessThan(SECOND / 2);
     fixture.commitRecords();
 
     fixture.pollCommand(node, "drain", "{\"node\":1,\"cancel\":true}", "done");

@@ -33,8 +33,7 @@ class ReplicaMoveTest {
     fixture.measureUntil(() -> !hasVoterInPartition(leader, 3));
     // The version that ends the move is the next one that node 3 stores.
     slowNode.getProcess().setWorkersBlocked(true);
-    fixture.cluster.waitUntil(
-        "the end of the move", () -> fixture.getNodeFields("replica_count").get(2) == 0);
+    fixture.pollCommand(leader, "drain", "{\"node\":3,\"progress_only\":true}", "done");
     fixture.cluster.waitFor(client.admin("drain", "{\"node\":3,\"cancel\":true}"));
     fixture.cluster.waitFor(client.admin("drain", "{\"node\":4}"));
     fixture.pollCommand(leader, "drain", "{\"node\":4,\"progress_only\":true}", "done");
