@@ -20,13 +20,15 @@ def format_request(endpoint: Endpoint, address: str, submission: Submission) -> 
     options = {
         "url": f"{scheme}://{host}:{int(port) + HTTP_PORT_OFFSET}/v1/commit",
         "noproxy": "*",
-        "retry": "3",
+        "retry": "4",
         "cacert": endpoint.ca_file,
         "oauth2-bearer": endpoint.credential,
         "data-binary": encode_transaction(submission).decode(),
         "write-out": f"\n{EXIT_CODE_PREFIX}%{{exitcode}}\n",
     }
-    return "".join(f"{name} = {json.dumps(value)}\n" for name, value in options.items() if value)
+    lines = [f"{name} = {json.dumps(value)}\n" for name, value in options.items() if value]
+    # Without a load balancer, a retry reaches a restarting node only with this option.
+    return "".join(lines) + "retry-connrefused\n"
 
 
 async def commit_with_curl(

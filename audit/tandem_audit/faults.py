@@ -51,11 +51,18 @@ class FaultInjector(FaultContext):
 
     async def restart_under_curl(self, node: Node) -> None:
         """Stops `node` gracefully while it has HTTP commits without keys in flight."""
+        restarted = asyncio.Event()
+
+        async def send_commits() -> None:
+            while not restarted.is_set():
+                await self.workload.send_curl_commits(node.address, 40)
+
         async with asyncio.TaskGroup() as tasks:
-            for _ in range(8):
-                tasks.create_task(self.workload.send_curl_commits(node.address, 150))
-            await self.sleep_between(0.3, 0.6)
+            for _ in range(16):
+                tasks.create_task(send_commits())
+            await self.sleep_between(1, 2)
             await self.restart_node(node)
+            restarted.set()
 
     async def pause_node(self, node: Node) -> None:
         node.send_signal(SIGSTOP)
