@@ -165,8 +165,7 @@ public final class ControlPlane {
     context
         .messenger()
         .register(
-            MessageTypes.MOVE_PERMIT,
-            (_, _, body) -> replicas.advanceMove(body.readInt(), body.readLong()));
+            MessageTypes.MOVE_PERMIT, (_, _, body) -> replicas.onMovePermit(MovePermit.read(body)));
     metadata.addListener(this::onMetadataChanged);
     context.runPeriodically(PeerMonitor.INTERVAL_NANOS, this::onTick);
     new GatewayBalancer(
@@ -214,8 +213,8 @@ public final class ControlPlane {
             host,
             dataPlane,
             loopContext,
-            (placement, isFinished) ->
-                context.loop().execute(() -> controller.reportMove(placement, isFinished))));
+            (permit, isFinished) ->
+                context.loop().execute(() -> controller.reportMove(permit, isFinished))));
     if (loopIndex == 0) {
       dataPlane.startRetentionCoordinator(retention);
     }
@@ -225,6 +224,8 @@ public final class ControlPlane {
   /** Every loop has opened its replicas. */
   public void onServing() {
     isServing = true;
+    ZoneWarnings.findWarnings(metadata.getMetadata())
+        .forEach(warning -> LOGGER.warn("In this cluster, {}", warning));
 
     updateOwnState();
     probes.getContacts().stream().filter(this::isWitness).forEach(probes::requestProbe);

@@ -8,7 +8,6 @@ import io.tandemlog.server.controller.NodeDescription;
 import io.tandemlog.server.controller.NodeIds;
 import io.tandemlog.server.controller.NodeRecord;
 import io.tandemlog.server.controller.NodeState;
-import io.tandemlog.server.controller.Placement;
 import io.tandemlog.server.core.ClusterView;
 import io.tandemlog.server.core.Targets;
 import io.tandemlog.server.security.TokenRecord;
@@ -115,13 +114,8 @@ final class ControllerService implements Controller.Environment {
     sendRequest(MessageTypes.CHANGE_TOKEN, change::write);
   }
 
-  void reportMove(Placement placement, boolean isFinished) {
-    sendRequest(
-        MessageTypes.MOVE_PROGRESS,
-        body ->
-            body.writeInt(placement.groupId())
-                .writeLong(placement.version())
-                .writeBoolean(isFinished));
+  void reportMove(MovePermit permit, boolean isFinished) {
+    sendRequest(MessageTypes.MOVE_PROGRESS, body -> permit.write(body.writeBoolean(isFinished)));
   }
 
   /** Called periodically while this node serves. */
@@ -256,18 +250,18 @@ final class ControllerService implements Controller.Environment {
 
   /** A leader changes its group only with a permit, so stale metadata cannot undo a later move. */
   private void onMoveProgress(Controller leader, int sourceId, ByteBuf body) {
-    int groupId = body.readInt();
-    long placementVersion = body.readLong();
-    if (leader.getMetadata().getPlacement(groupId).version() != placementVersion) {
-      probes.sendClaims(sourceId);
-    } else if (body.readBoolean()) {
-      leader.finishMove(groupId, placementVersion);
-    } else {
-      context.sendMessage(
-          sourceId,
-          MessageTypes.MOVE_PERMIT,
-          permit -> permit.writeInt(groupId).writeLong(placementVersion));
-    }
+    boolean isFinished = body.readBoolean();
+    MovePermit permit = MovePermit.read(body);
+    leader.readMetadata(
+        current -> {
+          if (current.getPlacement(permit.groupId()).version() != permit.placementVersion()) {
+            probes.sendClaims(sourceId);
+          } else if (isFinished) {
+            leader.finishMove(permit.groupId(), permit.placementVersion());
+          } else {
+            context.sendMessage(sourceId, MessageTypes.MOVE_PERMIT, permit::write);
+          }
+        });
   }
 
   private interface RequestHandler {

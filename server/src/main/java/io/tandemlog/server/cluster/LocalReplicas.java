@@ -99,10 +99,10 @@ final class LocalReplicas {
         () -> {});
   }
 
-  void advanceMove(int groupId, long placementVersion) {
+  void onMovePermit(MovePermit permit) {
     visitManager(
-        Targets.getLoopIndex(groupId, managers.length),
-        (manager, _) -> manager.getMoves().onPermit(groupId, placementVersion),
+        Targets.getLoopIndex(permit.groupId(), managers.length),
+        (manager, _) -> manager.getMoves().onPermit(permit),
         () -> {});
   }
 

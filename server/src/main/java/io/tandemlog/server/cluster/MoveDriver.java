@@ -28,8 +28,8 @@ final class MoveDriver {
 
   /** Sends a leader's messages to the controller. */
   interface Reporter {
-    /** Requests a permit, or reports that the group has reached that placement. */
-    void reportMove(Placement placement, boolean isFinished);
+    /** Requests {@code permit}, or reports that the group has reached that placement. */
+    void reportMove(MovePermit permit, boolean isFinished);
   }
 
   /** {@code leadershipTransfer} hands a group to a voter of its target, if one can take it now. */
@@ -46,12 +46,9 @@ final class MoveDriver {
     this.leadershipTransfer = leadershipTransfer;
   }
 
-  void onPermit(int groupId, long placementVersion) {
-    ReplicaStatus status = host.getStatus(groupId);
-    if (status != null) {
-      permitsByGroup.put(groupId, new MovePermit(groupId, placementVersion, status.term()));
-      advanceMove(groupId);
-    }
+  void onPermit(MovePermit permit) {
+    permitsByGroup.put(permit.groupId(), permit);
+    advanceMove(permit.groupId());
   }
 
   /** Takes the next step if this node leads the group. */
@@ -73,11 +70,11 @@ final class MoveDriver {
     MoveStep step = MoveStep.chooseStep(placement, status.configuration(), describeMembers(status));
     if (step.action() == Action.FINISH && placement.isMoving()) {
       // The report can retire a disk, so it must not come from a deposed leader.
-      host.confirmLeadership(groupId, () -> reporter.reportMove(placement, true));
+      host.confirmLeadership(groupId, () -> reporter.reportMove(permit, true));
     } else if (step.action() == Action.FINISH || step.action() == Action.WAIT) {
       return placement.isMoving();
     } else if (!permit.equals(permitsByGroup.get(groupId))) {
-      reporter.reportMove(placement, false);
+      reporter.reportMove(permit, false);
     } else if (startStep(status, step) == ChangeResult.STARTED) {
       counters.increment("cluster.move_step_started");
     }
