@@ -79,8 +79,8 @@ and answering at once would report offsets of 0.
 
 **What if a checkpoint lands between the two walks of a retention pass?** The first walk measured a stream's
 excess over `max_stream_bytes`. The checkpoint stored an earlier trim, and the second walk cut the same
-number of bytes again, from records that the rule should keep. The excess now carries the offset that it was
-measured from (`RetentionPassTest` in `server`).
+number of bytes again, from records that the rule should keep. A pass now reads the excess and the records from one
+snapshot of the store (`RetentionIndexTest` in `server`).
 
 ## Do the tests detect anything?
 

@@ -10,11 +10,10 @@ must be the same on every replica.
 | Option | Verdict |
 |---|---|
 | A replicated timestamp floor per rule; first offsets derived from it on demand | No per-stream operations. But "trimmed" would have two definitions, and every `stat`, follow, snapshot and cleaner run would have to read the index to find a first offset. |
-| The leader walks its stored index and logs ordinary trims (chosen) | One definition. It costs an operation per trimmed stream per pass, and sees only checkpointed records, so retention lags by a checkpoint. |
+| The leader logs ordinary trims (chosen) | One definition. It costs an operation per trimmed stream per pass, and sees only checkpointed records, so retention lags by a checkpoint. |
 
-A total size limit is divided equally among partitions, which needs no coordination. With uneven traffic a
-quiet partition keeps its records longer than a busy one, so the log is longer than the limit suggests until
-the cleaner moves those records.
+[retention-rules.md](retention-rules.md) says where the rules are kept and how a size limit spans partitions, and
+[retention-index.md](retention-index.md) how a leader finds what to trim.
 
 ## The cleaner
 
