@@ -64,3 +64,6 @@ chunks, so a transfer survives a session reset; it does not survive a restart or
 - The read-ahead assumed that only sending moves a follower's next index within an epoch. An
   acknowledgement of an earlier epoch's entries moves it too, and the node then stopped on an index
   error. The 30 seeds of the regular test run passed; 6 of 1,200 others failed.
+- Abandoning a transfer deleted the staged tables even while they held the previous snapshot, which was still being moved. The replica then had 0 of
+  2,510 values, and counted as current. So did one whose store was older than the log record of the switch. The staged tables now carry a mark that
+  they are complete, which recovery checks. Reading found both, and no seed did.

@@ -70,6 +70,8 @@ Each ran once, on a busy machine.
   repairs by its own name, and a read that gets such a message falls back to the restart, which repairs every file.
 - The replay started at the log's beginning only if the start position was 0. It never is, because the first block is unused. The scenarios passed
   since they ended before the first durable checkpoint. They now wait for it, and one of them fails without the fix.
+- Recovery took a lost replica's mark for the remains of an import, and deleted it, so a second start let the cleaner release the last copies. The
+  test passed because it restarted before the deletion was flushed.
 
 ## Not solved
 

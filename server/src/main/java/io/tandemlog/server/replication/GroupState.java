@@ -107,6 +107,7 @@ final class GroupState {
   }
 
   private void replayEntry(long position, int length, EntryRecord entry) {
+    isRemoved = false; // Damage may hide the record that created the replica again.
     EntryLinker.replayEntry(this, position, length, entry);
     if (entry.type() == RecordType.AGE_MARK) {
       recoverClusterTime(entry.readAgeMark());
@@ -151,6 +152,7 @@ final class GroupState {
   void installSnapshot(long dataPosition, SnapshotHeader header) {
     replaceLog(header.image());
     ageMarks = header.ageMarks();
+    isRemoved = false;
     importPosition = dataPosition;
   }
 

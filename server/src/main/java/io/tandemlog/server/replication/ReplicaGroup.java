@@ -101,8 +101,11 @@ final class ReplicaGroup {
   void abandonImport() {
     host.counters.increment("replication.import_abandoned");
     closeReceiver();
-    HostServices.runMaintenance(
-        host.loop, () -> StagedTables.discardImport(host.store, state.groupId), () -> {});
+    // Until the state machine is loaded, the staged tables belong to the previous snapshot.
+    if (requireNonNull(member).replica.isLoaded()) {
+      HostServices.runMaintenance(
+          host.loop, () -> StagedTables.discardImport(host.store, state.groupId), () -> {});
+    }
   }
 
   void onSnapshotChunk(int sourceNodeId, SnapshotChunk chunk) {
@@ -134,9 +137,12 @@ final class ReplicaGroup {
     if (writer.append(record) == SharedLog.BUFFER_FULL) {
       return false;
     }
+    // The receiver's pin ends before that of open() starts, and another thread reads the pins.
+    Runnable unpin = host.importPins.pinPosition(importPosition);
     closeGeneration();
     state.installSnapshot(importPosition, header);
     open();
+    unpin.run();
     return true;
   }
 

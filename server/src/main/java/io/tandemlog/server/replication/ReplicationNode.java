@@ -68,9 +68,9 @@ public final class ReplicationNode {
     long recoveryPosition = replayPosition;
     for (LoopSlot slot : slots) {
       for (GroupState state : slot.recovered.values()) {
+        checkRecoveredGroup(state, store);
         recoveryPosition = Math.min(recoveryPosition, state.checkpointPosition);
         recoveryPosition = Math.min(recoveryPosition, state.importPosition);
-        checkRecoveredGroup(state, store);
       }
     }
     rounds = new CheckpointRounds(this, replayPosition, recoveryPosition, log.getStartPosition());
@@ -237,8 +237,18 @@ public final class ReplicationNode {
 
   private static void checkRecoveredGroup(GroupState state, KeyValueStore store) {
 
+    if (state.importPosition != GroupState.NO_IMPORT
+        && !StagedTables.isComplete(store, state.groupId, state.importPosition)) {
+      LOGGER.warn(
+          "The store is older than the log, and lacks the snapshot of group {}; its leader rebuilds the replica",
+          state.groupId);
+      state.hardState = state.hardState.withDiscardedLog(state.getLastKnownEntry());
+      state.discardLog(false);
+      state.isDirty = true;
+    }
+
     // Tables without an applied entry are the remains of an unfinished import of release 0.1.0.
-    if (state.appliedIndex == 0 && ReplicationTables.hasGroupTables(store, state.groupId)) {
+    if (state.appliedIndex == 0 && ReplicationTables.hasStateMachineTables(store, state.groupId)) {
       state.hasStaleTables = true;
       state.isDirty = true;
     }

@@ -90,9 +90,10 @@ final class ReplicationTables {
     batch.delete(StoreKeys.getTableStart(groupId, LOSS_TABLE));
   }
 
-  static boolean hasGroupTables(KeyValueReader store, int groupId) {
+  static boolean hasStateMachineTables(KeyValueReader store, int groupId) {
     return store.containsAny(
-        StoreKeys.getTableStart(groupId, 0), StoreKeys.getTableStart(groupId + 1, 0));
+        StoreKeys.getTableStart(groupId, StoreKeys.FIRST_STATE_MACHINE_TABLE),
+        StoreKeys.getTableStart(groupId + 1, 0));
   }
 
   /** Deletes the group's entry locations and the tables of its state machine. */

@@ -145,6 +145,9 @@ final class SnapshotReceiver {
           if (data.isReadable()) {
             importer.importLogData(data, logged.dataPosition, staged);
           }
+          if (logged.part.isLast) {
+            StagedTables.markComplete(batch, groupId, startPosition);
+          }
         });
   }
 

@@ -41,6 +41,15 @@ final class StagedTables {
     };
   }
 
+  /** Records that the staged tables hold all of the import that began at {@code importPosition}. */
+  static void markComplete(KeyValueStore.Batch batch, int groupId, long importPosition) {
+    ReplicationTables.putImportPosition(batch, getStagedId(groupId), importPosition);
+  }
+
+  static boolean isComplete(KeyValueReader store, int groupId, long importPosition) {
+    return ReplicationTables.readImportPosition(store, getStagedId(groupId)) == importPosition;
+  }
+
   static byte[] getStartKey(int groupId) {
     return StoreKeys.getTableStart(getStagedId(groupId), 0);
   }

@@ -3,6 +3,7 @@ package io.tandemlog.simulator.replication;
 import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import io.tandemlog.server.core.ClusterView;
 import io.tandemlog.server.core.Counters;
 import io.tandemlog.server.core.LoopContext;
@@ -17,6 +18,7 @@ import io.tandemlog.server.replication.ReplicationNode;
 import io.tandemlog.simulator.runtime.SimulatedHost;
 import io.tandemlog.simulator.runtime.SimulatedProcess;
 import io.tandemlog.storage.CorruptionException;
+import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.SharedLog;
 import io.tandemlog.storage.StorageSettings;
 import io.tandemlog.storage.memory.MemoryStorage;
@@ -44,6 +46,10 @@ final class TestNode {
   long damagedPosition;
 
   int replayedRecordCount;
+
+  /** Runs whenever replication reads the node's id, in the middle of a loop's task. */
+  Runnable nodeIdReadListener = () -> {};
+
   private ByteBuffer continuityMemory;
   private long startId;
   private final TestCluster cluster;
@@ -118,6 +124,26 @@ final class TestNode {
     storage.crash();
   }
 
+  /** Replaces the store's contents by those of {@code source}, and keeps the log. */
+  void restoreStore(KeyValueReader source) {
+    byte[] startKey = {};
+    byte[] endKey = {-1};
+    storage
+        .getStore()
+        .write(
+            batch -> {
+              batch.deleteRange(startKey, endKey);
+              source.scan(
+                  startKey,
+                  endKey,
+                  (key, value) -> {
+                    batch.put(key, value);
+                    return true;
+                  });
+            });
+    storage.getStore().flush();
+  }
+
   void releaseLog() {
     storage.getLog().releaseBefore(getLowestUsedPosition());
   }
@@ -181,11 +207,18 @@ final class TestNode {
               if (method.getName().equals("recover")) {
                 SharedLog.RecordVisitor visitor = (SharedLog.RecordVisitor) arguments[2];
                 arguments[2] =
-                    (SharedLog.RecordVisitor)
-                        (position, record) -> {
-                          replayedRecordCount++;
-                          visitor.visitRecord(position, record);
-                        };
+                    new SharedLog.RecordVisitor() {
+                      @Override
+                      public void visitRecord(long position, ByteBuf record) {
+                        replayedRecordCount++;
+                        visitor.visitRecord(position, record);
+                      }
+
+                      @Override
+                      public void visitDamage(long start, long end) {
+                        visitor.visitDamage(start, end);
+                      }
+                    };
               }
               try {
                 return method.invoke(log, arguments);
@@ -227,6 +260,7 @@ final class TestNode {
 
     @Override
     public int getLocalNodeId() {
+      nodeIdReadListener.run();
       return id;
     }
 

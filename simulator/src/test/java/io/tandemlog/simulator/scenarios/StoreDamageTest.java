@@ -103,7 +103,7 @@ class StoreDamageTest {
     }
     nodes.forEach(SimulatedNode::start);
     awaitRepairedStores();
-    scenario.runFor(5 * SECOND);
+    writeGarbage(); // Checkpoints flush every change to the store before the restart.
     scenario.restartNode(nodes.getFirst());
     writeGarbage();
 
