@@ -24,6 +24,25 @@ a loop; even replica counts were kept in preference.
 The first version listed followers in ring order. The first follower campaigns first, so killing one of
 three nodes left 32 and 16 leaders. Followers now rotate.
 
+## Small zones and missing zones
+
+The zone rule was a hard limit that treated a zone of one node like any other. One node without `--zone` beside 48 in two zones got 192
+of 192 partitions, and so did the last live node of a zone. Both now get 36. A zone is now a cost, under a limit per node.
+
+| Limit per node | Verdict, by arithmetic |
+|---|---|
+| Twice the mean of the live nodes | With 9 nodes and two of one zone lost, a seventh of the partitions would not be rebuilt. |
+| Three times the mean of the live nodes | The limit rises as a zone dies: 54 for the last of 16. |
+| Three times the mean of all staying nodes | Chosen. Up to 9 nodes it never applies. |
+
+A node above the limit sheds nothing to other zones. Otherwise growing a cluster zone by zone would put whole groups into the first zone.
+
+A node without a zone may be in any zone, so beside three named zones it is a last resort. Refusing its join was rejected, because a
+cluster must be able to get zones one restart at a time. For the same reason the report is a warning: scripts wait for `healthy` between restarts.
+
+Zone indexes instead of names also made planning cheaper. With 1,000 nodes and 4,000 partitions a plan takes 37 to 64 ms of CPU with a lost
+zone, and 41 to 44 ms with unequal zones. With 16,384 partitions it takes 150 ms and 400 to 870 ms, which is still too long for a loop.
+
 ## Deltas without a history
 
 Every record carries the version that last changed it, and a bitmap lists the live ids. Any node can then
@@ -46,10 +65,10 @@ The order of the last two steps was wrong twice:
    quorum of 3. Wiping the new disk at that moment stops the group for good. Found by reasoning.
 2. Remove any voter that is down, then promote. A voter that was only down could have come back, and
    {A, B} does not survive one wipe. Found by the simulator.
-3. Remove first only if the voter's disk was replaced. This is the current rule.
+3. Remove first only if the voter's disk was replaced. Release 0.1.0 did this; [replica-moves.md](replica-moves.md) has the current rule.
 
 A leader with stale metadata could re-add a member that had already deleted its replica. So a leader asks
-the controller before each step, which costs about 200 ms per step and nothing on the data path.
+the controller for a permit, which costs nothing on the data path.
 
 Requests to the controller are repeated until the metadata shows their effect, which was wrongly taken to be
 harmless. In simulator seed 167 a repeated `drain` arrived after its cancellation and drained the node again.

@@ -35,7 +35,7 @@ function createRow(...cells) {
 }
 
 function showProblems(label, problems) {
-  setText(getElement("health"), label, problems.length === 0 ? "badge good" : "badge bad");
+  setText(getElement("health"), label, label === "healthy" ? "badge good" : "badge bad");
   const lines = problems.slice(0, MAX_PROBLEM_COUNT);
   if (problems.length > lines.length) lines.push(`and ${problems.length - lines.length} more`);
   getElement("problems").replaceChildren(...lines.map((line) => setText(document.createElement("li"), line)));
@@ -74,7 +74,7 @@ function formatQuantile(counts, upperBoundsSeconds, quantile) {
 }
 
 function showCluster(status, rates) {
-  showProblems(status.state, status.healthy ? [] : [status.summary, ...status.problems]);
+  showProblems(status.state, [...(status.healthy ? [] : [status.summary, ...status.problems]), ...status.warnings]);
   getElement("identity").textContent =
     status.cluster_id ? `node ${status.node_id} of cluster ${status.cluster_id}` : "";
   const showShare = (id, items, predicate) => {
