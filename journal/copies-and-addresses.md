@@ -5,7 +5,7 @@
 In 0.1.0 a node knew its peers by cluster id, node id and stored address, and a copy of its directory has all three.
 A user who tested a cold backup on other ports saw the copy dial the original, and two of the three original nodes
 quarantined their disks. A cluster whose addresses had all changed dialed only the old ones, and never formed. On
-0.1.0, 22 of the 23 cases of `ClusterCopyTest` fail.
+0.1.0, 22 of the first 23 cases of `ClusterCopyTest` failed.
 
 A moved cluster and a copy of a stopped cluster have the same disks and the same settings. No rule can tell them apart,
 so both must form, and neither may touch a node at a stored address. The only input that says where a node belongs is
@@ -37,6 +37,9 @@ node with the other cluster's address and list once every node has been in a maj
 10,000 schedules join diverged disks; without merging, 2,300 do not converge. All its nodes share one join list, and so it
 missed what a simulator test then found: with a chain of lists, a majority stopped searching while the end of the chain
 kept another id. Waiting nodes now also call the waiting nodes that have called them.
+
+A node at first took its own address from the metadata until it had moved once. One seed in 1,500 showed that a copy can change
+that record, after which the original took itself for the copy, and waited for ever. Each disk now stores its own address.
 
 ## Other paths from a copy to its original
 

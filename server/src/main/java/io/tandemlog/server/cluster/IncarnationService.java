@@ -52,6 +52,9 @@ final class IncarnationService implements LinkListener {
         || address.equals(durable.address().isEmpty() ? record.getAddress() : durable.address())) {
       ownHistory = history;
       admission.setIncarnationId(durable.id());
+      // The record cannot stand for this disk for long, because a copy of the node can change it.
+      latest = new StoredIncarnation(durable.id(), address, durable.histories());
+      saveLatest();
     } else {
       ownHistory =
           history.withChange(

@@ -207,6 +207,7 @@ final class MemberSearch {
     }
     List<Announcement> members = new ArrayList<>(answers);
     members.removeIf(Announcement::isWaiting);
+    members.sort(Comparator.comparingInt(Announcement::nodeId));
     List<Announcement> conflicting = members.stream().filter(own::conflictsWith).toList();
     conflicting.forEach(
         other ->
@@ -244,13 +245,10 @@ final class MemberSearch {
             "correct --join or --data-dir, or start with an empty directory to join that node");
   }
 
+  /** {@code members} are in ascending order of node id. */
   private void followMembers(List<Announcement> members) {
     Announcement best =
-        members.stream()
-            .min(
-                Comparator.comparing((Announcement member) -> !member.hasMajority())
-                    .thenComparingInt(Announcement::nodeId))
-            .orElseThrow();
+        members.stream().filter(Announcement::hasMajority).findFirst().orElse(members.getFirst());
     long id = admission.getIncarnationId();
     // Of two nodes without a majority that call each other, only the higher node id changes.
     boolean isPreferred =

@@ -16,20 +16,20 @@ import java.util.function.IntPredicate;
  * Says which copy of the cluster this disk belongs to.
  *
  * @param id {@link PeerRules#FIRST_INCARNATION}, or the id that a majority took at new addresses
- * @param address this node's address since its last address change, or empty if it had none
+ * @param address the address at which this node is a member; empty on a disk of release 0.1.0
  * @param histories by node id, for this node and each peer whose address has ever changed
  */
 public record StoredIncarnation(long id, String address, Map<Integer, AddressHistory> histories) {
   /** Returns the state of a node that has just been admitted to the incarnation {@code id}. */
-  public static StoredIncarnation ofNewMember(long id) {
-    return new StoredIncarnation(id, "", Map.of());
+  public static StoredIncarnation ofNewMember(long id, String address) {
+    return new StoredIncarnation(id, address, Map.of());
   }
 
   /** Blocks. */
   public static StoredIncarnation readFrom(KeyValueReader store) {
     byte[] value = store.get(getKey());
     if (value == null) {
-      return ofNewMember(PeerRules.FIRST_INCARNATION);
+      return ofNewMember(PeerRules.FIRST_INCARNATION, "");
     }
     ByteBuf input = Unpooled.wrappedBuffer(value);
     return new StoredIncarnation(

@@ -279,7 +279,8 @@ public final class Node {
             (assignedId, metadata, incarnationId, onDurable) ->
                 runStartStep(
                     () -> {
-                      StoredIncarnation.ofNewMember(incarnationId).writeTo(storage.getStore());
+                      StoredIncarnation.ofNewMember(incarnationId, settings.advertisedAddress())
+                          .writeTo(storage.getStore());
                       return disk.storeMembership(storage, assignedId, metadata);
                     },
                     memberDisk -> onRecovered(memberDisk, onDurable)));

@@ -89,12 +89,8 @@ public final class SimulatedCluster {
   /** Adds a host with an empty disk. Once started, its node joins the cluster. */
   public SimulatedNode addNode() {
     int index = nodes.size() + retiredNodes.size();
-    List<String> joinAddresses =
-        IntStream.range(0, Math.min(MAX_JOIN_ADDRESSES, settings.nodeCount()))
-            .mapToObj(this::getAddress)
-            .toList();
     NodeSettings nodeSettings =
-        settings.createNodeSettings(index, getAddress(index), joinAddresses, secret);
+        settings.createNodeSettings(index, getAddress(index), getJoinAddresses(), secret);
     nodes.add(
         new SimulatedNode(
             scheduler, network.addHost(hostPrefix + "host" + index), settings, nodeSettings));
@@ -211,6 +207,14 @@ public final class SimulatedCluster {
     return totals;
   }
 
+  /** Returns whether the join list names a node other than {@code excludedNodes}. */
+  public boolean hasJoinNodeOutside(List<SimulatedNode> excludedNodes) {
+    return nodes.stream()
+        .anyMatch(
+            node ->
+                !excludedNodes.contains(node) && getJoinAddresses().contains(node.getAddress()));
+  }
+
   public Scheduler getScheduler() {
     return scheduler;
   }
@@ -238,6 +242,12 @@ public final class SimulatedCluster {
   private IllegalStateException createTimeoutError(String subject) {
     return new IllegalStateException(
         "timed out at " + Scheduler.formatTime(scheduler.getNanos()) + " waiting for " + subject);
+  }
+
+  private List<String> getJoinAddresses() {
+    return IntStream.range(0, Math.min(MAX_JOIN_ADDRESSES, settings.nodeCount()))
+        .mapToObj(this::getAddress)
+        .toList();
   }
 
   private String getAddress(int nodeIndex) {

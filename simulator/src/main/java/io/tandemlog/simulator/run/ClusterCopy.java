@@ -11,6 +11,8 @@ import io.tandemlog.simulator.cluster.SimulatedNode;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -23,9 +25,12 @@ final class ClusterCopy {
   private static final List<String> STREAMS =
       IntStream.range(0, 8).mapToObj(index -> "copied-" + index).toList();
 
+  private static final String EXCLUDED_COUNTER = "cluster.self_excluded";
+
   private ClusterCopy() {}
 
-  static void runCopy(SimulatedCluster original, RandomGenerator random) {
+  /** Returns the counters of the paths that only the copy takes. */
+  static Map<String, Long> runCopy(SimulatedCluster original, RandomGenerator random) {
     appendText(original, "common");
     boolean isCold = random.nextInt(4) > 0;
     original.getScheduler().trace(() -> "FAULT " + (isCold ? "cold" : "hot") + " cluster copy");
@@ -50,7 +55,27 @@ final class ClusterCopy {
     appendText(original, "original");
     checkTexts(copy, List.of("common", "copy"));
     checkTexts(original, List.of("common", "original"));
+    checkDuplicateIsExcluded(copy, copy.getNode(random.nextInt(copy.getNodes().size())));
     copy.getNodes().forEach(copy::retireNode);
+    Map<String, Long> counts = copy.getCounts();
+    counts.keySet().retainAll(List.of("cluster.incarnation_created", EXCLUDED_COUNTER));
+    return counts;
+  }
+
+  private static void checkDuplicateIsExcluded(SimulatedCluster cluster, SimulatedNode first) {
+    cluster.waitUntil(
+        "the sessions of " + first,
+        () -> first.getNode().countSessions(false) == cluster.getNodes().size() - 1);
+    SimulatedNode second = cluster.addNode();
+    second.getDisk().getStorage().restore(first.getDisk().getStorage());
+    second.start();
+    cluster.waitUntil(
+        "the exclusion of a second copy of " + first,
+        () -> {
+          Map<String, Long> counts = new TreeMap<>();
+          second.addCountsTo(counts);
+          return counts.containsKey(EXCLUDED_COUNTER);
+        });
   }
 
   private static void appendText(SimulatedCluster cluster, String text) {

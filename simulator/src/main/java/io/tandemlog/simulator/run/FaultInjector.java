@@ -95,8 +95,10 @@ final class FaultInjector {
 
   /** Runs this seed's faults that have their own checks, if every replica is known to be intact. */
   void runFinalFaults() {
-    if (isClusterCopyChosen && diskLossFaults.canLoseDisk()) {
-      ClusterCopy.runCopy(cluster, random);
+    if (isClusterCopyChosen
+        && cluster.hasJoinNodeOutside(List.of())
+        && diskLossFaults.canLoseDisk()) {
+      counts.putAll(ClusterCopy.runCopy(cluster, random));
       counts.put("fault." + Fault.CLUSTER_COPY, 1L);
     }
     if (isMajorityLossChosen

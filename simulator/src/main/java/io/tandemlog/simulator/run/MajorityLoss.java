@@ -50,9 +50,7 @@ final class MajorityLoss {
             census.getVoterNodes(random.nextInt(cluster.getSettings().partitionCount())));
     Collections.shuffle(voters, random);
     List<SimulatedNode> lostNodes = voters.subList(0, voters.size() / 2 + 1);
-    if (census.hasGroupOnlyOn(lostNodes)
-        || lostNodes.containsAll(
-            cluster.getNodes().subList(0, MembershipChanges.PERMANENT_NODE_COUNT))) {
+    if (census.hasGroupOnlyOn(lostNodes) || !cluster.hasJoinNodeOutside(lostNodes)) {
       return false;
     }
     String arguments =

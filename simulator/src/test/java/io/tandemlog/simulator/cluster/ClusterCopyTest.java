@@ -190,6 +190,26 @@ class ClusterCopyTest {
   }
 
   @Test
+  void originalReturnsAfterACopyHasRunInItsPlace() {
+    ControlFixture fixture = startClusterWithRecords(1, 3);
+    SimulatedNode original = fixture.cluster.getNode(2);
+    original.kill();
+    SimulatedNode copy = startCopy(fixture, original, "clone", "host0:7400");
+    fixture.runFor(5 * SECOND);
+    copy.kill();
+    // Without a controller, the original restarts with metadata that has the copy's address.
+    fixture.cluster.getNode(1).kill();
+    original.powerOff();
+    original.start();
+    fixture.runFor(5 * SECOND);
+    original.kill();
+
+    fixture.cluster.getNodes().forEach(SimulatedNode::start);
+
+    assertHealthyAtOwnAddresses(fixture);
+  }
+
+  @Test
   void onlySurvivorRecoversAtANewAddress() {
     ControlFixture moved = stopAndCopy(startClusterWithRecords(1, 3), "new");
     SimulatedNode survivor = moved.cluster.getNode(0);
