@@ -44,7 +44,8 @@ final class LostReplicaReplay {
       EntryRecord entry = EntryRecord.parse(record.slice());
       raiseFloor(entry);
       isReplayed = hasRoomForEntry && continuesLog(entry);
-      mayHaveStaleEntries = !isReplayed;
+      // A repaired copy of an entry that the log already has says nothing about later entries.
+      mayHaveStaleEntries &= state.raftLog.containsEntry(entry.index(), entry.term());
     }
     state.isRemoved = false;
     if (isReplayed) {
