@@ -15,6 +15,9 @@ final class MemberState {
   /** The last entry of this member's log before damage shortened it. Not persistent. */
   EntryId requiredEntry = EntryId.NONE;
 
+  /** Counts the calls of {@link Raft#onLogRewritten}. */
+  int rewriteCount;
+
   /** Exists from the first message of the current term's leader to the end of the term. */
   @Nullable LogFollower logFollower;
 
@@ -76,12 +79,16 @@ final class MemberState {
     return log.getConfigurationIndex() <= commitIndex;
   }
 
-  /** Runs {@code task} once all writes so far are durable, unless the term has changed by then. */
+  /**
+   * Runs {@code task} once all writes so far are durable, unless the term has changed or the log
+   * was rewritten by then.
+   */
   void runWhenDurableInTerm(Runnable task) {
     long term = getTerm();
+    int expectedRewriteCount = rewriteCount;
     environment.runWhenDurable(
         () -> {
-          if (term == getTerm()) {
+          if (term == getTerm() && rewriteCount == expectedRewriteCount) {
             task.run();
           }
         });

@@ -81,6 +81,7 @@ public final class Raft {
     state.logFollower = null;
     state.commitIndex = commitIndex;
     state.requiredEntry = requiredEntry;
+    state.rewriteCount++;
     election.stepDown();
   }
 

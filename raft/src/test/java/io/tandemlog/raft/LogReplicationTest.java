@@ -46,6 +46,19 @@ class LogReplicationTest {
   }
 
   @Test
+  void pendingSyncDoesNotCommitAnEntryThatWasRemovedAsDamaged() {
+    group.stalledDiskIds.add(1);
+    leader.propose(7);
+    group.runMillis(100);
+    EntryId damagedEntry = leader.log.getLastEntry();
+    leader.log.removeFrom(damagedEntry.index());
+    leader.entries.removeLast();
+    leader.raft.onLogRewritten(damagedEntry.index() - 1, damagedEntry);
+    leader.sync();
+    assertThat(leader.raft.getCommitIndex()).isEqualTo(damagedEntry.index() - 1);
+  }
+
+  @Test
   void conflictingEntriesAreReplaced() {
     group.partition(1);
     List.of(1, 2, 3).forEach(leader::propose);
