@@ -84,7 +84,7 @@ async def damage_all_logs(context: FaultContext, _: Node) -> None:
     """Damages different records on every node at once."""
     await context.cluster.kill_nodes()
     for index, node in enumerate(context.cluster.members):
-        pattern = rb"content-\d*%d50#" % index
+        pattern = rb"content-\d*%d5#" % index
         await asyncio.to_thread(damage.damage_records, node.data_directory, pattern)
     context.cluster.start_nodes()
 

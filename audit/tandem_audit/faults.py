@@ -55,7 +55,7 @@ class FaultInjector(FaultContext):
 
         async def send_commits() -> None:
             while not restarted.is_set():
-                await self.workload.send_curl_commits(node.address, 40)
+                await self.workload.send_curl_commits(node.address, 40, keeps_connection=True)
 
         async with asyncio.TaskGroup() as tasks:
             for _ in range(16):

@@ -32,9 +32,11 @@ async def interrupt_retention_change(context: FaultContext, node: Node) -> None:
     prefix = f"retention/{time.time_ns():x}/"
     streams = [f"{prefix}{index}" for index in range(STREAM_COUNT)]
     await run_command(endpoint, "append", *(each for stream in streams for each in (stream, "x")))
-    others = context.list_others(node)
+    # Partition 0 loses its majority first, because release 0.1.0 listed that partition's rules.
+    replicas = (await context.cluster.list_replica_sets())[0]
+    others = sorted(context.list_others(node), key=lambda other: other not in replicas)
     async with contextlib.AsyncExitStack() as outages:
-        for other in others[: len(others) // 2 + context.generator.choice([0, 1, 1])]:
+        for other in others[: len(others) // 2 + context.generator.randint(0, 1)]:
             await outages.enter_async_context(context.make_unreachable(other))
         gateway = dataclasses.replace(endpoint, addresses=[node.address])
         options = (f"--prefix={prefix}", "--max-age=1s", "--timeout=2")
