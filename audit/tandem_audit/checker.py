@@ -6,7 +6,16 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
-from .history import COMMITTED, DUPLICATE, FAILED, KEY_MISMATCH, History, Submission
+from .history import (
+    COMMITTED,
+    DUPLICATE,
+    FAILED,
+    KEY_MISMATCH,
+    OVERLAPPING_PAUSE,
+    ConnectionSample,
+    History,
+    Submission,
+)
 from .log_model import LogModel, Transaction, Violation
 from .minority import check_minorities
 from .read_rules import check_reads
@@ -15,6 +24,8 @@ from .wire import RETRYABLE_ERRORS
 
 OVERLAP_LIMIT_SECONDS = 3
 """Dials that cross, and a connection that replaces another, overlap briefly."""
+MAX_SOCKET_COUNT_IN_PAUSE = 4
+"""A dial and a call from each end. A process that is paused while it connects cannot close them."""
 FAILOVER_LIMIT_SECONDS = 5
 """How long a fault of one node or one link may delay a commit: several of the longest timeout."""
 LOST_DISK_FAULTS = ("wipe",)
@@ -196,6 +207,18 @@ def check_follows(history: History, model: LogModel) -> Iterator[Violation]:
                 yield "P4.start", f"expected {starts}: {follow}"
 
 
+def find_resume_time(history: History, sample: ConnectionSample) -> float | None:
+    """Returns the end of an overlapping pause that one node of the sample's pair was in."""
+    for fault in history.faults:
+        if (
+            fault.name == OVERLAPPING_PAUSE
+            and fault.start_time <= sample.time <= fault.end_time
+            and fault.addresses[0].rpartition(":")[0] in sample.owner.split(" to ")
+        ):
+            return fault.end_time
+    return None
+
+
 def check_connections(history: History, model: LogModel) -> Iterator[Violation]:
     first_times: dict[tuple[int, int], float] = {}
     reported = set()
@@ -212,7 +235,12 @@ def check_connections(history: History, model: LogModel) -> Iterator[Violation]:
             > OVERLAP_LIMIT_SECONDS
         ):
             yield "P6.connections", f"several sockets without a fault: {sample}"
+        resume_time = find_resume_time(history, sample)
+        if resume_time is not None and len(sample.inodes) > MAX_SOCKET_COUNT_IN_PAUSE:
+            yield "P6.connections", f"over {MAX_SOCKET_COUNT_IN_PAUSE} sockets in a pause: {sample}"
         for pair in itertools.combinations(sorted(sample.inodes), 2):
+            if resume_time is not None:
+                first_times[pair] = resume_time
             seconds = sample.time - first_times.setdefault(pair, sample.time)
             if seconds > OVERLAP_LIMIT_SECONDS and pair not in reported:
                 reported.add(pair)

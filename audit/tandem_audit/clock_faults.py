@@ -3,7 +3,7 @@
 from signal import SIGKILL
 
 from .cluster import Node
-from .fault_context import FaultContext, pause_nodes
+from .fault_context import FaultContext
 from .wall_clock import DAY_SECONDS, MAX_OFFSET_SECONDS
 
 OFFSETS_SECONDS = (5, 7200, 3 * DAY_SECONDS, 3 * DAY_SECONDS, MAX_OFFSET_SECONDS)
@@ -44,7 +44,7 @@ async def start_with_wrong_clocks(context: FaultContext, _: Node) -> None:
 
 async def suspend_all_nodes(context: FaultContext, _: Node) -> None:
     """As after a suspend, the wall clocks have advanced by days and the monotonic ones have not."""
-    with pause_nodes(context.cluster.members):
+    with context.pause_nodes(context.cluster.members):
         for node in context.cluster.members:
             node.clock.set_offset(3 * DAY_SECONDS)
         await context.sleep_between(0.2, 2)

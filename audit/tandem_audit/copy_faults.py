@@ -7,12 +7,12 @@ from signal import SIGKILL
 from . import volume
 from .cluster import Node
 from .command_line import CommandError, run_command
-from .fault_context import FaultContext, pause_nodes
+from .fault_context import FaultContext
 
 
 async def create_copies(context: FaultContext, originals: list[Node]) -> list[Node]:
     copies = context.cluster.copy_nodes[: len(originals)]
-    with pause_nodes(originals):
+    with context.pause_nodes(originals):
         for original, copy in zip(originals, copies, strict=True):
             await volume.copy_directory(original.data_directory, copy.data_directory)
     return copies

@@ -8,13 +8,13 @@ from signal import SIGKILL, SIGTERM
 
 from . import damage, volume
 from .cluster import Node
-from .fault_context import FaultContext, pause_nodes
+from .fault_context import FaultContext
 
 
-async def create_backup(node: Node) -> None:
+async def create_backup(context: FaultContext, node: Node) -> None:
     if node.backup_directory.exists():
         await volume.delete_directory(node.backup_directory)
-    with pause_nodes([node]):
+    with context.pause_nodes([node]):
         await volume.copy_directory(node.data_directory, node.backup_directory)
 
 
@@ -33,7 +33,7 @@ async def restart_beside_stale_replica(
         async with context.make_unreachable(stale):
             if needs_backup:
                 await asyncio.sleep(2)
-                await create_backup(node)
+                await create_backup(context, node)
             await context.sleep_between(3, 5)
             await node.stop(SIGKILL)
             await outages.enter_async_context(context.make_unreachable(current))
@@ -138,7 +138,7 @@ async def reboot_node(context: FaultContext, node: Node) -> None:
 
 async def reboot_all_nodes(context: FaultContext, node: Node) -> None:
     """Reboots every machine, and `node` returns with an old disk."""
-    await create_backup(node)
+    await create_backup(context, node)
     await context.sleep_between(2, 4)
     await context.cluster.kill_nodes()
     await volume.replace_directory(node.backup_directory, node.data_directory)
@@ -150,7 +150,7 @@ async def reboot_all_nodes(context: FaultContext, node: Node) -> None:
 
 async def overlap_random_faults(context: FaultContext, node: Node) -> None:
     """Gives every node its own sequence of outages and reboots, and `node` an old disk once."""
-    await create_backup(node)
+    await create_backup(context, node)
     deadline = time.monotonic() + 25
 
     async def run_faults(member: Node) -> None:

@@ -11,17 +11,8 @@ from signal import SIGCONT, SIGKILL, SIGSTOP
 
 from .cluster import Cluster, Node
 from .connection import stop_task
-from .history import Fault, History
+from .history import OVERLAPPING_PAUSE, Fault, History
 from .workload import Workload
-
-
-@contextlib.contextmanager
-def pause_nodes(nodes: list[Node]) -> Iterator[None]:
-    for node in nodes:
-        node.send_signal(SIGSTOP)
-    yield
-    for node in nodes:
-        node.send_signal(SIGCONT)
 
 
 @dataclass
@@ -53,6 +44,15 @@ class FaultContext:
         self.history.faults.append(fault)
 
     @contextlib.contextmanager
+    def pause_nodes(self, nodes: list[Node]) -> Iterator[None]:
+        with contextlib.ExitStack() as pauses:
+            for node in nodes:
+                pauses.enter_context(self.record_overlapping_fault(OVERLAPPING_PAUSE, node))
+                node.send_signal(SIGSTOP)
+                pauses.callback(node.send_signal, SIGCONT)
+            yield
+
+    @contextlib.contextmanager
     def partition_nodes(self, first: list[Node], second: list[Node]) -> Iterator[None]:
         links = [*itertools.product(first, second), *itertools.product(second, first)]
         self.cluster.set_blocked_links(links, is_blocked=True)
@@ -69,7 +69,7 @@ class FaultContext:
             yield
             self.cluster.start_node(node)
         elif kind == "pause":
-            with pause_nodes([node]):
+            with self.pause_nodes([node]):
                 yield
         else:
             with self.partition_nodes([node], self.list_others(node)):

@@ -117,7 +117,7 @@ class FaultInjector(FaultContext):
         self.cluster.start_node(node)
 
     async def roll_back_disk(self, node: Node) -> None:
-        await disk_faults.create_backup(node)
+        await disk_faults.create_backup(self, node)
         await asyncio.sleep(2)
         await node.stop(SIGKILL)
         await volume.replace_directory(node.backup_directory, node.data_directory)

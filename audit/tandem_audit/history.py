@@ -15,6 +15,8 @@ DUPLICATE = "duplicate"
 KEY_MISMATCH = "key_mismatch"
 FAILED = "failed"
 UNKNOWN = "unknown"
+OVERLAPPING_PAUSE = "overlapping-pause"
+"""The name of a Fault during which its one node was paused, as part of overlapping faults."""
 
 
 def create_payload(content_id: str, index: int, size: int) -> bytes:

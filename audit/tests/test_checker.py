@@ -12,6 +12,7 @@ from tandem_audit.history import (
     DUPLICATE,
     FAILED,
     KEY_MISMATCH,
+    OVERLAPPING_PAUSE,
     ConnectionSample,
     Fault,
     Follow,
@@ -251,6 +252,28 @@ def test_allows_commits_to_wait_during_overlapping_faults() -> None:
     set_fields(history.submissions[1], client="python", result_time=16)
     history.faults[0].is_overlapping = True
     assert check_history(history) == []
+
+
+@pytest.mark.parametrize(
+    ("name", "address", "socket_count", "last_time", "expected_rules"),
+    [
+        (OVERLAPPING_PAUSE, "b:1", 4, 112, set()),
+        (OVERLAPPING_PAUSE, "b:1", 5, 101, {"P6.connections"}),
+        (OVERLAPPING_PAUSE, "b:1", 2, 114, {"P6.connections"}),
+        (OVERLAPPING_PAUSE, "c:1", 2, 105, {"P6.connections"}),
+        ("long-pause", "b:1", 2, 105, {"P6.connections"}),
+    ],
+)
+def test_limits_sockets_of_paused_node(
+    name: str, address: str, socket_count: int, last_time: int, expected_rules: set[str]
+) -> None:
+    history = create_history()
+    history.faults.append(Fault(name, 100, 110, [address]))
+    inodes = list(range(50, 50 + socket_count))
+    history.connection_samples += [
+        ConnectionSample(time, "a to b", inodes) for time in range(100, last_time + 1)
+    ]
+    assert {rule for rule, _ in check_history(history)} == expected_rules
 
 
 def test_describes_what_a_minority_answered() -> None:
