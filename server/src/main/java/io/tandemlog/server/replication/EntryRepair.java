@@ -85,6 +85,15 @@ final class EntryRepair {
         });
   }
 
+  /** Fetches the committed entry {@code id}, which the leader {@code leaderId} cannot read. */
+  void onHint(int leaderId, EntryId id) {
+    if (state.detached.isEmpty() && id.compareTo(state.raftLog.getLastEntry()) > 0) {
+      state.detached.raiseRequiredEntry(id, id.index());
+      peerIds.add(leaderId);
+      start();
+    }
+  }
+
   void notePeer(int nodeId) {
     if (!state.detached.isEmpty()) {
       peerIds.add(nodeId);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.Progress;
 import io.tandemlog.raft.Progress.Mode;
 import io.tandemlog.server.core.Lane;
@@ -213,7 +214,7 @@ final class EntrySender {
     }
     ByteBuf entries = requireNonNull(batch.entries);
     if (!entries.isReadable()) {
-      onEntryUnreadable();
+      onEntryUnreadable(batch.locations);
       return false;
     }
     host.counters.increment("replication.catch_up_batch");
@@ -226,15 +227,29 @@ final class EntrySender {
     return true;
   }
 
-  private void onEntryUnreadable() {
+  private void onEntryUnreadable(EntryLocations locations) {
     closeReader();
-    if (follower.getNextIndex() <= state.appliedIndex) {
+    long index = follower.getNextIndex();
+    if (index <= state.appliedIndex) {
+      if (index < locations.getEndIndex()
+          && locations.getPosition(index) >= host.log.getStartPosition()) {
+        sendRepairHint(index);
+      }
       requireSnapshot();
     } else {
       // No snapshot of this leader covers the entry, so another replica has to supply it.
-      long index = follower.getNextIndex();
+
       member.group.repair.onEntryDamaged(index, state.entries.locations.getPosition(index));
     }
+  }
+
+  /** Has the follower ask the other replicas, because a snapshot may need the damaged bytes too. */
+  private void sendRepairHint(long index) {
+    ByteBuf output =
+        host.messenger.begin(
+            follower.getMemberId(), Lane.BULK, HostServices.REPAIR_HINT_MESSAGE, state.groupId);
+    RaftCodec.writeEntryId(output, new EntryId(state.raftLog.getTerm(index), index));
+    host.messenger.end();
   }
 
   private void closeReader() {

@@ -27,6 +27,9 @@ final class HostServices {
   static final int REPAIR_REQUEST_MESSAGE = 3;
   static final int REPAIR_REPLY_MESSAGE = 4;
 
+  /** The id of a committed entry that its leader cannot read. */
+  static final int REPAIR_HINT_MESSAGE = 5;
+
   final NodeLoop loop;
   final Messenger messenger;
   final ClusterView cluster;

@@ -50,6 +50,7 @@ public final class ReplicationHost {
     host.messenger.register(HostServices.SNAPSHOT_REPLY_MESSAGE, this::onSnapshotReply);
     host.messenger.register(HostServices.REPAIR_REQUEST_MESSAGE, this::onRepairRequest);
     host.messenger.register(HostServices.REPAIR_REPLY_MESSAGE, this::onRepairReply);
+    host.messenger.register(HostServices.REPAIR_HINT_MESSAGE, this::onRepairHint);
     PeerListener listener = new PeerListener();
     host.messenger.addListener(listener);
     host.cluster.addListener(listener);
@@ -239,6 +240,12 @@ public final class ReplicationHost {
   private void onRepairReply(int sourceNodeId, int groupId, ByteBuf body) {
     if (findMember(groupId) != null && !host.cluster.isRetired(sourceNodeId)) {
       groupsById.get(groupId).repair.onReply(sourceNodeId, RepairReply.read(body));
+    }
+  }
+
+  private void onRepairHint(int sourceNodeId, int groupId, ByteBuf body) {
+    if (findMember(groupId) != null && !host.cluster.isRetired(sourceNodeId)) {
+      groupsById.get(groupId).repair.onHint(sourceNodeId, RaftCodec.readEntryId(body));
     }
   }
 

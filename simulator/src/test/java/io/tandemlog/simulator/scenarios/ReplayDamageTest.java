@@ -146,6 +146,21 @@ class ReplayDamageTest {
   }
 
   @Test
+  void followerFetchesAnAppliedEntryThatItsLeaderCannotRead() {
+    third.kill();
+    appendRecords(10);
+    killAllNodes();
+    checkpointAlone(leader);
+    checkpointAlone(second);
+    damageText(leader, 2, false);
+    damageText(second, 4, true);
+
+    assertRepairedAfterStart();
+    assertThat(scenario.getCount("replication.entry_repaired")).isEqualTo(1);
+    assertThat(scenario.getCount("replication.snapshot_installed")).isZero();
+  }
+
+  @Test
   void damagedConfigurationIsFetched() {
     appendRecords(3);
     killAllNodes();
@@ -209,6 +224,7 @@ class ReplayDamageTest {
     long roundCount = scenario.getCount("replication.checkpoint_round");
     node.start();
     cluster.waitUntil("the start", node::isServing);
+    scenario.runFor(SECOND);
     node.stop();
     cluster.waitUntil("the stop", () -> !node.isRunning());
     assertThat(scenario.getCount("replication.checkpoint_round")).isGreaterThan(roundCount);
