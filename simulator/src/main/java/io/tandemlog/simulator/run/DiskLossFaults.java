@@ -11,10 +11,11 @@ import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.simulator.runtime.Scheduler;
 import io.tandemlog.storage.memory.MemoryStorage;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /** Faults that destroy synced data, within what P1 promises: one disk at a time. */
 final class DiskLossFaults {
@@ -29,7 +30,7 @@ final class DiskLossFaults {
   private boolean isRebuildPending;
 
   /** A damaged disk counts as lost until a scrub that began after the damage is complete. */
-  private @Nullable SimulatedNode damagedNode;
+  private final List<SimulatedNode> damagedNodes = new ArrayList<>();
 
   private long damageNanos;
 
@@ -50,8 +51,7 @@ final class DiskLossFaults {
         .anyMatch(node -> node.getDisk().getStorage().getStore().isDamaged())) {
       return false;
     }
-    if (damagedNode != null && isVerifiedSinceDamage(damagedNode)) {
-      damagedNode = null;
+    if (damagedNodes.removeIf(this::isVerifiedSinceDamage)) {
       isRebuildPending = true;
     }
     // A node that stays down for the rebuild delay leaves its groups, like a lost disk.
@@ -59,7 +59,7 @@ final class DiskLossFaults {
         cluster.getSettings().control().rebuildDelay().toNanos() < SimulatedCluster.TIMEOUT_NANOS;
     isRebuildPending =
         isRebuildPending && new ReplicaCensus(cluster).findReplicationProblem() != null;
-    return !isRebuildPending && damagedNode == null;
+    return !isRebuildPending && damagedNodes.isEmpty();
   }
 
   /** Notes a loss that another class has caused. */
@@ -127,7 +127,7 @@ final class DiskLossFaults {
     if (!node.isServing() || node.isSyncFailureExpected()) {
       return;
     }
-    damagedNode = node;
+    damagedNodes.add(node);
     damageNanos = scheduler.getNanos();
     node.allowQuarantine();
     MemoryStorage storage = node.getDisk().getStorage();
@@ -144,6 +144,13 @@ final class DiskLossFaults {
     }
     if (random.nextBoolean()) {
       transientFaults.crash(node, random.nextBoolean());
+    }
+  }
+
+  void damageSeveralLogs() {
+    if (canLoseDisk()) {
+      damageNanos = scheduler.getNanos();
+      damagedNodes.addAll(new LogDamageFaults(cluster, random, transientFaults).damageLogs());
     }
   }
 

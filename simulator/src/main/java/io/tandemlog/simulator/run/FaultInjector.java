@@ -174,6 +174,7 @@ final class FaultInjector {
       case SUSPEND_OF_ALL -> clockFaults.suspendAllNodes();
       case WIPE, INTERRUPTED_REBUILD, ROLLBACK, CLONE, BIT_FLIP, NODE_LOSS, UNMOUNTED_VOLUMES ->
           loseDisk(fault, node);
+      case LOG_DAMAGE -> diskLossFaults.damageSeveralLogs();
       case OBSTRUCTED_SNAPSHOT -> obstructSnapshot(node);
       case STORE_DAMAGE -> storeFaults.damageStores();
       case INTERRUPTED_SNAPSHOT -> storeFaults.interruptSnapshots(node);
