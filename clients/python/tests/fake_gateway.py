@@ -66,6 +66,7 @@ class FakeFollow:
     byte_credit: int
     is_resumed: bool = False
     flags: int = 0
+    history_id: bytes = b""
     is_caught_up: bool = False
     is_ended: bool = False
 
@@ -83,6 +84,7 @@ class FakeCluster:
         # The gateway and request id of each TRIM, DELETE and LIST_STREAMS, which a test answers.
         self.requests: asyncio.Queue[tuple[FakeGateway, int]] = asyncio.Queue()
         self.cluster_id = 77
+        self.history_id = b""
         self.credential = ""
         self.commit_window_bytes = 8 << 20
         self.credit_frame_count = 0
@@ -234,8 +236,10 @@ class FakeGateway(asyncio.Protocol):
         follow = FakeFollow(follow_id, stream, offset, reader.read_varint(), reader.read_varint())
         follow.is_resumed = bool(flags & 2)
         follow.flags = flags
+        follow.history_id = reader.data[reader.index :]
         self.follows[follow_id] = follow
         if offset < state.first_offset:
             self.end_follow(follow, ErrorCode.OFFSET_TRIMMED, state.first_offset)
         else:
-            self.send_frame(wire.FOLLOW_OPENED, encode_varints(follow_id, offset))
+            body = encode_varints(follow_id, offset) + self.cluster.history_id
+            self.send_frame(wire.FOLLOW_OPENED, body)

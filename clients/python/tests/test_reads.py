@@ -137,6 +137,27 @@ async def test_a_follow_ends_on_a_recreated_cluster(cluster, client, attribute, 
     await assert_error(asyncio.wait_for(anext(follow), 30), code)
 
 
+async def test_a_stored_position_is_checked_against_its_history(cluster, client):
+    cluster.append_records("a", 2)
+    cluster.history_id = b"\x05"
+    with client.follow("a") as follow:
+        assert follow.history is None
+        await follow.wait_opened()
+        history = follow.history
+    assert history == "000000000000004d05"
+
+    with client.follow_many("a", Position.offset(1, history)) as resumed:
+        assert (await anext(resumed)).offset == 1
+        assert resumed.get_history("a") == history
+        assert [each.history_id for each in cluster.gateway.follows.values()] == [b"\x05"]
+    foreign_position = Position.offset(1, "f00000000000004d05")
+    await assert_error(anext(client.follow("a", foreign_position)), ErrorCode.HISTORY_CHANGED)
+    with pytest.raises(TandemError, match="only a follow checks"):
+        client.read("a", foreign_position)
+    with pytest.raises(ValueError, match="18 hexadecimal digits"):
+        Position.offset(1, "")
+
+
 def test_a_refusal_counts_once_every_address_has_failed_since():
     addresses = GatewayAddresses("own:1,reused:1", is_pinned=False)
     outage = TandemError(ErrorCode.UNAVAILABLE, "down")

@@ -73,7 +73,7 @@ class GatewayConnection:
         self._tick_seconds = settings.silence_timeout / TICKS_PER_TIMEOUT
         self._attempt: _Attempt | None = None
         self._output = bytearray()
-        self._cluster_id = 0
+        self.cluster_id = 0
         # The node that a MOVE named, until its handshake ends.
         self._move_address: str | None = None
         self._next_move_time = self.loop.time()
@@ -176,14 +176,14 @@ class GatewayConnection:
         assert self._attempt is not None
         address = self._attempt.address
         _LOGGER.debug("leaving %s: %s", address, reason)
-        is_refusal = self._cluster_id == 0 and not code.is_retryable
+        is_refusal = self.cluster_id == 0 and not code.is_retryable
         if is_refusal:
             self._addresses.refusing.add(address)
         # A refusal explains more than a server that is down.
         if is_refusal or not self._addresses.refusing:
             self.last_error = TandemError(code, f"connection to {address} failed: {reason}")
         self._addresses.failed.add(address)
-        is_reconnect = self._cluster_id != 0 and not self.is_ready
+        is_reconnect = self.cluster_id != 0 and not self.is_ready
         if is_reconnect and (
             refusal := self._addresses.record_failed_reconnect(address, self.last_error)
         ):
@@ -205,7 +205,7 @@ class GatewayConnection:
         self.clock.on_hello_sent()
         features = 0 if self._settings.pin_gateway else _ACCEPTS_MOVE_FEATURE
         credential = self._settings.credential
-        hello = wire.encode_hello(self._cluster_id, credential, self._identity, features)
+        hello = wire.encode_hello(self.cluster_id, credential, self._identity, features)
         self.send_frame(wire.HELLO, hello)
 
     def on_data(self, attempt: _Attempt, data: bytes) -> None:
@@ -264,13 +264,13 @@ class GatewayConnection:
             reason = 'the node is starting, or belongs to no cluster; "tandem status" says which'
             self._fail_attempt(ErrorCode.NOT_INITIALIZED, reason)
             return
-        if self._cluster_id not in (0, cluster_id):
-            reason = f"its cluster id is {cluster_id:x}, expected {self._cluster_id:x}"
+        if self.cluster_id not in (0, cluster_id):
+            reason = f"its cluster id is {cluster_id:x}, expected {self.cluster_id:x}"
             self._fail_attempt(ErrorCode.WRONG_CLUSTER, reason)
             return
         self._addresses.clear_reconnect_refusal()
-        is_first_welcome = self._cluster_id == 0
-        self._cluster_id = cluster_id
+        is_first_welcome = self.cluster_id == 0
+        self.cluster_id = cluster_id
         self._addresses.learn_addresses(addresses)
         # Clients that were all given the same address would otherwise share one gateway.
         if is_first_welcome:

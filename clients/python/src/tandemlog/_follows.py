@@ -6,6 +6,7 @@ from . import _wire as wire
 from ._clock import get_backoff_seconds
 from ._connection import GatewayConnection
 from ._consumer import Consumer
+from ._history import History, format_history
 from ._limits import MAX_FOLLOWS_PER_CONNECTION, check_limit
 from ._subscription import NO_ID, UNRESOLVED_OFFSET, Subscription
 from ._wire import MalformedFrameError, Reader
@@ -62,6 +63,11 @@ class FollowTable:
         self._unsubscribe(subscription)
         subscription.is_rewound = True
         subscription.window = window
+
+    def get_history(self, subscription: Subscription) -> str | None:
+        if subscription.next_offset == UNRESOLVED_OFFSET:
+            return None
+        return format_history(History(self._gateway.cluster_id, subscription.history_id))
 
     def queue_to_open(self, subscription: Subscription) -> None:
         self._open_queue.append(subscription)
@@ -152,6 +158,9 @@ class FollowTable:
         if subscription.follow_id != NO_ID or subscription.is_closed:
             return
         if subscription.is_rewound or subscription.error:
+            return
+        if error := subscription.check_cluster(self._gateway.cluster_id):
+            self._on_ended(subscription, error)
             return
         follow_id = self._free_ids.pop() if self._free_ids else len(self._subscriptions_by_id)
         subscription.follow_id = follow_id

@@ -5,9 +5,10 @@ from __future__ import annotations
 from collections import deque
 from typing import TYPE_CHECKING
 
+from ._history import format_cluster_id
 from ._limits import MAX_INT64
 from ._wire import encode_bytes, encode_string, encode_varints
-from .errors import TandemError
+from .errors import ErrorCode, TandemError
 from .values import CaughtUp, Ended, FollowEvent, Opened, Position, Record
 
 if TYPE_CHECKING:
@@ -58,7 +59,7 @@ class Subscription:
         self.end_offset = end_offset
         self.follow_id = NO_ID
         # Repeated in a reopening, so that the gateway can report a recovery with data loss.
-        self.history_id = b""
+        self.history_id = start.history.history_id
         # The consumer's next record, and the gateway's.
         self.next_offset = self.receive_offset = UNRESOLVED_OFFSET
         # Each record, with the length of its frame's body.
@@ -74,6 +75,18 @@ class Subscription:
         self._start = start
         self._caught_up_offset = MAX_INT64
         self._is_opened_reported = self._is_caught_up_reported = False
+
+    def check_cluster(self, cluster_id: int) -> TandemError | None:
+        """Returns the error for a start that names the history of another cluster."""
+        start_cluster_id = self._start.history.cluster_id
+        if start_cluster_id in (0, cluster_id):
+            return None
+        message = (
+            f'the position in stream "{self.stream}" is from cluster'
+            f" {format_cluster_id(start_cluster_id)},"
+            f" but this is cluster {format_cluster_id(cluster_id)}"
+        )
+        return TandemError(ErrorCode.HISTORY_CHANGED, message)
 
     def encode_open(self, byte_window: int) -> bytes:
         """Returns the body of FOLLOW_OPEN, and sets the credit that it grants."""

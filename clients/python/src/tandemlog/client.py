@@ -10,6 +10,7 @@ from typing import Any, Unpack
 from . import _limits as limits
 from . import _wire as wire
 from ._core import ClientCore
+from ._history import ANY_HISTORY
 from ._iterators import ResumableIterator
 from ._limits import check_limit, check_range, check_timeout, encode_stream_name
 from ._listing import StreamListing
@@ -133,6 +134,9 @@ class Client:
     ) -> ResumableIterator[Record]:
         """Yields one snapshot of `streams`, stream by stream. A cancelled wait loses no record."""
         position = convert_position(start)
+        if position.history != ANY_HISTORY:
+            message = "start names a history, which only a follow checks"
+            raise TandemError(ErrorCode.INVALID_REQUEST, message)
         check_range("limit_per_stream", limit_per_stream, 0)
         names = list_stream_names(streams)
         check_limit("stream count of a read", len(names), limits.MAX_STAT_STREAMS)

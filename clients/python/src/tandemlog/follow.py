@@ -105,6 +105,11 @@ class Follow(_RecordIterator):
         offset = self._subscription.next_offset
         return None if offset == UNRESOLVED_OFFSET else offset
 
+    @property
+    def history(self) -> str | None:
+        """The text to store with an offset for `Position.offset`, or None until it has opened."""
+        return self._consumer.table.get_history(self._subscription)
+
     async def wait_opened(self) -> None:
         """Waits until the start is resolved: from the tail, every later commit is then yielded."""
         await self._consumer.wait_opened()
@@ -138,6 +143,10 @@ class FollowSet(_RecordIterator):
         for stream in names:
             if stream not in self:
                 self._consumer.add_subscription(Subscription(self._consumer, stream, position))
+
+    def get_history(self, stream: str) -> str | None:
+        """Like `Follow.history`. Raises KeyError if `stream` is not in the set."""
+        return self._consumer.table.get_history(self._consumer.subscriptions[stream])
 
     def remove(self, streams: str | Iterable[str]) -> None:
         for stream in list_stream_names(streams):

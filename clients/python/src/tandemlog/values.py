@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from enum import IntEnum
 from typing import NamedTuple, TypeAlias
 
+from ._history import ANY_HISTORY, History, parse_history
 from ._limits import check_range, encode_name
 from ._wire import INT64_PAIR, Reader
 from .errors import TandemError
@@ -26,12 +27,18 @@ class Position:
     kind: StartKind
     value: int = 0
     cursor_name: str = ""
+    history: History = ANY_HISTORY
 
     @staticmethod
-    def offset(offset: int) -> Position:
-        """A follow past the tail waits, and a trimmed offset is an error."""
+    def offset(offset: int, history: str | None = None) -> Position:
+        """A follow past the tail waits, and a trimmed offset is an error.
+
+        With `history`, from `Follow.history`, a follow ends with HISTORY_CHANGED on another
+        cluster, or after a recovery with data loss.
+        """
         check_range("offset", offset, 0)
-        return Position(StartKind.OFFSET, offset)
+        expected_history = ANY_HISTORY if history is None else parse_history(history)
+        return Position(StartKind.OFFSET, offset, history=expected_history)
 
     @staticmethod
     def earliest() -> Position:

@@ -183,6 +183,24 @@ class StreamCommandsTest {
   }
 
   @Test
+  void followResumesOnlyInTheHistoryThatItPrinted() {
+    appendRecords("resumed", 2);
+    String notices = cluster.runSuccessfully("follow", "resumed", "--max-records=1").error();
+    String history = notices.substring(notices.indexOf('@') + 1).strip();
+    assertThat(
+            cluster
+                .runSuccessfully("follow", "resumed", "--max-records=1", "--from=1@" + history)
+                .output())
+        .startsWith("resumed\t1\t");
+    assertThat(
+            cluster
+                .runCommand("follow", "resumed", "--max-records=1", "--from=1@" + "01".repeat(9))
+                .assertExitCode(1)
+                .error())
+        .contains("HISTORY_CHANGED");
+  }
+
+  @Test
   void followThatMissesRecordsOfADeletedStreamFails() {
     appendRecords("missed", 2);
     cluster.runSuccessfully("delete", "missed");

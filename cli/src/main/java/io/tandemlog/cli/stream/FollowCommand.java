@@ -5,14 +5,17 @@ import io.tandemlog.cli.io.ClientOptions;
 import io.tandemlog.cli.io.ClosedPipeWatcher;
 import io.tandemlog.cli.io.Console;
 import io.tandemlog.cli.io.StreamNames;
+import io.tandemlog.client.Follow;
 import io.tandemlog.client.FollowHandler;
 import io.tandemlog.client.FollowOptions;
+import io.tandemlog.client.FollowSet;
 import io.tandemlog.client.Position;
 import io.tandemlog.client.StreamRecord;
 import io.tandemlog.client.TandemException;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -60,9 +63,10 @@ public final class FollowCommand implements Callable<Integer> {
         recordOptions,
         maxRecordCount,
         (client, printer) -> {
-          client
-              .createFollowSet(new PrintingHandler(printer, streams.size()))
-              .add(streams, FollowOptions.from(start));
+          PrintingHandler handler = new PrintingHandler(printer, streams.size());
+          FollowSet follows = client.createFollowSet(handler);
+          handler.follows = follows;
+          follows.add(streams, FollowOptions.from(start));
           ClosedPipeWatcher.startWatching(console, () -> printer.finishPrinting(null));
         });
     return ExitCode.OK;
@@ -71,6 +75,7 @@ public final class FollowCommand implements Callable<Integer> {
   private final class PrintingHandler implements FollowHandler {
     private final RecordPrinter printer;
     private final int streamCount;
+    private @Nullable FollowSet follows;
     private int openedCount;
     private int deletedCount;
 
@@ -90,6 +95,11 @@ public final class FollowCommand implements Callable<Integer> {
       if (++openedCount == streamCount) {
         console.printNotice(
             "following " + streamCount + (streamCount == 1 ? " stream" : " streams"));
+      }
+      // --from gives all streams the same offset, so only a follow of one stream can resume.
+      Follow follow = streamCount == 1 && follows != null ? follows.getFollow(stream) : null;
+      if (follow != null) {
+        console.printNotice("to resume in this history, use --from OFFSET@" + follow.getHistory());
       }
     }
 
