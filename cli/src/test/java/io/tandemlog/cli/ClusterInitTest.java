@@ -25,6 +25,7 @@ class ClusterInitTest {
       CommandResult result =
           CommandResult.runCommand("cluster", "init", option, "--servers", address)
               .assertExitCode(0);
+      assertThat(result.output()).contains("is created");
       assertThat(result.error().contains("the replica count is 1")).isEqualTo(isWarningExpected);
     }
     assertThat(failures).isEmpty();

@@ -176,6 +176,16 @@ final class ClientConnection implements ConnectionHandler {
     output.endFrame();
   }
 
+  /** Runs {@code callback} once the current requests are answered, unless the connection closes. */
+  void whenRequestsAnswered(Runnable callback) {
+    requests.whenCurrentRequestsEnd(
+        () -> {
+          if (!isClosed) {
+            callback.run();
+          }
+        });
+  }
+
   void sendGoAway(String reason, List<String> addresses) {
     moveNanos = gateway.loop.getNanos() + MOVE_DELAY_NANOS;
     ByteBuf frame = output.beginFrame(FrameType.GOAWAY);

@@ -20,8 +20,10 @@ import io.tandemlog.server.security.Access;
 import io.tandemlog.server.security.Right;
 import io.tandemlog.server.stream.StreamName;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,9 @@ final class ConnectionRequests {
   private final @Nullable GatewayServices services;
   private final ObjectLinkedOpenHashSet<ClientRequest> requests = new ObjectLinkedOpenHashSet<>(2);
   private int streamCount;
+  private @Nullable Waiter waiter;
+
+  private record Waiter(Set<ClientRequest> remainingRequests, Runnable callback) {}
 
   /** A gateway without services belongs to no cluster, and serves only ADMIN. */
   ConnectionRequests(Gateway gateway, ClientOutput output, Access access) {
@@ -102,6 +107,22 @@ final class ConnectionRequests {
   void remove(ClientRequest request) {
     requests.remove(request);
     streamCount -= request.getWeight();
+    if (waiter != null
+        && waiter.remainingRequests.remove(request)
+        && waiter.remainingRequests.isEmpty()) {
+      // The request's response may not be written yet.
+      loop.execute(waiter.callback);
+      waiter = null;
+    }
+  }
+
+  /** Runs {@code callback} once every request so far has ended. Called at most once. */
+  void whenCurrentRequestsEnd(Runnable callback) {
+    if (requests.isEmpty()) {
+      callback.run();
+    } else {
+      waiter = new Waiter(new HashSet<>(requests), callback);
+    }
   }
 
   void sendResponse(long requestId, boolean isError, Consumer<ByteBuf> writer) {

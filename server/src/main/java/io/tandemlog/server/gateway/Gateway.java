@@ -105,7 +105,11 @@ public final class Gateway {
               }
             });
     mover = new ClientMover(context, clients.values());
-    dismissClients("the node has joined its cluster");
+    // A client leaves at GOAWAY, and its repeated init would find that the cluster already exists.
+    for (ClientConnection client : clients.values()) {
+      client.whenRequestsAnswered(
+          () -> client.sendGoAway("the node has joined its cluster", getGatewayAddresses()));
+    }
   }
 
   public void acceptClient(Connection connection, Hello hello, Access access) {
