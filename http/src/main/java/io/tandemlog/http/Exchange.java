@@ -265,7 +265,7 @@ final class Exchange {
     if (isResponseStarted) {
       connection.restartTimeout();
       channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
-    } else if (isCommitRequest() && error.getCode() != ErrorCode.INVALID_REQUEST) {
+    } else if (isCommitRequest()) {
       refuseCommit(error);
     } else {
       sendJson(error.getStatus(), error::writeFields);

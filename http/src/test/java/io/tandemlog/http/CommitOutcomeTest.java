@@ -56,6 +56,12 @@ class CommitOutcomeTest {
           .isEqualTo(describeError(cluster.send(path, KEYLESS, "Idempotency-Key", "k")))
           .isEqualTo(describeError(cluster.send(path, KEYLESS + "\n" + KEYED, JSON_LINES)));
 
+      // An earlier copy may have had a valid timeout_ms.
+      assertThat(describeError(cluster.send(path + "?timeout_ms=0", KEYED)))
+          .isEqualTo("400 unknown INVALID_REQUEST false");
+      assertThat(describeError(cluster.send(path + "?timeout_ms=0", KEYLESS)))
+          .isEqualTo("400 failed INVALID_REQUEST false");
+
       // These are refused before their bodies are read.
       assertThat(describeError(cluster.send(path, KEYLESS, "Authorization", "Basic eA==")))
           .isEqualTo("401 failed UNAUTHENTICATED false");
