@@ -14,6 +14,8 @@ import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.testkit.LoopbackAddresses;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -22,6 +24,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+import picocli.CommandLine.Model.OptionSpec;
 
 /** A node in this process, on a real directory and a real socket. */
 @Timeout(120)
@@ -76,6 +80,26 @@ class ServerTest {
       assertThat(failures.take()).isInstanceOf(CorruptionException.class).hasMessage("injected");
       assertThat(directory.resolve("tandem.quarantined.2")).doesNotExist();
     }
+  }
+
+  @Test
+  void nodeServesWithEveryDurationAtItsMaximum() throws IOException {
+    List<String> arguments =
+        new ArrayList<>(List.of("--data-dir=" + directory, "--listen=" + address, "--loops=2"));
+    for (OptionSpec option : new CommandLine(new ServerCommand()).getCommandSpec().options()) {
+      if (option.type() == Duration.class) {
+        arguments.add(option.longestName() + "=36500d");
+      }
+    }
+    try (Server _ = Server.start(ParsedSettings.parseArguments(arguments), failures::add);
+        TandemClient client = TandemClient.builder().servers(address).build()) {
+      initializeCluster(client);
+      for (boolean isRepeat : List.of(false, true)) {
+        Transaction keyed = Transaction.builder().append("stream", "").idempotencyKey("k").build();
+        assertThat(client.commit(keyed).join().isDuplicate()).isEqualTo(isRepeat);
+      }
+    }
+    assertThat(failures).isEmpty();
   }
 
   private Server startServer() throws IOException {

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -116,7 +117,7 @@ public final class ConnectionAcceptor {
       count.pendingHandlers.add(this);
       Duration timeout = settings.handshakeTimeout().multipliedBy(FIRST_FRAME_TIMEOUT_FACTOR);
       loop.schedule(
-          timeout.toNanos(),
+          TimeUnit.NANOSECONDS.convert(timeout),
           () -> {
             if (count.pendingHandlers.contains(this)) {
               refuse(ErrorCode.TIMEOUT, "no HELLO within " + timeout.toMillis() + " ms");
