@@ -45,7 +45,6 @@ final class ExpiryDriver {
     long clockMicros = state.getClock() - ClusterTime.MAX_TIMESTAMP_LEAD_MICROS;
     context.cluster().raiseClusterTime(Math.max(clockMicros, transactions.getHorizonMicros()));
     replica.startAgeMarks(settings.maintenanceIntervalNanos(), this::getCompleteTimestamp);
-    // MARKS
     context.loop().schedule(horizonIntervalNanos, this::advanceHorizon);
   }
 

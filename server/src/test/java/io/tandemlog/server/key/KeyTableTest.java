@@ -108,6 +108,8 @@ class KeyTableTest {
     assertThat(requireNonNull(findKey(2)).offsets()).containsExactly(8);
     assertThat(table.getStored().hasExpiredKeys(createPolicy(5 + WINDOW_MICROS, AMPLE_BYTES)))
         .isFalse();
+    assertThat(table.getStored().hasExpiredKeys(createPolicy(6 + WINDOW_MICROS, AMPLE_BYTES)))
+        .isTrue();
 
     KeyPolicy later = createPolicy(2 * WINDOW_MICROS, AMPLE_BYTES);
     assertThat(table.getStored().hasExpiredKeys(later)).isTrue();
