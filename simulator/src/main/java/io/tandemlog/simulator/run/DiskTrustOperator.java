@@ -3,6 +3,7 @@ package io.tandemlog.simulator.run;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 
 import io.tandemlog.raft.Raft;
+import io.tandemlog.server.cluster.DiskIdentity;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import java.util.List;
@@ -11,19 +12,19 @@ import java.util.List;
  * Runs {@code trust-disk} when a group can otherwise wait for ever: a replica has no proof, and the
  * disk of another member no longer exists. Every other wait must end without an operator.
  */
-final class DiskTrustOperator {
+public final class DiskTrustOperator {
   private static final long INTERVAL_NANOS = 3 * SECOND;
 
   private final SimulatedCluster cluster;
   private final Administrator administrator;
   private boolean isCommandRunning;
 
-  DiskTrustOperator(SimulatedCluster cluster) {
+  public DiskTrustOperator(SimulatedCluster cluster) {
     this.cluster = cluster;
     administrator = new Administrator(cluster);
   }
 
-  void watchGroups() {
+  public void watchGroups() {
     cluster.getScheduler().schedule(INTERVAL_NANOS, this::watchGroups);
     if (!isCommandRunning && isLostDiskAwaited()) {
       isCommandRunning = true;
@@ -37,7 +38,7 @@ final class DiskTrustOperator {
     if (!nodes.stream().allMatch(SimulatedNode::isRunning)) {
       return false;
     }
-    List<Integer> nodeIds = nodes.stream().map(node -> node.getNode().getNodeId()).toList();
+    List<Integer> nodeIds = nodes.stream().map(DiskTrustOperator::readNodeId).toList();
     return nodes.stream()
         .flatMap(node -> node.getReplicaStatuses().stream())
         .anyMatch(
@@ -45,5 +46,12 @@ final class DiskTrustOperator {
                 !replica.hasProof()
                     && replica.leaderId() == Raft.NO_MEMBER
                     && !nodeIds.containsAll(replica.configuration().getElectorate()));
+  }
+
+  /** A starting node has no id in memory yet, but its disk is not lost. */
+  private static int readNodeId(SimulatedNode node) {
+    int nodeId = node.getNode().getNodeId();
+    byte[] identity = nodeId == 0 ? node.getDisk().getStorage().readMetadata() : null;
+    return identity == null ? nodeId : DiskIdentity.decode(identity).nodeId();
   }
 }

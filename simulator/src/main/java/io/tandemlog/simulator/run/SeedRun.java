@@ -32,6 +32,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One seed: faults under load, then a period without faults in which everything must finish. */
 public final class SeedRun {
+  private static final Set<String> CHECKPOINT_COUNTERS =
+      Set.of("replication.checkpoint_round", "replication.checkpoint_written");
+
+  /** The idle time after which a partition's age marks are 80 s apart. */
+  private static final long RARE_AGE_MARKS_NANOS = 800 * SECOND;
+
   private static final long MAX_EVENTS_PER_NODE = 5_000_000;
   private static final int MAX_FINAL_READ_COUNT = 50;
   private static final int MAX_REPORTED_VIOLATION_COUNT = 5;
@@ -145,7 +151,7 @@ public final class SeedRun {
       injector.runFinalFaults();
     }
     if (random.nextInt(8) == 0) {
-      cluster.waitUntilNoProblem(this::findActivity);
+      waitUntilIdle();
     }
     workload.getClients().forEach(client -> checkBuffers(client.getProcess()));
     cluster.getNodes().forEach(node -> checkBuffers(node.getProcess()));
@@ -245,15 +251,25 @@ public final class SeedRun {
     return connectionCounts;
   }
 
+  /**
+   * Age marks cause checkpoints, but their interval grows with the idle time. With a short
+   * checkpoint interval, the checkpoints pause only once the marks are far enough apart.
+   */
+  private void waitUntilIdle() {
+    cluster.waitUntilNoProblem(() -> findActivity(CHECKPOINT_COUNTERS));
+    if (cluster.pollUntilNoProblem(() -> findActivity(Set.of())) != null) {
+      scheduler.runFor(RARE_AGE_MARKS_NANOS);
+      cluster.waitUntilNoProblem(() -> findActivity(Set.of()));
+    }
+  }
+
   /** Describes the recovery paths that run within the next seconds. An idle cluster runs none. */
-  private @Nullable String findActivity() {
+  private @Nullable String findActivity(Set<String> ignoredCounters) {
     Map<String, Long> earlierCounts = cluster.getCounts();
     scheduler.runFor(2 * SECOND);
     Map<String, Long> changedCounts = cluster.getCounts();
     changedCounts.entrySet().removeAll(earlierCounts.entrySet());
-    // Age marks are logged and checkpointed even when idle.
-    changedCounts.remove("replication.checkpoint_round");
-    changedCounts.remove("replication.checkpoint_written");
+    changedCounts.keySet().removeAll(ignoredCounters);
     return changedCounts.isEmpty() ? null : "the end of " + changedCounts.keySet();
   }
 

@@ -5,6 +5,7 @@ import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tandemlog.simulator.run.DiskTrustOperator;
 import io.tandemlog.storage.memory.MemoryStorage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -41,8 +42,7 @@ class DiskReplacementTest {
       crashed.powerOff();
       crashed.start();
       // A reboot before the lost voter's removal leaves one replica with proof.
-      fixture.runFor(10 * SECOND);
-      fixture.runCommand(crashed, "trust-disk", "{\"all\":true,\"accept_data_loss\":true}");
+      new DiskTrustOperator(fixture.cluster).watchGroups();
 
       fixture.waitUntilHealthy();
       fixture.assertAllRecordsRemain();
@@ -72,6 +72,7 @@ class DiskReplacementTest {
     fixture.cluster.waitUntil(
         "the detection", () -> fixture.getCount("cluster.old_disk_detected") > 0);
     fixture.waitUntilHealthy();
+    assertThat(fixture.getNodeFields("id")).containsExactly(1, 2, 3);
     fixture.assertAllRecordsRemain();
   }
 

@@ -121,8 +121,6 @@ class FailureDetectionTest {
   void gracefulStopHandsOverEveryLeadership() {
     ControlFixture fixture = startCluster(5, 3, 12);
     fixture.commitRecords();
-    // A follower that has not acknowledged the last entry yet is passed over as a successor.
-    fixture.runFor(SECOND);
     SimulatedNode stopped = fixture.cluster.getNode(0);
     stopped.stop();
 

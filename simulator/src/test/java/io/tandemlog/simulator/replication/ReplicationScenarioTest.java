@@ -176,6 +176,20 @@ class ReplicationScenarioTest {
   }
 
   @Test
+  void rebuiltFollowerOfAnIdleLeaderIsRestored() {
+    var discardedMachine = third.machines.get(GROUP);
+    third.runOnHost(
+        GROUP,
+        host -> {
+          host.removeReplica(GROUP);
+          host.createLearner(GROUP);
+        });
+    cluster.waitUntil(
+        "the replica is discarded", () -> !discardedMachine.equals(third.machines.get(GROUP)));
+    cluster.awaitConvergence();
+  }
+
+  @Test
   void damagedOldEntryIsReplacedByASnapshot() {
     third.kill();
     cluster.commitValues(GROUP, 500);
