@@ -7,6 +7,7 @@ import io.tandemlog.checker.history.HistoryChecker;
 import io.tandemlog.checker.history.Request;
 import io.tandemlog.checker.history.SeenState;
 import io.tandemlog.checker.history.Violation;
+import io.tandemlog.server.replication.ReplicationSettings;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.ReplicaCensus;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
@@ -257,10 +258,14 @@ public final class SeedRun {
    */
   private void waitUntilIdle() {
     cluster.waitUntilNoProblem(() -> findActivity(CHECKPOINT_COUNTERS));
-    if (cluster.pollUntilNoProblem(() -> findActivity(Set.of())) != null) {
+    if (cluster.getSettings().replication().equals(ReplicationSettings.createTiny())) {
+      // This wait costs as many events as tens of seeds.
+      if (scheduler.getRandom().nextInt(16) > 0) {
+        return;
+      }
       scheduler.runFor(RARE_AGE_MARKS_NANOS);
-      cluster.waitUntilNoProblem(() -> findActivity(Set.of()));
     }
+    cluster.waitUntilNoProblem(() -> findActivity(Set.of()));
   }
 
   /** Describes the recovery paths that run within the next seconds. An idle cluster runs none. */
