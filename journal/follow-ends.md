@@ -41,6 +41,7 @@ commits and requests have timeouts, and the client still works if its own cluste
 
 HTTP callers have no session, so their positions carry the cluster id and the partition's history id: `OFFSET@HISTORY`.
 That also covers a recovery with data loss. Bare offsets are still accepted, and cannot be checked.
+A restarted process has no session either, so the Java client, the Python client and the command line report and accept the same text.
 
 ## Python iterators
 
