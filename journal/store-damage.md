@@ -47,10 +47,9 @@ away, so the intact groups are copied to a new store. The disk reserve already h
 A group with lost tables is replayed from its first entry if the log still has that. Otherwise it is empty, and gets a snapshot. In both cases
 it has no proof, and the log stays pinned until a leader has restored it.
 
-Its vote floor is the last entry that it knows to be committed. The first plan was its last entry, as for a deleted replica. But after a power
-loss an election needs every vote, and a former leader's floor at an entry that no other replica has would block it for ever. With no floor, two
-damaged replicas would elect a third that is far behind. The price of the lower floor is that two such replicas can still elect a third that lacks
-only the entries whose commit neither had logged.
+Its vote floor is the last entry that its checkpoint or its log shows. A floor at the last entry known to be committed was tried first, but two
+damaged replicas then elected a third that lacked the last acknowledged record. The higher floor has a price. After a power loss an election needs
+every vote, so a former leader's floor at an entry that no other replica has stops the partition until `partition recover` restarts it.
 
 ## Results
 
@@ -77,3 +76,5 @@ Each ran once, on a busy machine.
 
 A partition stops if a majority of its replicas has damage beyond parity, their logs no longer have its first entry, and no other replica is
 up to date. The damaged stores and the logs are kept, but nothing merges their intact parts.
+
+A replica that has lost its checkpoint too, and has no entry left in its log, has no vote floor. Two such replicas can elect a third that is behind.

@@ -2,23 +2,18 @@ package io.tandemlog.server.replication;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.raft.EntryId;
-import io.tandemlog.raft.HardState;
 import io.tandemlog.raft.RaftLog;
-import java.util.ArrayDeque;
 
 /**
  * Replays one group's records without a checkpoint. It keeps the entries that are contiguous from
- * the group's first one, and raises the vote floor to the last entry that is known to be committed.
- * A floor at an uncommitted entry could block every election that needs this replica's vote.
+ * the group's first one, and raises the vote floor to the last entry that the replica has had. That
+ * entry may be committed even if no record says so.
  */
 final class LostReplicaReplay {
   final GroupState state;
 
-  /** The latest entries, kept or not, above the highest commit index that a record has shown. */
-  private final ArrayDeque<EntryId> uncommitted = new ArrayDeque<>();
-
-  /** Only its vote floor is used. */
-  private HardState floor;
+  /** The highest entry that the checkpoint or a record shows, kept or not. */
+  private EntryId lastKnownEntry;
 
   /** Whether a record that was not replayed may have replaced entries of the log. */
   private boolean mayHaveStaleEntries;
@@ -27,12 +22,8 @@ final class LostReplicaReplay {
     state = emptyState;
     state.isRemoved = checkpoint.isRemoved();
     state.hardState = checkpoint.hardState();
-    long index = checkpoint.commitIndex();
-    floor =
-        checkpoint
-            .hardState()
-            .withDiscardedLog(
-                new EntryId(new RaftLog(checkpoint.logImage()).getTerm(index), index));
+    lastKnownEntry = new RaftLog(checkpoint.logImage()).getLastEntry();
+    raiseLastKnownEntry(checkpoint.detached().requiredEntry());
   }
 
   /** Returns whether the record is an entry that was added to the log. */
@@ -42,10 +33,14 @@ final class LostReplicaReplay {
     boolean isReplayed = type != RecordType.SNAPSHOT;
     if (RecordType.isEntry(type)) {
       EntryRecord entry = EntryRecord.parse(record.slice());
-      raiseFloor(entry);
+      raiseLastKnownEntry(entry.getId());
       isReplayed = hasRoomForEntry && continuesLog(entry);
       // A repaired copy of an entry that the log already has says nothing about later entries.
       mayHaveStaleEntries &= state.raftLog.containsEntry(entry.index(), entry.term());
+    } else if (type == RecordType.SNAPSHOT) {
+      GroupState installed = new GroupState(state.groupId, new Operations.Budget(0));
+      installed.replayRecord(position, record.slice());
+      raiseLastKnownEntry(installed.getLastKnownEntry());
     }
     state.isRemoved = false;
     if (isReplayed) {
@@ -60,11 +55,10 @@ final class LostReplicaReplay {
 
   void onMissingRecords() {
     mayHaveStaleEntries = true;
-    uncommitted.clear();
   }
 
   GroupCheckpoint finishReplay() {
-    state.hardState = state.hardState.withDiscardedLog(floor.voteFloor());
+    state.hardState = state.hardState.withDiscardedLog(lastKnownEntry);
     state.hasStaleTables = false;
     GroupCheckpoint checkpoint = state.captureCheckpoint();
     state.checkpointPosition = checkpoint.getLowestNeededPosition();
@@ -79,13 +73,9 @@ final class LostReplicaReplay {
             && (!mayHaveStaleEntries || log.getTerm(entry.index() - 1) == entry.term()));
   }
 
-  private void raiseFloor(EntryRecord entry) {
-    while (!uncommitted.isEmpty() && uncommitted.getLast().index() != entry.index() - 1) {
-      uncommitted.removeLast();
-    }
-    uncommitted.add(new EntryId(entry.term(), entry.index()));
-    while (!uncommitted.isEmpty() && uncommitted.getFirst().index() <= entry.commitIndex()) {
-      floor = floor.withDiscardedLog(uncommitted.removeFirst());
+  private void raiseLastKnownEntry(EntryId id) {
+    if (id.compareTo(lastKnownEntry) > 0) {
+      lastKnownEntry = id;
     }
   }
 }

@@ -111,6 +111,51 @@ class StoreDamageTest {
     assertThat(getLogStart(nodes.getFirst())).isLessThanOrEqualTo(recordPosition);
   }
 
+  @Test
+  void replicaThatLacksOnlyTheLastAcknowledgedEntryIsNotElected() {
+    releaseLogs();
+    SimulatedNode survivor =
+        nodes.stream().filter(node -> node != cluster.findLeader(0)).findFirst().orElseThrow();
+    survivor.kill();
+    scenario.commit(client, appendToAll("acknowledged", streams[0]));
+    // No later entry records that this one was committed.
+    for (SimulatedNode node : nodes) {
+      if (node != survivor) {
+        node.kill();
+        damageTable(node, 0, PartitionKeys.STATE_TABLE);
+      }
+    }
+    nodes.forEach(SimulatedNode::start);
+    awaitRepairedStores();
+    scenario.runFor(20 * SECOND);
+
+    assertThat(cluster.findLeader(0)).isNull();
+  }
+
+  @Test
+  void recoverEndsTheWaitForAnUncommittedEntryOfALostReplica() {
+    releaseLogs();
+    appendRecords(5);
+    SimulatedNode leader = cluster.findLeader(0);
+    try (TandemClient writer = scenario.connectClient(leader)) {
+      scenario.runFor(SECOND);
+      cluster.partition(List.of(leader));
+      var _ = writer.commit(appendToAll("uncommitted", streams[0]).build());
+      scenario.runFor(SECOND / 10);
+      nodes.forEach(SimulatedNode::powerOff);
+    }
+    scenario.network.heal();
+    damageTable(leader, 0, PartitionKeys.STATE_TABLE);
+    nodes.forEach(SimulatedNode::start);
+    scenario.runFor(20 * SECOND);
+    assertThat(cluster.findLeader(0)).isNull();
+
+    cluster.waitFor(client.admin("recover", "{\"accept_data_loss\":true}"));
+
+    cluster.waitUntilReplicated();
+    assertThat(scenario.readTexts(streams[0])).isEqualTo(texts);
+  }
+
   private void assertRepaired() {
     awaitRepairedStores();
     cluster.waitUntilReplicated();
