@@ -36,7 +36,7 @@ Four things would have let a pass end as `verified` with damage left:
 
 - Reads come from the write buffer and the chunk cache, where a record is still intact. The search reads the disk. Likewise each table is
   opened with a cache of its own and direct I/O, not through the store.
-- Recent records are not in the stored index, and a restart that replays a damaged batch quarantines. So a repair begins with a checkpoint past the damage. On
+- Recent records are not in the stored index, and a restart that replays a damaged batch quarantined (now: [log-damage.md](log-damage.md)). So a repair begins with a checkpoint past the damage. On
   an idle log it first appends one byte, because recovery reads the seal before its starting position.
 - The cleaner copies a damaged record as it is, under a valid checksum of the log. The scrub therefore checks the inner checksum of copies, and the
   cleaner reports such a copy, which may land beyond the end of the running pass.
