@@ -253,6 +253,18 @@ final class GatewayConnection {
     }
   }
 
+  /** Leaves a node that is in no cluster. Returns false, and stays, if all others were tried. */
+  boolean leaveForUntriedNode() {
+    Attempt current = requireNonNull(attempt);
+    addresses.markFailed(current.address);
+    if (!addresses.hasCandidates()) {
+      addresses.clearFailures();
+      return false;
+    }
+    current.detach(this::connectAfterFailure);
+    return true;
+  }
+
   private void connectAfterFailure() {
     int backoffLevel = ++failureCount - FAILURES_WITHOUT_BACKOFF;
     Runnable task = () -> connect(addresses.choose(loop.getRandom()));
@@ -453,10 +465,7 @@ final class GatewayConnection {
     /** Another of the given servers may belong to a cluster. */
     private void leaveUninitializedNode(long now) {
       if (now - startNanos > TICKS_PER_TIMEOUT * tickNanos && !listener.hasAdminRequests()) {
-        addresses.markFailed(address);
-        if (addresses.hasCandidates()) {
-          detach(GatewayConnection.this::connectAfterFailure);
-        }
+        leaveForUntriedNode();
       }
     }
 

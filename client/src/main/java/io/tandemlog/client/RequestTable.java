@@ -134,6 +134,12 @@ final class RequestTable {
     if (!unfinished.contains(request)) {
       return;
     }
+    if (error.code() == ErrorCode.NOT_INITIALIZED && gateway.leaveForUntriedNode()) {
+      // The disconnect has queued the request again.
+      request.unresolvedSendCount--;
+      request.lastError = error;
+      return;
+    }
     // Only an operator's action ends NOT_INITIALIZED, so the operator has to see it at once.
     if (!error.code().isRetryable() || error.code() == ErrorCode.NOT_INITIALIZED) {
       request.unresolvedSendCount--;

@@ -5,6 +5,7 @@ import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tandemlog.client.TandemClient;
 import io.tandemlog.simulator.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -156,6 +157,22 @@ class BootstrapTest {
     nodes.get(2).wipe();
     nodes.get(2).start();
     assertThat(getSummaryLater()).contains("tandem cluster init");
+  }
+
+  @Test
+  void commandPassesOverEmptyNodesToAMember() {
+    formCluster("012 012 012");
+    nodes.subList(0, 2).forEach(SimulatedNode::wipe);
+    nodes.subList(0, 2).forEach(SimulatedNode::start);
+    fixture.runFor(3 * SECOND);
+    List<String> addresses = nodes.stream().map(SimulatedNode::getAddress).toList();
+
+    for (int count = 0; count < 10; count++) {
+      TandemClient client =
+          fixture.cluster.addClient(builder -> builder.servers(addresses)).client();
+      assertThat(fixture.cluster.waitFor(client.admin("recover", "{\"lost\":[\"1\",\"2\"]}")))
+          .contains("\"survivor\":3");
+    }
   }
 
   @Test
