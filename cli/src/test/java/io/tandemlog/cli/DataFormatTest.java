@@ -13,6 +13,7 @@ import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.server.runtime.Server;
+import io.tandemlog.server.runtime.ServerSettings;
 import io.tandemlog.testkit.LoopbackAddresses;
 import java.io.IOException;
 import java.nio.file.FileSystem;
@@ -120,6 +121,29 @@ class DataFormatTest {
       for (int index = 0; index < 12; index++) {
         Transaction append = Transaction.builder().append("after-" + index, "text").build();
         assertThat(client.commit(append).join().getOffset(0)).isZero();
+      }
+    }
+  }
+
+  /** Release 0.1.0 lost node 2 after the first transaction, and the other two after the second. */
+  @Test
+  void firstStartAfterTheUpgradeWaitsForAllReplicas() throws IOException, InterruptedException {
+    extractFixture("release-0.1.0-three-nodes.zip");
+    List<String> addresses =
+        List.of(address, LoopbackAddresses.findFreeAddress(), LoopbackAddresses.findFreeAddress());
+    try (Server _ = startMember(0, addresses);
+        Server _ = startMember(2, addresses);
+        TandemClient client = TandemClient.builder().servers(address).build()) {
+      while (!client
+          .admin("status", "{}")
+          .join()
+          .contains("can prove that their disks are current")) {
+        Thread.sleep(100);
+      }
+      try (Server _ = startMember(1, addresses)) {
+        assertThat(client.readAll(List.of("a", "b"), Position.earliest()).join())
+            .extracting(StreamRecord::getText)
+            .containsExactlyInAnyOrder("first", "first", "second", "second");
       }
     }
   }
@@ -272,6 +296,13 @@ class DataFormatTest {
             "--stop-timeout=2m",
             "--key-window=36500d");
     return Server.start(ParsedSettings.parseArguments(arguments), failures::add);
+  }
+
+  private Server startMember(int index, List<String> addresses) throws IOException {
+    return Server.start(
+        ServerSettings.createEmbedded(
+            fixture.resolve("node-" + index), addresses.get(index), addresses),
+        failures::add);
   }
 
   private TandemClient connectClient(String credential) {

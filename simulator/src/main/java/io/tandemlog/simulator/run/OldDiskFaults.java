@@ -58,7 +58,14 @@ final class OldDiskFaults {
       copy.start();
       runUpToSeconds(10);
     }
-    cluster.retireNode(random.nextBoolean() ? copy : original);
+    cluster.retireNode(copy);
+    if (random.nextBoolean()) {
+      // The copy's disk survives instead. It moves, because other nodes join at the original's
+      // address.
+      original.powerOff();
+      original.getDisk().getStorage().restore(copy.getDisk().getStorage());
+      original.start();
+    }
     cluster.getNetwork().heal();
     repairCluster();
   }

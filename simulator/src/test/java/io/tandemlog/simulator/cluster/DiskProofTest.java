@@ -4,6 +4,7 @@ import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tandemlog.client.TandemClient;
 import io.tandemlog.simulator.runtime.Scheduler;
 import io.tandemlog.storage.memory.MemoryStorage;
 import org.junit.jupiter.api.Test;
@@ -100,6 +101,35 @@ class DiskProofTest {
     fixture.runCommand(first, "trust-disk", TRUST_ALL);
     fixture.commitRecords();
     fixture.assertAllRecordsRemain();
+  }
+
+  @Test
+  void trustDiskReachesAMemberAlthoughAnEmptyNodeIsAmongTheServers() {
+    fixture.cluster.getNodes().forEach(SimulatedNode::powerOff);
+    third.wipe();
+    third.start();
+    TandemClient client = fixture.cluster.addClient().client();
+    fixture.runFor(20 * SECOND);
+    first.start();
+    second.start();
+    fixture.runFor(10 * SECOND);
+
+    assertThat(fixture.cluster.waitFor(client.admin("trust-disk", TRUST_ALL))).contains("true");
+    fixture.commitRecords();
+  }
+
+  @Test
+  void commandOfANewClientPassesOverAnEmptyNode() {
+    fixture.cluster.getNodes().forEach(SimulatedNode::powerOff);
+    third.wipe();
+    fixture.cluster.getNodes().forEach(SimulatedNode::start);
+    fixture.runFor(10 * SECOND);
+
+    for (int count = 0; count < 20; count++) {
+      TandemClient client = fixture.cluster.addClient().client();
+      assertThat(fixture.cluster.waitFor(client.admin("safe-to-stop", "{\"node\":1}")))
+          .contains("\"safe\":false");
+    }
   }
 
   @Test
