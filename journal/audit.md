@@ -53,7 +53,10 @@ crash and reconnect at random. The cluster must be healthy within 90 s after eac
 | The rest of the cluster goes on while one node or link is faulty, or one clock is wrong | `availability`: no commit of the Java or Python client waits for 5 s. The documents give timeouts, not a bound; 5 s is several of the longest. |
 | Errors under faults and overload are retryable | `P8.not_retryable`; a burst beyond the window is retried until each key commits |
 | Expected offsets and cursors | `condition.offset`, `condition.cursor`; `condition.untrue` for a refusal's actual value |
-| A lost or old disk rejoins as a new member, and an intact one does not | `identity.kept`, `identity.changed`, from every healthy `status` |
+| An empty disk joins as a new member, and an intact, old or damaged one does not | `identity.kept`, `identity.changed`, from every healthy `status` |
+| A read during trims is a whole snapshot, or fails after it has delivered something | `P2.incomplete_read`, `P2.failed_read`; `P4.relative_start` for follows |
+| No wall clock makes a record or key expire | `P4.trim` and `P5.key`, under a retention rule of two days |
+| Retention enforces only listed rules, and keeps acknowledged ones | `retention.unlisted`, `retention.lost_rule` |
 | No fault stops a node; SIGTERM gives exit code 0; one result per `COMMIT` | The recorder |
 | TLS and tokens | `access.py`, on every node after the faults: no, a wrong and a revoked token, no TLS, a stream out of scope |
 | The README's size limits; a bad request leaves the connection usable; keys survive trim and delete; delete is permanent | `contract.py`, on both sides of each limit |
@@ -63,16 +66,17 @@ crash and reconnect at random. The cluster must be healthy within 90 s after eac
 - **That the log's direct writes are synced.** The test machines' power loss drops the page cache, but keeps
   direct writes. Half of the clusters therefore ran with a preloaded library that refuses `O_DIRECT`. The code
   that calls `fdatasync` is the same in both modes. No disk's own cache was lost.
-- A failing fsync; retention; expiry of the key and retry windows. The simulator and the storage tests cover them.
+- A failing fsync or read (`EIO`); retention by size; expiry of the key and retry windows. The simulator and the storage tests cover them.
 - Memory per follow, bounds on queues, and P7 as a latency. The run is small; `tandem bench` measures these.
 - WebSockets, record headers, `ordered: false`, five replicas, and zones.
 - On separate machines, a node's exit is noticed only as ill health, and no file was damaged.
-- The two windows of an unnoticed disk fault, and `partition recover`. The simulator covers the rollback and the recovery.
+- `partition recover`, `node trust-disk`, a rollback of memory together with the disk, and the upgrade from 0.1.0.
+- A clock that stays wrong for a correction period of five minutes. A reboot here empties `continuity-dir`, but keeps the page cache.
 - The log's space during a rebuild, and the pace of catch-up. They need the soak's load.
 
 ## Does it detect anything?
 
-`audit/tests` plants 52 faults, one at a time, in a correct history; each rule has at least one. Six
+`audit/tests` plants faults, one at a time, in a correct history; each rule has at least one. Six
 `SafetyRule`s were also removed from real nodes, for one run of about 10 s of load each
 (`TANDEM_JAVA_OPTS=-Dtandem.unsafe.removedRule=RULE audit/run --rate 200 --duration 1 --faults pause wipe`):
 
@@ -93,6 +97,45 @@ that had become 4 records shorter than its follow, which ended that run before i
 
 The control for the scrub was `damage-all` with passes a day apart, and 3 s instead of the wait for `verified`. It failed:
 the records were lost on all three nodes, and the cluster stayed unhealthy.
+
+## Overlapping faults
+
+The audit passed release 0.1.0, which loses records, because each fault met a healthy cluster. A reviewer who wrote none of the
+fixes added 19 faults. Most share one pattern: replica B falls behind, A and C commit, C becomes unreachable, and A returns
+with a changed disk while only B is in reach. The first rollback **missed** 0.1.0's loss, because the backup was taken before B
+left, so B had seen A's later state. The backup is now taken afterwards.
+
+Each control ran once on 0.1.0. Most of them also showed `P2.failed_read`, and the wrong answers of `delete`.
+
+| Fault | Result on 0.1.0 |
+|---|---|
+| `rollback-in-outage` | 15 `P1.divergent`, 12 `P1.lost` |
+| `lost-tail-in-outage` | A stream became shorter than its follow, which ended the run |
+| `clone-node` | 863 `P1.divergent`, 122 `P1.lost` |
+| `copy-cluster` | A follow received a record that no client had sent to the original (`P1.corrupt`), and 9 `P2.stale_read` |
+| `suspend` | 783 `P4.trim`, 34 `P5.key` |
+| `restart-under-curl`, five times | 59 `P5.duplicate` in 8,465 commits |
+| `unmounted-in-outage`; `damage-all-logs` with a tenth of today's damage; `retention-timeout`, six times in two runs | **Missed** the known fault. These three are not shown to detect it. |
+
+The other ten have no control. The fixed product ran on 32 cores that other jobs kept at a load of 40 to 80.
+
+| Product | Seeds | Nodes | Faults | Committed | Violations |
+|---|---|---|---|---|---|
+| 7c1a1f1 | 1 to 6 | 3 | The 19, divided | 41,697 | 1 of sockets |
+| 7c1a1f1 | 11 to 13 | 5 | The 19, divided | 28,572 | 4 of sockets |
+| 39192a2 | 21 | 3 | All, until it failed | 70,048 | The slow repair; 2 of sockets |
+| 39192a2 | 22 | 5 | All 36 | 60,217 | 0 |
+| 39192a2 | 23, 24 | 3 | 12 of the 19, twice | 48,682 | The duplicate; 1 of sockets |
+| 0012b30 | 31, 32 | 3 | The 19, divided | 38,787 | 0 |
+| 0012b30 | 33, 34 | 5 | The 19, divided | 36,346 | 0 |
+| 6a61a60 | 41, 42 | 3 | 10 of the 19 | 15,906 | 0 |
+| 6a61a60 | 43, 44 | 5 | The other 9 | 21,498 | 0 |
+
+| Finding | Action |
+|---|---|
+| **A commit without a key was stored twice through curl.** Its node was killed within 0.4 s of the commit, and the second copy came from the restarted node. Against a mock server, libcurl repeats a `POST` whose reused connection closes, even without `--retry`. The responses to curl's attempts were not recorded, so the cause is inferred from these two facts. | No server can recognize that request. The guarantees now state the limit. The audit reuses curl's connections only across graceful stops, where a duplicate is the node's fault. |
+| **A node pair had up to four sockets for 10 s,** when one node was paused while both redialed after another outage. Their lifetimes match the paused node's unfinished connections (10 s), a search for members (8 s) and the current dial (2 s). | The rule was wrong, because a paused process cannot close sockets. During a pause within overlapping faults it now allows four, and its 3 s start at the resume. A second reviewer accepted this and the change to curl. P6 is reworded. |
+| **The cluster was not healthy within 90 s** after 1% of the records in a log of 280 MB were damaged. Reads and writes went on. The node asked for 1,609 different records in 121 s, or 13 a second, where its limit is 100. The search shares one worker of low priority with the audit's continuous scrub, which probably starved on that machine; this was not measured. | **Not fixed**, and the limit is unchanged. That run has no final read. |
 
 ## Findings
 
