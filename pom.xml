@@ -10,18 +10,18 @@
   <name>Tandem</name>
 
   <modules>
-    <module>protocol</module>
-    <module>client</module>
-    <module>raft</module>
-    <module>storage</module>
-    <module>server</module>
-    <module>testkit</module>
-    <module>json</module>
-    <module>http</module>
-    <module>checker</module>
-    <module>simulator</module>
-    <module>bench</module>
-    <module>cli</module>
+    <module>api/protocol</module>
+    <module>clients/java</module>
+    <module>server/raft</module>
+    <module>server/storage</module>
+    <module>server/node</module>
+    <module>server/http</module>
+    <module>tools/json-formats</module>
+    <module>tools/cli</module>
+    <module>tools/testkit</module>
+    <module>testing/simulator</module>
+    <module>testing/checker</module>
+    <module>benchmarks/bench</module>
     <module>examples</module>
   </modules>
 
@@ -245,14 +245,14 @@
     <profile>
       <id>comparison</id>
       <modules>
-        <module>comparison</module>
+        <module>benchmarks/comparison</module>
       </modules>
     </profile>
     <!-- Error Prone on all code and NullAway on main code. bin/test activates it. -->
     <profile>
       <id>lint</id>
       <modules>
-        <module>comparison</module>
+        <module>benchmarks/comparison</module>
       </modules>
       <build>
         <plugins>

@@ -4,7 +4,7 @@
 
 # Prints the build's input files, relative to the current directory and separated by NUL.
 list_sources() {
-  find pom.xml ./*/pom.xml ./*/src/main .mvn bin/build.sh -type f -print0 | LC_ALL=C sort -z
+  find pom.xml examples/pom.xml ./*/*/pom.xml ./*/*/src/main .mvn bin/build.sh -type f -print0 | LC_ALL=C sort -z
 }
 
 # Prints a hash of the names and contents of the sources in the project directory $1.
@@ -72,15 +72,15 @@ build_project() (
     echo "tandem: building" >&2
     cd "$work_directory"
     if ! MAVEN_OPTS="-XX:TieredStopAtLevel=1 -Djansi.noreset=true ${MAVEN_OPTS:-}" "$maven" --batch-mode \
-      --quiet -Dstyle.color=never --threads 1C --projects cli,testkit --also-make -Dmaven.test.skip package </dev/null >&2; then
+      --quiet -Dstyle.color=never --threads 1C --projects :tandem-cli,:tandem-testkit --also-make -Dmaven.test.skip package </dev/null >&2; then
       echo "tandem: the build failed" >&2
       exit 1
     fi
     mkdir output
-    mv cli/target/lib output
-    mv cli/target/tandem-cli-*.jar testkit/target/tandem-testkit-*.jar output/lib
-    cp cli/src/main/jvm/client-jvm.options output
-    cp bench/src/main/resources/io/tandemlog/bench/cluster/server-jvm.options output
+    mv tools/cli/target/lib output
+    mv tools/cli/target/tandem-cli-*.jar tools/testkit/target/tandem-testkit-*.jar output/lib
+    cp tools/cli/src/main/jvm/client-jvm.options output
+    cp benchmarks/bench/src/main/resources/io/tandemlog/bench/cluster/server-jvm.options output
     create_aot_cache "$work_directory/output"
     mv output "$build_directory"
     delete_unused_builds "$builds_directory"

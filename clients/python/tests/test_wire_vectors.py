@@ -9,7 +9,7 @@ from tandemlog import ErrorCode, Record, StreamState, TandemError, Transaction
 from tandemlog import _wire as wire
 from tandemlog._requests import read_state
 
-VECTORS_FILE = Path(__file__).parents[3] / "protocol/test-vectors/wire.json"
+VECTORS_FILE = Path(__file__).parents[3] / "api/protocol/test-vectors/wire.json"
 
 
 def parametrize_vectors(kind):

@@ -1,0 +1,144 @@
+package io.tandemlog.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs {@code bin/tandem} in a miniature project, whose Maven and JDK are scripts. */
+class LauncherTest {
+  private static final String FAKE_MAVEN =
+      """
+      #!/bin/sh
+      echo build >>"$BUILD_LOG"
+      echo "Maven output"
+      ! grep -q broken tools/cli/src/main/Source.java || exit 1
+      mkdir -p tools/cli/target/lib && touch tools/cli/target/tandem-cli-1.jar
+      mkdir -p tools/testkit/target && touch tools/testkit/target/tandem-testkit-1.jar
+      """;
+
+  @TempDir Path directory;
+  private Path project;
+
+  @BeforeEach
+  void createProject() throws IOException {
+    project = directory.resolve("my project");
+    for (String file :
+        List.of(
+            "bin/tandem",
+            "bin/build.sh",
+            "bin/find-jdk.sh",
+            ".mvn/jvm.config",
+            "pom.xml",
+            "examples/pom.xml",
+            "tools/cli/pom.xml",
+            "tools/cli/src/main/jvm/client-jvm.options",
+            "benchmarks/bench/src/main/resources/io/tandemlog/bench/cluster/server-jvm.options")) {
+      writeExecutable(project.resolve(file), Files.readString(Path.of("../..", file)));
+    }
+    writeSource("first");
+    writeExecutable(directory.resolve("jdk/release"), "JAVA_VERSION=\"25.0.1\"\n");
+    writeExecutable(
+        directory.resolve("jdk/bin/java"), "#!/bin/sh\nprintf '%s\\n' \"$LC_ALL\" \"$@\"\n");
+    writeExecutable(directory.resolve("jdk/bin/mvn"), FAKE_MAVEN);
+  }
+
+  @Test
+  void concurrentRunsBuildOnceAndKeepStandardOutputClean() throws Exception {
+    List<Process> processes =
+        List.of(
+            startLauncher("read", "a b"),
+            startLauncher("read", "a b"),
+            startLauncher("read", "a b"));
+    for (Process process : processes) {
+      assertThat(readOutput(process)).startsWith("C.UTF-8").endsWith("read", "a b");
+    }
+    assertThat(countBuilds()).isEqualTo(1);
+  }
+
+  @Test
+  void onlyChangedSourcesCauseABuild() throws Exception {
+    readOutput(startLauncher("status"));
+    Path copy = directory.resolve("copy");
+    assertThat(
+            new ProcessBuilder("cp", "-r", project.toString(), copy.toString()).start().waitFor())
+        .isZero();
+    project = copy;
+    readOutput(startLauncher("status"));
+    assertThat(countBuilds()).isEqualTo(1);
+
+    writeSource("second");
+    readOutput(startLauncher("status"));
+    assertThat(countBuilds()).isEqualTo(2);
+  }
+
+  @Test
+  void failedBuildNeverRunsAnOlderOne() throws Exception {
+    readOutput(startLauncher("status"));
+    writeSource("broken");
+    Process process = startLauncher("status");
+    assertThat(process.inputReader(UTF_8).lines()).isEmpty();
+    assertThat(process.errorReader(UTF_8).lines())
+        .contains("Maven output", "tandem: the build failed");
+    assertThat(process.waitFor()).isEqualTo(1);
+  }
+
+  @Test
+  void oldBuildIsDeletedOnlyOnceNoProcessUsesIt() throws Exception {
+    List<String> arguments = readOutput(startLauncher("server"));
+    Path libraries = Path.of(arguments.get(arguments.indexOf("-cp") + 1)).getParent();
+    Process node = new ProcessBuilder("sh", "-c", "read line", libraries.toString()).start();
+    try {
+      for (String version : List.of("second", "third", "fourth")) {
+        writeSource(version);
+        readOutput(startLauncher("status"));
+      }
+      assertThat(libraries).exists();
+    } finally {
+      node.destroyForcibly().waitFor();
+    }
+    writeSource("fifth");
+    readOutput(startLauncher("status"));
+    assertThat(libraries).doesNotExist();
+  }
+
+  private Process startLauncher(String... arguments) throws IOException {
+    List<String> command = new ArrayList<>(List.of(project.resolve("bin/tandem").toString()));
+    command.addAll(List.of(arguments));
+    ProcessBuilder builder = new ProcessBuilder(command);
+    builder.environment().put("JAVA_HOME", directory.resolve("jdk").toString());
+    builder.environment().put("PATH", directory.resolve("jdk/bin") + ":" + System.getenv("PATH"));
+    builder.environment().put("BUILD_LOG", directory.resolve("builds.log").toString());
+    builder.environment().put("LC_ALL", "C");
+    return builder.start();
+  }
+
+  private static List<String> readOutput(Process process) throws InterruptedException {
+    List<String> lines = process.inputReader(UTF_8).lines().toList();
+    List<String> errorLines = process.errorReader(UTF_8).lines().toList();
+    assertThat(process.waitFor()).as("exit code after %s", errorLines).isZero();
+    return lines;
+  }
+
+  private int countBuilds() throws IOException {
+    return Files.readAllLines(directory.resolve("builds.log")).size();
+  }
+
+  private void writeSource(String content) throws IOException {
+    Files.writeString(project.resolve("tools/cli/src/main/Source.java"), content);
+  }
+
+  private static void writeExecutable(Path file, String content) throws IOException {
+    Files.createDirectories(file.getParent());
+    Files.writeString(file, content);
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rwx------"));
+  }
+}
