@@ -1,5 +1,7 @@
 package io.tandemlog.server.cluster;
 
+import org.jspecify.annotations.Nullable;
+
 /** What this node knows of whether another node answers probes. */
 final class Contact {
 
@@ -33,6 +35,19 @@ final class Contact {
 
   Contact(int nodeId) {
     this.nodeId = nodeId;
+  }
+
+  boolean isDown() {
+    return isDown;
+  }
+
+  boolean isResolved() {
+    return isResolved;
+  }
+
+  /** Returns since when an overdue answer has been outstanding, or null if none is overdue. */
+  @Nullable Long getDownSinceNanos() {
+    return isDown && isAwaited ? awaitedSinceNanos : null;
   }
 
   /** Counts the node as down, and schedules its first probe several retry rounds from now. */

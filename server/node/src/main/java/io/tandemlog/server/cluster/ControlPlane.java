@@ -8,10 +8,10 @@ import io.tandemlog.server.core.ClusterView;
 import io.tandemlog.server.core.LoopContext;
 import io.tandemlog.server.core.Messenger;
 import io.tandemlog.server.core.Targets;
-import io.tandemlog.server.data.DataPlane;
 import io.tandemlog.server.replication.ReplicationHost;
 import io.tandemlog.server.replication.ReplicationNode;
 import io.tandemlog.server.replication.StateMachine;
+import io.tandemlog.server.retention.PolicyStore;
 import io.tandemlog.server.session.LinkListener;
 import io.tandemlog.server.session.SessionLayer;
 import io.tandemlog.storage.NodeStorage;
@@ -188,15 +188,16 @@ public final class ControlPlane {
     return commands;
   }
 
-  /**
-   * Opens a loop's replicas, on that loop.
-   *
-   * @param partitions what {@code dataPlane} returned when it was started with {@code loopContext}
-   */
+  /** Returns the retention policy at this node's replica of the controller. */
+  public PolicyStore getPolicyStore() {
+    return retention;
+  }
+
+  /** Opens a loop's replicas, on that loop. */
   public ReplicationHost openReplicas(
       LoopContext loopContext,
       ReplicationNode replication,
-      DataPlane dataPlane,
+      PartitionMetrics partitionMetrics,
       StateMachine.Factory partitions) {
     StateMachine.Factory controllerStorage = new ControllerStorage(controller);
     ReplicationHost host =
@@ -211,13 +212,10 @@ public final class ControlPlane {
             views.views().get(loopIndex),
             services.loops().size(),
             host,
-            dataPlane,
+            partitionMetrics,
             loopContext,
             (permit, isFinished) ->
                 context.loop().execute(() -> controller.reportMove(permit, isFinished))));
-    if (loopIndex == 0) {
-      dataPlane.startRetentionCoordinator(retention);
-    }
     return host;
   }
 
@@ -239,7 +237,8 @@ public final class ControlPlane {
   }
 
   private void awaitWitnesses(long deadlineNanos, Runnable onDiskChecked) {
-    if (probes.getContacts().stream().allMatch(contact -> contact.isResolved || !isWitness(contact))
+    if (probes.getContacts().stream()
+            .allMatch(contact -> contact.isResolved() || !isWitness(contact))
         || context.getNanos() - deadlineNanos >= 0) {
       witness.countStart(onDiskChecked);
     } else {

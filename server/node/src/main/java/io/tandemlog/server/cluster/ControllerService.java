@@ -168,7 +168,7 @@ final class ControllerService implements Controller.Environment {
     Contact contact = probes.getContact(nodeId);
     Long downSinceNanos = joiningSinceNanos.get(nodeId);
     if (contact != null) {
-      downSinceNanos = contact.isDown && contact.isAwaited ? contact.awaitedSinceNanos : null;
+      downSinceNanos = contact.getDownSinceNanos();
     }
     return downSinceNanos != null && context.getNanos() - downSinceNanos > rebuildDelayNanos;
   }

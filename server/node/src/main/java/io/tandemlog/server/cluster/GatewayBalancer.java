@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.controller.NodeRecord;
 import io.tandemlog.server.controller.NodeState;
-import io.tandemlog.server.core.DataMessages;
+import io.tandemlog.server.core.BalancerMessages;
 import io.tandemlog.server.core.Lane;
 import io.tandemlog.server.core.Messenger;
 import io.tandemlog.server.core.Targets;
@@ -98,7 +98,7 @@ final class GatewayBalancer {
     nextAcceptNanos = lastTickNanos + STABLE_NANOS;
     fillingUntilNanos = lastTickNanos;
     Messenger messenger = context.messenger();
-    messenger.register(DataMessages.CLIENT_LOAD, (_, _, body) -> onLoad(body));
+    messenger.register(BalancerMessages.CLIENT_LOAD, (_, _, body) -> onLoad(body));
     messenger.register(
         MessageTypes.CLIENT_OFFER, (source, _, body) -> onOffer(source, body.readLong()));
     messenger.register(
@@ -126,7 +126,7 @@ final class GatewayBalancer {
     List<Contact> contacts = List.copyOf(probes.getContacts());
     if (!contacts.isEmpty()) {
       Contact contact = contacts.get(context.loop().getRandom().nextInt(contacts.size()));
-      if (!contact.isDown) {
+      if (!contact.isDown()) {
         context.sendMessage(
             contact.nodeId, MessageTypes.CLIENT_OFFER, body -> body.writeLong(load));
       }
@@ -181,7 +181,10 @@ final class GatewayBalancer {
       Messenger messenger = context.messenger();
       ByteBuf body =
           messenger.begin(
-              context.nodeId(), Lane.CONTROL, DataMessages.MOVE_CLIENTS, Targets.ofLoop(loopIndex));
+              context.nodeId(),
+              Lane.CONTROL,
+              BalancerMessages.MOVE_CLIENTS,
+              Targets.ofLoop(loopIndex));
       Wire.writeString(body, admission.getAddress(destination));
       body.writeLong(maxWeight);
       messenger.end();

@@ -1,5 +1,6 @@
 package io.tandemlog.server.cluster;
 
+import io.tandemlog.raft.Configuration;
 import io.tandemlog.server.controller.ClusterMetadata;
 import io.tandemlog.server.controller.NodeState;
 import io.tandemlog.server.controller.Placement;
@@ -70,8 +71,7 @@ final class HealthCheck {
       int nodeId =
           placement.target().intStream().filter(id -> !hasAnswered(id)).findFirst().orElseThrow();
       return Problem.ofDegraded("no answer from the replica on node " + nodeId, restartStep);
-    } else if (placement.isMoving()
-        || !ReplicaManager.matchesTarget(leader.configuration(), placement.target())) {
+    } else if (placement.isMoving() || !matchesTarget(leader.configuration(), placement.target())) {
       return Problem.ofDegraded("a replica move in progress", "wait for the move to finish");
     } else if (!placement.target().intStream().allMatch(id -> status.isCaughtUp(groupId, id))) {
       return Problem.ofDegraded("a replica that is catching up", "wait for it to catch up");
@@ -122,5 +122,11 @@ final class HealthCheck {
 
   private boolean hasAnswered(int nodeId) {
     return status.getReport(nodeId) != null;
+  }
+
+  private static boolean matchesTarget(Configuration configuration, List<Integer> target) {
+    return configuration.learners().isEmpty()
+        && configuration.voters().size() == target.size()
+        && configuration.voters().containsAll(target);
   }
 }

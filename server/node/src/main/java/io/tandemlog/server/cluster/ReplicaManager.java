@@ -1,7 +1,6 @@
 package io.tandemlog.server.cluster;
 
 import io.tandemlog.raft.ChangeResult;
-import io.tandemlog.raft.Configuration;
 import io.tandemlog.server.controller.ClusterMetadata;
 import io.tandemlog.server.controller.NodeState;
 import io.tandemlog.server.controller.Placement;
@@ -11,7 +10,6 @@ import io.tandemlog.server.core.HistoryEpochs;
 import io.tandemlog.server.core.LoopContext;
 import io.tandemlog.server.core.NodeLoop;
 import io.tandemlog.server.core.Targets;
-import io.tandemlog.server.data.DataPlane;
 import io.tandemlog.server.replication.ReplicaStatus;
 import io.tandemlog.server.replication.ReplicationHost;
 import java.util.ArrayList;
@@ -61,7 +59,7 @@ final class ReplicaManager {
   private final LoopView view;
   private final int loopCount;
   private final ReplicationHost host;
-  private final DataPlane dataPlane;
+  private final PartitionMetrics partitionMetrics;
   private final Counters counters;
   private final MoveDriver moves;
   private final ReplicaRemover remover;
@@ -78,13 +76,13 @@ final class ReplicaManager {
       LoopView view,
       int loopCount,
       ReplicationHost host,
-      DataPlane dataPlane,
+      PartitionMetrics partitionMetrics,
       LoopContext context,
       MoveDriver.Reporter moveReporter) {
     this.view = view;
     this.loopCount = loopCount;
     this.host = host;
-    this.dataPlane = dataPlane;
+    this.partitionMetrics = partitionMetrics;
     counters = context.counters();
     moves = new MoveDriver(view, host, counters, moveReporter, this::transferForMove);
     remover = new ReplicaRemover(view, host, context.messenger(), counters);
@@ -176,9 +174,9 @@ final class ReplicaManager {
       replicas.add(
           ReplicaReport.fromStatus(
               status,
-              isPartition ? dataPlane.getInDoubtCount(status.groupId()) : 0,
-              isPartition ? dataPlane.getPublishedCount(status.groupId()) : 0,
-              isPartition ? dataPlane.getClockMicros(status.groupId()) : 0));
+              isPartition ? partitionMetrics.getInDoubtCount(status.groupId()) : 0,
+              isPartition ? partitionMetrics.getPublishedCount(status.groupId()) : 0,
+              isPartition ? partitionMetrics.getClockMicros(status.groupId()) : 0));
     }
     Map<String, Long> counts = new TreeMap<>();
     counters.addTo(counts);
@@ -193,7 +191,8 @@ final class ReplicaManager {
     long previousCount = publishedCount;
     Map<Integer, Long> counts = new TreeMap<>();
     statuses.forEach(
-        status -> counts.put(status.groupId(), dataPlane.getPublishedCount(status.groupId())));
+        status ->
+            counts.put(status.groupId(), partitionMetrics.getPublishedCount(status.groupId())));
     rates.recordCounts(counts, TICK_NANOS);
     publishedCount = counts.values().stream().mapToLong(Long::longValue).sum();
     if (publishedCount - previousCount >= BUSY_RECORDS_PER_TICK) {
@@ -212,12 +211,6 @@ final class ReplicaManager {
             transferTo(status, choosePreferredLeader(status, placement)) == ChangeResult.STARTED;
       }
     }
-  }
-
-  static boolean matchesTarget(Configuration configuration, List<Integer> target) {
-    return configuration.learners().isEmpty()
-        && configuration.voters().size() == target.size()
-        && configuration.voters().containsAll(target);
   }
 
   private ChangeResult transferForMove(ReplicaStatus status) {

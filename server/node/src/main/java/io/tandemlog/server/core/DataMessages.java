@@ -93,13 +93,7 @@ public final class DataMessages {
   /** To this node's scrub: {@code start_position:i64 end_position:i64} of the log. */
   public static final int DAMAGE_NOTICE = 94;
 
-  /** To this node's balancer: {@code loop:u8 load:i64 lightest_movable_weight:i64}. */
-  public static final int CLIENT_LOAD = 99;
-
-  /**
-   * To a gateway of this node, which moves a few clients: {@code address:string max_weight:i64}.
-   */
-  public static final int MOVE_CLIENTS = 100;
+  // BalancerMessages has the types 99 and 100.
 
   // Between the controller's leader and partitions. {@code RetentionMessages} has the bodies.
   public static final int RETENTION_POLL = 110;

@@ -48,6 +48,9 @@ public interface Messenger {
   /** Sets what prepares the cache for a batch's messages of this type, before any is handled. */
   default void registerWarmer(int messageType, Warmer warmer) {}
 
+  /** Lets this loop's messages of {@code messageType} wait longer for others to share a packet. */
+  default void markDeferrable(int messageType) {}
+
   void addListener(Listener listener);
 
   /** Names the objects that a message's handler will need. It changes no state. */

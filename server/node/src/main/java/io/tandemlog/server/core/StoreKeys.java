@@ -1,6 +1,7 @@
 package io.tandemlog.server.core;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * The key space of a node's {@code KeyValueStore}. A key starts with a 3-byte group id and a 1-byte
@@ -34,5 +35,10 @@ public final class StoreKeys {
   /** Returns the lowest key of a table, which is also the exclusive end of the preceding table. */
   public static byte[] getTableStart(int groupId, int tableId) {
     return allocateKey(groupId, tableId, 0).array();
+  }
+
+  /** Returns the lowest key above {@code key}. */
+  public static byte[] getSuccessor(byte[] key) {
+    return Arrays.copyOf(key, key.length + 1);
   }
 }

@@ -7,6 +7,7 @@ import io.tandemlog.protocol.Names;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.server.cleaner.Cleaner;
 import io.tandemlog.server.cleaner.RecordRepair;
+import io.tandemlog.server.cluster.PartitionMetrics;
 import io.tandemlog.server.core.AdminService;
 import io.tandemlog.server.core.LoopContext;
 import io.tandemlog.server.core.NodeLoop;
@@ -26,7 +27,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The partitions and the gateway of one loop. Every method is called on that loop. */
-public final class DataPlane {
+public final class DataPlane implements PartitionMetrics {
   private final int loopCount;
   private final DataSettings settings;
   private final Gateway gateway;
@@ -92,7 +93,7 @@ public final class DataPlane {
     gateway.dismissClients(reason);
   }
 
-  /** Returns the number of undecided transactions in a partition that has a replica here. */
+  @Override
   public int getInDoubtCount(int partitionId) {
     return (int)
         streamUnfinished(partitionId).filter(transaction -> !transaction.isDecided()).count();
@@ -103,13 +104,13 @@ public final class DataPlane {
     return (int) streamUnfinished(partitionId).count();
   }
 
-  /** Returns how many records a partition has published since its replica here was opened. */
+  @Override
   public long getPublishedCount(int partitionId) {
     PartitionState state = findState(partitionId);
     return state == null ? 0 : state.getPublishedCount();
   }
 
-  /** Returns a partition's clock at the last entry that its replica here has applied. */
+  @Override
   public long getClockMicros(int partitionId) {
     PartitionState state = findState(partitionId);
     return state == null ? 0 : state.getClock();

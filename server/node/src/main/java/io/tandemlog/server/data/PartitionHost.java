@@ -106,6 +106,7 @@ final class PartitionHost
           type, (target, body, warmer) -> warmLeaderMessage(type, target, body, warmer));
     }
     messenger.register(DataMessages.FETCH, this::onFetch);
+    messenger.markDeferrable(DataMessages.SETTLED);
     messenger.addListener(this);
     context.cluster().addListener(this);
     new IndexBuilder(

@@ -65,11 +65,24 @@ final class ClientConnection implements ConnectionHandler {
             gateway.outputBudget,
             () -> evict("output_stalled"));
     input = gateway.inputBudget.createAccount(this);
-    requests = new ConnectionRequests(gateway, output, access);
+    requests =
+        new ConnectionRequests(
+            gateway.loop,
+            gateway.admin,
+            gateway.requestBudget,
+            services == null ? null : services.requests(),
+            output,
+            access);
     commits =
         services == null
             ? null
-            : new ConnectionCommits(services, output, gateway.budget, clientId, access);
+            : new ConnectionCommits(
+                services.context(),
+                services.fullPartitions(),
+                output,
+                gateway.budget,
+                clientId,
+                access);
     follows = services == null ? null : services.follows().createConnectionFollows(output, access);
     lastHeardNanos = gateway.loop.getNanos();
     startNanos = lastHeardNanos;
@@ -214,7 +227,7 @@ final class ClientConnection implements ConnectionHandler {
 
   private void onFrameWithoutCluster(int frameType) {
     if (frameType != FrameType.DELIVERY_CREDIT && frameType != FrameType.FINISHED) {
-      closeWithError(Gateway.NOT_INITIALIZED);
+      closeWithError(ConnectionRequests.NOT_INITIALIZED);
     }
   }
 

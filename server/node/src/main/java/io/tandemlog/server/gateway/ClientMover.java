@@ -3,7 +3,7 @@ package io.tandemlog.server.gateway;
 import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.protocol.Wire;
-import io.tandemlog.server.core.DataMessages;
+import io.tandemlog.server.core.BalancerMessages;
 import io.tandemlog.server.core.Lane;
 import io.tandemlog.server.core.LoopContext;
 import io.tandemlog.server.core.Messenger;
@@ -34,7 +34,7 @@ final class ClientMover {
     context
         .messenger()
         .register(
-            DataMessages.MOVE_CLIENTS,
+            BalancerMessages.MOVE_CLIENTS,
             (_, _, body) -> moveClients(Wire.readString(body), body.readLong()));
   }
 
@@ -53,7 +53,7 @@ final class ClientMover {
       Messenger messenger = context.messenger();
       int nodeId = context.cluster().getLocalNodeId();
       messenger
-          .begin(nodeId, Lane.CONTROL, DataMessages.CLIENT_LOAD, Targets.CONTROL_LOOP)
+          .begin(nodeId, Lane.CONTROL, BalancerMessages.CLIENT_LOAD, Targets.CONTROL_LOOP)
           .writeByte(context.loop().getIndex())
           .writeLong(load)
           .writeLong(lightestWeight);

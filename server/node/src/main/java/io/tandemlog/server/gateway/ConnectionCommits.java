@@ -65,14 +65,15 @@ final class ConnectionCommits {
   private record InFlight(long sequence, int chargedBytes, int[] partitions, long startNanos) {}
 
   ConnectionCommits(
-      GatewayServices services,
+      LoopContext context,
+      FullPartitions fullPartitions,
       ClientOutput output,
       CommitBudget budget,
       long clientId,
       Access access) {
     this.access = access;
-    this.context = services.context();
-    this.fullPartitions = services.fullPartitions();
+    this.context = context;
+    this.fullPartitions = fullPartitions;
     this.output = output;
     this.budget = budget;
     this.clientId = clientId;

@@ -30,6 +30,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The requests of one connection: the frames that a RESPONSE answers. */
 final class ConnectionRequests {
+  static final ErrorDetail NOT_INITIALIZED =
+      ErrorDetail.of(
+          ErrorCode.NOT_INITIALIZED,
+          "this node is starting, or belongs to no cluster; \"tandem status\" says which");
+
   /** A request that no partition has answered for this long fails, and the client may repeat it. */
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -43,7 +48,7 @@ final class ConnectionRequests {
   private final ClientOutput output;
   private final AdminService admin;
   private final Access access;
-  private final @Nullable GatewayServices services;
+  private final @Nullable RequestServices services;
   private final ObjectLinkedOpenHashSet<ClientRequest> requests = new ObjectLinkedOpenHashSet<>(2);
   private int streamCount;
   private @Nullable Waiter waiter;
@@ -51,13 +56,19 @@ final class ConnectionRequests {
   private record Waiter(Set<ClientRequest> remainingRequests, Runnable callback) {}
 
   /** A gateway without services belongs to no cluster, and serves only ADMIN. */
-  ConnectionRequests(Gateway gateway, ClientOutput output, Access access) {
-    budget = gateway.requestBudget;
+  ConnectionRequests(
+      NodeLoop loop,
+      AdminService admin,
+      RequestBudget budget,
+      @Nullable RequestServices services,
+      ClientOutput output,
+      Access access) {
+    this.budget = budget;
     this.access = access;
-    loop = gateway.loop;
+    this.loop = loop;
     this.output = output;
-    admin = gateway.admin;
-    services = gateway.services;
+    this.admin = admin;
+    this.services = services;
   }
 
   void onRequest(int frameType, ByteBuf body) {
@@ -100,7 +111,7 @@ final class ConnectionRequests {
     List.copyOf(requests).forEach(ClientRequest::cancel);
   }
 
-  GatewayServices getServices() {
+  RequestServices getServices() {
     return requireNonNull(services);
   }
 
@@ -143,14 +154,14 @@ final class ConnectionRequests {
         && body.readableBytes() <= SMALL_FRAME_BYTES;
   }
 
-  private GatewayServices requireServices() throws InvalidRequestException {
+  private RequestServices requireServices() throws InvalidRequestException {
     if (services == null) {
-      throw new InvalidRequestException(Gateway.NOT_INITIALIZED);
+      throw new InvalidRequestException(NOT_INITIALIZED);
     }
     return services;
   }
 
-  private void execute(ClientRequest request, int frameType, ByteBuf body, GatewayServices services)
+  private void execute(ClientRequest request, int frameType, ByteBuf body, RequestServices services)
       throws InvalidRequestException {
 
     switch (frameType) {

@@ -31,10 +31,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The client connections of one loop. */
 public final class Gateway {
-  static final ErrorDetail NOT_INITIALIZED =
-      ErrorDetail.of(
-          ErrorCode.NOT_INITIALIZED,
-          "this node is starting, or belongs to no cluster; \"tandem status\" says which");
 
   private static final String CUT_OFF_REASON =
       "the node is cut off from most of the cluster, or is stopping";
@@ -71,9 +67,8 @@ public final class Gateway {
     services =
         new GatewayServices(
             context,
-            upstream,
             follows,
-            new ExplainRequests(context),
+            new RequestServices(context, upstream, new ExplainRequests(context)),
             new FullPartitions(context, upstream));
     context.messenger().register(DataMessages.RESULT, (_, _, body) -> onResult(body));
     context

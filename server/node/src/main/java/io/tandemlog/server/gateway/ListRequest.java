@@ -4,9 +4,9 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.core.DataMessages;
+import io.tandemlog.server.core.StoreKeys;
 import io.tandemlog.server.security.Access;
 import io.tandemlog.server.security.Right;
-import io.tandemlog.server.stream.PartitionKeys;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.NavigableMap;
@@ -30,7 +30,7 @@ final class ListRequest {
 
   private record Offsets(long firstOffset, long nextOffset) {}
 
-  ListRequest(ClientRequest request, GatewayServices services, ByteBuf body, Access access)
+  ListRequest(ClientRequest request, RequestServices services, ByteBuf body, Access access)
       throws InvalidRequestException {
     this.request = request;
     partitionCount = services.context().cluster().getPartitionCount();
@@ -64,8 +64,7 @@ final class ListRequest {
   private void writeRange(ByteBuf output) {
     byte[] prefix = prefixes.element();
     Wire.writeBytes(
-        output,
-        Arrays.compareUnsigned(after, prefix) < 0 ? prefix : PartitionKeys.getSuccessor(after));
+        output, Arrays.compareUnsigned(after, prefix) < 0 ? prefix : StoreKeys.getSuccessor(after));
     Wire.writeBytes(output, page.size() < limit ? getEndName(prefix) : page.lastKey());
     Wire.writeVarint(output, limit);
   }

@@ -24,7 +24,7 @@ final class StatRequest {
   private static final int MAX_RESULT_BYTES = Limits.MAX_FRAME_BYTES - 1024;
 
   private final ClientRequest request;
-  private final GatewayServices services;
+  private final RequestServices services;
   private final boolean isSnapshot;
   private final StreamName[] names;
   private final byte[][] encodedStates;
@@ -35,7 +35,7 @@ final class StatRequest {
   /** Whether a leader no longer has a stream's state at {@code timestamp}. */
   private boolean isTimestampTooOld;
 
-  StatRequest(ClientRequest request, GatewayServices services, ByteBuf body, Access access)
+  StatRequest(ClientRequest request, RequestServices services, ByteBuf body, Access access)
       throws InvalidRequestException {
     this.request = request;
     this.services = services;

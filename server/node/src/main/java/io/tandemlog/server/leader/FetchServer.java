@@ -9,8 +9,8 @@ import io.tandemlog.server.core.Messenger;
 import io.tandemlog.server.partition.PartitionState;
 import io.tandemlog.server.partition.Stream;
 import io.tandemlog.server.partition.StreamCache;
+import io.tandemlog.server.stream.DamageListener;
 import io.tandemlog.server.stream.IndexChunk;
-import io.tandemlog.server.stream.StreamName;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,11 +27,6 @@ public final class FetchServer {
   private final long budgetBytes;
   private final DamageListener damageListener;
   private final DiskFetchQueue diskFetches;
-
-  /** Learns of records that this node's log has damaged or lost. */
-  public interface DamageListener {
-    void onDamagedRecord(int partitionId, StreamName name, long offset);
-  }
 
   public FetchServer(LoopContext context, long budgetBytes, DamageListener damageListener) {
     this.budgetBytes = budgetBytes;

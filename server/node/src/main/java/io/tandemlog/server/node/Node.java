@@ -333,6 +333,7 @@ public final class Node {
         control.openReplicas(context, replication, dataPlane, dataPlane.start(context));
     hosts[index] = host;
     if (index == 0) {
+      dataPlane.startRetentionCoordinator(control.getPolicyStore());
       dataPlane.startCleaner(new LogOwner(replication, host));
       scrubber =
           new Scrubber(

@@ -1,6 +1,6 @@
 package io.tandemlog.server.retention;
 
-import io.tandemlog.server.stream.PartitionKeys;
+import io.tandemlog.server.core.StoreKeys;
 import io.tandemlog.server.stream.StreamName;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -149,6 +149,6 @@ final class RetentionPass {
   }
 
   private static StreamName getSuccessor(StreamName name) {
-    return new StreamName(PartitionKeys.getSuccessor(name.getBytes()));
+    return new StreamName(StoreKeys.getSuccessor(name.getBytes()));
   }
 }

@@ -156,12 +156,12 @@ public final class ConnectionAcceptor {
         refuse(Access.REVOKED);
       } else if (hello.role() == Hello.ROLE_PEER && !access.isNode()) {
         refuse(ErrorCode.UNAUTHENTICATED, "a peer needs a node's credential, not a client's");
-      } else if (layer != null && isForeignCluster(hello, layer.identity.clusterId())) {
+      } else if (layer != null && isForeignCluster(hello, layer.getIdentity().clusterId())) {
         refuse(
             ErrorCode.WRONG_CLUSTER,
             String.format(
                 "this node belongs to cluster %016x, not to %016x",
-                layer.identity.clusterId(), hello.clusterId()));
+                layer.getIdentity().clusterId(), hello.clusterId()));
       } else if (hello.role() == Hello.ROLE_CLIENT) {
         admitClient(hello, access);
       } else if (hello.role() == Hello.ROLE_PEER) {
@@ -247,16 +247,15 @@ public final class ConnectionAcceptor {
           loops.getFirst().execute(() -> memberListener.accept(handshake.advertisedAddress()));
         }
         refuse(ErrorCode.NOT_INITIALIZED, "the node does not accept peers yet");
-      } else if (handshake.targetNodeId() != layer.identity.nodeId()) {
+      } else if (handshake.targetNodeId() != layer.getIdentity().nodeId()) {
         refuse(
             ErrorCode.INVALID_REQUEST,
             "this address belongs to node "
-                + layer.identity.nodeId()
+                + layer.getIdentity().nodeId()
                 + ", not to node "
                 + handshake.targetNodeId());
       } else {
-        SessionShard owner = layer.getOwningShard(handshake.sourceNodeId());
-        takeConnection().moveTo(owner.loop, new PeerArrival(owner, handshake));
+        layer.acceptPeer(takeConnection(), handshake);
       }
     }
 

@@ -7,6 +7,7 @@ import io.tandemlog.server.core.Messenger;
 import io.tandemlog.server.session.Outbox.Batch;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ final class LoopMessenger implements Messenger {
   private final LocalMessages localMessages;
   private final List<Listener> listeners = new ArrayList<>();
   private final List<Batch> batches = new ArrayList<>();
+  private final BitSet deferrableTypes = new BitSet();
   private final Runnable flushTask = this::flush;
   private final int localNodeId;
   private final int softLimitBytes;
@@ -64,7 +66,9 @@ final class LoopMessenger implements Messenger {
       return startedBuffer;
     }
     Batch batch = prepareBatch(outbox);
-    batch.urgency = batch.urgency.selectMoreUrgent(Urgency.classifyMessage(lane, messageType));
+    batch.urgency =
+        batch.urgency.selectMoreUrgent(
+            Urgency.classifyMessage(lane, messageType, deferrableTypes.get(messageType)));
     startedBuffer = batch.messages;
     startedIndex = startedBuffer.writerIndex();
     return startedBuffer.writeInt(0).writeByte(messageType).writeInt(target);
@@ -121,6 +125,11 @@ final class LoopMessenger implements Messenger {
   @Override
   public void registerWarmer(int messageType, Warmer warmer) {
     shard.handlers.registerWarmer(messageType, warmer);
+  }
+
+  @Override
+  public void markDeferrable(int messageType) {
+    deferrableTypes.set(messageType);
   }
 
   @Override

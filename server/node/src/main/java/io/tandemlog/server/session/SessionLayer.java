@@ -1,5 +1,6 @@
 package io.tandemlog.server.session;
 
+import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.server.core.ClusterTime;
 import io.tandemlog.server.core.Counters;
 import io.tandemlog.server.core.Messenger;
@@ -127,6 +128,16 @@ public final class SessionLayer {
 
   SessionShard getShard(int loopIndex) {
     return shards.get(loopIndex);
+  }
+
+  public NodeIdentity getIdentity() {
+    return identity;
+  }
+
+  /** Takes over an authenticated peer's connection after its HELLO. Called on its current loop. */
+  public void acceptPeer(Connection connection, PeerHandshake handshake) {
+    SessionShard owner = getOwningShard(handshake.sourceNodeId());
+    connection.moveTo(owner.loop, new PeerArrival(owner, handshake));
   }
 
   SessionShard getOwningShard(int nodeId) {

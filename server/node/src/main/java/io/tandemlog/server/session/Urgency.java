@@ -1,6 +1,5 @@
 package io.tandemlog.server.session;
 
-import io.tandemlog.server.core.DataMessages;
 import io.tandemlog.server.core.Lane;
 
 /** How long a message may wait for others to share its packet, in ascending order of that time. */
@@ -18,14 +17,14 @@ enum Urgency {
 
   private static final int LAST_REPLICATION_TYPE = 31;
 
-  static Urgency classifyMessage(Lane lane, int messageType) {
+  static Urgency classifyMessage(Lane lane, int messageType, boolean isDeferrable) {
     if (lane == Lane.CONTROL) {
       return IMMEDIATE;
     }
     if (messageType <= LAST_REPLICATION_TYPE) {
       return REPLICATION;
     }
-    return messageType == DataMessages.SETTLED ? DEFERRABLE : NORMAL;
+    return isDeferrable ? DEFERRABLE : NORMAL;
   }
 
   Urgency selectMoreUrgent(Urgency other) {

@@ -3,11 +3,11 @@ package io.tandemlog.server.snapshot;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.core.StoreKeys;
-import io.tandemlog.server.leader.FetchServer;
 import io.tandemlog.server.partition.PayloadLocation;
 import io.tandemlog.server.replication.LogReleasedException;
 import io.tandemlog.server.replication.SnapshotPart;
 import io.tandemlog.server.replication.StateMachine;
+import io.tandemlog.server.stream.DamageListener;
 import io.tandemlog.server.stream.IndexChunk;
 import io.tandemlog.server.stream.PartitionKeys;
 import io.tandemlog.server.stream.StoredRecord;
@@ -31,7 +31,7 @@ public final class PartitionExporter implements StateMachine.SnapshotExporter {
   private final int partitionId;
   private final KeyValueReader store;
   private final SharedLog log;
-  private final FetchServer.DamageListener damageListener;
+  private final DamageListener damageListener;
   private final ArrayDeque<PayloadLocation> payloads;
   private final byte[] endKey;
   private byte[] nextKey;
@@ -40,10 +40,7 @@ public final class PartitionExporter implements StateMachine.SnapshotExporter {
   private long resumeOffset;
 
   public PartitionExporter(
-      int partitionId,
-      KeyValueReader store,
-      SharedLog log,
-      FetchServer.DamageListener damageListener) {
+      int partitionId, KeyValueReader store, SharedLog log, DamageListener damageListener) {
     this.partitionId = partitionId;
     this.store = store;
     this.log = log;
@@ -78,7 +75,7 @@ public final class PartitionExporter implements StateMachine.SnapshotExporter {
     } else {
       part.addValue(key, value);
     }
-    nextKey = isComplete ? PartitionKeys.getSuccessor(key) : key;
+    nextKey = isComplete ? StoreKeys.getSuccessor(key) : key;
     return !part.isFull();
   }
 

@@ -71,7 +71,7 @@ public final class IndexWalk {
     long liveOffset =
         Math.clamp(findFirstOffset(name), chunk.getFirstOffset(), chunk.getEndOffset());
     boolean isVisited = visitor.visitChunk(name, chunk, liveOffset);
-    nextKey = isVisited ? PartitionKeys.getSuccessor(key) : key;
+    nextKey = isVisited ? StoreKeys.getSuccessor(key) : key;
     isPageCut = !isVisited || ++pageChunkCount == PAGE_CHUNKS;
     return !isPageCut;
   }

@@ -80,11 +80,6 @@ public final class PartitionKeys {
     return ByteBuffer.wrap(chunkKey).getLong(chunkKey.length - Long.BYTES);
   }
 
-  /** Returns the lowest key above {@code key}. */
-  public static byte[] getSuccessor(byte[] key) {
-    return Arrays.copyOf(key, key.length + 1);
-  }
-
   /**
    * Passes the stream's stored chunks that end above {@code offset}, until the visitor declines.
    */
