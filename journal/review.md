@@ -55,7 +55,6 @@ declarations and delegating methods. `Replica.canPropose` and `LocalCluster.stop
 - **Two errors are recognized by their text**, because neither API has a code: `EINVAL` for direct I/O, and a
   missing file in RocksDB. The launcher fixes the locale; an embedding program may not. Neither mistake loses data.
 - **`ReplicationHost.rebuildReplica` is called only by tests**, which need it to start a rebuild at a chosen moment.
-- **`snapshot` depends on `leader`** for one callback type, `FetchServer.DamageListener`.
 - **`CommitDriver` has two jobs**, the protocol's normal steps and the answers for finished ids. They share the
   table of attempts, so a split would add calls in both directions.
 - **A free port is not reserved.** Two tests that choose the same one of 2,000 ports at the same moment collide.

@@ -17,7 +17,7 @@ import io.tandemlog.http.bridge.ClientPool;
 import io.tandemlog.protocol.transport.netty.Addresses;
 import io.tandemlog.protocol.transport.netty.Sockets;
 import io.tandemlog.protocol.transport.netty.TlsContexts;
-import io.tandemlog.server.runtime.Server;
+import io.tandemlog.server.node.runtime.Server;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;

@@ -2,8 +2,8 @@ package io.tandemlog.http;
 
 import io.tandemlog.http.bridge.Quota;
 import io.tandemlog.http.metrics.NodeSampler;
-import io.tandemlog.server.runtime.DescriptorBudget;
-import io.tandemlog.server.runtime.Server;
+import io.tandemlog.server.node.runtime.DescriptorBudget;
+import io.tandemlog.server.node.runtime.Server;
 import java.util.List;
 
 /** What the connections of all HTTP threads share. */

@@ -7,8 +7,8 @@ import io.tandemlog.http.metrics.NodeSample;
 import io.tandemlog.http.metrics.PrometheusExport;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
-import io.tandemlog.server.security.Access;
-import io.tandemlog.server.security.Authenticator;
+import io.tandemlog.server.kernel.security.Access;
+import io.tandemlog.server.kernel.security.Authenticator;
 import java.util.function.Consumer;
 
 /** The endpoints for load balancers, Prometheus and the status page. */

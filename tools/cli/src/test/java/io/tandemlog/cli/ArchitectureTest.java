@@ -40,7 +40,7 @@ class ArchitectureTest {
 
   private static final DescribedPredicate<JavaClass> SERVER_STATE_MACHINES =
       resideInAnyPackage("io.tandemlog.raft..", "io.tandemlog.server..")
-          .and(not(resideInAnyPackage("..server.runtime..")));
+          .and(not(resideInAnyPackage("..server.node.runtime..")));
 
   /** Excludes the classes that create the default threads or block an application's thread. */
   private static final DescribedPredicate<JavaClass> CLIENT_CORE =

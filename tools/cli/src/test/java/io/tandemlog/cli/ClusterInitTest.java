@@ -2,8 +2,8 @@ package io.tandemlog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tandemlog.server.runtime.Server;
-import io.tandemlog.server.runtime.ServerSettings;
+import io.tandemlog.server.node.runtime.Server;
+import io.tandemlog.server.node.runtime.ServerSettings;
 import io.tandemlog.testkit.LoopbackAddresses;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -12,7 +12,7 @@ import io.tandemlog.protocol.Hello;
 import io.tandemlog.protocol.transport.netty.Addresses;
 import io.tandemlog.protocol.transport.netty.TlsContexts;
 import io.tandemlog.protocol.transport.netty.TlsFiles;
-import io.tandemlog.server.runtime.Server;
+import io.tandemlog.server.node.runtime.Server;
 import io.tandemlog.testkit.LoopbackAddresses;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -19,7 +19,7 @@ import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.Hello;
 import io.tandemlog.protocol.transport.netty.TlsFiles;
-import io.tandemlog.server.security.Right;
+import io.tandemlog.server.kernel.security.Right;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

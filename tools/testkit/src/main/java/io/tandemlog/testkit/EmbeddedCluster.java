@@ -2,8 +2,8 @@ package io.tandemlog.testkit;
 
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
-import io.tandemlog.server.runtime.Server;
-import io.tandemlog.server.runtime.ServerSettings;
+import io.tandemlog.server.node.runtime.Server;
+import io.tandemlog.server.node.runtime.ServerSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

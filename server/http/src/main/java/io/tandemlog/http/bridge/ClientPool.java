@@ -2,7 +2,7 @@ package io.tandemlog.http.bridge;
 
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
-import io.tandemlog.server.runtime.Server;
+import io.tandemlog.server.node.runtime.Server;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

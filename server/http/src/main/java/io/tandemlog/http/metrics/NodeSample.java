@@ -1,9 +1,9 @@
 package io.tandemlog.http.metrics;
 
-import io.tandemlog.server.follow.FollowSummary;
-import io.tandemlog.server.gateway.GatewaySample;
-import io.tandemlog.server.gateway.LatencyHistogram;
-import io.tandemlog.server.scrub.ScrubStatus;
+import io.tandemlog.server.gateway.commit.LatencyHistogram;
+import io.tandemlog.server.gateway.connection.GatewaySample;
+import io.tandemlog.server.gateway.follow.FollowSummary;
+import io.tandemlog.server.kernel.ScrubStatus;
 import io.tandemlog.storage.DiskUsage;
 import java.util.List;
 import java.util.Map;

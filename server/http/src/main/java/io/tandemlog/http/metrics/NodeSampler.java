@@ -1,15 +1,15 @@
 package io.tandemlog.http.metrics;
 
 import io.tandemlog.http.metrics.NodeSample.Partition;
-import io.tandemlog.server.core.ClusterView;
-import io.tandemlog.server.core.NodeLoop;
-import io.tandemlog.server.core.Targets;
-import io.tandemlog.server.data.DataPlane;
-import io.tandemlog.server.gateway.GatewaySample;
+import io.tandemlog.server.gateway.connection.GatewaySample;
+import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.ScrubStatus;
+import io.tandemlog.server.kernel.Targets;
+import io.tandemlog.server.node.DataPlane;
 import io.tandemlog.server.node.Node;
+import io.tandemlog.server.node.runtime.Server;
 import io.tandemlog.server.replication.ReplicaStatus;
-import io.tandemlog.server.runtime.Server;
-import io.tandemlog.server.scrub.ScrubStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package io.tandemlog.server.node;
 
-import io.tandemlog.server.cluster.StoredMetadata;
-import io.tandemlog.server.controller.ClusterMetadata;
+import io.tandemlog.server.control.metadata.ClusterMetadata;
+import io.tandemlog.server.control.metadata.StoredMetadata;
 import io.tandemlog.server.replication.StoreSalvage;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;

@@ -1,12 +1,11 @@
 package io.tandemlog.server.node;
 
-import io.tandemlog.server.core.NodeLoop;
-import io.tandemlog.server.core.Targets;
-import io.tandemlog.server.data.DataPlane;
+import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.Targets;
+import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.server.partition.maintenance.ScrubTarget;
 import io.tandemlog.server.replication.ReplicationHost;
 import io.tandemlog.server.replication.ReplicationNode;
-import io.tandemlog.server.scrub.ScrubTarget;
-import io.tandemlog.server.stream.StreamName;
 import java.util.List;
 
 /** Connects the scrub to the other parts of its node. */

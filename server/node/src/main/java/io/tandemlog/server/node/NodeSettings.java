@@ -1,11 +1,11 @@
 package io.tandemlog.server.node;
 
-import io.tandemlog.server.cluster.ControlSettings;
-import io.tandemlog.server.data.DataSettings;
+import io.tandemlog.server.control.context.ControlSettings;
+import io.tandemlog.server.kernel.security.Authenticator;
+import io.tandemlog.server.kernel.security.SharedSecret;
+import io.tandemlog.server.partition.DataSettings;
+import io.tandemlog.server.partition.maintenance.ScrubSettings;
 import io.tandemlog.server.replication.ReplicationSettings;
-import io.tandemlog.server.scrub.ScrubSettings;
-import io.tandemlog.server.security.Authenticator;
-import io.tandemlog.server.security.SharedSecret;
 import io.tandemlog.server.session.SessionSettings;
 import java.util.List;
 

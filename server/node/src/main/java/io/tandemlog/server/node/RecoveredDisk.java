@@ -2,11 +2,11 @@ package io.tandemlog.server.node;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tandemlog.server.cluster.DiskIdentity;
-import io.tandemlog.server.cluster.Membership;
-import io.tandemlog.server.cluster.StoredMetadata;
-import io.tandemlog.server.controller.ClusterMetadata;
-import io.tandemlog.server.core.ClusterView;
+import io.tandemlog.server.control.disk.DiskIdentity;
+import io.tandemlog.server.control.disk.Membership;
+import io.tandemlog.server.control.metadata.ClusterMetadata;
+import io.tandemlog.server.control.metadata.StoredMetadata;
+import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.replication.Continuity;
 import io.tandemlog.server.replication.ReplicationNode;
 import io.tandemlog.server.replication.ReplicationSettings;

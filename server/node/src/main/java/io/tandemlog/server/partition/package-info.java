@@ -1,4 +1,4 @@
-/** A partition's replicated state: a deterministic function of its log, equal on every replica. */
+/** Hosts one loop's partition replicas, and routes messages and events to their leaders. */
 @NullMarked
 package io.tandemlog.server.partition;
 

@@ -2,7 +2,7 @@ package io.tandemlog.server.replication;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.server.kernel.NodeLoop;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package io.tandemlog.server.replication;
 
-import io.tandemlog.server.core.Counters;
-import io.tandemlog.server.core.LoopContext;
-import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.server.kernel.Counters;
+import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.SharedLog;
 import java.util.ArrayDeque;

@@ -2,8 +2,8 @@ package io.tandemlog.server.replication;
 
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.ProofClaim;
-import io.tandemlog.server.core.NodeLoop;
-import io.tandemlog.server.core.Targets;
+import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.Targets;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;

@@ -10,7 +10,7 @@ import io.tandemlog.raft.Raft;
 import io.tandemlog.raft.RaftLog.ConfigurationEntry;
 import io.tandemlog.raft.RaftMessage.LeaderQuery;
 import io.tandemlog.raft.RaftMessage.Resignation;
-import io.tandemlog.server.core.HistoryEpochs;
+import io.tandemlog.server.kernel.HistoryEpochs;
 import io.tandemlog.storage.SharedLog;
 import java.util.Collections;
 import java.util.Comparator;

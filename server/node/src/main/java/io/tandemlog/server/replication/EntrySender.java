@@ -8,7 +8,7 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.Progress;
 import io.tandemlog.raft.Progress.Mode;
-import io.tandemlog.server.core.Lane;
+import io.tandemlog.server.kernel.Lane;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import org.jspecify.annotations.Nullable;
 

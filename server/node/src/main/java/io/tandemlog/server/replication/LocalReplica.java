@@ -6,7 +6,7 @@ import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.Raft;
-import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.storage.SharedLog;
 import java.util.ArrayDeque;
 import java.util.function.Function;

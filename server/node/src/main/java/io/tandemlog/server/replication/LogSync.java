@@ -1,6 +1,6 @@
 package io.tandemlog.server.replication;
 
-import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.storage.SharedLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

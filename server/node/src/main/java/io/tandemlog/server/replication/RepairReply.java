@@ -6,7 +6,7 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.raft.Configuration;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.RaftLog.ConfigurationEntry;
-import io.tandemlog.server.core.Lane;
+import io.tandemlog.server.kernel.Lane;
 
 /**
  * The answer to a {@link RepairRequest}.

@@ -3,7 +3,7 @@ package io.tandemlog.server.replication;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.raft.EntryId;
-import io.tandemlog.server.core.Lane;
+import io.tandemlog.server.kernel.Lane;
 
 /** Asks any replica for {@code missingEntry} and its predecessors down to {@code lowestIndex}. */
 record RepairRequest(EntryId missingEntry, long lowestIndex) {

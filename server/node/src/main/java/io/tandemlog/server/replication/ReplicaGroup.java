@@ -7,7 +7,7 @@ import io.netty.buffer.Unpooled;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.RaftMessage;
 import io.tandemlog.raft.RaftMessage.LeaderQuery;
-import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.storage.SharedLog;
 import java.util.List;
 import java.util.Optional;

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
-import io.tandemlog.server.core.LoopContext;
-import io.tandemlog.server.core.Targets;
+import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.Targets;
 import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.SharedLog;

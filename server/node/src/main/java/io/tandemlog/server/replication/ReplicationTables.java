@@ -3,7 +3,7 @@ package io.tandemlog.server.replication;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.tandemlog.server.core.StoreKeys;
+import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
 import java.nio.ByteBuffer;

@@ -3,7 +3,7 @@ package io.tandemlog.server.replication;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.tandemlog.server.core.Lane;
+import io.tandemlog.server.kernel.Lane;
 
 /**
  * One message of a snapshot transfer.

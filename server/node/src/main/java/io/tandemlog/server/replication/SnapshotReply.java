@@ -1,7 +1,7 @@
 package io.tandemlog.server.replication;
 
 import io.netty.buffer.ByteBuf;
-import io.tandemlog.server.core.Lane;
+import io.tandemlog.server.kernel.Lane;
 
 /**
  * The receiver's answer to the chunks of a snapshot.

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.raft.Progress;
 import io.tandemlog.raft.Raft;
-import io.tandemlog.server.core.Lane;
-import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.NodeLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

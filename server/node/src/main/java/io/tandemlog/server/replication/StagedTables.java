@@ -1,6 +1,6 @@
 package io.tandemlog.server.replication;
 
-import io.tandemlog.server.core.StoreKeys;
+import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
 import java.nio.ByteBuffer;

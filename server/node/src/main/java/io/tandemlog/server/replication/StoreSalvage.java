@@ -1,7 +1,7 @@
 package io.tandemlog.server.replication;
 
-import io.tandemlog.server.core.StoreKeys;
-import io.tandemlog.server.core.Targets;
+import io.tandemlog.server.kernel.StoreKeys;
+import io.tandemlog.server.kernel.Targets;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.StoreDamageException;

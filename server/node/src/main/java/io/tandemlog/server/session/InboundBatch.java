@@ -1,8 +1,8 @@
 package io.tandemlog.server.session;
 
 import io.netty.buffer.ByteBuf;
-import io.tandemlog.server.core.CacheWarmer;
-import io.tandemlog.server.core.Messenger;
+import io.tandemlog.server.kernel.CacheWarmer;
+import io.tandemlog.server.kernel.Messenger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -3,8 +3,8 @@ package io.tandemlog.server.session;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.transport.Reassembly;
-import io.tandemlog.server.core.Lane;
-import io.tandemlog.server.core.Messenger;
+import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.Messenger;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,6 @@
 package io.tandemlog.server.session;
 
-import io.tandemlog.server.core.ClusterView;
+import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.session.LinkListener.Cause;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;

@@ -2,8 +2,8 @@ package io.tandemlog.server.session;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.tandemlog.server.core.Lane;
-import io.tandemlog.server.core.Messenger;
+import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.session.Outbox.Batch;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package io.tandemlog.server.session;
 
-import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.server.kernel.NodeLoop;
 import java.util.ArrayList;
 import java.util.List;
 

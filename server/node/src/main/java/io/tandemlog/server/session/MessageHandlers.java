@@ -1,9 +1,9 @@
 package io.tandemlog.server.session;
 
 import io.netty.buffer.ByteBuf;
-import io.tandemlog.server.core.CacheWarmer;
-import io.tandemlog.server.core.Counters;
-import io.tandemlog.server.core.Messenger;
+import io.tandemlog.server.kernel.CacheWarmer;
+import io.tandemlog.server.kernel.Counters;
+import io.tandemlog.server.kernel.Messenger;
 import org.jspecify.annotations.Nullable;
 
 /** One loop's handlers, by message type. */

@@ -1,7 +1,7 @@
 package io.tandemlog.server.session;
 
 import io.netty.buffer.ByteBuf;
-import io.tandemlog.server.core.Lane;
+import io.tandemlog.server.kernel.Lane;
 import org.jspecify.annotations.Nullable;
 
 /** One loop's output to one lane of one node. The sending loop owns it, except where noted. */

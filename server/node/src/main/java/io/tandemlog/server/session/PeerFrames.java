@@ -7,13 +7,13 @@ import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.FrameSplitter;
-import io.tandemlog.server.core.Lane;
-import io.tandemlog.server.core.Targets;
+import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.Targets;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** The frames of a node-pair session, and the messages in them. See {@code docs/sessions.md}. */
-final class PeerFrames {
+public final class PeerFrames {
   /** Plus a lane's index: whole messages. */
   static final int MESSAGES = 128;
 
@@ -95,7 +95,7 @@ final class PeerFrames {
   }
 
   /** Sends CONNECTION_ERROR, and closes {@code connection}. */
-  static void refuse(Connection connection, ByteBufAllocator allocator, ErrorDetail error) {
+  public static void refuse(Connection connection, ByteBufAllocator allocator, ErrorDetail error) {
     send(connection, allocator, FrameType.CONNECTION_ERROR, error::write);
     connection.close();
   }

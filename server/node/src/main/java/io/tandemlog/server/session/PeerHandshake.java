@@ -15,7 +15,7 @@ import io.tandemlog.protocol.Wire;
  * @param dialSequence the number of the sender's latest dial; {@link #PROBE} only tests the link
  * @param hasLostMessages whether the sender may have lost messages since its last handshake
  */
-record PeerHandshake(
+public record PeerHandshake(
     int sourceNodeId,
     int targetNodeId,
     long sequenceId,
@@ -35,7 +35,7 @@ record PeerHandshake(
    *
    * @param isInvitation whether a receiver with an empty disk should join the sender's cluster
    */
-  record Origin(
+  public record Origin(
       long diskId, long startId, long incarnationId, long metadataVersion, boolean isInvitation) {}
 
   static PeerHandshake read(ByteBuf input) {
@@ -75,7 +75,7 @@ record PeerHandshake(
         input.readBoolean());
   }
 
-  static PeerHandshake readFrom(Hello hello) {
+  public static PeerHandshake readFrom(Hello hello) {
     return read(Unpooled.wrappedBuffer(hello.identity()));
   }
 

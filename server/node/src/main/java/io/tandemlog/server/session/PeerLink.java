@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.ConnectionHandler;
-import io.tandemlog.server.core.ClusterTime;
+import io.tandemlog.server.kernel.ClusterTime;
 import io.tandemlog.server.session.LinkListener.Cause;
 import java.util.Arrays;
 

@@ -3,7 +3,7 @@ package io.tandemlog.server.session;
 import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.protocol.transport.Connection;
-import io.tandemlog.server.core.Lane;
+import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.session.LinkListener.Cause;
 import io.tandemlog.server.session.Outbox.Batch;
 import java.util.concurrent.TimeUnit;

@@ -1,12 +1,12 @@
 package io.tandemlog.server.session;
 
 import io.tandemlog.protocol.transport.Connection;
-import io.tandemlog.server.core.ClusterTime;
-import io.tandemlog.server.core.Counters;
-import io.tandemlog.server.core.Messenger;
-import io.tandemlog.server.core.NodeLoop;
-import io.tandemlog.server.core.Targets;
-import io.tandemlog.server.security.Authenticator;
+import io.tandemlog.server.kernel.ClusterTime;
+import io.tandemlog.server.kernel.Counters;
+import io.tandemlog.server.kernel.Messenger;
+import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.Targets;
+import io.tandemlog.server.kernel.security.Authenticator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

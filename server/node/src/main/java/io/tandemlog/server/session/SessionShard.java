@@ -1,8 +1,8 @@
 package io.tandemlog.server.session;
 
 import io.tandemlog.protocol.transport.Connection;
-import io.tandemlog.server.core.Counters;
-import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.server.kernel.Counters;
+import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.session.Outbox.Batch;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;

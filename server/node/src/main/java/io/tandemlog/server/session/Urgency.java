@@ -1,6 +1,6 @@
 package io.tandemlog.server.session;
 
-import io.tandemlog.server.core.Lane;
+import io.tandemlog.server.kernel.Lane;
 
 /** How long a message may wait for others to share its packet, in ascending order of that time. */
 enum Urgency {

@@ -1,4 +1,4 @@
-/** Accepts connections, and carries messages between the loops of all nodes. */
+/** Carries messages between the loops of all nodes, over one session per node pair. */
 @NullMarked
 package io.tandemlog.server.session;
 

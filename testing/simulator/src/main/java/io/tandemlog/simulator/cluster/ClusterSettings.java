@@ -2,12 +2,12 @@ package io.tandemlog.simulator.cluster;
 
 import static io.tandemlog.simulator.runtime.Scheduler.MICROSECOND;
 
-import io.tandemlog.server.cluster.ControlSettings;
-import io.tandemlog.server.data.DataSettings;
+import io.tandemlog.server.control.context.ControlSettings;
+import io.tandemlog.server.kernel.security.SharedSecret;
 import io.tandemlog.server.node.NodeSettings;
+import io.tandemlog.server.partition.DataSettings;
+import io.tandemlog.server.partition.maintenance.ScrubSettings;
 import io.tandemlog.server.replication.ReplicationSettings;
-import io.tandemlog.server.scrub.ScrubSettings;
-import io.tandemlog.server.security.SharedSecret;
 import io.tandemlog.server.session.SessionSettings;
 import io.tandemlog.simulator.runtime.NetworkSettings;
 import io.tandemlog.storage.StorageSettings;

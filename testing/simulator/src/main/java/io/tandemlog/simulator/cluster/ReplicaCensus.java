@@ -2,8 +2,8 @@ package io.tandemlog.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tandemlog.server.core.Targets;
-import io.tandemlog.server.data.DataPlane;
+import io.tandemlog.server.kernel.Targets;
+import io.tandemlog.server.node.DataPlane;
 import io.tandemlog.server.replication.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -2,14 +2,14 @@ package io.tandemlog.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tandemlog.server.cluster.ControlSettings;
-import io.tandemlog.server.core.Targets;
-import io.tandemlog.server.data.DataPlane;
+import io.tandemlog.server.control.context.ControlSettings;
+import io.tandemlog.server.kernel.Targets;
+import io.tandemlog.server.node.DataPlane;
 import io.tandemlog.server.node.Node;
 import io.tandemlog.server.node.NodeSalvager;
 import io.tandemlog.server.node.NodeSettings;
+import io.tandemlog.server.node.runtime.ServerSettings;
 import io.tandemlog.server.replication.ReplicaStatus;
-import io.tandemlog.server.runtime.ServerSettings;
 import io.tandemlog.server.session.SessionSettings;
 import io.tandemlog.simulator.runtime.Scheduler;
 import io.tandemlog.simulator.runtime.SimulatedHost;

@@ -4,8 +4,8 @@ import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static java.util.Objects.requireNonNull;
 
-import io.tandemlog.server.core.StoreKeys;
-import io.tandemlog.server.scrub.ScrubStatus;
+import io.tandemlog.server.kernel.ScrubStatus;
+import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.simulator.cluster.ReplicaCensus;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;

@@ -2,7 +2,7 @@ package io.tandemlog.simulator.run;
 
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 
-import io.tandemlog.server.cluster.DiskIdentity;
+import io.tandemlog.server.control.disk.DiskIdentity;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.storage.memory.MemoryStorage;

@@ -1,7 +1,7 @@
 package io.tandemlog.simulator.run;
 
 import io.tandemlog.raft.Raft;
-import io.tandemlog.server.core.Counters;
+import io.tandemlog.server.kernel.Counters;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.classfile.ClassFile;

@@ -3,9 +3,9 @@ package io.tandemlog.simulator.run;
 import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 
-import io.tandemlog.server.core.StoreKeys;
-import io.tandemlog.server.core.Targets;
-import io.tandemlog.server.stream.PartitionKeys;
+import io.tandemlog.server.kernel.StoreKeys;
+import io.tandemlog.server.kernel.Targets;
+import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.simulator.runtime.Scheduler;

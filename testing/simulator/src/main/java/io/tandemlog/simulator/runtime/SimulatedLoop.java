@@ -2,7 +2,7 @@ package io.tandemlog.simulator.runtime;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.tandemlog.protocol.transport.ConnectionHandler;
-import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.server.kernel.NodeLoop;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import java.util.function.Supplier;

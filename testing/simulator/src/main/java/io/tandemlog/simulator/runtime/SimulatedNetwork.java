@@ -2,7 +2,7 @@ package io.tandemlog.simulator.runtime;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.transport.ConnectionHandler;
-import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.server.kernel.NodeLoop;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;

@@ -1,7 +1,7 @@
 package io.tandemlog.simulator.runtime;
 
 import io.tandemlog.protocol.transport.ConnectionHandler;
-import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.server.kernel.NodeLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.tandemlog.simulator.workload;
 
-import io.tandemlog.server.core.RetentionRule;
+import io.tandemlog.server.kernel.RetentionRule;
 import io.tandemlog.simulator.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.Collection;

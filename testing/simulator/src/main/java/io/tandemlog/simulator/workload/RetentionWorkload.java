@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.StreamState;
-import io.tandemlog.server.core.RetentionRule;
+import io.tandemlog.server.kernel.RetentionRule;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.runtime.Scheduler;
 import io.tandemlog.simulator.workload.RetentionModel.StreamLog;

@@ -18,7 +18,7 @@ import io.tandemlog.client.StreamSummary;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
-import io.tandemlog.server.core.ClusterTime;
+import io.tandemlog.server.kernel.ClusterTime;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.runtime.Scheduler;

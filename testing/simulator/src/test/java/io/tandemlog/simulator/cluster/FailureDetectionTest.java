@@ -7,7 +7,7 @@ import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import io.tandemlog.server.core.ClusterView;
+import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.replication.ReplicaStatus;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
-import io.tandemlog.server.core.Targets;
+import io.tandemlog.server.kernel.Targets;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;

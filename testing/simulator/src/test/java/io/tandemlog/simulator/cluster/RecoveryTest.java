@@ -15,7 +15,7 @@ import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ErrorCode;
-import io.tandemlog.server.core.Targets;
+import io.tandemlog.server.kernel.Targets;
 import io.tandemlog.server.replication.ReplicationHost;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.tandemlog.server.core.LoopContext;
-import io.tandemlog.server.core.StoreKeys;
+import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.replication.Replica;
 import io.tandemlog.server.replication.StateMachine;
 import io.tandemlog.storage.KeyValueReader;

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.tandemlog.server.core.Lane;
-import io.tandemlog.server.core.Messenger;
+import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.simulator.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -4,12 +4,12 @@ import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
-import io.tandemlog.server.core.ClusterView;
-import io.tandemlog.server.core.Counters;
-import io.tandemlog.server.core.LoopContext;
-import io.tandemlog.server.core.Messenger;
-import io.tandemlog.server.core.NodeLoop;
-import io.tandemlog.server.core.Targets;
+import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.Counters;
+import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.Messenger;
+import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.Targets;
 import io.tandemlog.server.replication.Continuity;
 import io.tandemlog.server.replication.ReplicaStatus;
 import io.tandemlog.server.replication.ReplicationHost;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.CommitResult;
 import io.tandemlog.client.TandemClient;
-import io.tandemlog.server.core.StoreKeys;
+import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import org.junit.jupiter.api.BeforeEach;

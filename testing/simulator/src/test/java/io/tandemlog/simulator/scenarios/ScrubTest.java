@@ -5,7 +5,7 @@ import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.TandemClient;
-import io.tandemlog.server.scrub.ScrubStatus.State;
+import io.tandemlog.server.kernel.ScrubStatus.State;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;

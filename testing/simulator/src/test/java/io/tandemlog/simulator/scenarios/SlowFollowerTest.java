@@ -5,7 +5,7 @@ import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.TandemClient;
-import io.tandemlog.server.data.DataSettings;
+import io.tandemlog.server.partition.DataSettings;
 import io.tandemlog.server.replication.ReplicaStatus;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedNode;

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.protocol.Names;
-import io.tandemlog.server.core.StoreKeys;
-import io.tandemlog.server.stream.PartitionKeys;
+import io.tandemlog.server.kernel.StoreKeys;
+import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import java.util.ArrayList;

@@ -3,8 +3,8 @@ package io.tandemlog.simulator.session;
 import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tandemlog.server.core.Lane;
-import io.tandemlog.server.core.Targets;
+import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.Targets;
 import io.tandemlog.simulator.runtime.NetworkSettings;
 import io.tandemlog.simulator.runtime.SimulatedHost;
 import io.tandemlog.simulator.session.SessionCluster.Message;

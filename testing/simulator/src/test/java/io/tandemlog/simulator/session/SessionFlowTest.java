@@ -1,14 +1,14 @@
 package io.tandemlog.simulator.session;
 
-import static io.tandemlog.server.core.Lane.BULK;
-import static io.tandemlog.server.core.Lane.COMMIT;
-import static io.tandemlog.server.core.Lane.CONTROL;
+import static io.tandemlog.server.kernel.Lane.BULK;
+import static io.tandemlog.server.kernel.Lane.COMMIT;
+import static io.tandemlog.server.kernel.Lane.CONTROL;
 import static io.tandemlog.simulator.runtime.Scheduler.MICROSECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tandemlog.server.core.Lane;
-import io.tandemlog.server.core.Targets;
+import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.Targets;
 import io.tandemlog.server.session.SessionSettings;
 import io.tandemlog.simulator.runtime.NetworkSettings;
 import io.tandemlog.simulator.session.SessionCluster.Message;

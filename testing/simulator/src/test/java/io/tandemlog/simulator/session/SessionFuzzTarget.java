@@ -9,8 +9,8 @@ import io.tandemlog.protocol.Hello;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.ConnectionHandler;
-import io.tandemlog.server.core.Lane;
-import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.simulator.session.SessionCluster.TestNode;
 
 /**

@@ -1,10 +1,10 @@
 package io.tandemlog.simulator.session;
 
-import static io.tandemlog.server.core.Lane.COMMIT;
-import static io.tandemlog.server.core.Lane.CONTROL;
+import static io.tandemlog.server.kernel.Lane.COMMIT;
+import static io.tandemlog.server.kernel.Lane.CONTROL;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tandemlog.server.core.Lane;
+import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.simulator.runtime.Scheduler;
 import io.tandemlog.simulator.session.SessionCluster.TestNode;
 import java.util.ArrayList;

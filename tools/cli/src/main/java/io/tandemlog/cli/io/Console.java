@@ -2,7 +2,7 @@ package io.tandemlog.cli.io;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tandemlog.server.security.Tokens;
+import io.tandemlog.server.kernel.security.Tokens;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;

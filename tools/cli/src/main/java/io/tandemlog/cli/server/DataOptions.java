@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.tandemlog.cli.admin.ByteSizes;
 import io.tandemlog.cli.io.BadInputException;
 import io.tandemlog.cli.io.DurationConverter;
-import io.tandemlog.server.data.DataSettings;
+import io.tandemlog.server.partition.DataSettings;
 import io.tandemlog.storage.StorageSettings;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.tandemlog.cli.admin.ByteSizes;
 import io.tandemlog.cli.io.DurationConverter;
-import io.tandemlog.server.cluster.ControlSettings;
+import io.tandemlog.server.control.context.ControlSettings;
 import io.tandemlog.server.replication.ReplicationSettings;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;

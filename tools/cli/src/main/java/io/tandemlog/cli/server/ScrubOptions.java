@@ -2,7 +2,7 @@ package io.tandemlog.cli.server;
 
 import io.tandemlog.cli.admin.ByteSizes;
 import io.tandemlog.cli.io.DurationConverter;
-import io.tandemlog.server.scrub.ScrubSettings;
+import io.tandemlog.server.partition.maintenance.ScrubSettings;
 import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -2,9 +2,9 @@ package io.tandemlog.cli.server;
 
 import io.tandemlog.http.HttpServer;
 import io.tandemlog.http.HttpSettings;
-import io.tandemlog.server.runtime.Server;
-import io.tandemlog.server.runtime.ServerSettings;
-import io.tandemlog.server.runtime.ThreadNiceness;
+import io.tandemlog.server.node.runtime.Server;
+import io.tandemlog.server.node.runtime.ServerSettings;
+import io.tandemlog.server.node.runtime.ThreadNiceness;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.tandemlog.cli.admin.ByteSizes;
 import io.tandemlog.cli.io.DurationConverter;
-import io.tandemlog.server.core.Messenger;
-import io.tandemlog.server.runtime.DescriptorBudget;
+import io.tandemlog.server.kernel.Messenger;
+import io.tandemlog.server.node.runtime.DescriptorBudget;
 import io.tandemlog.server.session.SessionSettings;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package io.tandemlog.cli.server;
 
-import io.tandemlog.server.runtime.ServerSettings;
+import io.tandemlog.server.node.runtime.ServerSettings;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tandemlog.cli.io.BadInputException;
 import io.tandemlog.http.HttpSettings;
-import io.tandemlog.server.runtime.ServerSettings;
+import io.tandemlog.server.node.runtime.ServerSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
-import io.tandemlog.server.cluster.DiskNotNeededException;
-import io.tandemlog.server.core.NodeLoop;
+import io.tandemlog.server.control.disk.DiskNotNeededException;
+import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.node.Node;
-import io.tandemlog.server.runtime.Server;
-import io.tandemlog.server.runtime.ServerSettings;
+import io.tandemlog.server.node.runtime.Server;
+import io.tandemlog.server.node.runtime.ServerSettings;
 import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.testkit.LoopbackAddresses;
 import java.io.IOException;

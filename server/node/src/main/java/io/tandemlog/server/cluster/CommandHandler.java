@@ -1,9 +1,0 @@
-package io.tandemlog.server.cluster;
-
-import io.tandemlog.server.core.AdminService;
-
-/** Executes administrative commands on loop 0. */
-public interface CommandHandler {
-  /** Calls {@code reply} once, now or later, or throws {@link CommandException}. */
-  void executeCommand(String command, JsonObject arguments, AdminService.Reply reply);
-}

@@ -1,0 +1,497 @@
+package io.tandemlog.server.control;
+
+import io.tandemlog.server.control.admin.DiskTrust;
+import io.tandemlog.server.control.admin.GroupRecovery;
+import io.tandemlog.server.control.admin.InitReplies;
+import io.tandemlog.server.control.admin.JoinCommands;
+import io.tandemlog.server.control.admin.MemberCommands;
+import io.tandemlog.server.control.admin.RetentionCommand;
+import io.tandemlog.server.control.admin.TokenCommands;
+import io.tandemlog.server.control.balancing.GatewayBalancer;
+import io.tandemlog.server.control.balancing.LocalReplicas;
+import io.tandemlog.server.control.balancing.PartitionMetrics;
+import io.tandemlog.server.control.balancing.ReplicaManager;
+import io.tandemlog.server.control.bootstrap.IncarnationService;
+import io.tandemlog.server.control.bootstrap.MemberSearch;
+import io.tandemlog.server.control.bootstrap.PeerAdmission;
+import io.tandemlog.server.control.bootstrap.StoredIncarnation;
+import io.tandemlog.server.control.clock.ClusterClock;
+import io.tandemlog.server.control.command.CommandHandler;
+import io.tandemlog.server.control.context.ControlContext;
+import io.tandemlog.server.control.context.ControlSettings;
+import io.tandemlog.server.control.context.MessageTypes;
+import io.tandemlog.server.control.context.NodeServices;
+import io.tandemlog.server.control.controller.ControllerService;
+import io.tandemlog.server.control.controller.ControllerStorage;
+import io.tandemlog.server.control.controller.MovePermit;
+import io.tandemlog.server.control.controller.RetentionService;
+import io.tandemlog.server.control.disk.DiskNotNeededException;
+import io.tandemlog.server.control.disk.DiskWitness;
+import io.tandemlog.server.control.disk.Membership;
+import io.tandemlog.server.control.liveness.Contact;
+import io.tandemlog.server.control.liveness.DelayMonitor;
+import io.tandemlog.server.control.liveness.MinorityDetector;
+import io.tandemlog.server.control.liveness.PeerMonitor;
+import io.tandemlog.server.control.liveness.ProbeService;
+import io.tandemlog.server.control.metadata.ClusterMetadata;
+import io.tandemlog.server.control.metadata.MetadataService;
+import io.tandemlog.server.control.metadata.NodeRecord;
+import io.tandemlog.server.control.metadata.NodeState;
+import io.tandemlog.server.control.routing.LoopView;
+import io.tandemlog.server.control.routing.LoopViews;
+import io.tandemlog.server.control.routing.NodeCondition;
+import io.tandemlog.server.control.routing.RouteTable;
+import io.tandemlog.server.control.status.NodeReport;
+import io.tandemlog.server.control.status.StatusCollector;
+import io.tandemlog.server.control.status.ZoneWarnings;
+import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.Messenger;
+import io.tandemlog.server.kernel.PolicyStore;
+import io.tandemlog.server.kernel.Targets;
+import io.tandemlog.server.replication.ReplicationHost;
+import io.tandemlog.server.replication.ReplicationNode;
+import io.tandemlog.server.replication.StateMachine;
+import io.tandemlog.server.session.LinkListener;
+import io.tandemlog.server.session.SessionLayer;
+import io.tandemlog.storage.NodeStorage;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Wires the control plane of a member, and decides whether the node accepts writes. */
+public final class ControlPlane {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ControlPlane.class);
+  private static final int MAX_GATEWAY_ADDRESSES = 32;
+
+  /** How long the start waits for a witness that neither answers nor refuses the connection. */
+  private static final long WITNESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private static final long WITNESS_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  private static final long REACHABILITY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private final NodeServices services;
+  private final ControlSettings settings;
+  private final SessionLayer sessions;
+  private final ControlContext context;
+  private final LoopViews views;
+  private final MetadataService metadata;
+  private final DiskWitness witness;
+  private final PeerAdmission admission;
+  private final IncarnationService incarnation;
+  private final MemberSearch search;
+  private final ClusterClock clock;
+  private final RouteTable routes;
+  private final ProbeService probes;
+  private final PeerMonitor peers;
+  private final MinorityDetector minority;
+  private final DelayMonitor delays;
+  private final ControllerService controller;
+  private final RetentionService retention;
+  private final LocalReplicas replicas;
+  private final StatusCollector collector;
+  private final MemberCommands commands;
+  private final Map<Integer, String> addresses = new TreeMap<>();
+  private List<String> upAddresses = List.of();
+  private BitSet peerIds = new BitSet();
+  private boolean isServing;
+  private boolean isStopping;
+  private boolean isDiskWorking = true;
+  private boolean isAcceptingWrites;
+  private boolean isInMajority;
+  private boolean isReachabilityStale;
+
+  public ControlPlane(
+      NodeServices services,
+      ControlSettings settings,
+      SessionLayer sessions,
+      Membership membership,
+      StoredIncarnation storedIncarnation) {
+    this.services = services;
+    this.settings = settings;
+    this.sessions = sessions;
+    int nodeId = membership.identity().nodeId();
+    context =
+        new ControlContext(
+            nodeId,
+            services.getControlLoop(),
+            sessions.getMessenger(0),
+            services.counters().getFirst());
+    views =
+        new LoopViews(
+            services.loops().stream()
+                .map(
+                    loop ->
+                        new LoopView(
+                            loop,
+                            nodeId,
+                            membership.metadata(),
+                            sessions.getClusterTime(),
+                            this::onMisrouted))
+                .toList());
+    metadata =
+        new MetadataService(
+            context,
+            services.storage().getStore(),
+            services.authenticator(),
+            membership.metadata());
+    witness = new DiskWitness(context, services.storage(), membership);
+    admission = new PeerAdmission(context, services, sessions, metadata);
+    incarnation =
+        new IncarnationService(
+            context, services, membership, storedIncarnation, metadata, witness, admission);
+    sessions.addLinkListener(incarnation);
+    search = new MemberSearch(context, services, metadata, admission, incarnation);
+    routes =
+        new RouteTable(
+            membership.metadata().getPartitionCount(),
+            changes -> views.publishUpdate(view -> view.setRoutes(changes)));
+    clock = new ClusterClock(context, settings, sessions.getClusterTime(), views, this::isUp);
+    probes =
+        new ProbeService(
+            context,
+            routes,
+            metadata,
+            witness,
+            clock,
+            sessions::isConnected,
+            this::onReachabilityChanged);
+    peers = new PeerMonitor(context, settings, views, metadata, witness, this::onPeerSilent);
+    minority = new MinorityDetector(context, probes);
+    delays = new DelayMonitor(context, views);
+    probes.setRoundTripListener(delays::recordRoundTrip);
+    controller = new ControllerService(context, services, settings, metadata, routes, probes);
+    retention = new RetentionService(context, routes, controller);
+    replicas = new LocalReplicas(services, probes, this::updatePeers);
+    collector = new StatusCollector(context, metadata, probes, this::collectReport);
+    TokenCommands tokens =
+        new TokenCommands(context, services.authenticator(), metadata, controller, collector);
+    commands =
+        new MemberCommands(
+            tokens,
+            new DiskTrust(context, services.startId(), replicas),
+            new RetentionCommand(context, retention),
+            new GroupRecovery(context, routes, replicas, controller),
+            nodeId,
+            new JoinCommands(
+                services.self(),
+                metadata,
+                controller,
+                incarnation,
+                search,
+                new InitReplies(context, metadata, probes, collector)),
+            admission,
+            metadata,
+            controller,
+            collector);
+  }
+
+  /**
+   * Contacts the other nodes, and runs {@code onDiskChecked} once every replica peer and controller
+   * member that can be reached has confirmed that this disk is not an old copy.
+   */
+  public void start(Runnable onDiskChecked) {
+    SessionEvents events = new SessionEvents();
+    context.messenger().addListener(events);
+    sessions.addLinkListener(events);
+    context
+        .messenger()
+        .register(
+            MessageTypes.MOVE_PERMIT, (_, _, body) -> replicas.onMovePermit(MovePermit.read(body)));
+    metadata.addListener(this::onMetadataChanged);
+    context.runPeriodically(PeerMonitor.INTERVAL_NANOS, this::onTick);
+    new GatewayBalancer(
+            context, services.loops().size(), probes, replicas, views.views().getFirst(), admission)
+        .start();
+    incarnation.runWhenAdmitted(
+        () -> {
+          probes.getContacts().stream().filter(this::isWitness).forEach(probes::probeAtOnce);
+          awaitWitnesses(context.getNanos() + WITNESS_TIMEOUT_NANOS, onDiskChecked);
+        });
+    search.start();
+  }
+
+  /** Returns the view of a loop. May be called on that loop. */
+  public ClusterView getView(int loopIndex) {
+    return views.views().get(loopIndex);
+  }
+
+  public CommandHandler getCommands() {
+    return commands;
+  }
+
+  /** Returns the retention policy at this node's replica of the controller. */
+  public PolicyStore getPolicyStore() {
+    return retention;
+  }
+
+  /** Opens a loop's replicas, on that loop. */
+  public ReplicationHost openReplicas(
+      LoopContext loopContext,
+      ReplicationNode replication,
+      PartitionMetrics partitionMetrics,
+      StateMachine.Factory partitions) {
+    StateMachine.Factory controllerStorage = new ControllerStorage(controller);
+    ReplicationHost host =
+        replication.startHost(
+            loopContext,
+            groupId -> groupId == Targets.CONTROLLER_GROUP ? controllerStorage : partitions,
+            replicas.createListener());
+    int loopIndex = loopContext.loop().getIndex();
+    replicas.startManager(
+        loopIndex,
+        new ReplicaManager(
+            views.views().get(loopIndex),
+            services.loops().size(),
+            host,
+            partitionMetrics,
+            loopContext,
+            (permit, isFinished) ->
+                context.loop().execute(() -> controller.reportMove(permit, isFinished))));
+    return host;
+  }
+
+  /** Every loop has opened its replicas. */
+  public void onServing() {
+    isServing = true;
+    ZoneWarnings.findWarnings(metadata.getMetadata())
+        .forEach(warning -> LOGGER.warn("In this cluster, {}", warning));
+
+    updateOwnState();
+    probes.getContacts().stream().filter(this::isWitness).forEach(probes::requestProbe);
+  }
+
+  /** Refuses new writes, hands over the leaderships, and then runs {@code onDone}. */
+  public void stop(Runnable onDone) {
+    isStopping = true;
+    updateOwnState();
+    replicas.handOverLeaderships(onDone);
+  }
+
+  private void awaitWitnesses(long deadlineNanos, Runnable onDiskChecked) {
+    if (probes.getContacts().stream()
+            .allMatch(contact -> contact.isResolved() || !isWitness(contact))
+        || context.getNanos() - deadlineNanos >= 0) {
+      witness.countStart(onDiskChecked);
+    } else {
+      context
+          .loop()
+          .schedule(WITNESS_POLL_NANOS, () -> awaitWitnesses(deadlineNanos, onDiskChecked));
+    }
+  }
+
+  private boolean isWitness(Contact contact) {
+    return peerIds.get(contact.nodeId)
+        || metadata.getMetadata().getPlacement(Targets.CONTROLLER_GROUP).isHostedBy(contact.nodeId);
+  }
+
+  private void onMetadataChanged(ClusterMetadata current) {
+    if (current.formatLevel() > settings.maxFormatLevel()) {
+      throw new IllegalStateException(
+          "the cluster has format level %d, but this build supports at most %d; run a newer build"
+              .formatted(current.formatLevel(), settings.maxFormatLevel()));
+    }
+    if (current.isRetired(context.nodeId())) {
+      if (current.findNodeAt(services.self().address()) != null) {
+        throw new DiskNotNeededException(
+            "node "
+                + context.nodeId()
+                + " was replaced by another disk at "
+                + services.self().address());
+      }
+      LOGGER.warn(
+          "Node {} was removed from the cluster. Stop it; empty its data directory to join again",
+          context.nodeId());
+      sessions.close();
+    }
+    for (int nodeId : List.copyOf(addresses.keySet())) {
+      if (current.isRetired(nodeId)) {
+        addresses.remove(nodeId);
+        sessions.forgetNode(nodeId);
+      }
+    }
+    for (NodeRecord node : current.nodes().values()) {
+      if (node.id() != context.nodeId()
+          && !current.isRetired(node.id())
+          && !node.getAddress().equals(addresses.put(node.id(), node.getAddress()))) {
+        sessions.setAddress(node.id(), node.getAddress());
+      }
+    }
+    views.publishUpdate(view -> view.setMetadata(current));
+
+    probes.onMetadataChanged(current);
+    clock.onMetadataChanged(current);
+    replicas.reconcileReplicas();
+    updatePeers();
+    onReachabilityChanged();
+  }
+
+  private boolean isUp(int nodeId) {
+    return probes.isUp(nodeId);
+  }
+
+  private void onPeerSilent(int nodeId) {
+    probes.onPeerSilent(nodeId);
+    sessions.checkDirectLink(nodeId);
+  }
+
+  private void updatePeers() {
+    ClusterMetadata current = metadata.getMetadata();
+    BitSet memberIds = new BitSet();
+    replicas.addMembers(current, context.nodeId(), memberIds);
+    peerIds = new BitSet();
+    memberIds.stream()
+        .filter(id -> id != context.nodeId() && !current.isRetired(id))
+        .forEach(peerIds::set);
+    witness.setPeers(current, peerIds);
+    peers.setRequiredPeers(peerIds);
+  }
+
+  private void onTick() {
+    boolean isWorking =
+        services.storage().getSyncDelayNanos(context.getNanos()) < settings.diskTimeout().toNanos();
+    if (isWorking != isDiskWorking) {
+      isDiskWorking = isWorking;
+      LOGGER.warn(isWorking ? "The disk completes syncs again" : "The disk has stalled");
+      context.counters().increment(isWorking ? "cluster.disk_resumed" : "cluster.disk_stalled");
+      views.publishUpdate(
+          view -> view.setPeerState(context.nodeId(), new NodeCondition(isWorking, false, false)));
+    }
+    peers.onTick();
+    delays.onTick(peerIds, sessions::isConnected);
+    int timedOutCount = probes.checkTimeouts();
+    minority.onTick(metadata.getMetadata(), timedOutCount);
+    if (timedOutCount > 0) {
+      onReachabilityChanged();
+    }
+    updateOwnState();
+    if (isServing) {
+      controller.onTick();
+    }
+  }
+
+  /** The update visits every node, so a burst of changes shares one. */
+  private void onReachabilityChanged() {
+    if (!isReachabilityStale) {
+      isReachabilityStale = true;
+      context
+          .loop()
+          .schedule(
+              REACHABILITY_DELAY_NANOS,
+              () -> {
+                isReachabilityStale = false;
+                isInMajority = minority.isInMajority(metadata.getMetadata());
+                updateOwnState();
+                updateGatewayAddresses();
+              });
+    }
+  }
+
+  private void updateOwnState() {
+    peers.setOwnCondition(
+        new NodeCondition(
+            isServing && isDiskWorking, isStopping, services.storage().getLog().isNearlyFull()));
+    ClusterMetadata current = metadata.getMetadata();
+    boolean isAccepting =
+        isServing
+            && !isStopping
+            && admission.getExclusion() == null
+            && !current.isRetired(context.nodeId())
+            && isInMajority
+            && clock.isTimeKnown();
+    if (isAccepting != isAcceptingWrites) {
+      isAcceptingWrites = isAccepting;
+      if (!isAccepting && !isStopping) {
+        LOGGER.warn(
+            "Refusing writes: node {} reaches under half of its cluster, or was removed",
+            context.nodeId());
+        context.counters().increment("cluster.writes_refused");
+      }
+      updateGatewayAddresses();
+      views.publishUpdate(view -> view.setAcceptingWrites(isAccepting));
+    }
+  }
+
+  /** Each node offers its own random sample, so that clients spread over all gateways. */
+  private void updateGatewayAddresses() {
+    List<String> current = new ArrayList<>();
+    for (NodeRecord node : metadata.getMetadata().nodes().values()) {
+      boolean isUsable = node.id() == context.nodeId() ? isAcceptingWrites : probes.isUp(node.id());
+      if (isUsable && node.state().isExpectedUp() && node.state() != NodeState.REMOVING) {
+        current.add(admission.getAddress(node));
+      }
+    }
+    if (!current.equals(upAddresses)) {
+      upAddresses = List.copyOf(current);
+      Collections.shuffle(current, context.loop().getRandom());
+      List<String> sample =
+          List.copyOf(current.subList(0, Math.min(current.size(), MAX_GATEWAY_ADDRESSES)));
+      views.publishUpdate(view -> view.setGatewayAddresses(sample));
+    }
+  }
+
+  /** Called on any loop. */
+  private void onMisrouted(int nodeId) {
+    context
+        .loop()
+        .execute(
+            () -> {
+              context.counters().increment("cluster.misrouted");
+              probes.sendClaims(nodeId);
+            });
+  }
+
+  private void collectReport(Consumer<NodeReport> consumer) {
+    NodeStorage storage = services.storage();
+    String disk =
+        !isDiskWorking
+            ? NodeReport.DISK_STALLED
+            : storage.getLog().isNearlyFull() ? "nearly_full" : "ok";
+    boolean wasServing = isServing;
+    replicas.collectReport(
+        loops ->
+            consumer.accept(
+                new NodeReport(
+                    metadata.getLatestVersion(),
+                    isAcceptingWrites,
+                    routes.countUnrouted(),
+                    disk,
+                    storage.getDiskUsage(),
+                    loops,
+                    settings.maxFormatLevel(),
+                    wasServing,
+                    witness.createReport(),
+                    clock.createReport(),
+                    services.scrubStatus().get())));
+  }
+
+  private final class SessionEvents implements Messenger.Listener, LinkListener {
+    @Override
+    public void onPeerReset(int nodeId) {
+      probes.onContactLost(nodeId);
+    }
+
+    @Override
+    public void onConnected(int nodeId, String advertisedAddress) {
+      probes.onConnected(nodeId);
+    }
+
+    @Override
+    public void onDisconnected(int nodeId, Cause cause) {
+      // A direct dial can fail while a relayed session works.
+      if (!sessions.isConnected(nodeId)) {
+        peers.onSessionLost(nodeId);
+        probes.onContactLost(nodeId);
+        collector.onSessionLost(nodeId);
+      }
+    }
+  }
+}

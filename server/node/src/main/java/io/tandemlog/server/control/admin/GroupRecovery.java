@@ -1,0 +1,245 @@
+package io.tandemlog.server.control.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tandemlog.raft.Configuration;
+import io.tandemlog.raft.EntryId;
+import io.tandemlog.server.control.balancing.LocalReplicas;
+import io.tandemlog.server.control.command.CommandException;
+import io.tandemlog.server.control.command.JsonObject;
+import io.tandemlog.server.control.context.ControlContext;
+import io.tandemlog.server.control.context.MessageTypes;
+import io.tandemlog.server.control.controller.ControllerService;
+import io.tandemlog.server.control.metadata.ClusterMetadata;
+import io.tandemlog.server.control.metadata.NodeIds;
+import io.tandemlog.server.control.metadata.NodeRecord;
+import io.tandemlog.server.control.metadata.NodeState;
+import io.tandemlog.server.control.metadata.Placement;
+import io.tandemlog.server.control.routing.RouteTable;
+import io.tandemlog.server.control.status.ClusterStatus;
+import io.tandemlog.server.control.status.NodeReport;
+import io.tandemlog.server.control.status.ReplicaReport;
+import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.HistoryEpochs;
+import io.tandemlog.server.kernel.Targets;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@code recover} command, which restarts the groups that have lost a majority for good.
+ *
+ * <p>It has no state. Each call takes the next step that a status round calls for, and the caller
+ * repeats it: retire the lost nodes, and then restart the groups. See {@code journal/recovery.md}.
+ */
+public final class GroupRecovery {
+  private final ControlContext context;
+  private final RouteTable routes;
+  private final ControllerService controller;
+
+  /** A group that can elect no leader, and the replica with its most recent log. */
+  private record LostGroup(int groupId, int survivorId, ReplicaReport survivor) {}
+
+  public GroupRecovery(
+      ControlContext context,
+      RouteTable routes,
+      LocalReplicas replicas,
+      ControllerService controller) {
+    this.context = context;
+    this.routes = routes;
+    this.controller = controller;
+    context
+        .messenger()
+        .register(
+            MessageTypes.RESTART_GROUP,
+            (_, _, body) ->
+                replicas.restartGroup(
+                    body.readInt(), NodeIds.read(body), body.readLong(), body.readInt()));
+  }
+
+  /** Returns what remains to do, and takes the next step if {@code acceptsDataLoss}. */
+  JsonObject advanceRecovery(
+      ClusterStatus status, List<Integer> namedIds, boolean acceptsDataLoss) {
+    ClusterMetadata metadata = status.getMetadata();
+    for (int nodeId : namedIds) {
+      if (status.getReport(nodeId) != null && !metadata.isRetired(nodeId)) {
+        throw CommandException.ofInvalid("node " + nodeId + " answers, so it is not lost");
+      }
+    }
+    if (!status.isMetadataCurrent()) {
+      throw CommandException.ofUnavailable("this node is fetching newer metadata");
+    }
+    IntPredicate isLost =
+        nodeId ->
+            namedIds.contains(nodeId)
+                || metadata.isRetired(nodeId)
+                || (metadata.hasState(nodeId, NodeState.DISPLACED)
+                    && status.getReport(nodeId) == null);
+    List<LostGroup> lostGroups = new ArrayList<>();
+    List<Integer> unrecoverableIds = new ArrayList<>();
+    List<Integer> electingIds = new ArrayList<>();
+    for (Placement placement : metadata.placements()) {
+      int groupId = placement.groupId();
+      LostGroup best = findBestReplica(status, groupId, isLost);
+      if (best != null && best.survivor().configuration().hasQuorum(isLost.negate())) {
+        if (status.getLeader(groupId) != ClusterView.NO_NODE) {
+          continue;
+        }
+        checkNodesAnswer(status, placement.streamHosts(), isLost);
+        if (canElectLeader(status.getReplicas(groupId))
+            || isOpeningReplica(status, placement, best.survivor(), isLost)) {
+          electingIds.add(groupId);
+          continue;
+        }
+      }
+      // Any node may hold the newest metadata, and any host the most recent log.
+      boolean isController = groupId == Targets.CONTROLLER_GROUP;
+      checkNodesAnswer(
+          status, isController ? streamStartedNodes(metadata) : placement.streamHosts(), isLost);
+      if (best != null) {
+        lostGroups.add(best);
+      } else if (isController) {
+        throw CommandException.ofInvalid("no replica of the controller survives");
+      } else {
+        unrecoverableIds.add(groupId);
+      }
+    }
+    // A displaced disk may return until it is retired, and must not once a group has restarted.
+    List<Integer> lostIds =
+        lostGroups.isEmpty()
+            ? namedIds
+            : metadata.nodes().keySet().stream().filter(isLost::test).toList();
+    boolean areNodesRetired = lostIds.stream().allMatch(metadata::isRetired);
+    if (acceptsDataLoss) {
+      takeNextStep(status, lostIds, lostGroups, isLost);
+    }
+    return new JsonObject()
+        .put("done", areNodesRetired && lostGroups.isEmpty() && electingIds.isEmpty())
+        .put("lost_nodes", namedIds)
+        .put("groups", lostGroups.stream().map(GroupRecovery::describeGroup).toList())
+        .put("electing_groups", electingIds.size())
+        .put("unrecoverable_partitions", unrecoverableIds);
+  }
+
+  private void takeNextStep(
+      ClusterStatus status,
+      List<Integer> lostIds,
+      List<LostGroup> lostGroups,
+      IntPredicate isLost) {
+    ClusterMetadata metadata = status.getMetadata();
+    boolean isControllerLost =
+        lostGroups.stream().anyMatch(group -> group.groupId() == Targets.CONTROLLER_GROUP);
+    if (lostIds.stream().allMatch(metadata::isRetired)) {
+      // A survivor that still accepts the lost nodes could elect a leader with them.
+      lostGroups.stream()
+          .filter(
+              group ->
+                  status.getReplicas(group.groupId()).keySet().stream()
+                      .map(nodeId -> requireNonNull(status.getReport(nodeId)))
+                      .allMatch(report -> report.metadataVersion() == metadata.version()))
+          .forEach(group -> requestRestart(group, isLost));
+    } else if (isControllerLost) {
+      // Every other node has answered, and none has a newer version.
+      controller.publishRecovery(metadata.startEpochWithout(lostIds));
+    } else {
+      controller.requestDeclareLost(lostIds);
+    }
+  }
+
+  private void requestRestart(LostGroup group, IntPredicate isLost) {
+    List<Integer> lostMemberIds =
+        group.survivor().configuration().getMembers().stream().filter(isLost::test).toList();
+    int minEpoch = HistoryEpochs.getEpoch(routes.getTerm(group.groupId())) + 1;
+    context.sendMessage(
+        group.survivorId(),
+        MessageTypes.RESTART_GROUP,
+        body -> {
+          NodeIds.write(body.writeInt(group.groupId()), lostMemberIds);
+          body.writeLong(group.survivor().term()).writeInt(minEpoch);
+        });
+  }
+
+  /**
+   * Returns whether some replica would win an election among {@code replicas}. A majority may
+   * survive and elect no one, because a replica lacks proof, or has discarded a longer log.
+   */
+  private static boolean canElectLeader(Map<Integer, ReplicaReport> replicas) {
+    for (Map.Entry<Integer, ReplicaReport> candidate : replicas.entrySet()) {
+      Configuration configuration = candidate.getValue().configuration();
+      Map<Integer, EntryId> proofs = new HashMap<>();
+      replicas.forEach(
+          (nodeId, replica) -> {
+            if (configuration.isMember(nodeId)
+                && replica.voterState().canVoteFor(candidate.getValue().lastEntry())) {
+              proofs.put(nodeId, replica.voterState().proof());
+            }
+          });
+      if (proofs.containsKey(candidate.getKey()) && configuration.isElectedBy(proofs)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A member's replica that is not open is missing from its node's report. */
+  private static boolean isOpeningReplica(
+      ClusterStatus status, Placement placement, ReplicaReport best, IntPredicate isLost) {
+    return placement
+        .target()
+        .intStream()
+        .filter(isLost.negate().and(best.configuration()::isMember))
+        .anyMatch(nodeId -> status.getReplica(placement.groupId(), nodeId) == null);
+  }
+
+  /** Compares logs as an election does, so the result has all that any survivor has committed. */
+  private static @Nullable LostGroup findBestReplica(
+      ClusterStatus status, int groupId, IntPredicate isLost) {
+    return status.getReplicas(groupId).entrySet().stream()
+        .filter(entry -> !isLost.test(entry.getKey()) && entry.getValue().lastEntry().index() > 0)
+        .map(entry -> new LostGroup(groupId, entry.getKey(), entry.getValue()))
+        .max(
+            Comparator.comparing((LostGroup group) -> group.survivor().lastEntry())
+                .thenComparingInt(LostGroup::survivorId))
+        .orElse(null);
+  }
+
+  private static IntStream streamStartedNodes(ClusterMetadata metadata) {
+    return metadata.nodes().values().stream()
+        .filter(node -> node.state().isExpectedUp())
+        .mapToInt(NodeRecord::id);
+  }
+
+  /** A node that is still opening its replicas answers with a report that lacks them. */
+  private static void checkNodesAnswer(
+      ClusterStatus status, IntStream nodeIds, IntPredicate isLost) {
+    List<Integer> silentIds =
+        nodeIds
+            .filter(isLost.negate())
+            .filter(
+                id -> {
+                  NodeReport report = status.getReport(id);
+                  return report == null || !report.isServing();
+                })
+            .boxed()
+            .toList();
+    if (!silentIds.isEmpty()) {
+      throw CommandException.ofInvalid(
+          "nodes " + silentIds + " are down or starting; start them, or name them as lost");
+    }
+  }
+
+  private static JsonObject describeGroup(LostGroup group) {
+    JsonObject description = new JsonObject().put("survivor", group.survivorId());
+    return group.groupId() == Targets.CONTROLLER_GROUP
+        ? description.put("controller", true)
+        : description
+            .put("partition", group.groupId())
+            .put("applied_timestamp", group.survivor().clockMicros())
+            .put("in_doubt", group.survivor().inDoubtCount());
+  }
+}

@@ -1,0 +1,63 @@
+package io.tandemlog.server.control.admin;
+
+import io.tandemlog.server.control.bootstrap.IncarnationService;
+import io.tandemlog.server.control.bootstrap.JoinProtocol;
+import io.tandemlog.server.control.bootstrap.MemberSearch;
+import io.tandemlog.server.control.command.CommandException;
+import io.tandemlog.server.control.command.CommandHandler;
+import io.tandemlog.server.control.command.JsonObject;
+import io.tandemlog.server.control.context.NodeDescription;
+import io.tandemlog.server.control.controller.ControllerService;
+import io.tandemlog.server.control.metadata.ClusterMetadata;
+import io.tandemlog.server.control.metadata.MetadataService;
+import io.tandemlog.server.control.metadata.NodeRecord;
+import io.tandemlog.server.kernel.AdminService;
+
+/** A member's side of {@link JoinProtocol}, and of {@code init}. */
+public record JoinCommands(
+    NodeDescription self,
+    MetadataService metadata,
+    ControllerService controller,
+    IncarnationService incarnation,
+    MemberSearch search,
+    InitReplies initReplies)
+    implements CommandHandler {
+
+  static boolean isJoinCommand(String command) {
+    return command.equals("init") || command.startsWith("join.");
+  }
+
+  @Override
+  public void executeCommand(String command, JsonObject arguments, AdminService.Reply reply) {
+    switch (command) {
+      case "init", JoinProtocol.FORM -> initReplies.replyToInit(arguments, false, reply);
+      case JoinProtocol.FINISH_INIT -> initReplies.replyToInit(arguments, true, reply);
+      case JoinProtocol.IDENTIFY -> reply.succeed(describeSelf().toString());
+      case JoinProtocol.REGISTER ->
+          reply.succeed(registerNode(JoinProtocol.decodeNode(arguments)).toString());
+      case JoinProtocol.SEARCH -> reply.succeed(search.answerSearch(arguments).toString());
+      case JoinProtocol.GET_METADATA -> reply.succeed(describeCluster().toString());
+      default -> throw CommandException.ofInvalid("unknown command \"" + command + "\"");
+    }
+  }
+
+  private JsonObject describeSelf() {
+    return JoinProtocol.encodeNode(self).put(JoinProtocol.IS_MEMBER, true);
+  }
+
+  private JsonObject describeCluster() {
+    return JoinProtocol.putMetadata(describeSelf(), metadata.getMetadata())
+        .put(JoinProtocol.INCARNATION_ID, incarnation.getStoredId());
+  }
+
+  private JsonObject registerNode(NodeDescription node) {
+    ClusterMetadata current = metadata.getMetadata();
+    NodeRecord record = current.findNode(other -> other.diskId() == node.diskId());
+    if (record == null) {
+      controller.requestAdmission(node);
+    } else if (!incarnation.isWaiting()) {
+      return describeCluster().put(JoinProtocol.NODE_ID, record.id());
+    }
+    return describeSelf();
+  }
+}

@@ -1,0 +1,284 @@
+package io.tandemlog.server.control.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tandemlog.server.control.bootstrap.PeerAdmission;
+import io.tandemlog.server.control.command.CommandException;
+import io.tandemlog.server.control.command.CommandHandler;
+import io.tandemlog.server.control.command.JsonObject;
+import io.tandemlog.server.control.controller.ControllerService;
+import io.tandemlog.server.control.metadata.ClusterMetadata;
+import io.tandemlog.server.control.metadata.MetadataService;
+import io.tandemlog.server.control.metadata.NodeRecord;
+import io.tandemlog.server.control.metadata.NodeState;
+import io.tandemlog.server.control.status.ClusterStatus;
+import io.tandemlog.server.control.status.NodeReport;
+import io.tandemlog.server.control.status.StatusCollector;
+import io.tandemlog.server.control.status.StatusDocument;
+import io.tandemlog.server.kernel.AdminService;
+import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.Targets;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+
+/** The administrative commands of a node that belongs to a cluster. */
+public final class MemberCommands implements CommandHandler {
+  private final TokenCommands tokens;
+  private final DiskTrust diskTrust;
+  private final RetentionCommand retention;
+  private final GroupRecovery recovery;
+  private final int localNodeId;
+  private final JoinCommands joinCommands;
+  private final PeerAdmission admission;
+  private final MetadataService metadata;
+  private final ControllerService controller;
+  private final StatusCollector collector;
+
+  public MemberCommands(
+      TokenCommands tokens,
+      DiskTrust diskTrust,
+      RetentionCommand retention,
+      GroupRecovery recovery,
+      int localNodeId,
+      JoinCommands joinCommands,
+      PeerAdmission admission,
+      MetadataService metadata,
+      ControllerService controller,
+      StatusCollector collector) {
+    this.tokens = tokens;
+    this.diskTrust = diskTrust;
+    this.retention = retention;
+    this.recovery = recovery;
+    this.localNodeId = localNodeId;
+    this.joinCommands = joinCommands;
+    this.admission = admission;
+    this.metadata = metadata;
+    this.controller = controller;
+    this.collector = collector;
+  }
+
+  @Override
+  public void executeCommand(String command, JsonObject arguments, AdminService.Reply reply) {
+    if (JoinCommands.isJoinCommand(command)) {
+      joinCommands.executeCommand(command, arguments, reply);
+      return;
+    }
+    switch (command) {
+      case "status" -> {
+        boolean includesCounters = arguments.getBoolean("counters");
+        collector.collectStatus(
+            includesCounters,
+            status ->
+                reply.succeed(
+                    StatusDocument.describeCluster(
+                            status,
+                            localNodeId,
+                            joinCommands.search().findProblem(),
+                            admission::getAddress,
+                            includesCounters)
+                        .toString()));
+      }
+      case "drain" -> {
+        NodeState state =
+            arguments.getBoolean("leaders_only") ? NodeState.DRAINING_LEADERS : NodeState.DRAINING;
+        changeState(arguments, arguments.getBoolean("cancel") ? NodeState.ACTIVE : state, reply);
+      }
+      case TokenCommands.CREATE, TokenCommands.REVOKE, TokenCommands.LIST ->
+          tokens.executeCommand(command, arguments, reply);
+      case RetentionCommand.NAME -> retention.executeCommand(command, arguments, reply);
+      case "remove" -> changeState(arguments, NodeState.REMOVING, reply);
+      case "recover" -> {
+        List<Integer> lostIds =
+            arguments.get("lost") == null
+                ? List.of()
+                : arguments.getStrings("lost").stream().map(this::resolveNode).toList();
+        boolean acceptsDataLoss = arguments.getBoolean("accept_data_loss");
+        if (joinCommands.incarnation().isWaiting()) {
+          joinCommands.search().setLostNodes(lostIds);
+          throw CommandException.ofUnavailable(
+              requireNonNull(joinCommands.search().findProblem()).cause());
+        }
+        replyFromStatus(
+            reply, status -> recovery.advanceRecovery(status, lostIds, acceptsDataLoss));
+      }
+      case DiskTrust.COMMAND -> {
+        Set<Integer> nodeIds =
+            arguments.getBoolean("all")
+                ? metadata.getMetadata().nodes().keySet()
+                : Set.of(resolveNode(arguments));
+        collector.collectStatus(
+            false,
+            status ->
+                CommandException.runStep(
+                    reply, () -> diskTrust.advanceCommand(status, nodeIds, arguments, reply)));
+      }
+      case "upgrade" -> replyFromStatus(reply, this::raiseFormatLevel);
+      case "safe-to-stop" -> {
+        int nodeId = resolveNode(arguments);
+        collector.collectStatus(
+            false,
+            status -> {
+              List<String> risks = status.findStopRisks(nodeId);
+              reply.succeed(
+                  new JsonObject()
+                      .put("node", nodeId)
+                      .put("safe", risks.isEmpty())
+                      .put("reasons", risks)
+                      .toString());
+            });
+      }
+      default ->
+          throw CommandException.ofInvalid(
+              "unknown command \""
+                  + command
+                  + "\"; expected init, status, drain, remove, safe-to-stop, trust-disk, recover, upgrade,"
+                  + " retention or token.*");
+    }
+  }
+
+  /** Returns the id that the argument {@code node}, an id or an advertised address, names. */
+  private int resolveNode(JsonObject arguments) {
+    return resolveNode(String.valueOf(arguments.get("node")));
+  }
+
+  private int resolveNode(String name) {
+    ClusterMetadata current = metadata.getMetadata();
+    NodeRecord node = current.findNodeAt(name);
+    int nodeId = node != null ? node.id() : name.matches("[0-9]{1,9}") ? Integer.parseInt(name) : 0;
+    if (nodeId == 0 || nodeId >= current.nextNodeId()) {
+      throw CommandException.ofInvalid(
+          "\"node\" is " + name + ", which is not the id or address of a member");
+    }
+    return nodeId;
+  }
+
+  private void changeState(JsonObject arguments, NodeState state, AdminService.Reply reply) {
+    int nodeId = resolveNode(arguments);
+    collector.collectStatus(
+        false,
+        status ->
+            CommandException.runStep(
+                reply, () -> advanceStateChange(status, nodeId, state, arguments, reply)));
+  }
+
+  /**
+   * A command writes the node's record even if it has the state already, which invalidates the base
+   * version of every earlier command. It succeeds once that write is visible.
+   */
+  private void advanceStateChange(
+      ClusterStatus status,
+      int nodeId,
+      NodeState state,
+      JsonObject arguments,
+      AdminService.Reply reply) {
+    ClusterMetadata current = status.getMetadata();
+    if (current.isRetired(nodeId)) {
+      if (state != NodeState.REMOVING) {
+        throw CommandException.ofInvalid("node " + nodeId + " is no longer a member");
+      }
+      reply.succeed(describeProgress(status, nodeId, state).toString());
+      return;
+    }
+    NodeRecord node = requireNonNull(current.getNode(nodeId));
+    long baseVersion = arguments.getBaseVersion();
+    boolean isProgressOnly = arguments.getBoolean("progress_only");
+    if (node.assignedState() == state
+        && (isProgressOnly || (baseVersion > 0 && node.version() > baseVersion))) {
+      reply.succeed(describeProgress(status, nodeId, state).toString());
+      return;
+    }
+    if (status.getLeader(Targets.CONTROLLER_GROUP) == ClusterView.NO_NODE) {
+      throw CommandException.ofUnavailable("the controller has no leader");
+    } else if (!status.isMetadataCurrent()) {
+      throw CommandException.ofUnavailable("this node is fetching newer metadata");
+    } else if (isProgressOnly) {
+      throw CommandException.ofInvalid(
+          "a later command has changed the state of node " + nodeId + " to " + node.state());
+    } else if (node.assignedState() != state && !node.state().isDiskLost()) {
+      checkCapacity(current, nodeId, state);
+    }
+    if (node.version() != baseVersion) {
+      reply.requestRepeat(
+          arguments.put("node", nodeId).put(AdminService.BASE_VERSION, node.version()).toString());
+      return;
+    }
+    controller.requestNodeState(node, state);
+    throw CommandException.ofUnavailable("the controller has not recorded the change yet");
+  }
+
+  private void replyFromStatus(AdminService.Reply reply, Function<ClusterStatus, JsonObject> step) {
+    collector.collectStatus(
+        false,
+        status ->
+            CommandException.runStep(reply, () -> reply.succeed(step.apply(status).toString())));
+  }
+
+  /** Requests the highest level that every member supports. The caller repeats it until done. */
+  private JsonObject raiseFormatLevel(ClusterStatus status) {
+    ClusterMetadata current = status.getMetadata();
+    int commonLevel = Integer.MAX_VALUE;
+    for (int nodeId : current.nodes().keySet()) {
+      NodeReport report = status.getReport(nodeId);
+      if (report != null) {
+        commonLevel = Math.min(commonLevel, report.maxFormatLevel());
+      } else if (!current.isRetired(nodeId)) {
+        throw CommandException.ofInvalid(
+            "node "
+                + nodeId
+                + " does not answer, so its format level is unknown; start or remove it");
+      }
+    }
+    boolean isDone = commonLevel <= current.formatLevel();
+    if (!isDone && status.getLeader(Targets.CONTROLLER_GROUP) == ClusterView.NO_NODE) {
+      throw CommandException.ofUnavailable("the controller has no leader");
+    } else if (!isDone) {
+      controller.requestFormatLevel(commonLevel, current.nextNodeId());
+    }
+    return new JsonObject().put("format_level", current.formatLevel()).put("done", isDone);
+  }
+
+  private static void checkCapacity(ClusterMetadata current, int nodeId, NodeState state) {
+    List<NodeRecord> others =
+        current.nodes().values().stream().filter(node -> node.id() != nodeId).toList();
+    long stayingCount = others.stream().filter(node -> !node.state().isVacating()).count();
+    int requiredCount = current.getMinReplicaCount(0);
+    if (current.getPlacement(Targets.CONTROLLER_GROUP).isHostedBy(nodeId)) {
+      requiredCount = Math.max(requiredCount, current.getMinReplicaCount(Targets.CONTROLLER_GROUP));
+    }
+    if (state.isVacating() && stayingCount < requiredCount) {
+      throw CommandException.ofInvalid(
+          "without node %d, %d nodes would remain for groups of %d replicas; add a node first"
+              .formatted(nodeId, stayingCount, requiredCount));
+    } else if (state == NodeState.DRAINING_LEADERS
+        && others.stream().noneMatch(node -> node.state() == NodeState.ACTIVE)) {
+      throw CommandException.ofInvalid("no node other than " + nodeId + " accepts leaders");
+    }
+  }
+
+  private static JsonObject describeProgress(ClusterStatus status, int nodeId, NodeState state) {
+    ClusterMetadata current = status.getMetadata();
+
+    long replicaCount =
+        state.isVacating()
+            ? current.placements().stream()
+                .filter(placement -> placement.isHostedBy(nodeId))
+                .count()
+            : 0;
+    long leaderCount =
+        state == NodeState.ACTIVE
+            ? 0
+            : current.placements().stream()
+                .filter(placement -> status.getLeader(placement.groupId()) == nodeId)
+                .count();
+    boolean isDone =
+        state == NodeState.REMOVING
+            ? current.getNode(nodeId) == null
+            : replicaCount == 0 && leaderCount == 0;
+    return new JsonObject()
+        .put("node", nodeId)
+        .put("done", isDone && status.isMetadataCurrent())
+        .put("remaining_replicas", replicaCount)
+        .put("remaining_leaders", leaderCount);
+  }
+}

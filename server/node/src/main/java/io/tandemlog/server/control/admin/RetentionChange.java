@@ -1,0 +1,175 @@
+package io.tandemlog.server.control.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.Names;
+import io.tandemlog.server.control.command.CommandException;
+import io.tandemlog.server.control.command.JsonObject;
+import io.tandemlog.server.kernel.AdminService;
+import io.tandemlog.server.kernel.RetentionPolicy;
+import io.tandemlog.server.kernel.RetentionRule;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The validated arguments of a {@code retention} command that sets or removes a rule. */
+final class RetentionChange {
+  /** The argument that identifies the repeated calls of one command. */
+  static final String CHANGE_ID = "change_id";
+
+  private static final Set<String> FIELDS =
+      Set.of(
+          "prefix",
+          "literal_prefix",
+          "remove",
+          "replace",
+          "max_age_s",
+          "max_bytes",
+          "max_stream_bytes",
+          CHANGE_ID,
+          AdminService.BASE_VERSION);
+
+  /** A smaller size limit was probably meant in a larger unit than bytes. */
+  private static final long MIN_USUAL_BYTES = 10_000;
+
+  final String prefix;
+
+  private final boolean isPrefixLiteral;
+  private final boolean isRemoval;
+  private final boolean isReplacement;
+  private final Map<Limit, Long> givenLimits = new EnumMap<>(Limit.class);
+
+  /** A limit of a rule, as it is in JSON. */
+  enum Limit {
+    MAX_AGE("max_age_s"),
+    MAX_BYTES("max_bytes"),
+    MAX_STREAM_BYTES("max_stream_bytes");
+
+    final String field;
+
+    Limit(String field) {
+      this.field = field;
+    }
+
+    /** Returns the limit in the field's unit, or 0 if it is off. */
+    long getValue(@Nullable RetentionRule rule) {
+      return rule == null
+          ? 0
+          : switch (this) {
+            case MAX_AGE -> TimeUnit.MICROSECONDS.toSeconds(rule.maxAgeMicros());
+            case MAX_BYTES -> rule.maxBytes();
+            case MAX_STREAM_BYTES -> rule.maxStreamBytes();
+          };
+    }
+  }
+
+  /** Throws {@link CommandException} if the arguments are invalid. */
+  RetentionChange(JsonObject arguments) {
+    for (String field : arguments.getNames()) {
+      if (!FIELDS.contains(field)) {
+        throw CommandException.ofInvalid("retention has no argument \"" + field + "\"");
+      }
+    }
+    prefix = parsePrefix(arguments);
+    isPrefixLiteral = arguments.getBoolean("literal_prefix");
+    isRemoval = arguments.getBoolean("remove");
+    for (Limit limit : Limit.values()) {
+      Object value = arguments.get(limit.field);
+      if (value instanceof Long count && count >= 0) {
+        givenLimits.put(limit, count);
+      } else if (value != null) {
+        throw CommandException.ofInvalid(
+            limit.field + " must be a non-negative integer, not " + value);
+      }
+    }
+    // A prefix without any limit is the released form of a rule that keeps records for ever.
+    isReplacement = arguments.getBoolean("replace") || givenLimits.isEmpty();
+    if (isRemoval && givenLimits.values().stream().anyMatch(value -> value > 0)) {
+      throw CommandException.ofInvalid("\"remove\" removes the whole rule, and takes no limit");
+    }
+  }
+
+  /**
+   * Returns the rule that {@link #prefix} has after this change of {@code policy}, or null for
+   * none.
+   *
+   * @throws CommandException if the change is probably not what its author meant
+   */
+  @Nullable RetentionRule computeRule(RetentionPolicy policy) {
+    RetentionRule oldRule = policy.findRule(prefix);
+    if (prefix.contains("*") && !isPrefixLiteral && !(isRemoval && oldRule != null)) {
+      throw CommandException.ofInvalid(
+          ("prefix \"%s\" contains '*', which is not a wildcard: a rule applies to every name that"
+                  + " starts with its prefix, such as \"%s\". To match a '*' in names, add"
+                  + " --literal-prefix (\"literal_prefix\": true)")
+              .formatted(prefix, prefix.substring(0, prefix.indexOf('*'))));
+    }
+    if (isRemoval) {
+      return null;
+    }
+
+    RetentionRule rule =
+        new RetentionRule(
+            prefix,
+            TimeUnit.SECONDS.toMicros(computeLimit(Limit.MAX_AGE, oldRule)),
+            computeLimit(Limit.MAX_BYTES, oldRule),
+            computeLimit(Limit.MAX_STREAM_BYTES, oldRule));
+    // The command line of release 0.1.0 sends 0 for each limit that its user did not name.
+    for (Limit limit : Limit.values()) {
+      if (!isReplacement
+          && rule.hasLimit()
+          && limit.getValue(rule) == 0
+          && limit.getValue(oldRule) > 0) {
+        throw CommandException.ofInvalid(
+            ("this change would remove %s = %d from the rule for \"%s\"; repeat that limit to keep"
+                    + " it, or give all limits of the new rule with --replace (\"replace\": true)")
+                .formatted(limit.field, limit.getValue(oldRule), prefix));
+      }
+    }
+    return rule;
+  }
+
+  /** Describes what the author of this change may not expect of the resulting {@code policy}. */
+  List<String> listNotices(RetentionPolicy policy) {
+    List<String> notices = new ArrayList<>();
+    for (Limit limit : Limit.values()) {
+      long value = limit.getValue(policy.findRule(prefix));
+      if (value > 0 && !givenLimits.containsKey(limit)) {
+        notices.add(
+            ("the rule for \"%s\" keeps its limit %s = %d; --replace (\"replace\": true) removes"
+                    + " the limits that are not given")
+                .formatted(prefix, limit.field, value));
+      } else if (value > 0 && value < MIN_USUAL_BYTES && limit != Limit.MAX_AGE) {
+        notices.add(
+            "%s of the rule for \"%s\" is only %d bytes, so it keeps few records or none"
+                .formatted(limit.field, prefix, value));
+      }
+    }
+    return notices;
+  }
+
+  private long computeLimit(Limit limit, @Nullable RetentionRule oldRule) {
+    return givenLimits.getOrDefault(limit, isReplacement ? 0 : limit.getValue(oldRule));
+  }
+
+  private static String parsePrefix(JsonObject arguments) {
+    if (!(arguments.get("prefix") instanceof String prefix)) {
+      throw CommandException.ofInvalid(
+          "prefix must be a string; an empty one matches every stream");
+    }
+    if (!UTF_8.newEncoder().canEncode(prefix)) {
+      throw CommandException.ofInvalid(
+          "prefix has an unpaired surrogate, so it is not valid UTF-8");
+    }
+    ErrorDetail error = prefix.isEmpty() ? null : Names.checkName("prefix", prefix.getBytes(UTF_8));
+    if (error != null) {
+      throw new CommandException(error.code(), error.message());
+    }
+    return prefix;
+  }
+}

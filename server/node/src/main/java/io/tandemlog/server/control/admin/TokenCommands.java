@@ -1,0 +1,215 @@
+package io.tandemlog.server.control.admin;
+
+import io.tandemlog.protocol.Limits;
+import io.tandemlog.server.control.command.CommandException;
+import io.tandemlog.server.control.command.CommandHandler;
+import io.tandemlog.server.control.command.JsonObject;
+import io.tandemlog.server.control.context.ControlContext;
+import io.tandemlog.server.control.controller.ControllerService;
+import io.tandemlog.server.control.metadata.ClusterMetadata;
+import io.tandemlog.server.control.metadata.MetadataService;
+import io.tandemlog.server.control.status.ClusterStatus;
+import io.tandemlog.server.control.status.NodeReport;
+import io.tandemlog.server.control.status.StatusCollector;
+import io.tandemlog.server.kernel.AdminService;
+import io.tandemlog.server.kernel.Targets;
+import io.tandemlog.server.kernel.security.Grant;
+import io.tandemlog.server.kernel.security.TokenAuthenticator;
+import io.tandemlog.server.kernel.security.TokenRecord;
+import io.tandemlog.server.kernel.security.TokenTable;
+import io.tandemlog.server.kernel.security.Tokens;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+
+/**
+ * The administrative commands {@code token.create}, {@code token.revoke} and {@code token.list}.
+ * The caller generates a token and sends only its hash, so creating one is idempotent.
+ */
+public final class TokenCommands implements CommandHandler {
+  static final String CREATE = "token.create";
+  static final String REVOKE = "token.revoke";
+  static final String LIST = "token.list";
+
+  private static final Pattern NAME_PATTERN = Pattern.compile("[\\w.@/-]{1,64}");
+  private static final Pattern HASH_PATTERN = Pattern.compile("[0-9a-f]{64}");
+  private static final int MAX_GRANT_COUNT = 64;
+  private static final int MAX_FOLLOW_COUNT = 1_000_000_000;
+  private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final ControlContext context;
+  private final TokenAuthenticator authenticator;
+  private final MetadataService metadata;
+  private final ControllerService controller;
+  private final StatusCollector collector;
+
+  public TokenCommands(
+      ControlContext context,
+      TokenAuthenticator authenticator,
+      MetadataService metadata,
+      ControllerService controller,
+      StatusCollector collector) {
+    this.context = context;
+    this.authenticator = authenticator;
+    this.metadata = metadata;
+    this.controller = controller;
+    this.collector = collector;
+  }
+
+  @Override
+  public void executeCommand(String command, JsonObject arguments, AdminService.Reply reply) {
+    switch (command) {
+      case CREATE -> {
+        TokenRecord token = parseToken(arguments);
+        new Change(_ -> token, arguments, reply).poll();
+      }
+      case REVOKE -> {
+        String name = arguments.getString("name");
+        new Change(table -> findToken(table, name).toRevoked(), arguments, reply).poll();
+      }
+      default -> {
+        List<JsonObject> tokens =
+            metadata.getMetadata().tokens().records().values().stream()
+                .map(TokenCommands::describeToken)
+                .toList();
+        reply.succeed(new JsonObject().put("tokens", tokens).toString());
+      }
+    }
+  }
+
+  private TokenRecord parseToken(JsonObject arguments) {
+    if (authenticator.isOpen()) {
+      throw CommandException.ofInvalid(
+          "this node accepts every client, so a token would restrict nothing;"
+              + " start the nodes with --secret-file");
+    }
+    String name = arguments.getString("name");
+    String hash = arguments.getString("sha256");
+    List<String> grants = arguments.getStrings("grants");
+    if (!NAME_PATTERN.matcher(name).matches()) {
+      throw CommandException.ofInvalid(
+          "\"name\" must have 1 to 64 letters, digits, '_', '.', '@', '/' or '-'");
+    } else if (!HASH_PATTERN.matcher(hash).matches() || hash.equals(Tokens.hashToken(""))) {
+      throw CommandException.ofInvalid(
+          "\"sha256\" must be the hash of a token, as 64 lowercase hexadecimal digits");
+    } else if (grants.isEmpty() || grants.size() > MAX_GRANT_COUNT) {
+      throw CommandException.ofInvalid(
+          "\"grants\" has %d elements, expected 1 to %d".formatted(grants.size(), MAX_GRANT_COUNT));
+    }
+
+    try {
+      return new TokenRecord(
+          name,
+          0,
+          hash,
+          false,
+          grants.stream().map(Grant::parse).toList(),
+          arguments.getInt("max_connections", 0, 1, Integer.MAX_VALUE),
+          arguments.getInt("max_follows", Limits.MAX_FOLLOWS_PER_CONNECTION, 1, MAX_FOLLOW_COUNT));
+    } catch (IllegalArgumentException e) {
+      throw CommandException.ofInvalid(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static TokenRecord findToken(TokenTable table, String name) {
+    TokenRecord token = table.records().get(name);
+    if (token == null) {
+      // The argument is not repeated, because it may be the token itself.
+      throw CommandException.ofInvalid("no token has this name");
+    }
+    return token;
+  }
+
+  private static JsonObject describeToken(TokenRecord token) {
+    JsonObject json = new JsonObject().put("name", token.name()).put("revoked", token.isRevoked());
+    return token.isRevoked()
+        ? json
+        : json.put("grants", token.grants())
+            .put(
+                "max_connections",
+                token.maxConnectionCount() == 0 ? null : token.maxConnectionCount())
+            .put("max_follows", token.maxFollowCount());
+  }
+
+  /** Repeats a request to the controller, until every reachable node has its effect. */
+  private final class Change {
+    private final Function<TokenTable, TokenRecord> planner;
+    private final JsonObject arguments;
+    private final AdminService.Reply reply;
+    private final long deadlineNanos = context.getNanos() + TIMEOUT_NANOS;
+
+    Change(
+        Function<TokenTable, TokenRecord> planner, JsonObject arguments, AdminService.Reply reply) {
+      this.arguments = arguments;
+      this.planner = planner;
+      this.reply = reply;
+    }
+
+    void poll() {
+      collector.collectStatus(
+          false, status -> CommandException.runStep(reply, () -> advance(status)));
+    }
+
+    private void advance(ClusterStatus status) {
+      boolean isLate = context.getNanos() - deadlineNanos >= 0;
+      ClusterMetadata current = status.getMetadata();
+      NodeReport leader = status.getReport(status.getLeader(Targets.CONTROLLER_GROUP));
+      // A stale copy could show a name as revoked although it has a new token.
+      if (leader != null && leader.metadataVersion() <= current.version()) {
+        TokenRecord change = planner.apply(current.tokens());
+        if (!current.tokens().contains(change)) {
+          String conflict = current.tokens().findConflict(change);
+          if (conflict != null) {
+            throw CommandException.ofInvalid(conflict);
+          }
+          if (change.isRevoked() && !checkBaseVersion(findToken(current.tokens(), change.name()))) {
+            return;
+          }
+          controller.requestTokenChange(change);
+        } else if (replyIfDistributed(status, change.name(), isLate)) {
+          return;
+        }
+      }
+      if (isLate) {
+        throw CommandException.ofUnavailable(
+            "the controller has not confirmed the change of the token; it may have no leader");
+      }
+      context.loop().schedule(POLL_NANOS, () -> CommandException.runStep(reply, this::poll));
+    }
+
+    /**
+     * A delayed revocation must spare a newer token of the same name. Replies if it returns false.
+     */
+    private boolean checkBaseVersion(TokenRecord token) {
+      long baseVersion = arguments.getBaseVersion();
+      if (baseVersion == 0) {
+        reply.requestRepeat(arguments.put(AdminService.BASE_VERSION, token.version()).toString());
+        return false;
+      } else if (baseVersion != token.version()) {
+        throw CommandException.ofInvalid("token \"" + token.name() + "\" was replaced meanwhile");
+      }
+      return true;
+    }
+
+    private boolean replyIfDistributed(ClusterStatus status, String name, boolean isLate) {
+      ClusterMetadata current = status.getMetadata();
+      TokenRecord token = findToken(current.tokens(), name);
+      List<Integer> unconfirmedIds = new ArrayList<>();
+      for (int nodeId : current.nodes().keySet()) {
+        NodeReport report = status.getReport(nodeId);
+        if (!current.isRetired(nodeId)
+            && (report == null || report.metadataVersion() < token.version())) {
+          if (report != null && !isLate) {
+            return false;
+          }
+          unconfirmedIds.add(nodeId);
+        }
+      }
+      reply.succeed(describeToken(token).put("unconfirmed_nodes", unconfirmedIds).toString());
+      return true;
+    }
+  }
+}

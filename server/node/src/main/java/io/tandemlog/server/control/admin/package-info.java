@@ -1,0 +1,5 @@
+/** The administrative commands of a member. */
+@NullMarked
+package io.tandemlog.server.control.admin;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,215 @@
+package io.tandemlog.server.control.balancing;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.control.bootstrap.PeerAdmission;
+import io.tandemlog.server.control.context.ControlContext;
+import io.tandemlog.server.control.context.MessageTypes;
+import io.tandemlog.server.control.liveness.Contact;
+import io.tandemlog.server.control.liveness.PeerMonitor;
+import io.tandemlog.server.control.liveness.ProbeService;
+import io.tandemlog.server.control.metadata.NodeRecord;
+import io.tandemlog.server.control.metadata.NodeState;
+import io.tandemlog.server.control.routing.LoopView;
+import io.tandemlog.server.kernel.BalancerMessages;
+import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.Messenger;
+import io.tandemlog.server.kernel.Targets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Evens out the gateways' load, which is the byte rate of their clients.
+ *
+ * <p>A node offers clients to one random node at a time. That node takes a few if it has less load
+ * and has taken none for an interval, so many nodes cannot flood it. See {@code
+ * journal/gateway-balance.md}.
+ */
+public final class GatewayBalancer {
+  private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** A node that has just started runs uncompiled code, and one that just woke may pause again. */
+  private static final long STABLE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** Moves start above this difference, as a share of the offering node's load. */
+  private static final double START_SHARE = 0.25;
+
+  /** Once they have started, they go on down to this one. */
+  private static final double STOP_SHARE = 0.1;
+
+  /**
+   * A client moves only if it weighs at most this share of the difference, so it does not come
+   * back.
+   */
+  private static final double MAX_WEIGHT_SHARE = 0.6;
+
+  private final ControlContext context;
+
+  private final ProbeService probes;
+  private final LocalReplicas replicas;
+  private final LoopView view;
+  private final PeerAdmission admission;
+
+  // By loop, in bytes per second.
+  private final long[] loads;
+  private final long[] lightestMovableWeights;
+
+  private long lastTickNanos;
+  private long nextAcceptNanos;
+  private long fillingUntilNanos;
+  private final Streak lightStreak = new Streak();
+  private final Streak heavyStreak = new Streak();
+
+  /**
+   * A series of observed imbalances. A short one, such as a burst of opens, is not worth a move.
+   */
+  private static final class Streak {
+    private static final long DURATION_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private boolean hasStarted;
+    private long startNanos;
+    private long lastNanos;
+
+    /** Records an observation, and returns whether the series has lasted. */
+    boolean recordImbalance(long nowNanos) {
+      if (!hasStarted || nowNanos - lastNanos > DURATION_NANOS) {
+        hasStarted = true;
+        startNanos = nowNanos;
+      }
+      lastNanos = nowNanos;
+      return nowNanos - startNanos >= DURATION_NANOS;
+    }
+  }
+
+  public GatewayBalancer(
+      ControlContext context,
+      int loopCount,
+      ProbeService probes,
+      LocalReplicas replicas,
+      LoopView view,
+      PeerAdmission admission) {
+    this.context = context;
+
+    this.probes = probes;
+    this.replicas = replicas;
+    this.view = view;
+    this.admission = admission;
+    loads = new long[loopCount];
+    lightestMovableWeights = new long[loopCount];
+    Arrays.fill(lightestMovableWeights, Long.MAX_VALUE);
+  }
+
+  public void start() {
+    lastTickNanos = context.getNanos();
+    nextAcceptNanos = lastTickNanos + STABLE_NANOS;
+    fillingUntilNanos = lastTickNanos;
+    Messenger messenger = context.messenger();
+    messenger.register(BalancerMessages.CLIENT_LOAD, (_, _, body) -> onLoad(body));
+    messenger.register(
+        MessageTypes.CLIENT_OFFER, (source, _, body) -> onOffer(source, body.readLong()));
+    messenger.register(
+        MessageTypes.CLIENT_REQUEST,
+        (source, _, body) -> onRequest(source, body.readLong(), body.readBoolean()));
+    context.runPeriodically(INTERVAL_NANOS, this::onTick);
+  }
+
+  private void onLoad(ByteBuf body) {
+    int loopIndex = body.readByte();
+    loads[loopIndex] = body.readLong();
+    lightestMovableWeights[loopIndex] = body.readLong();
+  }
+
+  private void onTick() {
+    long nowNanos = context.getNanos();
+    if (!view.isAcceptingWrites() || wasPaused()) {
+      nextAcceptNanos = nowNanos + STABLE_NANOS;
+    }
+    lastTickNanos = nowNanos;
+    long load = getLoad();
+    if (findBusiestLoop((long) (MAX_WEIGHT_SHARE * load)) < 0 || view.isRecoveringFromFault()) {
+      return;
+    }
+    List<Contact> contacts = List.copyOf(probes.getContacts());
+    if (!contacts.isEmpty()) {
+      Contact contact = contacts.get(context.loop().getRandom().nextInt(contacts.size()));
+      if (!contact.isDown()) {
+        context.sendMessage(
+            contact.nodeId, MessageTypes.CLIENT_OFFER, body -> body.writeLong(load));
+      }
+    }
+  }
+
+  private boolean wasPaused() {
+    return context.getNanos() - lastTickNanos > INTERVAL_NANOS + PeerMonitor.PAUSE_NANOS;
+  }
+
+  private void onOffer(int sourceId, long sourceLoad) {
+    long difference = sourceLoad - getLoad();
+    boolean isFilling = context.getNanos() - fillingUntilNanos < 0;
+    if (difference <= sourceLoad * (isFilling ? STOP_SHARE : START_SHARE)
+        || context.getNanos() - nextAcceptNanos < 0
+        || wasPaused()
+        || view.isRecoveringFromFault()
+        || !view.isAcceptingWrites()
+        || !view.getMetadata().hasState(context.nodeId(), NodeState.ACTIVE)) {
+      return;
+    }
+    nextAcceptNanos = context.getNanos() + INTERVAL_NANOS;
+    boolean hasLasted = lightStreak.recordImbalance(context.getNanos());
+    if (hasLasted) {
+      fillingUntilNanos = context.getNanos() + STABLE_NANOS;
+    }
+    replicas.collectReport(
+        report -> {
+          // Catching up keeps the loops busy, and a new client would wait for them.
+          if (report.replicas().stream()
+              .allMatch(replica -> replica.isLeader() || replica.isCaughtUp())) {
+            long maxWeight = (long) (MAX_WEIGHT_SHARE * difference);
+            context.sendMessage(
+                sourceId,
+                MessageTypes.CLIENT_REQUEST,
+                body -> body.writeLong(maxWeight).writeBoolean(hasLasted));
+          }
+        });
+  }
+
+  /** In a large cluster only the one node that stands out sees a series, whichever side it is. */
+  private void onRequest(int sourceId, long maxWeight, boolean hasLasted) {
+    if (heavyStreak.recordImbalance(context.getNanos()) || hasLasted) {
+      moveClients(sourceId, maxWeight);
+    }
+  }
+
+  private void moveClients(int destinationId, long maxWeight) {
+    NodeRecord destination = view.getMetadata().nodes().get(destinationId);
+    int loopIndex = findBusiestLoop(maxWeight);
+    if (destination != null && loopIndex >= 0) {
+      Messenger messenger = context.messenger();
+      ByteBuf body =
+          messenger.begin(
+              context.nodeId(),
+              Lane.CONTROL,
+              BalancerMessages.MOVE_CLIENTS,
+              Targets.ofLoop(loopIndex));
+      Wire.writeString(body, admission.getAddress(destination));
+      body.writeLong(maxWeight);
+      messenger.end();
+    }
+  }
+
+  private long getLoad() {
+    return Arrays.stream(loads).sum();
+  }
+
+  /** Returns the busiest loop that can move a client of at most {@code maxWeight}, or -1. */
+  private int findBusiestLoop(long maxWeight) {
+    int busiest = -1;
+    for (int i = 0; i < loads.length; i++) {
+      if (lightestMovableWeights[i] <= maxWeight && (busiest < 0 || loads[i] > loads[busiest])) {
+        busiest = i;
+      }
+    }
+    return busiest;
+  }
+}

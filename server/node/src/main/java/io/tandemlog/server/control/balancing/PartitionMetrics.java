@@ -1,0 +1,16 @@
+package io.tandemlog.server.control.balancing;
+
+/**
+ * The figures of one loop's partitions that the control plane reports and balances by. Called on
+ * that loop. Each method returns 0 for a partition that has no replica there.
+ */
+public interface PartitionMetrics {
+  /** Returns the number of undecided transactions. */
+  int getInDoubtCount(int partitionId);
+
+  /** Returns how many records the partition has published since its replica here was opened. */
+  long getPublishedCount(int partitionId);
+
+  /** Returns the partition's clock at the last entry that its replica here has applied. */
+  long getClockMicros(int partitionId);
+}

@@ -1,0 +1,105 @@
+package io.tandemlog.server.control.bootstrap;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.MalformedFrameException;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.control.command.CommandException;
+import io.tandemlog.server.control.command.JsonObject;
+import io.tandemlog.server.control.metadata.NodeIds;
+import io.tandemlog.server.session.PeerRules;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a member says of itself in the request and the answer of {@link JoinProtocol#SEARCH}.
+ *
+ * @param incarnationId {@link PeerRules#NO_INCARNATION} while it waits at a new address
+ * @param hasMajority whether it and the nodes that it has sessions with are over half the members
+ * @param lostIds the nodes that a {@code recover} command named while it waited
+ * @param disks what it knows of its own disk and of others, by node id
+ * @param addresses in an answer, the addresses that the metadata lacks, by node id. The caller's id
+ *     is present only if the sender has a session with that id.
+ */
+record Announcement(
+    long clusterId,
+    int nodeId,
+    long startId,
+    String address,
+    List<String> joinAddresses,
+    long incarnationId,
+    boolean hasMajority,
+    List<Integer> lostIds,
+    Map<Integer, KnownDisk> disks,
+    Map<Integer, String> addresses) {
+
+  private static final String JOIN_ADDRESSES = "join";
+  private static final String BODY = "announcement";
+
+  /** A disk's history, which is complete for the starts up to {@code startCount}. */
+  record KnownDisk(long startCount, AddressHistory history) {
+    static KnownDisk read(ByteBuf input) {
+      return new KnownDisk(Wire.readVarint(input), AddressHistory.read(input));
+    }
+
+    void write(ByteBuf output) {
+      Wire.writeVarint(output, startCount);
+      history.write(output);
+    }
+
+    boolean conflictsWith(KnownDisk other) {
+      return history.differsAt(Math.min(startCount, other.startCount), other.history);
+    }
+  }
+
+  boolean isWaiting() {
+    return incarnationId == PeerRules.NO_INCARNATION;
+  }
+
+  /**
+   * Returns whether the two nodes are of different clusters, or know different copies of a disk.
+   */
+  boolean conflictsWith(Announcement other) {
+    return clusterId != other.clusterId
+        || disks.entrySet().stream()
+            .anyMatch(
+                entry -> {
+                  KnownDisk otherDisk = other.disks.get(entry.getKey());
+                  return otherDisk != null && otherDisk.conflictsWith(entry.getValue());
+                });
+  }
+
+  /** Throws a {@link CommandException} if {@code object} is not a member's announcement. */
+  static Announcement decode(JsonObject object) {
+    try {
+      ByteBuf input = Unpooled.wrappedBuffer(Base64.getDecoder().decode(object.getString(BODY)));
+      return new Announcement(
+          input.readLong(),
+          input.readInt(),
+          input.readLong(),
+          JoinProtocol.getAddress(object),
+          object.getStrings(JOIN_ADDRESSES),
+          input.readLong(),
+          input.readBoolean(),
+          NodeIds.read(input),
+          NodeMaps.read(input, KnownDisk::read),
+          NodeMaps.read(input, Wire::readString));
+    } catch (IllegalArgumentException | IndexOutOfBoundsException | MalformedFrameException e) {
+      throw CommandException.ofInvalid("the announcement is malformed: " + e.getMessage());
+    }
+  }
+
+  JsonObject encode() {
+    ByteBuf output = Unpooled.buffer().writeLong(clusterId).writeInt(nodeId).writeLong(startId);
+    output.writeLong(incarnationId).writeBoolean(hasMajority);
+    NodeIds.write(output, lostIds);
+    NodeMaps.write(output, disks, KnownDisk::write);
+    NodeMaps.write(output, addresses, (text, buffer) -> Wire.writeString(buffer, text));
+    return new JsonObject()
+        .put(JoinProtocol.ADDRESS, address)
+        .put(JOIN_ADDRESSES, joinAddresses)
+        .put(BODY, Base64.getEncoder().encodeToString(ByteBufUtil.getBytes(output)));
+  }
+}

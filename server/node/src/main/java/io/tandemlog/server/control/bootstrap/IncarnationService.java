@@ -1,0 +1,151 @@
+package io.tandemlog.server.control.bootstrap;
+
+import io.tandemlog.server.control.bootstrap.Announcement.KnownDisk;
+import io.tandemlog.server.control.context.ControlContext;
+import io.tandemlog.server.control.context.MessageTypes;
+import io.tandemlog.server.control.context.NodeServices;
+import io.tandemlog.server.control.disk.DiskWitness;
+import io.tandemlog.server.control.disk.Membership;
+import io.tandemlog.server.control.metadata.MetadataService;
+import io.tandemlog.server.control.metadata.NodeRecord;
+import io.tandemlog.server.session.LinkListener;
+import io.tandemlog.server.session.PeerRules;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Stores this node's incarnation, and the address histories of its own disk and of its peers. A
+ * node that starts at a new address may be a copy, so it <em>waits</em>, without sessions or
+ * replicas, until {@link MemberSearch} has chosen its incarnation.
+ */
+public final class IncarnationService implements LinkListener {
+  /** Bounds an announcement. Every node reports the lowest node ids, so the reports overlap. */
+  private static final int MAX_ANNOUNCED_DISK_COUNT = 64;
+
+  private final ControlContext context;
+  private final NodeServices services;
+  private final MetadataService metadata;
+  private final DiskWitness witness;
+  private final PeerAdmission admission;
+
+  /** Includes the address change of this start, which is stored when the wait ends. */
+  private final AddressHistory ownHistory;
+
+  private StoredIncarnation durable;
+  private StoredIncarnation latest;
+  private Runnable onAdmitted = () -> {};
+  private boolean isSaving;
+
+  public IncarnationService(
+      ControlContext context,
+      NodeServices services,
+      Membership membership,
+      StoredIncarnation stored,
+      MetadataService metadata,
+      DiskWitness witness,
+      PeerAdmission admission) {
+    this.context = context;
+    this.services = services;
+    this.metadata = metadata;
+    this.witness = witness;
+    this.admission = admission;
+    durable = stored;
+    latest = durable;
+    NodeRecord record = membership.metadata().getNode(context.nodeId());
+    String address = services.self().address();
+    AddressHistory history = durable.getHistory(context.nodeId());
+    if (record == null
+        || address.equals(durable.address().isEmpty() ? record.getAddress() : durable.address())) {
+      ownHistory = history;
+      admission.setIncarnationId(durable.id());
+      // The record cannot stand for this disk for long, because a copy of the node can change it.
+      latest = new StoredIncarnation(durable.id(), address, durable.histories());
+      saveLatest();
+    } else {
+      ownHistory =
+          history.withChange(
+              membership.identity().lastStart().startCount() + 1, services.startId());
+    }
+    context
+        .messenger()
+        .register(
+            MessageTypes.ADDRESS_HISTORY,
+            (sourceId, _, body) -> {
+              setHistory(sourceId, AddressHistory.read(body));
+              saveLatest();
+            });
+  }
+
+  public boolean isWaiting() {
+    return admission.getIncarnationId() == PeerRules.NO_INCARNATION;
+  }
+
+  /** Returns the stored id, which a waiting node does not use yet. */
+  public long getStoredId() {
+    return durable.id();
+  }
+
+  /** Runs {@code task} now, or when the wait ends. */
+  public void runWhenAdmitted(Runnable task) {
+    if (isWaiting()) {
+      onAdmitted = task;
+    } else {
+      task.run();
+    }
+  }
+
+  /** Makes this node, at its current address, a member of the incarnation once that is durable. */
+  void adoptIncarnation(long id) {
+    context.counters().increment("cluster.incarnation_adopted");
+    latest = new StoredIncarnation(id, services.self().address(), latest.histories());
+    setHistory(context.nodeId(), ownHistory);
+    saveLatest();
+  }
+
+  boolean isSaving() {
+    return isSaving;
+  }
+
+  Map<Integer, KnownDisk> getKnownDisks() {
+    Map<Integer, KnownDisk> disks = new TreeMap<>();
+    metadata.getMetadata().nodes().keySet().stream()
+        .limit(MAX_ANNOUNCED_DISK_COUNT)
+        .forEach(
+            id ->
+                disks.put(
+                    id, new KnownDisk(witness.getStamp(id).startCount(), latest.getHistory(id))));
+    disks.put(context.nodeId(), new KnownDisk(Long.MAX_VALUE, ownHistory));
+    return disks;
+  }
+
+  @Override
+  public void onConnected(int nodeId, String advertisedAddress) {
+    context.sendMessage(nodeId, MessageTypes.ADDRESS_HISTORY, ownHistory::write);
+  }
+
+  private void setHistory(int nodeId, AddressHistory history) {
+    if (!history.equals(latest.getHistory(nodeId))) {
+      latest = latest.withHistory(nodeId, history, metadata.getMetadata()::isRetired);
+    }
+  }
+
+  private void saveLatest() {
+    if (isSaving || latest.equals(durable)) {
+      return;
+    }
+    isSaving = true;
+    StoredIncarnation unsaved = latest;
+    context.writeToDisk(
+        () -> unsaved.writeTo(services.storage().getStore()),
+        saved -> {
+          isSaving = false;
+          durable = saved;
+          boolean wasWaiting = isWaiting();
+          admission.setIncarnationId(saved.id());
+          if (wasWaiting) {
+            onAdmitted.run();
+          }
+          saveLatest();
+        });
+  }
+}

@@ -1,0 +1,87 @@
+package io.tandemlog.server.control.bootstrap;
+
+import io.tandemlog.server.control.command.CommandException;
+import io.tandemlog.server.control.command.JsonObject;
+import io.tandemlog.server.control.context.NodeDescription;
+import io.tandemlog.server.control.metadata.ClusterMetadata;
+import java.util.Base64;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The administrative commands through which nodes find each other, and their shared fields. */
+public final class JoinProtocol {
+  /** A node without an id announces itself. The answer is its id, or where to ask next. */
+  public static final String REGISTER = "join.register";
+
+  /** Asks which disk answers at an address, and whether it is a member. */
+  public static final String IDENTIFY = "join.identify";
+
+  /** An {@code init} that was forwarded to the node that decides it. */
+  public static final String FORM = "join.form";
+
+  /** The {@code init} that has just created the cluster, which its first member answers. */
+  public static final String FINISH_INIT = "join.finish-init";
+
+  /** A member that reaches no majority exchanges an {@link Announcement} with a join address. */
+  public static final String SEARCH = "join.search";
+
+  /** Fetches the metadata without a session. */
+  public static final String GET_METADATA = "join.metadata";
+
+  public static final String INCARNATION_ID = "incarnation_id";
+  public static final String IS_MEMBER = "member";
+  public static final String NODE_ID = "node_id";
+  static final String NEXT_ADDRESS = "next";
+  static final String RETRY_MILLIS = "retry_ms";
+  static final String ADDRESS = "address";
+
+  private static final String METADATA = "metadata";
+  private static final int MAX_TEXT_LENGTH = 255;
+
+  private static final Pattern ADDRESS_PATTERN = Pattern.compile("\\S+:([0-9]{1,5})");
+
+  private JoinProtocol() {}
+
+  public static JsonObject encodeNode(NodeDescription node) {
+    return new JsonObject()
+        .put("disk", node.diskId())
+        .put(ADDRESS, node.address())
+        .put("zone", node.zone());
+  }
+
+  public static NodeDescription decodeNode(JsonObject object) {
+    return new NodeDescription(
+        object.getLong("disk"), getAddress(object), getShortText(object, "zone"));
+  }
+
+  static String getAddress(JsonObject object) {
+    String address = getShortText(object, ADDRESS);
+    Matcher matcher = ADDRESS_PATTERN.matcher(address);
+    if (!matcher.matches() || Integer.parseInt(matcher.group(1)) > 65_535) {
+      throw CommandException.ofInvalid("\"address\" is " + address + ", expected HOST:PORT");
+    }
+    return address;
+  }
+
+  private static String getShortText(JsonObject object, String name) {
+    String text = object.getString(name);
+    if (text.length() > MAX_TEXT_LENGTH) {
+      throw CommandException.ofInvalid(
+          "\"%s\" has %d characters, the limit is %d"
+              .formatted(name, text.length(), MAX_TEXT_LENGTH));
+    }
+    return text;
+  }
+
+  public static JsonObject putMetadata(JsonObject answer, ClusterMetadata metadata) {
+    return answer.put(METADATA, Base64.getEncoder().encodeToString(metadata.encodeDelta(0)));
+  }
+
+  static ClusterMetadata decodeMetadata(JsonObject answer) {
+    try {
+      return ClusterMetadata.decode(Base64.getDecoder().decode(answer.getString(METADATA)));
+    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+      throw CommandException.ofInvalid("the metadata is malformed: " + e.getMessage());
+    }
+  }
+}

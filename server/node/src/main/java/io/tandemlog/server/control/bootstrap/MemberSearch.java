@@ -1,0 +1,318 @@
+package io.tandemlog.server.control.bootstrap;
+
+import io.tandemlog.server.control.command.CommandException;
+import io.tandemlog.server.control.command.JsonObject;
+import io.tandemlog.server.control.command.Problem;
+import io.tandemlog.server.control.context.ControlContext;
+import io.tandemlog.server.control.context.NodeServices;
+import io.tandemlog.server.control.metadata.ClusterMetadata;
+import io.tandemlog.server.control.metadata.MetadataService;
+import io.tandemlog.server.control.metadata.NodeRecord;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the cluster through the join list, while this member has sessions with no majority.
+ *
+ * <p>A copy of a cluster has the original's stored addresses, so only the join list says where a
+ * node belongs. A node takes the incarnation of the members that its list leads to, unless their
+ * address histories conflict with its own. If there are none, a waiting node that a majority of
+ * waiting nodes has called creates an incarnation. Several may do so at once; those incarnations
+ * merge by the same rule. See {@code journal/copies-and-addresses.md}.
+ */
+public final class MemberSearch {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MemberSearch.class);
+  private static final long WAITING_INTERVAL_MILLIS = 200;
+  private static final long INTERVAL_MILLIS = 1000;
+
+  /** Keeps the calls to one join address under 125 a second. */
+  private static final long INTERVAL_MILLIS_PER_NODE = 8;
+
+  /** Other waiting nodes and their join lists extend {@link #joinAddresses} up to this size. */
+  private static final int MAX_JOIN_ADDRESS_COUNT = 64;
+
+  private final ControlContext context;
+  private final NodeServices services;
+  private final MetadataService metadata;
+  private final PeerAdmission admission;
+  private final IncarnationService incarnation;
+  private final Set<String> joinAddresses;
+
+  /** The last call of each member that had no session with this node, and no conflict. */
+  private final Map<Integer, Announcement> callers = new TreeMap<>();
+
+  private List<Integer> lostIds = List.of();
+
+  /** Where a member has a session with this node's id, according to the last round. */
+  private @Nullable String duplicateAddress;
+
+  private @Nullable Problem obstacle;
+
+  public MemberSearch(
+      ControlContext context,
+      NodeServices services,
+      MetadataService metadata,
+      PeerAdmission admission,
+      IncarnationService incarnation) {
+    this.context = context;
+    this.services = services;
+    this.metadata = metadata;
+    this.admission = admission;
+    this.incarnation = incarnation;
+    joinAddresses = new LinkedHashSet<>(services.joinAddresses());
+  }
+
+  public void start() {
+    if (incarnation.isWaiting()) {
+      LOGGER.info("This node's address has changed; searching for members at {}", joinAddresses);
+      runRound();
+    } else {
+      scheduleRound();
+    }
+  }
+
+  /** Returns why this node takes no part in its cluster, or null. */
+  public @Nullable Problem findProblem() {
+    if (admission.getExclusion() != null) {
+      return admission.getExclusion();
+    } else if (obstacle != null && isSearching()) {
+      return obstacle;
+    } else if (incarnation.isWaiting()) {
+      return Problem.ofUnavailable(
+          "node %d has a new address, and its join list %s leads to no running member yet"
+              .formatted(context.nodeId(), services.joinAddresses()),
+          "start most of the nodes, with their current addresses in --join");
+    }
+    return null;
+  }
+
+  /** Lets the survivors create an incarnation without the nodes that {@code recover} names. */
+  public void setLostNodes(List<Integer> nodeIds) {
+    lostIds = nodeIds;
+  }
+
+  public JsonObject answerSearch(JsonObject request) {
+    Announcement caller = Announcement.decode(request);
+    ClusterMetadata current = metadata.getMetadata();
+    if (!isMember()) {
+      throw CommandException.ofUnavailable("this node has left its cluster");
+    }
+    if (caller.nodeId() != context.nodeId()
+        && current.getNode(caller.nodeId()) != null
+        && !admission.isConnected(caller.nodeId())
+        && !caller.conflictsWith(createAnnouncement(Map.of()))) {
+      callers.put(caller.nodeId(), caller);
+      lostIds = caller.lostIds().isEmpty() ? lostIds : caller.lostIds();
+    }
+    Map<Integer, String> addresses = new TreeMap<>();
+    callers.forEach((nodeId, announcement) -> addresses.put(nodeId, announcement.address()));
+    addresses.remove(caller.nodeId());
+    for (NodeRecord node : current.nodes().values()) {
+      String address = admission.getAddress(node);
+      if (admission.isConnected(node.id())
+          && (node.id() == caller.nodeId() || !address.equals(node.getAddress()))) {
+        addresses.put(node.id(), address);
+      }
+    }
+    return createAnnouncement(addresses).encode();
+  }
+
+  private boolean isMember() {
+    return admission.getExclusion() == null && !metadata.getMetadata().isRetired(context.nodeId());
+  }
+
+  private boolean isSearching() {
+    return isMember() && (incarnation.isWaiting() || !admission.hasMajority());
+  }
+
+  private void scheduleRound() {
+    long intervalMillis =
+        (incarnation.isWaiting() ? WAITING_INTERVAL_MILLIS : INTERVAL_MILLIS)
+            + INTERVAL_MILLIS_PER_NODE * metadata.getMetadata().nodes().size();
+    long delayMillis = context.loop().getRandom().nextLong(intervalMillis, intervalMillis * 3 / 2);
+    context.loop().schedule(TimeUnit.MILLISECONDS.toNanos(delayMillis), this::runRound);
+  }
+
+  private void runRound() {
+    if (!isSearching()) {
+      obstacle = null;
+      scheduleRound();
+      return;
+    }
+    Set<String> awaited = new LinkedHashSet<>(joinAddresses);
+    if (duplicateAddress != null) {
+      awaited.add(duplicateAddress);
+    }
+    awaited.remove(services.self().address());
+    List<Announcement> answers = new ArrayList<>();
+    if (awaited.isEmpty()) {
+      finishRound(answers);
+    }
+    JsonObject request = createAnnouncement(Map.of()).encode();
+    for (String address : List.copyOf(awaited)) {
+      Runnable finishCall =
+          () -> {
+            if (awaited.remove(address) && awaited.isEmpty()) {
+              finishRound(answers);
+            }
+          };
+      AdminCall.startCall(
+          services,
+          address,
+          JoinProtocol.SEARCH,
+          request,
+          answer -> {
+            addAnswer(address, Announcement.decode(answer), answers);
+            finishCall.run();
+          },
+          _ -> finishCall.run());
+    }
+  }
+
+  private void addAnswer(String address, Announcement answer, List<Announcement> answers) {
+    if (answer.startId() == services.startId()) {
+      return;
+    }
+    if (answer.nodeId() == context.nodeId()
+        && answer.clusterId() == metadata.getMetadata().clusterId()) {
+      if (incarnation.isWaiting() && !answer.isWaiting()) {
+        admission.excludeAsDuplicate("at " + answer.address());
+      }
+    } else if (joinAddresses.contains(address)) {
+      answers.add(answer);
+    }
+  }
+
+  private void finishRound(List<Announcement> answers) {
+    if (isSearching() && !incarnation.isSaving()) {
+      Problem found = chooseIncarnation(answers);
+      if (found != null && !found.equals(obstacle)) {
+        LOGGER.warn("Not joining, because {}; {}", found.cause(), found.nextStep());
+      }
+      obstacle = found;
+    }
+    scheduleRound();
+  }
+
+  /** Acts on the answers of one round. Returns why this node cannot join their senders, or null. */
+  private @Nullable Problem chooseIncarnation(List<Announcement> answers) {
+    Announcement own = createAnnouncement(Map.of());
+    if (own.isWaiting()) {
+      extendJoinAddresses(answers, own);
+    }
+    List<Announcement> members = new ArrayList<>(answers);
+    members.removeIf(Announcement::isWaiting);
+    members.sort(Comparator.comparingInt(Announcement::nodeId));
+    List<Announcement> conflicting = members.stream().filter(own::conflictsWith).toList();
+    conflicting.forEach(
+        other ->
+            members.removeIf(
+                member ->
+                    member.clusterId() == other.clusterId()
+                        && member.incarnationId() == other.incarnationId()));
+    // The session may be with a dead process, so the next round calls its address.
+    duplicateAddress =
+        members.stream()
+            .filter(member -> member.incarnationId() != own.incarnationId())
+            .map(member -> member.addresses().get(context.nodeId()))
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
+    if (duplicateAddress != null) {
+      return Problem.ofUnavailable(
+          "node %d already runs at %s".formatted(context.nodeId(), duplicateAddress),
+          "stop one of its two copies");
+    } else if (!members.isEmpty()) {
+      followMembers(members);
+      return null;
+    } else if (incarnation.isWaiting()) {
+      createIncarnationIfMajority();
+    }
+    return conflicting.isEmpty()
+        ? null
+        : Problem.ofUnavailable(
+            "this disk and the node at %s are from different %s"
+                .formatted(
+                    conflicting.getFirst().address(),
+                    conflicting.getFirst().clusterId() == own.clusterId()
+                        ? "copies of the cluster"
+                        : "clusters"),
+            "correct --join or --data-dir, or start with an empty directory to join that node");
+  }
+
+  /** {@code members} are in ascending order of node id. */
+  private void followMembers(List<Announcement> members) {
+    Announcement best =
+        members.stream().filter(Announcement::hasMajority).findFirst().orElse(members.getFirst());
+    long id = admission.getIncarnationId();
+    // Of two nodes without a majority that call each other, only the higher node id changes.
+    boolean isPreferred =
+        incarnation.isWaiting()
+            || best.hasMajority()
+            || best.nodeId() < context.nodeId()
+            || !callers.containsKey(best.nodeId());
+    if (best.incarnationId() != id && isPreferred) {
+      id = best.incarnationId();
+      LOGGER.info("Joining incarnation {} of the node at {}", Long.toHexString(id), best.address());
+      incarnation.adoptIncarnation(id);
+    }
+    for (Announcement member : members) {
+      if (member.incarnationId() == id) {
+        member.addresses().forEach(admission::suggestAddress);
+        admission.suggestAddress(member.nodeId(), member.address());
+      }
+    }
+  }
+
+  /** Waiting nodes that a chain of join lists connects must all find the same incarnation. */
+  private void extendJoinAddresses(List<Announcement> answers, Announcement own) {
+    Stream.concat(answers.stream(), callers.values().stream())
+        .filter(other -> other.isWaiting() && !other.conflictsWith(own))
+        .flatMap(other -> Stream.concat(other.joinAddresses().stream(), Stream.of(other.address())))
+        .takeWhile(_ -> joinAddresses.size() < MAX_JOIN_ADDRESS_COUNT)
+        .forEach(joinAddresses::add);
+  }
+
+  private void createIncarnationIfMajority() {
+    int balance = 0;
+    for (NodeRecord node : metadata.getMetadata().nodes().values()) {
+      Announcement caller = callers.get(node.id());
+      if (node.state().isExpectedUp() && !lostIds.contains(node.id())) {
+        balance += node.id() == context.nodeId() || (caller != null && caller.isWaiting()) ? 1 : -1;
+      }
+    }
+    if (balance > 0) {
+      LOGGER.info(
+          "Most members have new addresses; creating incarnation {}",
+          Long.toHexString(services.startId()));
+      context.counters().increment("cluster.incarnation_created");
+      incarnation.adoptIncarnation(services.startId());
+      callers.forEach((nodeId, caller) -> admission.suggestAddress(nodeId, caller.address()));
+    }
+  }
+
+  private Announcement createAnnouncement(Map<Integer, String> addresses) {
+    return new Announcement(
+        metadata.getMetadata().clusterId(),
+        context.nodeId(),
+        services.startId(),
+        services.self().address(),
+        services.joinAddresses(),
+        admission.getIncarnationId(),
+        admission.hasMajority(),
+        lostIds,
+        incarnation.getKnownDisks(),
+        addresses);
+  }
+}

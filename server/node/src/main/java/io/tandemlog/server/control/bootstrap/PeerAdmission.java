@@ -1,0 +1,178 @@
+package io.tandemlog.server.control.bootstrap;
+
+import io.tandemlog.server.control.command.JsonObject;
+import io.tandemlog.server.control.command.Problem;
+import io.tandemlog.server.control.context.ControlContext;
+import io.tandemlog.server.control.context.NodeServices;
+import io.tandemlog.server.control.metadata.ClusterMetadata;
+import io.tandemlog.server.control.metadata.MetadataService;
+import io.tandemlog.server.control.metadata.NodeRecord;
+import io.tandemlog.server.session.LinkListener;
+import io.tandemlog.server.session.PeerRefusal;
+import io.tandemlog.server.session.PeerRules;
+import io.tandemlog.server.session.SessionLayer;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells the session layer which nodes to admit, and reacts when another node refuses this one. It
+ * also knows the addresses at which the admitted nodes run.
+ */
+public final class PeerAdmission implements LinkListener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PeerAdmission.class);
+
+  private final ControlContext context;
+  private final NodeServices services;
+  private final SessionLayer sessions;
+  private final MetadataService metadata;
+  private final Map<Integer, String> advertisedAddresses = new HashMap<>();
+  private long incarnationId = PeerRules.NO_INCARNATION;
+  private @Nullable Problem exclusion;
+  private boolean isFetchingMetadata;
+
+  public PeerAdmission(
+      ControlContext context,
+      NodeServices services,
+      SessionLayer sessions,
+      MetadataService metadata) {
+    this.context = context;
+    this.services = services;
+    this.sessions = sessions;
+    this.metadata = metadata;
+    advertisedAddresses.put(context.nodeId(), services.self().address());
+    sessions.addLinkListener(this);
+    metadata.addListener(_ -> publishRules());
+  }
+
+  /** Ends the sessions with the nodes of any other incarnation. */
+  void setIncarnationId(long newId) {
+    incarnationId = newId;
+    publishRules();
+  }
+
+  long getIncarnationId() {
+    return incarnationId;
+  }
+
+  /**
+   * Returns the address in the node's last handshake, or else its record's. In a copy of a cluster,
+   * the record has the original's address until the controller has changed it.
+   */
+  public String getAddress(NodeRecord node) {
+    return advertisedAddresses.getOrDefault(node.id(), node.getAddress());
+  }
+
+  boolean isConnected(int nodeId) {
+    return sessions.isConnected(nodeId);
+  }
+
+  /** Dials the node at {@code address} from now on, unless it has a session. */
+  void suggestAddress(int nodeId, String address) {
+    if (nodeId != context.nodeId()
+        && !isConnected(nodeId)
+        && !metadata.getMetadata().isRetired(nodeId)) {
+      sessions.setAddress(nodeId, address);
+    }
+  }
+
+  /** Returns whether this node and those that it has sessions with are over half the members. */
+  boolean hasMajority() {
+    return metadata.getMetadata().nodes().values().stream()
+            .filter(node -> node.state().isExpectedUp())
+            .mapToInt(node -> node.id() == context.nodeId() || isConnected(node.id()) ? 1 : -1)
+            .sum()
+        > 0;
+  }
+
+  /** Returns why this process has closed its sessions for good, or null. Its data is unchanged. */
+  public @Nullable Problem getExclusion() {
+    return exclusion;
+  }
+
+  /** {@code location} completes "another process runs with the same disk ...". */
+  void excludeAsDuplicate(String location) {
+    excludeSelf(
+        "this is a second copy of node %d: another process runs with the same disk %s"
+            .formatted(context.nodeId(), location),
+        "stop this copy, or stop the other process and then restart this one");
+  }
+
+  @Override
+  public void onConnected(int nodeId, String advertisedAddress) {
+    advertisedAddresses.put(nodeId, advertisedAddress);
+  }
+
+  @Override
+  public void onRefused(int nodeId, String address, PeerRefusal refusal) {
+    if (refusal == PeerRefusal.NOT_MEMBER) {
+      fetchMetadata(address);
+    } else if (refusal == PeerRefusal.DUPLICATE && !advertisedAddresses.containsKey(nodeId)) {
+      // A process that has had a session with that node was there first, and keeps dialing.
+      excludeAsDuplicate("and has a session with node " + nodeId);
+    }
+  }
+
+  /** A node that is no longer a member has no session over which it could learn that. */
+  private void fetchMetadata(String address) {
+    if (isFetchingMetadata) {
+      return;
+    }
+    isFetchingMetadata = true;
+    AdminCall.startCall(
+        services,
+        address,
+        JoinProtocol.GET_METADATA,
+        new JsonObject(),
+        answer -> {
+          isFetchingMetadata = false;
+          ClusterMetadata fetched = JoinProtocol.decodeMetadata(answer);
+          if (fetched.clusterId() == metadata.getMetadata().clusterId()
+              && answer.getLong(JoinProtocol.INCARNATION_ID) == incarnationId
+              && fetched.version() > metadata.getLatestVersion()) {
+            onMetadataFetched(fetched);
+          }
+        },
+        _ -> isFetchingMetadata = false);
+  }
+
+  private void onMetadataFetched(ClusterMetadata fetched) {
+    NodeRecord own = fetched.getNode(context.nodeId());
+    if (own == null
+        ? fetched.isRetired(context.nodeId())
+        : own.description().diskId() == services.self().diskId()) {
+      metadata.offerMetadata(fetched);
+    } else {
+      excludeSelf(
+          "this node was admitted by nodes that have since been declared lost",
+          "stop it, and empty its data directory to join again");
+    }
+  }
+
+  private void excludeSelf(String cause, String nextStep) {
+    if (exclusion == null) {
+      exclusion = Problem.ofUnavailable(cause, nextStep);
+      LOGGER.error("Leaving the cluster, and keeping the data, because {}; {}", cause, nextStep);
+      context.counters().increment("cluster.self_excluded");
+      sessions.close();
+    }
+  }
+
+  private void publishRules() {
+    ClusterMetadata current = metadata.getMetadata();
+    advertisedAddresses.keySet().removeIf(current::isRetired);
+    Map<Integer, Long> diskIds = new HashMap<>();
+    current.nodes().values().stream()
+        .filter(node -> !current.isRetired(node.id()))
+        .forEach(node -> diskIds.put(node.id(), node.description().diskId()));
+    sessions.setRules(
+        new PeerRules(
+            incarnationId,
+            current.version(),
+            current.nextNodeId(),
+            diskIds,
+            services.joinAddresses()));
+  }
+}

@@ -1,0 +1,86 @@
+package io.tandemlog.server.control.bootstrap;
+
+import io.tandemlog.server.control.command.CommandException;
+import io.tandemlog.server.control.command.CommandHandler;
+import io.tandemlog.server.control.command.JsonObject;
+import io.tandemlog.server.control.context.NodeServices;
+import io.tandemlog.server.control.disk.DiskNotNeededException;
+import io.tandemlog.server.kernel.AdminService;
+import io.tandemlog.server.kernel.NodeLoop;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The behaviour of a node whose data cannot be opened at all. The data may be a partition's last
+ * copy, and an operator may be able to restore the missing file. So it stays in place until a
+ * member reports that every group has a caught-up majority without this node.
+ */
+public final class UnusableDisk implements CommandHandler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(UnusableDisk.class);
+  private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int MAX_ADDRESS_COUNT = 64;
+
+  private final NodeServices services;
+  private final NodeLoop loop;
+  private final String problem;
+  private final ArrayDeque<String> memberAddresses = new ArrayDeque<>();
+
+  public UnusableDisk(NodeServices services, String cause) {
+    this.services = services;
+    loop = services.getControlLoop();
+    problem = "the data of " + services.self().address() + " cannot be opened: " + cause;
+    services.joinAddresses().forEach(this::addAddress);
+  }
+
+  public void start() {
+    LOGGER.error(
+        "{}. Restore the file and restart the node, or wait: it moves its data aside and is rebuilt once every partition has a majority without it",
+        problem);
+    askNextMember();
+  }
+
+  @Override
+  public void executeCommand(String command, JsonObject arguments, AdminService.Reply reply) {
+    throw CommandException.ofUnavailable(problem);
+  }
+
+  /** Adds the address of a possible member. */
+  public void addAddress(String address) {
+    if (!address.equals(services.self().address())
+        && !memberAddresses.contains(address)
+        && memberAddresses.size() < MAX_ADDRESS_COUNT) {
+      memberAddresses.add(address);
+    }
+  }
+
+  private void askNextMember() {
+    String address = memberAddresses.poll();
+    if (address == null) {
+      scheduleRetry();
+      return;
+    }
+    memberAddresses.add(address);
+    AdminCall.startCall(
+        services,
+        address,
+        "safe-to-stop",
+        new JsonObject().put("node", services.self().address()),
+        answer -> {
+          if (answer.getBoolean("safe")) {
+            loop.execute(
+                () -> {
+                  throw new DiskNotNeededException(problem);
+                });
+          } else {
+            scheduleRetry();
+          }
+        },
+        _ -> scheduleRetry());
+  }
+
+  private void scheduleRetry() {
+    loop.schedule(RETRY_NANOS, this::askNextMember);
+  }
+}

@@ -1,0 +1,41 @@
+package io.tandemlog.server.control.context;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.Counters;
+import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.Messenger;
+import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.Targets;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** The services of loop 0 that the parts of the control plane share. */
+public record ControlContext(int nodeId, NodeLoop loop, Messenger messenger, Counters counters) {
+  public long getNanos() {
+    return loop.getNanos();
+  }
+
+  /** Sends a message to the control plane of {@code destinationId}, unless that is no node. */
+  public void sendMessage(int destinationId, int messageType, Consumer<ByteBuf> writer) {
+    if (destinationId != ClusterView.NO_NODE) {
+      writer.accept(
+          messenger.begin(destinationId, Lane.CONTROL, messageType, Targets.CONTROL_LOOP));
+      messenger.end();
+    }
+  }
+
+  /** Runs a small write on a worker that a long checkpoint does not occupy. */
+  public <T> void writeToDisk(Supplier<T> write, Consumer<T> onDurable) {
+    loop.runBlocking(NodeLoop.WorkClass.READ, write, onDurable);
+  }
+
+  public void runPeriodically(long intervalNanos, Runnable task) {
+    loop.schedule(
+        intervalNanos,
+        () -> {
+          task.run();
+          runPeriodically(intervalNanos, task);
+        });
+  }
+}

@@ -1,0 +1,31 @@
+package io.tandemlog.server.control.context;
+
+import io.tandemlog.server.kernel.Counters;
+import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.ScrubStatus;
+import io.tandemlog.server.kernel.security.TokenAuthenticator;
+import io.tandemlog.storage.NodeStorage;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * What a node has before it belongs to a cluster.
+ *
+ * @param counters one element for each loop
+ * @param startId a random number, never 0, that tells this start of the node from all others
+ * @param authenticator knows the tokens, and what this node presents to other nodes
+ */
+public record NodeServices(
+    List<? extends NodeLoop> loops,
+    List<Counters> counters,
+    NodeStorage storage,
+    NodeDescription self,
+    List<String> joinAddresses,
+    long startId,
+    TokenAuthenticator authenticator,
+    Supplier<ScrubStatus> scrubStatus) {
+
+  public NodeLoop getControlLoop() {
+    return loops.getFirst();
+  }
+}

@@ -1,0 +1,14 @@
+package io.tandemlog.server.control.controller;
+
+import io.netty.buffer.ByteBuf;
+
+/** Allows the leader of {@code term} to change its group towards one version of the placement. */
+public record MovePermit(int groupId, long placementVersion, long term) {
+  public static MovePermit read(ByteBuf input) {
+    return new MovePermit(input.readInt(), input.readLong(), input.readLong());
+  }
+
+  void write(ByteBuf output) {
+    output.writeInt(groupId).writeLong(placementVersion).writeLong(term);
+  }
+}

@@ -1,0 +1,158 @@
+package io.tandemlog.server.control.disk;
+
+import io.tandemlog.server.control.context.ControlContext;
+import io.tandemlog.server.control.metadata.ClusterMetadata;
+import io.tandemlog.storage.NodeStorage;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Remembers how far other nodes' disks have been durable, and checks this node's disk against what
+ * others remember of it.
+ *
+ * <p>Proof does not depend on it. It finds a rollback that included the machine's memory, and keeps
+ * an operator from vouching for a disk that is known to be old. See {@code journal/old-disks.md}.
+ */
+public final class DiskWitness {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DiskWitness.class);
+  private static final long SAVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final ControlContext context;
+  private final NodeStorage storage;
+  private final Membership membership;
+  private final Map<Integer, DiskStamp> stamps;
+  private BitSet peerIds = new BitSet();
+  private long earlierStartCount;
+  private long lostStartCount;
+  private boolean isOld;
+  private boolean isStartDurable;
+  private boolean isDirty;
+  private boolean isSaving;
+
+  public DiskWitness(ControlContext context, NodeStorage storage, Membership membership) {
+    this.context = context;
+    this.storage = storage;
+    DiskIdentity identity = membership.identity();
+    this.membership = membership;
+    earlierStartCount = identity.lastStart().startCount();
+    lostStartCount = identity.lastStart().lostStartCount();
+    isOld = identity.isOld();
+    stamps = new TreeMap<>(identity.witnessedStamps());
+    if (membership.continuity().isDiskOld()) {
+      markDiskOld(earlierStartCount, "its continuity file shows a later position");
+    }
+  }
+
+  /** Stores this start on the disk. */
+  public void countStart(Runnable onDurable) {
+    saveIdentity(
+        () -> {
+          isStartDurable = true;
+          membership.continuity().onStartStored(membership.recoveredPosition());
+          context.runPeriodically(SAVE_INTERVAL_NANOS, this::saveIfDirty);
+          onDurable.run();
+        });
+  }
+
+  public DiskStamp getOwnStamp() {
+    return isStartDurable ? createStamp() : DiskStamp.UNKNOWN;
+  }
+
+  public DiskReport createReport() {
+    return new DiskReport(membership.startId(), isOld, membership.hasContinuityMemory());
+  }
+
+  public DiskStamp getStamp(int nodeId) {
+    return stamps.getOrDefault(nodeId, DiskStamp.UNKNOWN);
+  }
+
+  public void recordStamp(int nodeId, DiskStamp stamp) {
+    DiskStamp known = getStamp(nodeId);
+    // A stamp that is behind in one field and ahead in the other comes from a rolled-back disk.
+    if (stamp.isAheadOf(known) && !known.isAheadOf(stamp)) {
+      stamps.put(nodeId, stamp);
+      // Other nodes' positions arrive slowly, and would cause writes long after the load ends.
+      isDirty |= peerIds.get(nodeId) || stamp.startCount() > known.startCount();
+    }
+  }
+
+  /**
+   * Checks what {@code witnessId} remembers of this node. A witness that was unreachable at the
+   * start is still believed later.
+   */
+  public void checkOwnDisk(int witnessId, DiskStamp remembered) {
+    DiskStamp actual =
+        remembered.startId() == membership.startId()
+            ? createStamp()
+            : new DiskStamp(earlierStartCount, 0, membership.recoveredPosition(), lostStartCount);
+    if (remembered.isAheadOf(actual)) {
+      markDiskOld(
+          remembered.startCount(),
+          "node %d saw start %d at log position %d"
+              .formatted(witnessId, remembered.startCount(), remembered.syncedPosition()));
+      membership.continuity().withdrawAllProofs();
+    }
+  }
+
+  public void setPeers(ClusterMetadata metadata, BitSet newPeerIds) {
+    peerIds = newPeerIds;
+    stamps.keySet().removeIf(metadata::isRetired);
+  }
+
+  private DiskStamp createStamp() {
+    return new DiskStamp(
+        earlierStartCount + 1,
+        membership.startId(),
+        storage.getLog().getSyncedPosition(),
+        lostStartCount);
+  }
+
+  /** Continues with a start count above the lost ones, so that witnesses replace their stamps. */
+  private void markDiskOld(long seenStartCount, String evidence) {
+    LOGGER.warn(
+        "The disk of node {} has lost synced data: it had {} starts and log position {}, but {}. Its replicas count again once they have caught up",
+        context.nodeId(),
+        earlierStartCount,
+        membership.recoveredPosition(),
+        evidence);
+    context.counters().increment("cluster.old_disk_detected");
+    earlierStartCount = Math.max(earlierStartCount, seenStartCount);
+    lostStartCount = earlierStartCount;
+    isOld = true;
+    isDirty = true;
+  }
+
+  private void saveIfDirty() {
+    if (isOld && membership.continuity().hasAllProofs()) {
+      isOld = false;
+      isDirty = true;
+    }
+    if (isDirty && !isSaving) {
+      saveIdentity(() -> {});
+    }
+  }
+
+  private void saveIdentity(Runnable onDurable) {
+    isDirty = false;
+    isSaving = true;
+    Map<Integer, DiskStamp> saved = new TreeMap<>();
+    stamps.keySet().stream()
+        .sorted(Comparator.comparing(nodeId -> !peerIds.get(nodeId)))
+        .limit(DiskIdentity.MAX_STAMP_COUNT)
+        .forEach(nodeId -> saved.put(nodeId, getStamp(nodeId)));
+    DiskIdentity identity =
+        new DiskIdentity(
+            membership.identity().diskId(), context.nodeId(), createStamp(), isOld, saved);
+    context.writeToDisk(
+        () -> identity.writeTo(storage),
+        _ -> {
+          isSaving = false;
+          onDurable.run();
+        });
+  }
+}

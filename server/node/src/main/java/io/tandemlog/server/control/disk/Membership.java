@@ -1,0 +1,18 @@
+package io.tandemlog.server.control.disk;
+
+import io.tandemlog.server.control.metadata.ClusterMetadata;
+import io.tandemlog.server.replication.Continuity;
+
+/**
+ * What a member has on its disk when it starts.
+ *
+ * @param recoveredPosition the end of the log after recovery, before any append
+ * @param hasContinuityMemory whether {@code continuity} outlives the process
+ */
+public record Membership(
+    DiskIdentity identity,
+    ClusterMetadata metadata,
+    long recoveredPosition,
+    long startId,
+    Continuity continuity,
+    boolean hasContinuityMemory) {}

@@ -1,0 +1,68 @@
+package io.tandemlog.server.control.liveness;
+
+import org.jspecify.annotations.Nullable;
+
+/** What this node knows of whether another node answers probes. */
+public final class Contact {
+
+  private static final int UNTRIED_ROUND_COUNT = 8;
+
+  public final int nodeId;
+
+  /** Whether an answer is outstanding, since {@link #awaitedSinceNanos}. */
+  boolean isAwaited;
+
+  long awaitedSinceNanos;
+  long lastProbeNanos;
+
+  /** The probes sent since the last answer. */
+  int attemptCount;
+
+  /** A factor on the delay of the next retry, which spreads the retries of a large cut. */
+  double retryJitter;
+
+  /** Whether messages were lost since the last probe, so that both sides must repeat claims. */
+  boolean needsProbe;
+
+  /** Whether an answer is overdue, or none has come since this node started. */
+  boolean isDown;
+
+  /** Whether it has answered, or a session to it has failed, since this node started. */
+  boolean isResolved;
+
+  boolean isQueued;
+  boolean isAnswerRequested;
+
+  Contact(int nodeId) {
+    this.nodeId = nodeId;
+  }
+
+  public boolean isDown() {
+    return isDown;
+  }
+
+  public boolean isResolved() {
+    return isResolved;
+  }
+
+  /** Returns since when an overdue answer has been outstanding, or null if none is overdue. */
+  public @Nullable Long getDownSinceNanos() {
+    return isDown && isAwaited ? awaitedSinceNanos : null;
+  }
+
+  /** Counts the node as down, and schedules its first probe several retry rounds from now. */
+  void markUntried(long nowNanos, double jitter) {
+    isDown = true;
+    needsProbe = true;
+    lastProbeNanos = nowNanos;
+    retryJitter = UNTRIED_ROUND_COUNT * jitter;
+    awaitAnswer(nowNanos);
+  }
+
+  void awaitAnswer(long nowNanos) {
+    if (!isAwaited) {
+      isAwaited = true;
+      awaitedSinceNanos = nowNanos;
+    }
+  }
+}

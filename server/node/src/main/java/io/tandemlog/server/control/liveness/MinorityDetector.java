@@ -1,0 +1,79 @@
+package io.tandemlog.server.control.liveness;
+
+import io.tandemlog.server.control.context.ControlContext;
+import io.tandemlog.server.control.metadata.ClusterMetadata;
+import io.tandemlog.server.control.metadata.NodeRecord;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides whether this node reaches at least half of the cluster. It probes a bounded random
+ * sample, and all nodes only when the sample's failures suggest a large cut.
+ *
+ * <p>The worst case is one sample interval and two probe timeouts, each rounded up to a tick: 1.7
+ * s.
+ */
+public final class MinorityDetector {
+  private static final int SAMPLE_SIZE = 10;
+  private static final int TICKS_PER_SAMPLE = 3;
+  private static final long SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A sample from a side with under half of the nodes exceeds this about once in 100 times. */
+  private static final double SUSPICIOUS_FRACTION = 0.85;
+
+  private final ControlContext context;
+  private final ProbeService probes;
+  private long nextSweepNanos;
+  private int ticksUntilSample;
+
+  public MinorityDetector(ControlContext context, ProbeService probes) {
+    this.context = context;
+    this.probes = probes;
+    nextSweepNanos = context.getNanos();
+  }
+
+  public boolean isInMajority(ClusterMetadata metadata) {
+    return getUpFraction(metadata) >= 0.5;
+  }
+
+  /** {@code timedOutCount} is the number of probes that have timed out in this tick. */
+  public void onTick(ClusterMetadata metadata, int timedOutCount) {
+    if (timedOutCount > 0
+        && context.getNanos() - nextSweepNanos >= 0
+        // A node in a minority has nothing to find out: probes of nodes that are up cannot help it.
+        && isInMajority(metadata)
+        && getUpFraction(metadata) * (1 - (double) timedOutCount / SAMPLE_SIZE)
+            < SUSPICIOUS_FRACTION) {
+      nextSweepNanos = context.getNanos() + (long) (SWEEP_INTERVAL_NANOS * probes.getSlowdown());
+      context.counters().increment("cluster.all_nodes_probed");
+      probeSample(Integer.MAX_VALUE);
+    } else if (--ticksUntilSample <= 0) {
+      ticksUntilSample = (int) (TICKS_PER_SAMPLE * probes.getSlowdown());
+      probeSample(SAMPLE_SIZE);
+    }
+  }
+
+  private double getUpFraction(ClusterMetadata metadata) {
+    int memberCount = 0;
+    int upCount = 0;
+    for (NodeRecord node : metadata.nodes().values()) {
+      if (node.state().isExpectedUp()) {
+        memberCount++;
+        upCount += probes.isUp(node.id()) ? 1 : 0;
+      }
+    }
+    return (double) upCount / memberCount;
+  }
+
+  private void probeSample(int sampleSize) {
+    List<Contact> candidates = new ArrayList<>(probes.getContacts());
+    candidates.removeIf(contact -> contact.isAwaited || contact.isDown);
+    for (int count = 0; count < sampleSize && !candidates.isEmpty(); count++) {
+      int index = context.loop().getRandom().nextInt(candidates.size());
+      Collections.swap(candidates, index, candidates.size() - 1);
+      probes.requestProbe(candidates.removeLast());
+    }
+  }
+}

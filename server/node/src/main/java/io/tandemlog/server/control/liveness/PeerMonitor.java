@@ -1,0 +1,220 @@
+package io.tandemlog.server.control.liveness;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.control.context.ControlContext;
+import io.tandemlog.server.control.context.ControlSettings;
+import io.tandemlog.server.control.context.MessageTypes;
+import io.tandemlog.server.control.disk.DiskStamp;
+import io.tandemlog.server.control.disk.DiskWitness;
+import io.tandemlog.server.control.metadata.MetadataService;
+import io.tandemlog.server.control.routing.LoopViews;
+import io.tandemlog.server.control.routing.NodeCondition;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
+
+/**
+ * Exchanges heartbeats with replica peers: one per node pair, whatever the number of groups.
+ *
+ * <p>A heartbeat echoes the send time of the last one received. A peer is alive while its echo is
+ * recent, so both ends detect a one-way cut at the same time, and heartbeats that waited in a queue
+ * prove nothing.
+ */
+public final class PeerMonitor {
+  public static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** A longer gap between two ticks means that this node was paused. */
+  public static final long PAUSE_NANOS = 3 * INTERVAL_NANOS;
+
+  /** How long a node that is not a peer by this node's metadata is answered. */
+  private static final long GUEST_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private static final int REQUESTS_HEARTBEATS = 1;
+  private static final int HAS_ECHO = 2;
+
+  private final ControlContext context;
+  private final LoopViews views;
+  private final MetadataService metadata;
+  private final DiskWitness witness;
+  private final IntConsumer silenceHandler;
+  private final long timeoutNanos;
+  private final Map<Integer, Peer> peers = new TreeMap<>();
+  private BitSet requiredIds = new BitSet();
+  private long lastTickNanos;
+  private NodeCondition ownCondition = NodeCondition.DOWN;
+
+  private static final class Peer {
+    final int nodeId;
+    final HeartbeatJitter jitter;
+
+    /** The peer's clock in its last heartbeat of this session. */
+    OptionalLong receivedNanos = OptionalLong.empty();
+
+    /** This node's clock when it sent the latest heartbeat that the peer has echoed. */
+    long confirmedNanos;
+
+    long requestedNanos;
+    boolean isResponsive;
+    boolean isSuspect;
+    NodeCondition reported = NodeCondition.DOWN;
+    NodeCondition published = NodeCondition.DOWN;
+
+    Peer(int nodeId, long nowNanos) {
+      this.nodeId = nodeId;
+      jitter = new HeartbeatJitter(nowNanos);
+      confirmedNanos = nowNanos;
+      requestedNanos = nowNanos - GUEST_NANOS;
+    }
+  }
+
+  /** {@code silenceHandler} is told of a peer that stopped answering while its session is open. */
+  public PeerMonitor(
+      ControlContext context,
+      ControlSettings settings,
+      LoopViews views,
+      MetadataService metadata,
+      DiskWitness witness,
+      IntConsumer silenceHandler) {
+    this.context = context;
+    this.views = views;
+    this.metadata = metadata;
+    this.witness = witness;
+    this.silenceHandler = silenceHandler;
+    timeoutNanos = settings.peerTimeout().toNanos();
+    lastTickNanos = context.getNanos();
+    context.messenger().register(MessageTypes.HEARTBEAT, this::onHeartbeat);
+  }
+
+  public void setRequiredPeers(BitSet nodeIds) {
+    requiredIds = nodeIds;
+    nodeIds.stream()
+        .filter(nodeId -> !peers.containsKey(nodeId))
+        .forEach(nodeId -> sendHeartbeat(getOrCreatePeer(nodeId)));
+  }
+
+  public void setOwnCondition(NodeCondition condition) {
+    if (!condition.equals(ownCondition)) {
+      ownCondition = condition;
+      peers.values().forEach(this::sendHeartbeat);
+    }
+  }
+
+  public void onSessionLost(int nodeId) {
+    Peer peer = peers.get(nodeId);
+    if (peer != null) {
+      peer.receivedNanos = OptionalLong.empty();
+      peer.isResponsive = false;
+      publishState(peer);
+      setSuspect(peer, false);
+    }
+  }
+
+  /** Called every {@link #INTERVAL_NANOS}. */
+  public void onTick() {
+    long nowNanos = context.getNanos();
+    boolean wasPaused = nowNanos - lastTickNanos > PAUSE_NANOS;
+    lastTickNanos = nowNanos;
+    if (wasPaused) {
+      context.counters().increment("cluster.own_pause_detected");
+    }
+    for (Peer peer : List.copyOf(peers.values())) {
+      if (!requiredIds.get(peer.nodeId) && nowNanos - peer.requestedNanos >= GUEST_NANOS) {
+        onSessionLost(peer.nodeId);
+        peers.remove(peer.nodeId);
+        continue;
+      }
+      if (peer.isResponsive && wasPaused) {
+        // The peer had nothing to echo, so its timeout starts again.
+        peer.confirmedNanos = nowNanos;
+      } else if (peer.isResponsive
+          && nowNanos - peer.confirmedNanos > peer.jitter.getTimeoutNanos(timeoutNanos)) {
+        context.counters().increment("cluster.peer_timed_out");
+        peer.isResponsive = false;
+        publishState(peer);
+        silenceHandler.accept(peer.nodeId);
+      }
+      setSuspect(peer, peer.isResponsive && !wasPaused && peer.jitter.isOverdue(nowNanos));
+      sendHeartbeat(peer);
+    }
+  }
+
+  private void sendHeartbeat(Peer peer) {
+    int flags =
+        (requiredIds.get(peer.nodeId) ? REQUESTS_HEARTBEATS : 0)
+            | (peer.receivedNanos.isPresent() ? HAS_ECHO : 0);
+    context.sendMessage(
+        peer.nodeId,
+        MessageTypes.HEARTBEAT,
+        body -> {
+          body.writeByte(flags).writeLong(context.getNanos());
+          body.writeLong(peer.receivedNanos.orElse(0));
+          ownCondition.write(body);
+          Wire.writeVarint(body, metadata.getLatestVersion());
+          witness.getOwnStamp().write(body);
+        });
+  }
+
+  private void onHeartbeat(int sourceId, int target, ByteBuf body) {
+    int flags = body.readUnsignedByte();
+    long sentNanos = body.readLong();
+    long echoNanos = body.readLong();
+    NodeCondition condition = NodeCondition.read(body);
+    metadata.onVersionSeen(sourceId, Wire.readVarint(body));
+    boolean isRequest = (flags & REQUESTS_HEARTBEATS) != 0;
+    if (metadata.getMetadata().isRetired(sourceId)
+        || (!isRequest && !peers.containsKey(sourceId))) {
+      return;
+    }
+    witness.recordStamp(sourceId, DiskStamp.read(body));
+    long nowNanos = context.getNanos();
+    Peer peer = getOrCreatePeer(sourceId);
+    boolean isFirstOfSession = peer.receivedNanos.isEmpty();
+    peer.receivedNanos = OptionalLong.of(sentNanos);
+    peer.reported = condition;
+    peer.jitter.recordArrival(nowNanos, isFirstOfSession);
+    setSuspect(peer, false);
+    if (isRequest) {
+      peer.requestedNanos = nowNanos;
+    }
+    long echoAgeNanos = (flags & HAS_ECHO) == 0 ? -1 : nowNanos - echoNanos;
+    if (echoAgeNanos >= 0 && echoNanos - peer.confirmedNanos > 0) {
+      peer.confirmedNanos = echoNanos;
+    }
+    // The margin keeps a peer whose round trip is near the timeout from flapping.
+    if (echoAgeNanos >= 0
+        && echoAgeNanos < peer.jitter.getTimeoutNanos(timeoutNanos) - 2 * INTERVAL_NANOS) {
+      peer.isResponsive = true;
+    }
+    publishState(peer);
+    if (isFirstOfSession) {
+      sendHeartbeat(peer);
+    }
+  }
+
+  private Peer getOrCreatePeer(int nodeId) {
+    return peers.computeIfAbsent(nodeId, _ -> new Peer(nodeId, context.getNanos()));
+  }
+
+  private void setSuspect(Peer peer, boolean isSuspect) {
+    if (peer.isSuspect != isSuspect) {
+      peer.isSuspect = isSuspect;
+      if (isSuspect) {
+        context.counters().increment("cluster.peer_suspected");
+      }
+      views.publishUpdate(view -> view.setSuspect(peer.nodeId, isSuspect));
+    }
+  }
+
+  private void publishState(Peer peer) {
+    NodeCondition condition = peer.isResponsive ? peer.reported : NodeCondition.DOWN;
+    if (!condition.equals(peer.published)) {
+      peer.published = condition;
+      views.publishUpdate(view -> view.setPeerState(peer.nodeId, condition));
+    }
+  }
+}

@@ -1,0 +1,394 @@
+package io.tandemlog.server.control.liveness;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.control.clock.ClusterClock;
+import io.tandemlog.server.control.context.ControlContext;
+import io.tandemlog.server.control.context.MessageTypes;
+import io.tandemlog.server.control.disk.DiskStamp;
+import io.tandemlog.server.control.disk.DiskWitness;
+import io.tandemlog.server.control.metadata.ClusterMetadata;
+import io.tandemlog.server.control.metadata.MetadataService;
+import io.tandemlog.server.control.metadata.NodeRecord;
+import io.tandemlog.server.control.routing.RouteTable;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Exchanges probes with every other node. One message serves several purposes: it lists the groups
+ * that its sender leads, tests reachability, carries the metadata version and a clock sample, and
+ * says what its sender remembers of the receiver's disk.
+ *
+ * <p>A probe goes to every node when this node gains a leadership, and to one node after any loss
+ * of messages, with backoff, until it is answered. So an announcement is never lost for good, and
+ * both ends of a reset session learn each other's claims again.
+ *
+ * <p>A starting node probes its witnesses, and then only the nodes to which an answer shows a
+ * session. A node that starts later finds this one in the same way, so absent nodes are not dialed
+ * until the slow retry.
+ */
+public final class ProbeService {
+  private static final int SENDS_PER_BATCH = 64;
+  private static final long BATCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+  private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long REPEAT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** With more nodes down, the backoff grows, so that redials stay at this many a second. */
+  private static final int MAX_REDIALS_PER_SECOND = 20;
+
+  private static final int REQUESTS_ANSWER = 1;
+  private static final int IS_ANSWER = 2;
+  private static final int REQUESTS_CONNECTED_IDS = 4;
+  private static final int HAS_CONNECTED_IDS = 8;
+  private static final int IS_TIME_CONFIRMED = 16;
+
+  private final ControlContext context;
+  private final RouteTable routes;
+  private final MetadataService metadata;
+  private final DiskWitness witness;
+  private final ClusterClock clock;
+  private final IntPredicate connectionTest;
+  private final DialWindow dialWindow;
+  private final ProbeTimeout timeout = new ProbeTimeout();
+  private final Runnable changeListener;
+  private LongConsumer roundTripListener = _ -> {};
+  private final Map<Integer, Contact> contacts = new TreeMap<>();
+  private final Map<Integer, Long> ownClaims = new TreeMap<>();
+  private final ArrayDeque<Contact> sendQueue = new ArrayDeque<>();
+
+  /** The nodes that have not been probed since this node started. */
+  private final BitSet untriedIds = new BitSet();
+
+  private boolean isSendScheduled;
+  private boolean hasMetadata;
+  private long lastTickNanos;
+  private int downCount;
+
+  /**
+   * @param connectionTest whether there is a session to a node
+   * @param changeListener runs when a contact that was down answers, or a peer falls silent
+   */
+  public ProbeService(
+      ControlContext context,
+      RouteTable routes,
+      MetadataService metadata,
+      DiskWitness witness,
+      ClusterClock clock,
+      IntPredicate connectionTest,
+      Runnable changeListener) {
+    this.context = context;
+    this.routes = routes;
+    this.metadata = metadata;
+    this.witness = witness;
+    this.clock = clock;
+    this.connectionTest = connectionTest;
+    dialWindow = new DialWindow(context.loop(), this::onDialPermitted);
+    this.changeListener = changeListener;
+    lastTickNanos = context.getNanos();
+    context.messenger().register(MessageTypes.PROBE, this::onProbe);
+  }
+
+  public void setRoundTripListener(LongConsumer listener) {
+    roundTripListener = listener;
+  }
+
+  public Collection<Contact> getContacts() {
+    return contacts.values();
+  }
+
+  /** Returns the factor, at least 1, by which slow answers have raised the timeout of a probe. */
+  double getSlowdown() {
+    return (double) timeout.getNanos() / ProbeTimeout.MIN_NANOS;
+  }
+
+  public @Nullable Contact getContact(int nodeId) {
+    return contacts.get(nodeId);
+  }
+
+  public boolean isUp(int nodeId) {
+    Contact contact = contacts.get(nodeId);
+    return nodeId == context.nodeId() || (contact != null && !contact.isDown);
+  }
+
+  public void onMetadataChanged(ClusterMetadata newMetadata) {
+    for (int nodeId : List.copyOf(contacts.keySet())) {
+      if (newMetadata.isRetired(nodeId)) {
+        contacts.remove(nodeId);
+        untriedIds.clear(nodeId);
+        routes.clearRoutesTo(nodeId);
+      }
+    }
+    for (NodeRecord node : newMetadata.nodes().values()) {
+      int nodeId = node.id();
+      if (nodeId != context.nodeId()
+          && node.state().isExpectedUp()
+          && !contacts.containsKey(nodeId)) {
+        Contact contact = new Contact(nodeId);
+        contacts.put(nodeId, contact);
+        if (hasMetadata) {
+          // The controller has just heard from the node, so it is presumed up.
+          requestProbe(contact);
+        } else {
+          contact.markUntried(context.getNanos(), drawJitter());
+          untriedIds.set(nodeId);
+        }
+      }
+    }
+    downCount = hasMetadata ? downCount : contacts.size();
+    hasMetadata = true;
+  }
+
+  public void onLeaderStart(int groupId, long term) {
+    ownClaims.put(groupId, term);
+    routes.applyClaims(context.nodeId(), ownClaims);
+    // A contact that needs a probe gets the claims with it.
+    contacts.values().stream().filter(contact -> !contact.needsProbe).forEach(this::enqueueContact);
+  }
+
+  /** Other nodes learn of it from the next leader, or when they send a misrouted message. */
+  public void onLeaderStop(int groupId) {
+    ownClaims.remove(groupId);
+    routes.applyClaims(context.nodeId(), ownClaims);
+  }
+
+  public void sendClaims(int nodeId) {
+    Contact contact = contacts.get(nodeId);
+    if (contact != null) {
+      enqueueContact(contact);
+    }
+  }
+
+  /** Messages to or from the node were lost, or it has gone silent. */
+  public void onContactLost(int nodeId) {
+    Contact contact = contacts.get(nodeId);
+    if (contact == null) {
+      return;
+    }
+    routes.clearRoutesTo(nodeId);
+    dialWindow.onDialFailed(nodeId);
+    contact.isResolved = true;
+    contact.needsProbe = true;
+    contact.awaitAnswer(context.getNanos());
+    if (contact.attemptCount == 0) {
+      requestProbe(contact);
+    }
+  }
+
+  /** A replica peer's heartbeats have timed out, which is sooner than a probe would. */
+  public void onPeerSilent(int nodeId) {
+    onContactLost(nodeId);
+    Contact contact = contacts.get(nodeId);
+    if (contact != null && !contact.isDown) {
+      contact.isDown = true;
+      changeListener.run();
+    }
+  }
+
+  public void onConnected(int nodeId) {
+    dialWindow.onConnected(nodeId);
+    Contact contact = contacts.get(nodeId);
+    if (contact != null && contact.needsProbe) {
+      requestProbe(contact);
+    }
+  }
+
+  public void requestProbe(Contact contact) {
+    contact.isAnswerRequested = true;
+    enqueueContact(contact);
+  }
+
+  /** Probes the node without waiting for the dial window. */
+  public void probeAtOnce(Contact contact) {
+    contact.isAnswerRequested = true;
+    enqueueSend(contact);
+  }
+
+  /** Repeats probes that are due, and returns how many contacts have just timed out. */
+  public int checkTimeouts() {
+    long nowNanos = context.getNanos();
+    boolean wasPaused = nowNanos - lastTickNanos > PeerMonitor.PAUSE_NANOS;
+    lastTickNanos = nowNanos;
+    long roundNanos = TimeUnit.SECONDS.toNanos(downCount) / MAX_REDIALS_PER_SECOND;
+    dialWindow.releaseFailedDials();
+    int timedOutCount = 0;
+    downCount = 0;
+    for (Contact contact : contacts.values()) {
+      if (contact.isAwaited && !contact.isDown) {
+        if (wasPaused) {
+          contact.awaitedSinceNanos = nowNanos;
+        } else if (nowNanos - contact.awaitedSinceNanos > timeout.getNanos()) {
+          contact.isDown = true;
+          timedOutCount++;
+        }
+      }
+      downCount += contact.isDown ? 1 : 0;
+      long delayNanos =
+          contact.needsProbe
+              ? Math.min(MIN_BACKOFF_NANOS << Math.min(contact.attemptCount, 16), MAX_BACKOFF_NANOS)
+              : REPEAT_NANOS;
+      if (contact.isDown) {
+        // A node that starts probes all others, so only a healed cut waits for these retries.
+        delayNanos = Math.max(delayNanos, (long) (roundNanos * contact.retryJitter));
+      }
+      if ((contact.needsProbe || contact.isAwaited)
+          && !contact.isAnswerRequested
+          && nowNanos - contact.lastProbeNanos >= delayNanos) {
+        requestProbe(contact);
+      }
+    }
+    return timedOutCount;
+  }
+
+  private void enqueueContact(Contact contact) {
+    if (connectionTest.test(contact.nodeId)) {
+      enqueueSend(contact);
+    } else {
+      dialWindow.requestDial(contact.nodeId);
+    }
+  }
+
+  private void onDialPermitted(int nodeId) {
+    Contact contact = contacts.get(nodeId);
+    if (contact != null) {
+      enqueueSend(contact);
+    }
+  }
+
+  private void enqueueSend(Contact contact) {
+    if (!contact.isQueued) {
+      contact.isQueued = true;
+      sendQueue.add(contact);
+    }
+    if (!isSendScheduled) {
+      isSendScheduled = true;
+      context.loop().deferWork(this::sendBatch);
+    }
+  }
+
+  /** Pacing keeps a broadcast from delaying the loop, and merges the claims of close elections. */
+  private void sendBatch() {
+    isSendScheduled = !sendQueue.isEmpty();
+    if (isSendScheduled) {
+      context.loop().schedule(BATCH_INTERVAL_NANOS, this::sendBatch);
+    }
+    for (int count = 0; count < SENDS_PER_BATCH && !sendQueue.isEmpty(); count++) {
+      Contact contact = sendQueue.remove();
+      contact.isQueued = false;
+      if (contacts.containsKey(contact.nodeId)) {
+        sendProbe(contact.nodeId, contact.isAnswerRequested ? startAttempt(contact) : 0, 0);
+      }
+    }
+  }
+
+  /** Returns the flag that requests an answer. */
+  private int startAttempt(Contact contact) {
+    contact.isAnswerRequested = false;
+    contact.needsProbe = false;
+    contact.attemptCount++;
+    contact.retryJitter = drawJitter();
+    untriedIds.clear(contact.nodeId);
+    contact.lastProbeNanos = context.getNanos();
+    contact.awaitAnswer(context.getNanos());
+    return REQUESTS_ANSWER | (untriedIds.isEmpty() ? 0 : REQUESTS_CONNECTED_IDS);
+  }
+
+  private double drawJitter() {
+    return context.loop().getRandom().nextDouble(0.25, 1.75);
+  }
+
+  private byte[] encodeConnectedIds() {
+    BitSet connectedIds = new BitSet();
+    contacts.keySet().forEach(nodeId -> connectedIds.set(nodeId, connectionTest.test(nodeId)));
+    return connectedIds.toByteArray();
+  }
+
+  private void probeUntriedNodes(BitSet connectedIds) {
+    connectedIds.and(untriedIds);
+    untriedIds.andNot(connectedIds);
+    List<Integer> nodeIds = new ArrayList<>(connectedIds.stream().boxed().toList());
+    // In one common order, all starting nodes would dial the same node at the same time.
+    Collections.shuffle(nodeIds, context.loop().getRandom());
+    nodeIds.forEach(nodeId -> requestProbe(requireNonNull(contacts.get(nodeId))));
+  }
+
+  /** An answer repeats the send time of its request as {@code echoNanos}. */
+  private void sendProbe(int nodeId, int flags, long echoNanos) {
+    context.sendMessage(
+        nodeId,
+        MessageTypes.PROBE,
+        body -> {
+          body.writeByte(flags | (clock.isConfirmed() ? IS_TIME_CONFIRMED : 0));
+          body.writeLong(context.getNanos());
+          body.writeLong(echoNanos).writeLong(context.loop().getWallMicros());
+          Wire.writeVarint(body, metadata.getLatestVersion());
+          witness.getStamp(nodeId).write(body);
+          witness.getOwnStamp().write(body);
+          Wire.writeVarint(body, ownClaims.size());
+          ownClaims.forEach(
+              (groupId, term) -> {
+                Wire.writeVarint(body, groupId);
+                Wire.writeVarint(body, term);
+              });
+          if ((flags & HAS_CONNECTED_IDS) != 0) {
+            Wire.writeBytes(body, encodeConnectedIds());
+          }
+        });
+  }
+
+  private void onProbe(int sourceId, int target, ByteBuf body) {
+    int flags = body.readUnsignedByte();
+    long sentNanos = body.readLong();
+    long echoNanos = body.readLong();
+    long wallMicros = body.readLong();
+    metadata.onVersionSeen(sourceId, Wire.readVarint(body));
+    witness.checkOwnDisk(sourceId, DiskStamp.read(body));
+    if (metadata.getMetadata().isRetired(sourceId)) {
+      // The probe was already queued when the session ended.
+      return;
+    }
+    witness.recordStamp(sourceId, DiskStamp.read(body));
+    Map<Integer, Long> claims = new LinkedHashMap<>();
+    for (int count = Wire.readLength(body); count > 0; count--) {
+      claims.put(Wire.readVarintAsInt(body), Wire.readVarint(body));
+    }
+    routes.applyClaims(sourceId, claims);
+    if ((flags & HAS_CONNECTED_IDS) != 0) {
+      probeUntriedNodes(BitSet.valueOf(Wire.readBytes(body)));
+    }
+
+    Contact contact = contacts.computeIfAbsent(sourceId, Contact::new);
+    boolean wasDown = contact.isDown;
+    if ((flags & IS_ANSWER) != 0) {
+      contact.isAwaited = false;
+      contact.isDown = false;
+      contact.isResolved = true;
+      contact.attemptCount = 0;
+      long roundTripNanos = context.getNanos() - echoNanos;
+      timeout.recordRoundTrip(roundTripNanos, contacts.size());
+      roundTripListener.accept(roundTripNanos);
+      clock.onProbeAnswer(sourceId, wallMicros, echoNanos, (flags & IS_TIME_CONFIRMED) != 0);
+    }
+    if ((flags & REQUESTS_ANSWER) != 0) {
+      int answerFlags = IS_ANSWER | ((flags & REQUESTS_CONNECTED_IDS) != 0 ? HAS_CONNECTED_IDS : 0);
+      sendProbe(
+          sourceId, answerFlags | (contact.needsProbe ? startAttempt(contact) : 0), sentNanos);
+    }
+    if (wasDown && !contact.isDown) {
+      changeListener.run();
+    }
+  }
+}

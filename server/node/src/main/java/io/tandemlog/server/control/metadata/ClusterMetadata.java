@@ -1,0 +1,232 @@
+package io.tandemlog.server.control.metadata;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.MalformedFrameException;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.control.context.NodeDescription;
+import io.tandemlog.server.kernel.HistoryEpochs;
+import io.tandemlog.server.kernel.RetentionPolicy;
+import io.tandemlog.server.kernel.Targets;
+import io.tandemlog.server.kernel.security.TokenTable;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One immutable version of the cluster's membership, placement, tokens and retention rules.
+ *
+ * <p>Each record carries the version that last changed it, so any node can compute the delta from
+ * any older version without keeping a history. The delta from version 0 is the whole metadata.
+ *
+ * @param version its upper half counts the recoveries of the controller; see {@link HistoryEpochs}
+ * @param replicationFactor the requested replicas per partition; a smaller cluster has fewer
+ * @param formatLevel the newest formats that nodes may write; a node that lacks them must not run
+ * @param nextNodeId above every id that was ever assigned
+ * @param placements each partition's at its index, and the controller's last
+ */
+public record ClusterMetadata(
+    long clusterId,
+    long version,
+    int replicationFactor,
+    int nextNodeId,
+    SortedMap<Integer, NodeRecord> nodes,
+    List<Placement> placements,
+    TokenTable tokens,
+    int formatLevel,
+    RetentionPolicy retention) {
+
+  /** The format level of a new cluster. */
+  public static final int FIRST_FORMAT_LEVEL = 1;
+
+  /** The state before version 1, to which a whole copy is applied as a delta. */
+  public static final ClusterMetadata EMPTY =
+      new ClusterMetadata(
+          0,
+          0,
+          0,
+          1,
+          Collections.emptySortedMap(),
+          List.of(),
+          TokenTable.EMPTY,
+          0,
+          RetentionPolicy.UNMIGRATED);
+
+  private static final int FORMAT_VERSION = 2;
+
+  public int getPartitionCount() {
+    return placements.size() - 1;
+  }
+
+  /** Returns the index of a group in {@link #placements}. */
+  public static int getGroupIndex(int groupId, int partitionCount) {
+    return groupId == Targets.CONTROLLER_GROUP ? partitionCount : groupId;
+  }
+
+  public Placement getPlacement(int groupId) {
+    return placements.get(getGroupIndex(groupId, getPartitionCount()));
+  }
+
+  /**
+   * Returns the size below which no drain or removal may take the group. Only a group that is below
+   * its replication factor may shrink, and a controller as far as 3 members.
+   */
+  public int getMinReplicaCount(int groupId) {
+    int size = getPlacement(groupId).target().size();
+    if (groupId == Targets.CONTROLLER_GROUP) {
+      return Math.min(3, size);
+    }
+    return size < replicationFactor ? 1 : size;
+  }
+
+  public @Nullable NodeRecord getNode(int nodeId) {
+    return nodes.get(nodeId);
+  }
+
+  public boolean hasState(int nodeId, NodeState state) {
+    NodeRecord node = nodes.get(nodeId);
+    return node != null && node.state() == state;
+  }
+
+  /** Returns whether the id was assigned and no longer stands for a member. */
+  public boolean isRetired(int nodeId) {
+    return nodeId < nextNodeId
+        && (!nodes.containsKey(nodeId) || hasState(nodeId, NodeState.RETIRED));
+  }
+
+  /** Returns whether the node is retired, displaced, or has been down for the rebuild delay. */
+  public boolean isLost(int nodeId) {
+    NodeRecord node = nodes.get(nodeId);
+    return isRetired(nodeId) || (node != null && node.presence() != Presence.PRESENT);
+  }
+
+  /** Returns the first member that matches {@code predicate} and is not retired. */
+  public @Nullable NodeRecord findNode(Predicate<NodeDescription> predicate) {
+    return findRecord(
+        node -> node.state() != NodeState.RETIRED && predicate.test(node.description()));
+  }
+
+  /** Returns the member whose disk is at {@code address} now. */
+  public @Nullable NodeRecord findNodeAt(String address) {
+    return findRecord(node -> !node.state().isDiskLost() && node.getAddress().equals(address));
+  }
+
+  private @Nullable NodeRecord findRecord(Predicate<NodeRecord> predicate) {
+    return nodes.values().stream().filter(predicate).findFirst().orElse(null);
+  }
+
+  /** Returns the cluster id as users see it. */
+  public String formatClusterId() {
+    return HexFormat.of().toHexDigits(clusterId);
+  }
+
+  /**
+   * Returns the first version of the next epoch, in which the nodes are retired. It outranks every
+   * version that they may have committed without the survivors.
+   */
+  public ClusterMetadata startEpochWithout(List<Integer> lostIds) {
+    MetadataEditor editor =
+        new MetadataEditor(this, HistoryEpochs.getFirstTerm(HistoryEpochs.getEpoch(version) + 1));
+    editor.retireNodes(lostIds);
+    return editor.getResult();
+  }
+
+  /** Returns the delta that brings {@code knownVersion}, or any later version, up to this one. */
+  public byte[] encodeDelta(long knownVersion) {
+    // A version of an earlier epoch may have changes that this one lacks.
+    long baseVersion =
+        HistoryEpochs.getEpoch(knownVersion) == HistoryEpochs.getEpoch(version) ? knownVersion : 0;
+    ByteBuf output = Unpooled.buffer();
+    output.writeByte(FORMAT_VERSION).writeLong(clusterId).writeLong(baseVersion).writeLong(version);
+    Wire.writeVarint(output, replicationFactor);
+    Wire.writeVarint(output, nextNodeId);
+    BitSet memberIds = new BitSet();
+    nodes.keySet().forEach(memberIds::set);
+    Wire.writeBytes(output, memberIds.toByteArray());
+
+    List<NodeRecord> changedNodes =
+        nodes.values().stream().filter(node -> node.version() > baseVersion).toList();
+    Wire.writeVarint(output, changedNodes.size());
+    changedNodes.forEach(node -> node.write(output));
+
+    List<Placement> changedPlacements =
+        placements.stream().filter(placement -> placement.version() > baseVersion).toList();
+    Wire.writeVarint(output, changedPlacements.size());
+    changedPlacements.forEach(placement -> placement.write(output));
+    tokens.writeDelta(output, baseVersion);
+    Wire.writeVarint(output, formatLevel);
+    retention.write(output);
+    return ByteBufUtil.getBytes(output);
+  }
+
+  /**
+   * Returns the metadata after {@code delta}: this object if the delta is not newer, and null if
+   * its base version is newer than this version.
+   */
+  public @Nullable ClusterMetadata applyDelta(byte[] delta) {
+    ByteBuf input = Unpooled.wrappedBuffer(delta);
+    int formatVersion = input.readUnsignedByte();
+    if (formatVersion != FORMAT_VERSION) {
+      throw new MalformedFrameException(
+          "cluster metadata has format version " + formatVersion + ", expected " + FORMAT_VERSION);
+    }
+    long newClusterId = input.readLong();
+    long baseVersion = input.readLong();
+    long newVersion = input.readLong();
+    if (version != 0 && newClusterId != clusterId) {
+      throw new MalformedFrameException(
+          "metadata has cluster id %016x, expected %016x".formatted(newClusterId, clusterId));
+    } else if (newVersion <= version) {
+      return this;
+    } else if (baseVersion > version) {
+      return null;
+    } else if (baseVersion == 0 && version != 0) {
+      return decode(delta);
+    }
+    int newReplicationFactor = Wire.readVarintAsInt(input);
+    int newNextNodeId = Wire.readVarintAsInt(input);
+    BitSet memberIds = BitSet.valueOf(Wire.readBytes(input));
+
+    SortedMap<Integer, NodeRecord> newNodes = new TreeMap<>(nodes);
+    newNodes.keySet().removeIf(id -> !memberIds.get(id));
+    for (int count = Wire.readLength(input); count > 0; count--) {
+      NodeRecord node = NodeRecord.read(input);
+      newNodes.put(node.id(), node);
+    }
+    List<Placement> newPlacements = new ArrayList<>(placements);
+    for (int count = Wire.readLength(input); count > 0; count--) {
+      Placement placement = Placement.read(input);
+      if (version == 0) {
+        newPlacements.add(placement);
+      } else {
+        newPlacements.set(getGroupIndex(placement.groupId(), getPartitionCount()), placement);
+      }
+    }
+    return new ClusterMetadata(
+        newClusterId,
+        newVersion,
+        newReplicationFactor,
+        newNextNodeId,
+        newNodes,
+        newPlacements,
+        tokens.applyDelta(input),
+        input.isReadable() ? Wire.readVarintAsInt(input) : FIRST_FORMAT_LEVEL,
+        input.isReadable() ? RetentionPolicy.read(input) : RetentionPolicy.UNMIGRATED);
+  }
+
+  /** Decodes the result of {@code encodeDelta(0)}. */
+  public static ClusterMetadata decode(byte[] bytes) {
+    ClusterMetadata metadata = EMPTY.applyDelta(bytes);
+    if (metadata == null) {
+      throw new MalformedFrameException("expected whole cluster metadata, got a delta");
+    }
+    return metadata;
+  }
+}

@@ -1,0 +1,199 @@
+package io.tandemlog.server.control.metadata;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tandemlog.server.control.context.NodeDescription;
+import io.tandemlog.server.kernel.RetentionPolicy;
+import io.tandemlog.server.kernel.security.TokenRecord;
+import io.tandemlog.server.kernel.security.TokenTable;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeMap;
+
+/** Builds the next version of the metadata. */
+public final class MetadataEditor {
+  private final ClusterMetadata base;
+  private final long version;
+  private final TreeMap<Integer, NodeRecord> nodes;
+  private final List<Placement> placements;
+  private TokenTable tokens;
+  private RetentionPolicy retention;
+  private int nextNodeId;
+  private int formatLevel;
+  private boolean isChanged;
+
+  public MetadataEditor(ClusterMetadata base) {
+    this(base, base.version() + 1);
+  }
+
+  MetadataEditor(ClusterMetadata base, long version) {
+    this.base = base;
+    this.version = version;
+    nodes = new TreeMap<>(base.nodes());
+    placements = new ArrayList<>(base.placements());
+    nextNodeId = base.nextNodeId();
+    tokens = base.tokens();
+    retention = base.retention();
+    formatLevel = base.formatLevel();
+  }
+
+  /** Returns the edited metadata, which is valid until the next edit, or the unchanged base. */
+  public ClusterMetadata getResult() {
+    return isChanged
+        ? new ClusterMetadata(
+            base.clusterId(),
+            version,
+            base.replicationFactor(),
+            nextNodeId,
+            nodes,
+            placements,
+            tokens,
+            formatLevel,
+            retention)
+        : base;
+  }
+
+  /** Assigns an id to a disk. A member at the same address is displaced. */
+  public void addNode(NodeDescription description) {
+    if (getResult().findNode(other -> other.diskId() == description.diskId()) == null) {
+      displaceNodeAt(description.address());
+      putNode(nextNodeId++, NodeState.JOINING, Presence.PRESENT, description);
+    }
+  }
+
+  /** Records that the node runs, with this address and zone. A displaced node takes it back. */
+  public void confirmNode(int nodeId, NodeDescription description) {
+    NodeRecord node = nodes.get(nodeId);
+    if (node == null || node.state() == NodeState.RETIRED) {
+      return;
+    }
+    if (node.presence() == Presence.DISPLACED) {
+      displaceNodeAt(description.address());
+    }
+    NodeState state =
+        node.assignedState() == NodeState.JOINING ? NodeState.ACTIVE : node.assignedState();
+    boolean hasReturned = node.presence() != Presence.PRESENT;
+    if (hasReturned || state != node.assignedState() || !description.equals(node.description())) {
+      putNode(nodeId, state, Presence.PRESENT, description);
+    }
+    if (hasReturned && state.acceptsReplicas()) {
+      cancelMovesFrom(nodeId);
+    }
+  }
+
+  /** Records that the node has been down for the rebuild delay. */
+  public void markLongDown(NodeRecord node) {
+    putNode(node.id(), node.assignedState(), Presence.LONG_DOWN, node.description());
+  }
+
+  /**
+   * Gives the record a new version even if it has the state; see {@code Controller.setNodeState}.
+   */
+  public void setNodeState(int nodeId, NodeState state) {
+    NodeRecord node = nodes.get(nodeId);
+    if (node != null && node.state() != NodeState.RETIRED) {
+      putNode(nodeId, state, node.presence(), node.description());
+    }
+  }
+
+  public void retireNodes(List<Integer> nodeIds) {
+    nodeIds.forEach(nodeId -> setNodeState(nodeId, NodeState.RETIRED));
+  }
+
+  public void raiseFormatLevel(int newLevel) {
+    isChanged |= newLevel > formatLevel;
+    formatLevel = Math.max(formatLevel, newLevel);
+  }
+
+  /** Makes the result a new version, even if it has no edit. */
+  public void markChanged() {
+    isChanged = true;
+  }
+
+  public void changeToken(TokenRecord change) {
+    TokenTable changed = tokens.applyChange(change, version);
+    isChanged |= !changed.equals(tokens);
+    tokens = changed;
+  }
+
+  /** Replaces the retention policy, unless it differs from {@code expected}. */
+  public void replaceRetention(RetentionPolicy expected, RetentionPolicy replacement) {
+    if (retention.equals(expected)) {
+      retention = replacement;
+      isChanged = true;
+    }
+  }
+
+  public void setTarget(int groupId, IntList target) {
+    putPlacement(getResult().getPlacement(groupId).withTarget(version, target));
+  }
+
+  /** Ends the move, unless the placement has changed since {@code placementVersion}. */
+  public void finishMove(int groupId, long placementVersion) {
+    Placement placement = getResult().getPlacement(groupId);
+    if (placement.version() == placementVersion && placement.isMoving()) {
+      putPlacement(placement.withMoveFinished(version));
+    }
+  }
+
+  /**
+   * Deletes the records of removed nodes and lost disks that no placement names, which retires
+   * them. All their groups have then committed their removal.
+   */
+  public void deleteVacatedNodes() {
+    BitSet hostIds = new BitSet();
+    placements.forEach(placement -> placement.streamHosts().forEach(hostIds::set));
+    isChanged |=
+        nodes
+            .values()
+            .removeIf(
+                node ->
+                    (node.state() == NodeState.REMOVING || node.state().isDiskLost())
+                        && !hostIds.get(node.id()));
+  }
+
+  private void displaceNodeAt(String address) {
+    NodeRecord node = getResult().findNodeAt(address);
+    if (node != null) {
+      putNode(node.id(), node.assignedState(), Presence.DISPLACED, node.description());
+    }
+  }
+
+  /** Gives a node that has returned the replicas that it still has, in place of their rebuilds. */
+  private void cancelMovesFrom(int nodeId) {
+    NodeRecord node = requireNonNull(nodes.get(nodeId));
+    Comparator<NodeRecord> similarity =
+        Comparator.comparing((NodeRecord other) -> other.getAddress().equals(node.getAddress()))
+            .thenComparing(other -> other.getZone().equals(node.getZone()));
+    for (Placement placement : List.copyOf(placements)) {
+      if (placement.leaving().contains(nodeId) && !placement.arriving().isEmpty()) {
+        NodeRecord replacement =
+            placement
+                .arriving()
+                .intStream()
+                .mapToObj(id -> requireNonNull(nodes.get(id)))
+                .max(similarity)
+                .orElseThrow();
+        IntList target = new IntArrayList(placement.target());
+        target.set(target.indexOf(replacement.id()), nodeId);
+        setTarget(placement.groupId(), target);
+      }
+    }
+  }
+
+  private void putNode(
+      int nodeId, NodeState state, Presence presence, NodeDescription description) {
+    nodes.put(nodeId, new NodeRecord(nodeId, version, state, presence, description));
+    isChanged = true;
+  }
+
+  private void putPlacement(Placement placement) {
+    int index = ClusterMetadata.getGroupIndex(placement.groupId(), base.getPartitionCount());
+    placements.set(index, placement);
+    isChanged = true;
+  }
+}

@@ -1,0 +1,134 @@
+package io.tandemlog.server.control.metadata;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.control.context.ControlContext;
+import io.tandemlog.server.control.context.MessageTypes;
+import io.tandemlog.server.kernel.security.TokenAuthenticator;
+import io.tandemlog.storage.KeyValueStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+
+/**
+ * This node's copy of the metadata. The controller's leader pushes each delta to every node. A node
+ * that missed one sees a higher version in a heartbeat or a probe, and pulls from that node.
+ *
+ * <p>A version is published only once it is durable here, so a restart never undoes a version that
+ * this node has acted on.
+ */
+public final class MetadataService {
+  private static final long PULL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  private final ControlContext context;
+  private final KeyValueStore store;
+  private final TokenAuthenticator authenticator;
+  private final List<Consumer<ClusterMetadata>> listeners = new ArrayList<>();
+  private ClusterMetadata published;
+  private ClusterMetadata latest;
+  private boolean isSaving;
+  private long nextPullNanos;
+
+  public MetadataService(
+      ControlContext context,
+      KeyValueStore store,
+      TokenAuthenticator authenticator,
+      ClusterMetadata stored) {
+    this.authenticator = authenticator;
+    this.context = context;
+    this.store = store;
+    published = stored;
+    latest = stored;
+    authenticator.updateTokens(stored.tokens());
+    nextPullNanos = context.getNanos();
+    context.messenger().register(MessageTypes.METADATA_REQUEST, this::onRequest);
+    context.messenger().register(MessageTypes.METADATA_DELTA, this::onDelta);
+  }
+
+  public ClusterMetadata getMetadata() {
+    return published;
+  }
+
+  /** Returns the newest committed metadata, which may not be durable here yet. */
+  public ClusterMetadata getLatestMetadata() {
+    return latest;
+  }
+
+  public long getLatestVersion() {
+    return latest.version();
+  }
+
+  /** Calls {@code listener} now and after every change. */
+  public void addListener(Consumer<ClusterMetadata> listener) {
+    listeners.add(listener);
+    listener.accept(published);
+  }
+
+  /** Notes that {@code nodeId} has {@code version}. */
+  public void onVersionSeen(int nodeId, long version) {
+    if (version > latest.version() && context.getNanos() - nextPullNanos >= 0) {
+      nextPullNanos = context.getNanos() + PULL_INTERVAL_NANOS;
+      context.counters().increment("cluster.metadata_pulled");
+      context.sendMessage(
+          nodeId, MessageTypes.METADATA_REQUEST, body -> body.writeLong(latest.version()));
+    }
+  }
+
+  /** Adopts committed metadata, unless it is older than this node's. */
+  public void offerMetadata(ClusterMetadata metadata) {
+    if (metadata.version() > latest.version()) {
+      latest = metadata;
+      // A revocation must not wait for the disk, which may have stalled.
+      authenticator.updateTokens(metadata.tokens());
+      saveLatest();
+    }
+  }
+
+  /** Sends the last change of {@code metadata} to the other nodes that match {@code filter}. */
+  public void pushDelta(ClusterMetadata metadata, IntPredicate filter) {
+    byte[] delta = metadata.encodeDelta(metadata.version() - 1);
+    for (int nodeId : metadata.nodes().keySet()) {
+      if (nodeId != context.nodeId() && filter.test(nodeId)) {
+        sendDelta(nodeId, delta);
+      }
+    }
+  }
+
+  private void onRequest(int sourceId, int target, ByteBuf body) {
+    long baseVersion = body.readLong();
+    if (baseVersion < latest.version()) {
+      sendDelta(sourceId, latest.encodeDelta(baseVersion));
+    }
+  }
+
+  private void sendDelta(int nodeId, byte[] delta) {
+    context.sendMessage(nodeId, MessageTypes.METADATA_DELTA, body -> Wire.writeBytes(body, delta));
+  }
+
+  private void onDelta(int sourceId, int target, ByteBuf body) {
+    ClusterMetadata next = latest.applyDelta(Wire.readBytes(body));
+    if (next == null) {
+      onVersionSeen(sourceId, Long.MAX_VALUE);
+    } else {
+      offerMetadata(next);
+    }
+  }
+
+  private void saveLatest() {
+    if (isSaving || latest.version() == published.version()) {
+      return;
+    }
+    isSaving = true;
+    ClusterMetadata unsaved = latest;
+    context.writeToDisk(
+        () -> StoredMetadata.writeMetadata(store, unsaved),
+        saved -> {
+          isSaving = false;
+          published = saved;
+          listeners.forEach(listener -> listener.accept(saved));
+          saveLatest();
+        });
+  }
+}

@@ -1,0 +1,83 @@
+package io.tandemlog.server.control.metadata;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
+import it.unimi.dsi.fastutil.ints.IntImmutableList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.stream.IntStream;
+
+/**
+ * Where a Raft group's replicas belong. The group's own configuration says where they are.
+ *
+ * @param version the metadata version that last changed this placement
+ * @param target the intended voters; the first is the preferred leader
+ * @param arriving the nodes of {@code target} that may not be voters yet
+ * @param leaving the nodes outside {@code target} that may still be members
+ * @param founders the group's first configuration, until its first move has finished
+ */
+public record Placement(
+    int groupId,
+    long version,
+    IntList target,
+    IntList arriving,
+    IntList leaving,
+    IntList founders) {
+
+  public boolean isMoving() {
+    return !arriving.isEmpty() || !leaving.isEmpty();
+  }
+
+  /** Returns whether the node must keep a replica of the group. */
+  public boolean isHostedBy(int nodeId) {
+    return target.contains(nodeId) || leaving.contains(nodeId);
+  }
+
+  /** Returns the nodes that keep a replica of the group. */
+  public IntStream streamHosts() {
+    return IntStream.concat(target.intStream(), leaving.intStream());
+  }
+
+  /**
+   * Returns the fewest voters that the group may have. A majority of them must be a majority of the
+   * replica count, so 2 of 3 may remain, or 4 of 5.
+   */
+  public int getMinVoterCount() {
+    return Math.max(1, target.size() - target.size() % 2);
+  }
+
+  Placement withTarget(long newVersion, IntList newTarget) {
+    IntStream newArriving =
+        newTarget.intStream().filter(id -> !target.contains(id) || arriving.contains(id));
+    IntStream newLeaving = streamHosts().filter(id -> !newTarget.contains(id));
+    return new Placement(
+        groupId,
+        newVersion,
+        new IntImmutableList(newTarget),
+        IntImmutableList.toList(newArriving),
+        IntImmutableList.toList(newLeaving),
+        founders);
+  }
+
+  Placement withMoveFinished(long newVersion) {
+    return new Placement(groupId, newVersion, target, IntList.of(), IntList.of(), IntList.of());
+  }
+
+  static Placement read(ByteBuf input) {
+    return new Placement(
+        Wire.readVarintAsInt(input),
+        Wire.readVarint(input),
+        NodeIds.read(input),
+        NodeIds.read(input),
+        NodeIds.read(input),
+        NodeIds.read(input));
+  }
+
+  void write(ByteBuf output) {
+    Wire.writeVarint(output, groupId);
+    Wire.writeVarint(output, version);
+    NodeIds.write(output, target);
+    NodeIds.write(output, arriving);
+    NodeIds.write(output, leaving);
+    NodeIds.write(output, founders);
+  }
+}

@@ -1,0 +1,33 @@
+package io.tandemlog.server.control.metadata;
+
+import io.tandemlog.server.kernel.StoreKeys;
+import io.tandemlog.storage.KeyValueReader;
+import io.tandemlog.storage.KeyValueStore;
+import org.jspecify.annotations.Nullable;
+
+/** This node's durable copy of the cluster metadata. Its methods block. */
+public final class StoredMetadata {
+  private StoredMetadata() {}
+
+  public static @Nullable ClusterMetadata readMetadata(KeyValueReader store) {
+    byte[] value = store.get(getKey());
+    return value == null ? null : ClusterMetadata.decode(value);
+  }
+
+  /** Returns {@code metadata} once it is durable. */
+  public static ClusterMetadata writeMetadata(KeyValueStore store, ClusterMetadata metadata) {
+    store.write(batch -> batch.put(getKey(), metadata.encodeDelta(0)));
+    flushNodeValues(store);
+    return metadata;
+  }
+
+  /** Makes the node-wide values durable, also in a backup: a member cannot start without them. */
+  public static void flushNodeValues(KeyValueStore store) {
+    store.backUpRange(StoreKeys.getNodeValuesStart(), StoreKeys.getNodeValuesEnd());
+    store.flush();
+  }
+
+  private static byte[] getKey() {
+    return StoreKeys.getTableStart(StoreKeys.NODE_GROUP, StoreKeys.FIRST_STATE_MACHINE_TABLE);
+  }
+}

@@ -1,0 +1,14 @@
+package io.tandemlog.server.control.placement;
+
+/** The controller leader's knowledge of which nodes answer, and which groups have a leader. */
+public interface NodeHealth {
+  boolean isUp(int nodeId);
+
+  /** Returns whether the node has been down for so long that its replicas are rebuilt elsewhere. */
+  boolean isLost(int nodeId);
+
+  /** Returns false if the group is known to have no leader, so that it cannot change members. */
+  default boolean hasLeader(int groupId) {
+    return true;
+  }
+}

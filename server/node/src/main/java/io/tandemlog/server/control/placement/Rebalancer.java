@@ -1,0 +1,324 @@
+package io.tandemlog.server.control.placement;
+
+import static io.tandemlog.server.kernel.ClusterView.NO_NODE;
+import static java.util.Objects.requireNonNull;
+
+import io.tandemlog.server.control.metadata.ClusterMetadata;
+import io.tandemlog.server.control.metadata.MetadataEditor;
+import io.tandemlog.server.control.metadata.NodeRecord;
+import io.tandemlog.server.control.metadata.NodeState;
+import io.tandemlog.server.control.metadata.Placement;
+import io.tandemlog.server.control.metadata.Presence;
+import io.tandemlog.server.kernel.Targets;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Plans the next few moves: first those that restore redundancy, then those that even out replica
+ * counts. The plan is a function of the metadata and of health, so a new controller leader
+ * continues it with no state of its own.
+ */
+public final class Rebalancer {
+  /** The limit on replicas that one node receives at a time. */
+  static final int MAX_ARRIVING_PER_NODE = 8;
+
+  /** The limit on moves per plan, which bounds its running time and the size of a delta. */
+  private static final int MAX_MOVES_PER_PLAN = 64;
+
+  private final MetadataEditor editor;
+  private final NodeHealth health;
+
+  /** The nodes that may receive any replica, now or once they have started. */
+  private final int[] candidateIds;
+
+  /** The candidates that can receive replicas now. */
+  private final BitSet readyIds = new BitSet();
+
+  private final int[] replicaCounts;
+  private final int[] arrivingCounts;
+  private final BitSet[] peers;
+  private final int stayingNodeCount;
+  private final int replicaCount;
+  private final int maxReplicasPerNode;
+  private final ZoneRule partitionZoneRule;
+  private int moveCount;
+
+  private Rebalancer(MetadataEditor editor, NodeHealth health) {
+    this.editor = editor;
+    this.health = health;
+    ClusterMetadata metadata = editor.getResult();
+    Collection<NodeRecord> nodes = metadata.nodes().values();
+    // A disk may be only the empty mount point of a displaced one, and vanish when that returns. If
+    // it received other replicas too, two such disks could become the majority of a group.
+    Set<String> displacedAddresses =
+        nodes.stream()
+            .filter(node -> node.state() == NodeState.DISPLACED)
+            .map(NodeRecord::getAddress)
+            .collect(Collectors.toSet());
+    candidateIds =
+        nodes.stream()
+            .filter(node -> !node.state().isVacating() && node.presence() == Presence.PRESENT)
+            .filter(node -> !displacedAddresses.contains(node.getAddress()))
+            .mapToInt(NodeRecord::id)
+            .toArray();
+    IntStream.of(candidateIds).filter(this::isRunning).forEach(readyIds::set);
+    stayingNodeCount = (int) nodes.stream().filter(node -> !node.state().isVacating()).count();
+    replicaCount = Math.min(metadata.replicationFactor(), stayingNodeCount);
+    maxReplicasPerNode =
+        ZoneRule.getMaxReplicasPerNode(
+            metadata.getPartitionCount(), replicaCount, stayingNodeCount);
+    partitionZoneRule = new ZoneRule(metadata.nodes(), metadata.replicationFactor());
+    replicaCounts = new int[metadata.nextNodeId()];
+    arrivingCounts = new int[metadata.nextNodeId()];
+    peers = new BitSet[metadata.nextNodeId()];
+    Arrays.setAll(peers, _ -> new BitSet());
+    metadata.placements().forEach(placement -> countPlacement(placement, 1));
+  }
+
+  public static void planMoves(MetadataEditor editor, NodeHealth health) {
+    updatePresences(editor, health);
+    Rebalancer rebalancer = new Rebalancer(editor, health);
+    ClusterMetadata metadata = editor.getResult();
+    int controllerSize = InitialPlacement.getControllerSize(rebalancer.stayingNodeCount);
+    rebalancer.repairGroup(
+        Targets.CONTROLLER_GROUP, controllerSize, new ZoneRule(metadata.nodes(), controllerSize));
+    for (int partitionId = 0; partitionId < metadata.getPartitionCount(); partitionId++) {
+      rebalancer.repairGroup(partitionId, rebalancer.replicaCount, rebalancer.partitionZoneRule);
+    }
+    if (rebalancer.moveCount == 0) {
+      rebalancer.balanceReplicas();
+    }
+    if (editor.getResult().placements().stream().noneMatch(rebalancer::isMoveActive)) {
+      LeaderBalancer.balanceLeaders(editor);
+    }
+  }
+
+  /** The groups' leaders read from the metadata which voters are lost. */
+  private static void updatePresences(MetadataEditor editor, NodeHealth health) {
+    for (NodeRecord node : List.copyOf(editor.getResult().nodes().values())) {
+      if (node.presence() == Presence.PRESENT && health.isLost(node.id())) {
+        editor.markLongDown(node);
+      } else if (node.presence() == Presence.LONG_DOWN && health.isUp(node.id())) {
+        editor.confirmNode(node.id(), node.description());
+      }
+    }
+  }
+
+  private void repairGroup(int groupId, int size, ZoneRule zoneRule) {
+    ClusterMetadata metadata = editor.getResult();
+    Placement placement = metadata.getPlacement(groupId);
+    IntList target = placement.target();
+    if (!health.hasLeader(groupId) || moveCount >= MAX_MOVES_PER_PLAN) {
+      return;
+    }
+    for (int memberId : target.toIntArray()) {
+      int destinationId =
+          chooseReplacement(placement, requireNonNull(metadata.getNode(memberId)), zoneRule);
+      if (destinationId != NO_NODE && tryMove(placement, memberId, destinationId)) {
+        return;
+      }
+    }
+    if (target.size() < size) {
+      int destinationId = chooseDestination(placement, NO_NODE, zoneRule, Integer.MAX_VALUE);
+      if (destinationId != NO_NODE) {
+        tryMove(placement, NO_NODE, destinationId);
+      }
+    } else if (target.size() > Math.max(size, metadata.getMinReplicaCount(groupId))) {
+      shrinkGroup(placement);
+    }
+  }
+
+  /** Drops a vacating member that no node can replace. */
+  private void shrinkGroup(Placement placement) {
+    for (int memberId : placement.target().toIntArray()) {
+      NodeRecord member = requireNonNull(editor.getResult().getNode(memberId));
+      if (member.state().isVacating() && findSuccessor(placement, member) == NO_NODE) {
+        IntList newTarget = new IntArrayList(placement.target());
+        newTarget.rem(memberId);
+        editor.setTarget(placement.groupId(), newTarget);
+        return;
+      }
+    }
+  }
+
+  /** Returns the node to which the member's replica should move now, or no node. */
+  private int chooseReplacement(Placement placement, NodeRecord member, ZoneRule zoneRule) {
+    int successorId = findSuccessor(placement, member);
+    if (successorId != NO_NODE) {
+      return isRunning(successorId) ? successorId : NO_NODE;
+    }
+    int cost = zoneRule.getCost(placement.target(), member.id(), member.id());
+    int maxCost;
+    if (member.state().isVacating()) {
+      maxCost = Integer.MAX_VALUE;
+    } else if (member.presence() == Presence.LONG_DOWN) {
+      // The node may return, so the replicas of a lost zone are not copied into the other zones.
+      maxCost = Math.max(cost, ZoneRule.UNKNOWN_ZONE_COST);
+    } else if (cost > 0 && isSettled(placement)) {
+      maxCost = cost - 1;
+    } else {
+      return NO_NODE;
+    }
+    return chooseDestination(placement, member.id(), zoneRule, maxCost);
+  }
+
+  /** Returns the disk that now has a lost disk's address, which keeps every copyset as it was. */
+  private int findSuccessor(Placement placement, NodeRecord member) {
+    if (!member.state().isDiskLost()) {
+      return NO_NODE;
+    }
+    NodeRecord successor = editor.getResult().findNodeAt(member.getAddress());
+    return successor == null
+            || successor.state().isVacating()
+            || successor.presence() != Presence.PRESENT
+            || placement.target().contains(successor.id())
+        ? NO_NODE
+        : successor.id();
+  }
+
+  /**
+   * Returns the ready node with the lowest zone cost, then the fewest replicas, and then the fewest
+   * new peers. Returns no node if that cost exceeds {@code maxCost}, or if a node that is starting
+   * or briefly down has a lower one.
+   */
+  private int chooseDestination(Placement placement, int sourceId, ZoneRule zoneRule, int maxCost) {
+    IntList target = placement.target();
+    boolean isPartition = placement.groupId() != Targets.CONTROLLER_GROUP;
+    int bestId = NO_NODE;
+    long bestRank = Long.MAX_VALUE;
+    for (int nodeId : candidateIds) {
+      int cost = zoneRule.getCost(target, sourceId, nodeId);
+      if (cost > maxCost
+          || target.contains(nodeId)
+          || (isPartition && replicaCounts[nodeId] >= maxReplicasPerNode)) {
+        continue;
+      }
+      long rank =
+          ((long) cost << 48)
+              + (readyIds.get(nodeId) ? 0 : 1L << 40)
+              + ((long) replicaCounts[nodeId] << 8)
+              + countNewPeers(target, sourceId, nodeId);
+      if (rank < bestRank) {
+        bestRank = rank;
+        bestId = nodeId;
+      }
+    }
+    return readyIds.get(bestId) ? bestId : NO_NODE;
+  }
+
+  private void balanceReplicas() {
+    // A node that is down for now keeps its replicas, so they are not part of the mean.
+    double mean = readyIds.stream().map(id -> replicaCounts[id]).average().orElse(0);
+    IntList receiverIds = IntArrayList.toList(readyIds.stream());
+    while (!receiverIds.isEmpty() && moveCount < MAX_MOVES_PER_PLAN) {
+      int receiverId =
+          receiverIds
+              .intStream()
+              .reduce((a, b) -> replicaCounts[b] < replicaCounts[a] ? b : a)
+              .orElseThrow();
+      int maxCount = readyIds.stream().map(id -> replicaCounts[id]).max().orElseThrow();
+      if (replicaCounts[receiverId] >= mean || maxCount - replicaCounts[receiverId] <= 1) {
+        return;
+      }
+      if (!tryMoveOneTo(receiverId, mean)) {
+        receiverIds.rem(receiverId);
+      }
+    }
+  }
+
+  private boolean tryMoveOneTo(int receiverId, double mean) {
+    record Candidate(Placement placement, int sourceId, long rank) {}
+    Candidate best = null;
+    ClusterMetadata metadata = editor.getResult();
+    for (Placement placement : metadata.placements().subList(0, metadata.getPartitionCount())) {
+      IntList target = placement.target();
+      for (int i = 0; i < target.size() && !target.contains(receiverId); i++) {
+        int sourceId = target.getInt(i);
+        int sourceCount = replicaCounts[sourceId];
+        if (sourceCount <= mean || sourceCount <= replicaCounts[receiverId] + 1) {
+          continue;
+        }
+        // Sources above the final maximum come first, so that no replica has to move twice.
+        long rank =
+            (sourceCount > Math.ceil(mean) ? 0 : 1L << 40)
+                + ((long) countNewPeers(target, sourceId, receiverId) << 32)
+                - sourceCount;
+        if ((best == null || rank < best.rank())
+            && readyIds.get(sourceId)
+            && partitionZoneRule.getCost(target, sourceId, receiverId)
+                <= partitionZoneRule.getCost(target, sourceId, sourceId)
+            && isSettled(placement)) {
+          best = new Candidate(placement, sourceId, rank);
+        }
+      }
+    }
+    return best != null && tryMove(best.placement(), best.sourceId(), receiverId);
+  }
+
+  private boolean isRunning(int nodeId) {
+    return !editor.getResult().hasState(nodeId, NodeState.JOINING) && health.isUp(nodeId);
+  }
+
+  private boolean isSettled(Placement placement) {
+    return !placement.isMoving()
+        && health.hasLeader(placement.groupId())
+        && placement.streamHosts().allMatch(health::isUp);
+  }
+
+  /** Returns whether the group has a move that can finish. No other move may delay anything. */
+  private boolean isMoveActive(Placement placement) {
+    if (!placement.isMoving() || !health.hasLeader(placement.groupId())) {
+      return false;
+    }
+    ClusterMetadata metadata = editor.getResult();
+    return placement.arriving().intStream().allMatch(health::isUp)
+        && placement.target().intStream().filter(id -> !metadata.isLost(id)).count()
+            >= placement.getMinVoterCount();
+  }
+
+  private int countNewPeers(IntList target, int sourceId, int destinationId) {
+    int count = 0;
+    for (int i = 0; i < target.size(); i++) {
+      int memberId = target.getInt(i);
+      count += memberId != sourceId && !peers[destinationId].get(memberId) ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Replaces {@code sourceId}, or adds a replica if it is {@code NO_NODE}, within the limits. */
+  private boolean tryMove(Placement placement, int sourceId, int destinationId) {
+    if (arrivingCounts[destinationId] >= MAX_ARRIVING_PER_NODE || moveCount >= MAX_MOVES_PER_PLAN) {
+      return false;
+    }
+    IntList target = new IntArrayList(placement.target());
+    if (sourceId == NO_NODE) {
+      target.add(destinationId);
+    } else {
+      target.set(target.indexOf(sourceId), destinationId);
+    }
+    countPlacement(placement, -1);
+    editor.setTarget(placement.groupId(), target);
+    countPlacement(editor.getResult().getPlacement(placement.groupId()), 1);
+    moveCount++;
+    return true;
+  }
+
+  private void countPlacement(Placement placement, int sign) {
+    if (placement.groupId() == Targets.CONTROLLER_GROUP) {
+      return;
+    }
+    boolean isActive = isMoveActive(placement);
+    for (int memberId : placement.target().toIntArray()) {
+      replicaCounts[memberId] += sign;
+      arrivingCounts[memberId] += isActive && placement.arriving().contains(memberId) ? sign : 0;
+      placement.target().intStream().forEach(peers[memberId]::set);
+    }
+  }
+}

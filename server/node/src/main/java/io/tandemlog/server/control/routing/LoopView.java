@@ -1,0 +1,277 @@
+package io.tandemlog.server.control.routing;
+
+import io.tandemlog.server.control.metadata.ClusterMetadata;
+import io.tandemlog.server.kernel.ClusterTime;
+import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.RetentionPolicy;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+
+/** One loop's copy of what the control plane knows. Every method is called on that loop. */
+public final class LoopView implements ClusterView {
+  private static final long ELECTION_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
+  private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final NodeLoop loop;
+  private final int localNodeId;
+  private final IntConsumer misrouteHandler;
+  private final List<Listener> listeners = new ArrayList<>();
+  private final int[] leaders;
+  private final int[] historyEpochs;
+  private final BitSet alivePeers = new BitSet();
+  private final BitSet suspectPeers = new BitSet();
+  private final BitSet lostRoutes = new BitSet();
+  private final BitSet retiredIds = new BitSet();
+  private final BitSet nearlyFullPeers = new BitSet();
+  private final BitSet misrouteSenders = new BitSet();
+  private final Int2LongOpenHashMap leadableSinceNanos = new Int2LongOpenHashMap();
+  private final NodeDelays delays;
+  private final ClusterTime time;
+  private ClusterMetadata metadata;
+  private List<String> gatewayAddresses = List.of();
+  private int assignmentCount;
+  private long clusterMicros;
+  private long recoveryEndNanos;
+  private long electionEndNanos;
+  private boolean isAcceptingWrites;
+  private boolean isClockConfirmed;
+
+  /** {@code misrouteHandler} is called on this loop, at most once per node and iteration. */
+  public LoopView(
+      NodeLoop loop,
+      int localNodeId,
+      ClusterMetadata metadata,
+      ClusterTime time,
+      IntConsumer misrouteHandler) {
+    this.loop = loop;
+    this.localNodeId = localNodeId;
+    this.metadata = metadata;
+    this.time = time;
+    this.misrouteHandler = misrouteHandler;
+    delays = new NodeDelays(localNodeId);
+    leaders = new int[metadata.placements().size()];
+    historyEpochs = new int[leaders.length];
+    alivePeers.set(localNodeId);
+    recoveryEndNanos = loop.getNanos();
+    setMetadata(metadata);
+  }
+
+  @Override
+  public int getLocalNodeId() {
+    return localNodeId;
+  }
+
+  @Override
+  public long getClusterId() {
+    return metadata.clusterId();
+  }
+
+  @Override
+  public int getNodeCount() {
+    return metadata.nodes().size();
+  }
+
+  @Override
+  public RetentionPolicy getRetentionPolicy() {
+    return metadata.retention();
+  }
+
+  @Override
+  public int getPartitionCount() {
+    return leaders.length - 1;
+  }
+
+  @Override
+  public long getClusterMicros() {
+    // A reading that raced with a change to half speed can exceed the next one.
+    clusterMicros = Math.max(clusterMicros, time.getMicros(loop.getNanos()));
+    return clusterMicros;
+  }
+
+  @Override
+  public void raiseClusterTime(long micros) {
+    time.raiseTo(micros);
+  }
+
+  @Override
+  public boolean isClusterTimeConfirmed() {
+    return isClockConfirmed;
+  }
+
+  @Override
+  public int getLeader(int partitionId) {
+    return leaders[ClusterMetadata.getGroupIndex(partitionId, getPartitionCount())];
+  }
+
+  @Override
+  public int getHistoryEpoch(int partitionId) {
+    return historyEpochs[ClusterMetadata.getGroupIndex(partitionId, getPartitionCount())];
+  }
+
+  @Override
+  public boolean isRetired(int nodeId) {
+    return retiredIds.get(nodeId);
+  }
+
+  @Override
+  public boolean isAcceptingWrites() {
+    return isAcceptingWrites;
+  }
+
+  @Override
+  public List<String> getGatewayAddresses() {
+    List<String> addresses = new ArrayList<>(gatewayAddresses);
+    Collections.shuffle(addresses, loop.getRandom());
+    return addresses;
+  }
+
+  @Override
+  public List<String> assignGateway() {
+    List<String> addresses = new ArrayList<>(gatewayAddresses);
+    Collections.rotate(addresses, assignmentCount++ + loop.getIndex());
+    return addresses;
+  }
+
+  @Override
+  public boolean isPeerAlive(int nodeId) {
+    return alivePeers.get(nodeId);
+  }
+
+  @Override
+  public boolean isElectionInProgress() {
+    return !lostRoutes.isEmpty() && loop.getNanos() - electionEndNanos < 0;
+  }
+
+  @Override
+  public boolean isPeerSuspect(int nodeId) {
+    return suspectPeers.get(nodeId);
+  }
+
+  @Override
+  public boolean isPeerDiskNearlyFull(int nodeId) {
+    return nearlyFullPeers.get(nodeId);
+  }
+
+  @Override
+  public void reportMisrouted(int nodeId, int partitionId) {
+    if (misrouteSenders.isEmpty()) {
+      loop.deferWork(
+          () -> {
+            misrouteSenders.stream().forEach(misrouteHandler);
+            misrouteSenders.clear();
+          });
+    }
+    misrouteSenders.set(nodeId);
+  }
+
+  @Override
+  public void addListener(Listener listener) {
+    listeners.add(listener);
+  }
+
+  public NodeDelays getDelays() {
+    return delays;
+  }
+
+  public NodeLoop getLoop() {
+    return loop;
+  }
+
+  public ClusterMetadata getMetadata() {
+    return metadata;
+  }
+
+  /** Returns whether a peer is suspect or has just failed, so that optional work should wait. */
+  public boolean isRecoveringFromFault() {
+    return !suspectPeers.isEmpty() || loop.getNanos() - recoveryEndNanos < 0;
+  }
+
+  /** Returns whether the peer has been alive and not stopping for {@code durationNanos}. */
+  public boolean canLead(int nodeId, long durationNanos) {
+    return leadableSinceNanos.containsKey(nodeId)
+        && loop.getNanos() - leadableSinceNanos.get(nodeId) >= durationNanos;
+  }
+
+  public void setMetadata(ClusterMetadata newMetadata) {
+    metadata = newMetadata;
+    for (int nodeId = 1; nodeId < metadata.nextNodeId(); nodeId++) {
+      retiredIds.set(nodeId, metadata.isRetired(nodeId));
+    }
+  }
+
+  /**
+   * Applies triples of group index, leader and epoch. Each triple with a leader is a route reset.
+   */
+  public void setRoutes(int[] routes) {
+    for (int i = 0; i < routes.length; i += 3) {
+      if (routes[i + 1] == NO_NODE) {
+        lostRoutes.set(routes[i]);
+        electionEndNanos = loop.getNanos() + ELECTION_NANOS;
+      } else {
+        lostRoutes.clear(routes[i]);
+      }
+      leaders[routes[i]] = routes[i + 1];
+      historyEpochs[routes[i]] = routes[i + 2];
+    }
+    for (int i = 0; i < routes.length; i += 3) {
+      if (routes[i + 1] != NO_NODE && routes[i] < getPartitionCount()) {
+        int partitionId = routes[i];
+        notifyListeners(listener -> listener.onRouteReset(partitionId));
+      }
+    }
+  }
+
+  public void setPeerState(int nodeId, NodeCondition condition) {
+    boolean isAlive = condition.isWorking();
+    nearlyFullPeers.set(nodeId, isAlive && condition.isDiskNearlyFull());
+    if (isAlive && !condition.isStopping() && nodeId != localNodeId) {
+      leadableSinceNanos.putIfAbsent(nodeId, loop.getNanos());
+    } else {
+      leadableSinceNanos.remove(nodeId);
+    }
+    if (alivePeers.get(nodeId) != isAlive) {
+      alivePeers.set(nodeId, isAlive);
+      if (!isAlive) {
+        recoveryEndNanos = loop.getNanos() + RECOVERY_NANOS;
+      }
+      notifyListeners(listener -> listener.onPeerLivenessChanged(nodeId));
+    }
+  }
+
+  public void setSuspect(int nodeId, boolean isSuspect) {
+    suspectPeers.set(nodeId, isSuspect);
+    if (!isSuspect) {
+      notifyListeners(Listener::onSuspicionEnded);
+    }
+  }
+
+  public void setAcceptingWrites(boolean isAccepting) {
+    boolean isNewlyRefusing = isAcceptingWrites && !isAccepting;
+    isAcceptingWrites = isAccepting;
+    if (isNewlyRefusing) {
+      notifyListeners(Listener::onWritesRefused);
+    }
+  }
+
+  public void setGatewayAddresses(List<String> addresses) {
+    gatewayAddresses = addresses;
+  }
+
+  public void confirmClusterTime() {
+    isClockConfirmed = true;
+  }
+
+  private void notifyListeners(Consumer<Listener> event) {
+    // A listener may add another.
+    for (int i = 0; i < listeners.size(); i++) {
+      event.accept(listeners.get(i));
+    }
+  }
+}

@@ -1,0 +1,134 @@
+package io.tandemlog.server.control.status;
+
+import io.tandemlog.raft.Configuration;
+import io.tandemlog.server.control.command.Problem;
+import io.tandemlog.server.control.command.ProblemList;
+import io.tandemlog.server.control.metadata.ClusterMetadata;
+import io.tandemlog.server.control.metadata.NodeState;
+import io.tandemlog.server.control.metadata.Placement;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the problems that the reports of one status round show. */
+final class HealthCheck {
+  private final ClusterStatus status;
+  private final ClusterMetadata metadata;
+
+  /** The next step for a problem that nodes without a report cause. */
+  private final String restartStep;
+
+  HealthCheck(ClusterStatus status) {
+    this.status = status;
+    metadata = status.getMetadata();
+    restartStep = describeRestartStep();
+  }
+
+  void addProblems(ProblemList problems) {
+    ZoneWarnings.findWarnings(metadata).forEach(problems::addWarning);
+    boolean areGroupsHealthy = true;
+    for (Placement placement : metadata.placements()) {
+      Problem problem = findGroupProblem(placement);
+      if (problem != null) {
+        problems.addForGroup(placement.groupId(), problem);
+        areGroupsHealthy = false;
+      }
+    }
+    for (int nodeId : metadata.nodes().keySet()) {
+      NodeReport report = status.getReport(nodeId);
+      Problem problem = report == null ? null : findNodeProblem(report, areGroupsHealthy);
+      if (problem != null) {
+        problems.addForNode(nodeId, problem);
+      }
+    }
+  }
+
+  /** Returns why the group is not healthy, or null. */
+  @Nullable Problem findGroupProblem(Placement placement) {
+    int groupId = placement.groupId();
+    ReplicaReport leader = status.getReplica(groupId, status.getLeader(groupId));
+    long answerCount = placement.target().intStream().filter(this::hasAnswered).count();
+    List<Integer> awaitedIds = leader == null ? status.findAwaitedNodes(groupId) : List.of();
+    if (!awaitedIds.isEmpty()) {
+      String nodes = ProblemList.formatIds("node", awaitedIds);
+      return Problem.ofUnavailable(
+          "no leader until "
+              + nodes
+              + " can vote, because too few replicas can prove that their disks are current",
+          "start or reconnect "
+              + nodes
+              + ", or see \"tandem node trust-disk --help\" if that is impossible");
+    } else if (leader == null
+        && status.getReplicas(groupId).values().stream().anyMatch(ReplicaReport::lacksEntries)) {
+      return Problem.ofUnavailable(
+          "no leader until a replica can supply damaged entries",
+          "start or reconnect every replica; if none has the entries, see \"tandem node trust-disk --help\"");
+    } else if (leader == null) {
+      return Problem.ofUnavailable(
+          "no leader",
+          2 * answerCount > placement.target().size()
+              ? "wait for the election"
+              : restartStep + ", or see \"tandem partition recover --help\" if the disks are lost");
+    } else if (answerCount < placement.target().size()) {
+      int nodeId =
+          placement.target().intStream().filter(id -> !hasAnswered(id)).findFirst().orElseThrow();
+      return Problem.ofDegraded("no answer from the replica on node " + nodeId, restartStep);
+    } else if (placement.isMoving() || !matchesTarget(leader.configuration(), placement.target())) {
+      return Problem.ofDegraded("a replica move in progress", "wait for the move to finish");
+    } else if (!placement.target().intStream().allMatch(id -> status.isCaughtUp(groupId, id))) {
+      return Problem.ofDegraded("a replica that is catching up", "wait for it to catch up");
+    }
+    return null;
+  }
+
+  private static @Nullable Problem findNodeProblem(NodeReport report, boolean areGroupsHealthy) {
+    if (report.disk().equals(NodeReport.DISK_STALLED)) {
+      return Problem.ofDegraded("a stalled disk", "check or replace the device");
+    } else if (report.continuity().isOld()) {
+      return Problem.ofDegraded(
+          "a disk that has lost synced data and is catching up", "keep the other nodes running");
+    } else if (!report.isAcceptingWrites()) {
+      return Problem.ofDegraded(
+          "writes refused (starting, stopping or cut off)",
+          "if this lasts, check that node's log and network");
+    } else if (report.scrub().isStoreUnverified()) {
+      return Problem.ofDegraded(
+          "a store that has not been verified since the start", "wait for the scrub");
+    } else if (report.scrub().damagedRecordCount() > 0) {
+      return Problem.ofDegraded(
+          "damaged records that have not been repaired", "keep the other nodes running");
+    } else if (areGroupsHealthy && report.unroutedCount() > 0) {
+      return Problem.ofDegraded(
+          "leaders not known yet", "if this lasts, check the network between the nodes");
+    }
+    return null;
+  }
+
+  private String describeRestartStep() {
+    List<Integer> downIds = new ArrayList<>();
+    List<Integer> displacedIds = new ArrayList<>();
+    for (int nodeId : metadata.nodes().keySet()) {
+      if (!hasAnswered(nodeId) && !metadata.isRetired(nodeId)) {
+        (metadata.hasState(nodeId, NodeState.DISPLACED) ? displacedIds : downIds).add(nodeId);
+      }
+    }
+    if (!downIds.isEmpty()) {
+      return "start or reconnect " + ProblemList.formatIds("node", downIds);
+    }
+    return displacedIds.isEmpty()
+        ? "start a node with an empty disk for each lost one"
+        : "if the data of "
+            + ProblemList.formatIds("node", displacedIds)
+            + " still exists, mount it and restart the server at that address";
+  }
+
+  private boolean hasAnswered(int nodeId) {
+    return status.getReport(nodeId) != null;
+  }
+
+  private static boolean matchesTarget(Configuration configuration, List<Integer> target) {
+    return configuration.learners().isEmpty()
+        && configuration.voters().size() == target.size()
+        && configuration.voters().containsAll(target);
+  }
+}

@@ -1,0 +1,92 @@
+package io.tandemlog.server.control.status;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.control.clock.ClockReport;
+import io.tandemlog.server.control.disk.DiskReport;
+import io.tandemlog.server.kernel.ScrubStatus;
+import io.tandemlog.storage.DiskUsage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * One node's answer to a status request.
+ *
+ * @param isServing whether the node had opened its replicas before it listed them
+ * @param unroutedCount the groups for which the node knows no leader
+ * @param disk {@code ok}, {@code nearly_full} or {@code stalled}
+ */
+public record NodeReport(
+    long metadataVersion,
+    boolean isAcceptingWrites,
+    int unroutedCount,
+    String disk,
+    DiskUsage usage,
+    LoopPart loops,
+    int maxFormatLevel,
+    boolean isServing,
+    DiskReport continuity,
+    ClockReport clock,
+    ScrubStatus scrub) {
+
+  public static final String DISK_STALLED = "stalled";
+
+  /** The replicas and counters of one loop, or of several together. */
+  public record LoopPart(List<ReplicaReport> replicas, Map<String, Long> counters) {
+    public static LoopPart createEmpty() {
+      return new LoopPart(new ArrayList<>(), new TreeMap<>());
+    }
+
+    public void addPart(LoopPart other) {
+      replicas.addAll(other.replicas);
+      other.counters.forEach((name, count) -> counters.merge(name, count, Long::sum));
+    }
+  }
+
+  static NodeReport read(ByteBuf input) {
+    LoopPart loops = LoopPart.createEmpty();
+    for (int count = Wire.readLength(input); count > 0; count--) {
+      loops.replicas().add(ReplicaReport.read(input));
+    }
+    for (int count = Wire.readLength(input); count > 0; count--) {
+      loops.counters().put(Wire.readString(input), Wire.readVarint(input));
+    }
+    return new NodeReport(
+        Wire.readVarint(input),
+        input.readBoolean(),
+        Wire.readVarintAsInt(input),
+        Wire.readString(input),
+        new DiskUsage(input.readLong(), input.readLong(), input.readLong(), input.readLong()),
+        loops,
+        Wire.readVarintAsInt(input),
+        input.readBoolean(),
+        DiskReport.read(input),
+        ClockReport.read(input),
+        ScrubStatus.read(input));
+  }
+
+  void write(ByteBuf output, boolean includesCounters) {
+    Wire.writeVarint(output, loops.replicas().size());
+    loops.replicas().forEach(replica -> replica.write(output));
+    Map<String, Long> counters = includesCounters ? loops.counters() : Map.of();
+    Wire.writeVarint(output, counters.size());
+    counters.forEach(
+        (name, count) -> {
+          Wire.writeString(output, name);
+          Wire.writeVarint(output, count);
+        });
+    Wire.writeVarint(output, metadataVersion);
+    output.writeBoolean(isAcceptingWrites);
+    Wire.writeVarint(output, unroutedCount);
+    Wire.writeString(output, disk);
+    output.writeLong(usage.usedBytes()).writeLong(usage.freeBytes());
+    output.writeLong(usage.writtenBytes()).writeLong(usage.syncCount());
+    Wire.writeVarint(output, maxFormatLevel);
+    output.writeBoolean(isServing);
+    continuity.write(output);
+    clock.write(output);
+    scrub.write(output);
+  }
+}

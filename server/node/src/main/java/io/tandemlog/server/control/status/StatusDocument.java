@@ -1,0 +1,189 @@
+package io.tandemlog.server.control.status;
+
+import io.tandemlog.server.control.clock.ClockReport;
+import io.tandemlog.server.control.command.JsonObject;
+import io.tandemlog.server.control.command.Problem;
+import io.tandemlog.server.control.command.ProblemList;
+import io.tandemlog.server.control.context.NodeDescription;
+import io.tandemlog.server.control.metadata.ClusterMetadata;
+import io.tandemlog.server.control.metadata.NodeRecord;
+import io.tandemlog.server.control.metadata.NodeState;
+import io.tandemlog.server.control.metadata.Placement;
+import io.tandemlog.server.kernel.ScrubStatus;
+import io.tandemlog.server.kernel.Targets;
+import io.tandemlog.storage.DiskUsage;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the JSON result of {@code status}. */
+public final class StatusDocument {
+  private StatusDocument() {}
+
+  /** Describes the nodes that wait for {@code init}. */
+  public static JsonObject describeRoster(List<NodeDescription> roster, Problem problem) {
+    ProblemList problems = new ProblemList();
+    problems.add(problem);
+    return problems
+        .writeTo(new JsonObject().put("cluster_id", null))
+        .put("verified", false)
+        .put("nodes", roster.stream().map(node -> describeNode(0, "joining", node, 0, 0)).toList())
+        .put("partitions", List.of());
+  }
+
+  /** {@code ownProblem} says why the answering node is apart from its cluster, if it is. */
+  public static JsonObject describeCluster(
+      ClusterStatus status,
+      int localNodeId,
+      @Nullable Problem ownProblem,
+      Function<NodeRecord, String> addressFinder,
+      boolean includesCounters) {
+    ClusterMetadata metadata = status.getMetadata();
+    HealthCheck health = new HealthCheck(status);
+    List<JsonObject> partitions = new ArrayList<>();
+    int[] replicaCounts = new int[metadata.nextNodeId()];
+    long inDoubtCount = 0;
+    for (Placement placement : metadata.placements().subList(0, metadata.getPartitionCount())) {
+      JsonObject partition =
+          describePartition(status, placement)
+              .put("healthy", health.findGroupProblem(placement) == null);
+      inDoubtCount += partition.getLong("in_doubt");
+      partitions.add(partition);
+      placement.streamHosts().forEach(nodeId -> replicaCounts[nodeId]++);
+    }
+    int[] leaderCounts = status.countLeaders();
+    List<JsonObject> nodes = new ArrayList<>();
+    for (NodeRecord node : metadata.nodes().values()) {
+      NodeReport report = status.getReport(node.id());
+      JsonObject description =
+          describeNode(
+              node.id(),
+              formatState(node.state(), report != null),
+              new NodeDescription(
+                  node.description().diskId(),
+                  report == null ? node.getAddress() : addressFinder.apply(node),
+                  node.getZone()),
+              leaderCounts[node.id()],
+              replicaCounts[node.id()]);
+      nodes.add(addReport(description, report, includesCounters));
+    }
+    ClockReport clock = findMedianClock(status);
+    ProblemList problems = new ProblemList();
+    if (metadata.isRetired(localNodeId)) {
+      // A removed node has no sessions, so it would report the whole cluster as down.
+      problems.add(
+          Problem.ofUnavailable(
+              "node " + localNodeId + ", which answered, was removed and reaches no member",
+              "ask another node"));
+    } else if (ownProblem != null) {
+      problems.add(ownProblem);
+    } else {
+      health.addProblems(problems);
+    }
+    return problems
+        .writeTo(
+            new JsonObject()
+                .put("cluster_id", metadata.formatClusterId())
+                .put("node_id", localNodeId))
+        .put("verified", status.isVerified())
+        .put("metadata_version", metadata.version())
+        .put("format_level", metadata.formatLevel())
+        .put("cluster_time_micros", clock == null ? null : clock.clusterMicros())
+        .put("cluster_time_offset_ms", clock == null ? null : clock.getOffsetMillis())
+        .put(
+            "controller",
+            new JsonObject()
+                .put("leader", status.getLeader(Targets.CONTROLLER_GROUP))
+                .put("members", metadata.getPlacement(Targets.CONTROLLER_GROUP).target()))
+        .put("partition_count", metadata.getPartitionCount())
+        .put("replication_factor", metadata.replicationFactor())
+        .put("in_doubt", inDoubtCount)
+        .put("nodes", nodes)
+        .put("partitions", partitions);
+  }
+
+  private static @Nullable ClockReport findMedianClock(ClusterStatus status) {
+    List<ClockReport> clocks =
+        status.getMetadata().nodes().keySet().stream()
+            .map(status::getReport)
+            .filter(Objects::nonNull)
+            .map(NodeReport::clock)
+            .filter(ClockReport::isTimeKnown)
+            .sorted(Comparator.comparingLong(ClockReport::getOffsetMillis))
+            .toList();
+    return clocks.isEmpty() ? null : clocks.get(clocks.size() / 2);
+  }
+
+  private static JsonObject describeNode(
+      int nodeId, String state, NodeDescription node, int leaderCount, int replicaCount) {
+    return new JsonObject()
+        .put("id", nodeId)
+        .put("state", state)
+        .put("address", node.address())
+        .put("zone", node.zone())
+        .put("leader_count", leaderCount)
+        .put("replica_count", replicaCount);
+  }
+
+  private static JsonObject addReport(
+      JsonObject node, @Nullable NodeReport report, boolean includesCounters) {
+    DiskUsage usage = report == null ? DiskUsage.UNKNOWN : report.usage();
+    node.put("disk", report == null ? "unknown" : report.disk())
+        .put("log_bytes", usage.usedBytes())
+        .put("free_bytes", usage.freeBytes())
+        .put("written_bytes", usage.writtenBytes())
+        .put("sync_count", usage.syncCount())
+        .put(
+            "cluster_time_offset_ms",
+            report != null && report.clock().isTimeKnown()
+                ? report.clock().getOffsetMillis()
+                : null)
+        .put("scrub", describeScrub(report == null ? ScrubStatus.UNKNOWN : report.scrub()));
+    if (report != null) {
+      node.put("continuity", report.continuity().getLabel());
+    }
+    if (includesCounters && report != null) {
+      JsonObject counters = new JsonObject();
+      report.loops().counters().forEach(counters::put);
+      node.put("counters", counters);
+    }
+    return node;
+  }
+
+  private static JsonObject describeScrub(ScrubStatus scrub) {
+    long ageMillis = scrub.verifiedAgeMillis();
+    return new JsonObject()
+        .put("state", scrub.state().getLabel())
+        .put("remaining_bytes", scrub.remainingBytes())
+        .put("verified_age_ms", ageMillis == ScrubStatus.NEVER_VERIFIED ? null : ageMillis)
+        .put("damaged_records", scrub.damagedRecordCount());
+  }
+
+  private static JsonObject describePartition(ClusterStatus status, Placement placement) {
+    int leaderId = status.getLeader(placement.groupId());
+    ReplicaReport leader = status.getReplica(placement.groupId(), leaderId);
+    return new JsonObject()
+        .put("id", placement.groupId())
+        .put("leader", leaderId)
+        .put("term", leader == null ? 0 : leader.term())
+        .put("replicas", leader == null ? placement.target() : leader.configuration().voters())
+        .put("learners", leader == null ? List.of() : leader.configuration().learners())
+        .put("target", placement.target())
+        .put("lag", leader == null ? 0 : leader.lag())
+        .put("in_doubt", leader == null ? 0L : (long) leader.inDoubtCount())
+        .put("published", leader == null ? 0 : leader.publishedCount());
+  }
+
+  private static String formatState(NodeState state, boolean hasAnswered) {
+    return switch (state) {
+      case JOINING -> "joining";
+      case RETIRED, DISPLACED -> "replaced";
+      case REMOVING -> "removing";
+      case ACTIVE -> hasAnswered ? "up" : "down";
+      case DRAINING, DRAINING_LEADERS -> hasAnswered ? "draining" : "down";
+    };
+  }
+}

@@ -1,0 +1,326 @@
+package io.tandemlog.server.gateway.commit;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.CommitStatus;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.FrameType;
+import io.tandemlog.protocol.Limits;
+import io.tandemlog.protocol.MalformedFrameException;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.gateway.output.ClientOutput;
+import io.tandemlog.server.gateway.output.InvalidRequestException;
+import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.Messenger;
+import io.tandemlog.server.kernel.security.Access;
+import io.tandemlog.server.messages.DataMessages;
+import io.tandemlog.server.messages.operation.Operation;
+import io.tandemlog.server.messages.operation.TransactionId;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Scatters one connection's transactions to their partitions, and relays the results. It keeps no
+ * payload: when a message may have been lost, it asks the client to send the transaction again.
+ */
+public final class ConnectionCommits {
+  /** A safety net behind route resets. It also frees the window from transactions in doubt. */
+  private static final long RESEND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private static final long FINISH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** Exceptions are many just when the cluster is behind, and every partition logs them all. */
+  private static final long FINISH_NANOS_PER_EXCEPTION = 200_000;
+
+  private static final long ACTIVE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final LoopContext context;
+  private final FullPartitions fullPartitions;
+  private final ClientOutput output;
+  private final CommitBudget budget;
+  private final long clientId;
+  private final Access access;
+  private final Long2ObjectLinkedOpenHashMap<InFlight> inFlight =
+      new Long2ObjectLinkedOpenHashMap<>(2);
+  private final BitSet touchedPartitions = new BitSet();
+
+  /** The partitions for which a transaction was refused because they had no leader. */
+  private final BitSet awaitedPartitions = new BitSet();
+
+  private Operation.@Nullable Finish unforwardedFinish;
+  private long highestSequence;
+  private long inFlightBytes;
+  private long grantedWindowBytes;
+  private long activeUntilNanos;
+  private long nextFinishNanos;
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record InFlight(long sequence, int chargedBytes, int[] partitions, long startNanos) {}
+
+  public ConnectionCommits(
+      LoopContext context,
+      FullPartitions fullPartitions,
+      ClientOutput output,
+      CommitBudget budget,
+      long clientId,
+      Access access) {
+    this.access = access;
+    this.context = context;
+    this.fullPartitions = fullPartitions;
+    this.output = output;
+    this.budget = budget;
+    this.clientId = clientId;
+    grantedWindowBytes = budget.getWindowBytes();
+    activeUntilNanos = context.loop().getNanos();
+    nextFinishNanos = activeUntilNanos;
+  }
+
+  public void onCommit(ByteBuf body) {
+    int chargedBytes = body.readableBytes() + Limits.COMMIT_OVERHEAD_BYTES;
+    long sequence = Wire.readVarint(body);
+    if (inFlight.containsKey(sequence)) {
+      throw new MalformedFrameException("sequence " + sequence + " has an unanswered transmission");
+    }
+    long nowNanos = context.loop().getNanos();
+    activeUntilNanos = nowNanos + ACTIVE_NANOS;
+    try {
+      TransactionId id = new TransactionId(clientId, sequence);
+      CommitFrame frame = new CommitFrame(id, body, context.cluster().getPartitionCount(), access);
+      int[] partitions = frame.listPartitions();
+      InvalidRequestException.throwIfPresent(findRefusal(partitions, chargedBytes));
+      if (isFarAhead(frame.getSubmitMicros())) {
+        checkClusterTimeConfirmed();
+        context.counters().increment("commit.submit_time_ahead");
+        beginResult(sequence).writeByte(CommitStatus.EXPIRED);
+        output.endFrame();
+        return;
+      }
+      inFlight.put(sequence, new InFlight(sequence, chargedBytes, partitions, nowNanos));
+      charge(chargedBytes);
+      highestSequence = Math.max(highestSequence, sequence);
+      scatter(frame, partitions);
+    } catch (InvalidRequestException e) {
+      context.counters().increment("commit.refused_by_gateway." + e.getError().code());
+      e.getError().write(beginResult(sequence).writeByte(CommitStatus.REFUSED));
+      output.endFrame();
+    }
+  }
+
+  /** Relays a coordinator's result, whose {@code body} starts at the sequence. */
+  public void onResult(ByteBuf body) {
+    long sequence = Wire.readVarint(body);
+    InFlight transaction = inFlight.remove(sequence);
+    if (transaction != null) {
+      charge(-transaction.chargedBytes);
+      int status = body.getByte(body.readerIndex());
+      if (status == CommitStatus.ABORTED) {
+        ErrorDetail reason = ErrorDetail.read(body.skipBytes(1));
+        fullPartitions.onAbort(reason);
+        access.hideUnreadableValues(reason).write(beginResult(sequence).writeByte(status));
+        output.endFrame();
+        return;
+      }
+      if (status == CommitStatus.COMMITTED) {
+        budget.recordCommit(
+            transaction.chargedBytes, context.loop().getNanos() - transaction.startNanos);
+      }
+      beginResult(sequence).writeBytes(body);
+      output.endFrame();
+    }
+  }
+
+  public void onFinished(ByteBuf body) {
+    Operation.Finish finish = Operation.Finish.read(clientId, body);
+    if (finish.exceptions().length > Limits.MAX_FINISHED_EXCEPTIONS) {
+      throw new MalformedFrameException(
+          finish.exceptions().length
+              + " exceptions exceed the limit of "
+              + Limits.MAX_FINISHED_EXCEPTIONS);
+    }
+    if (!isFarAhead(finish.submitMicros())) {
+      unforwardedFinish = finish;
+    }
+  }
+
+  public void onRouteReset(int partitionId) {
+    List<InFlight> affected = new ArrayList<>();
+    for (InFlight transaction : inFlight.values()) {
+      for (int touched : transaction.partitions) {
+        if (touched == partitionId) {
+          affected.add(transaction);
+        }
+      }
+    }
+    affected.forEach(transaction -> requestResend(transaction, "commit.resend_after_route_reset"));
+    announceAvailablePartitions();
+  }
+
+  /** Tells the client of each partition that it waits for and that now has a leader. */
+  public void announceAvailablePartitions() {
+    for (int partitionId = awaitedPartitions.nextSetBit(0);
+        partitionId >= 0;
+        partitionId = awaitedPartitions.nextSetBit(partitionId + 1)) {
+      if (hasLeader(partitionId)) {
+        awaitedPartitions.clear(partitionId);
+        ByteBuf frame = output.beginFrame(FrameType.COMMIT_WINDOW);
+        Wire.writeVarint(frame, grantedWindowBytes);
+        Wire.writeVarint(frame, partitionId);
+        output.endFrame();
+      }
+    }
+  }
+
+  public boolean hasCommitted() {
+    return highestSequence > 0;
+  }
+
+  public boolean isActive(long nowNanos) {
+    return !inFlight.isEmpty() || nowNanos - activeUntilNanos < 0;
+  }
+
+  /** Runs timeouts, and tells the client of a new window. */
+  public void onTick(long nowNanos) {
+    while (!inFlight.isEmpty()) {
+      InFlight oldest = requireNonNull(inFlight.get(inFlight.firstLongKey()));
+      if (nowNanos - oldest.startNanos < RESEND_TIMEOUT_NANOS) {
+        break;
+      }
+      requestResend(oldest, "commit.resend_after_timeout");
+    }
+    // An active client's next PREPARE carries the same promise, unless its watermark is held back.
+    if (unforwardedFinish != null
+        && nowNanos - nextFinishNanos >= 0
+        && (unforwardedFinish.exceptions().length > 0 || !isActive(nowNanos))) {
+      forwardFinish();
+    }
+    long windowBytes = budget.getWindowBytes();
+    if (isActive(nowNanos) && Math.abs(windowBytes - grantedWindowBytes) > grantedWindowBytes / 8) {
+      grantedWindowBytes = windowBytes;
+      Wire.writeVarint(output.beginFrame(FrameType.COMMIT_WINDOW), windowBytes);
+      output.endFrame();
+    }
+  }
+
+  public void close() {
+    charge(-inFlightBytes);
+    inFlight.clear();
+    forwardFinish();
+  }
+
+  private @Nullable ErrorDetail findRefusal(int[] partitions, int chargedBytes) {
+    ClusterView cluster = context.cluster();
+    if (!cluster.isAcceptingWrites()) {
+      String message =
+          "node " + cluster.getLocalNodeId() + " is cut off from the cluster or stopping";
+      return new ErrorDetail(ErrorCode.UNAVAILABLE, message, "", "", -1);
+    }
+    for (int partitionId : partitions) {
+      if (!hasLeader(partitionId)) {
+        awaitedPartitions.set(partitionId);
+        String message = "partition " + partitionId + " has no reachable leader";
+        return new ErrorDetail(ErrorCode.UNAVAILABLE, message, "", "", partitionId);
+      }
+      ErrorDetail diskError = fullPartitions.findRefusal(partitionId);
+      if (diskError != null) {
+        return diskError;
+      }
+    }
+    if (!budget.admits(inFlightBytes, chargedBytes)) {
+      String message = "node " + cluster.getLocalNodeId() + " has too many transactions in flight";
+      return new ErrorDetail(ErrorCode.OVERLOADED, message, "", "", -1);
+    }
+    return null;
+  }
+
+  /**
+   * EXPIRED is final for a repeated transmission, so it must not rest on a clock that is behind.
+   */
+  private void checkClusterTimeConfirmed() throws InvalidRequestException {
+    if (!context.cluster().isClusterTimeConfirmed()) {
+      context.counters().increment("commit.cluster_time_unconfirmed");
+      String message =
+          "submit_micros is over a day ahead of the time of node "
+              + context.cluster().getLocalNodeId()
+              + ", which too few clocks confirm";
+      InvalidRequestException.throwIfPresent(
+          new ErrorDetail(ErrorCode.UNAVAILABLE, message, "", "", -1));
+    }
+  }
+
+  /** Partitions would remember the client until such a time had passed. */
+  private boolean isFarAhead(long submitMicros) {
+    return submitMicros > context.cluster().getClusterMicros() + Limits.MAX_SUBMIT_LEAD_MICROS;
+  }
+
+  /**
+   * A suspect leader does not count. A transaction that is sent to a dead one blocks its other
+   * streams, and then costs a fence, an abort and two more transmissions; a refusal costs one.
+   */
+  private boolean hasLeader(int partitionId) {
+    int nodeId = context.cluster().getLeader(partitionId);
+    return nodeId != ClusterView.NO_NODE && !context.cluster().isPeerSuspect(nodeId);
+  }
+
+  private void scatter(CommitFrame frame, int[] partitions) {
+    Messenger messenger = context.messenger();
+    for (int partitionId : partitions) {
+      int nodeId = context.cluster().getLeader(partitionId);
+      ByteBuf message = messenger.begin(nodeId, Lane.COMMIT, DataMessages.PREPARE, partitionId);
+      frame.writePrepare(message.writeByte(context.loop().getIndex()), partitionId, partitions);
+      messenger.end();
+      touchedPartitions.set(partitionId);
+    }
+  }
+
+  /** Lets the touched partitions forget. If this is lost, their horizon does so later. */
+  private void forwardFinish() {
+    Operation.Finish finish = unforwardedFinish;
+    if (finish == null) {
+      return;
+    }
+    unforwardedFinish = null;
+    long exceptionCount = (long) finish.exceptions().length * touchedPartitions.cardinality();
+    nextFinishNanos =
+        context.loop().getNanos()
+            + FINISH_INTERVAL_NANOS
+            + FINISH_NANOS_PER_EXCEPTION * exceptionCount;
+    Messenger messenger = context.messenger();
+    for (int partitionId : touchedPartitions.stream().toArray()) {
+      int nodeId = context.cluster().getLeader(partitionId);
+      if (nodeId != ClusterView.NO_NODE) {
+        finish.write(messenger.begin(nodeId, Lane.COMMIT, DataMessages.FINISH, partitionId), 0);
+        messenger.end();
+      }
+    }
+    if (finish.exceptions().length == 0 && finish.bound() > highestSequence) {
+      touchedPartitions.clear();
+    }
+  }
+
+  private void requestResend(InFlight transaction, String counterName) {
+    context.counters().increment(counterName);
+    inFlight.remove(transaction.sequence);
+    charge(-transaction.chargedBytes);
+    beginResult(transaction.sequence).writeByte(CommitStatus.RESEND);
+    output.endFrame();
+  }
+
+  private void charge(long bytes) {
+    inFlightBytes += bytes;
+    budget.add(bytes);
+  }
+
+  private ByteBuf beginResult(long sequence) {
+    ByteBuf frame = output.beginFrame(FrameType.COMMIT_RESULT);
+    Wire.writeVarint(frame, sequence);
+    return frame;
+  }
+}

@@ -1,0 +1,226 @@
+package io.tandemlog.server.gateway.connection;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.ClientIds;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.Hello;
+import io.tandemlog.protocol.Limits;
+import io.tandemlog.protocol.Welcome;
+import io.tandemlog.protocol.transport.Connection;
+import io.tandemlog.server.gateway.commit.CommitBudget;
+import io.tandemlog.server.gateway.commit.FullPartitions;
+import io.tandemlog.server.gateway.follow.ConnectionFollows;
+import io.tandemlog.server.gateway.follow.FollowScan;
+import io.tandemlog.server.gateway.follow.FollowService;
+import io.tandemlog.server.gateway.output.Coalescer;
+import io.tandemlog.server.gateway.output.OutputBudget;
+import io.tandemlog.server.gateway.request.ExplainRequests;
+import io.tandemlog.server.gateway.request.RequestBudget;
+import io.tandemlog.server.gateway.request.RequestServices;
+import io.tandemlog.server.kernel.AdminService;
+import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.security.Access;
+import io.tandemlog.server.messages.DataMessages;
+import io.tandemlog.server.messages.UpstreamRequests;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The client connections of one loop. */
+public final class Gateway {
+
+  private static final String CUT_OFF_REASON =
+      "the node is cut off from most of the cluster, or is stopping";
+  private static final long WELCOME_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+  private static final int MAX_WELCOME_POLLS = 25;
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  final NodeLoop loop;
+  final AdminService admin;
+  final CommitBudget budget;
+  final OutputBudget outputBudget;
+  final InputBudget inputBudget;
+  final RequestBudget requestBudget;
+  final Coalescer coalescer;
+  @Nullable GatewayServices services;
+  private final Long2ObjectLinkedOpenHashMap<ClientConnection> clients =
+      new Long2ObjectLinkedOpenHashMap<>();
+  private @Nullable ClientMover mover;
+  private boolean isTickScheduled;
+
+  public Gateway(NodeLoop loop, AdminService admin, long budgetBytes, long bufferBytes) {
+    outputBudget = new OutputBudget(loop, bufferBytes);
+    inputBudget = new InputBudget(loop, bufferBytes);
+    requestBudget = new RequestBudget(bufferBytes);
+    this.loop = loop;
+    this.admin = admin;
+    coalescer = new Coalescer(loop);
+    budget = new CommitBudget(budgetBytes, loop.getNanos());
+  }
+
+  /** Starts to serve data. Clients that connected earlier are asked to connect again. */
+  public void start(LoopContext context, UpstreamRequests upstream) {
+    FollowService follows = new FollowService(context, upstream, outputBudget);
+    services =
+        new GatewayServices(
+            context,
+            follows,
+            new RequestServices(context, upstream, new ExplainRequests(context)),
+            new FullPartitions(context, upstream));
+    context.messenger().register(DataMessages.RESULT, (_, _, body) -> onResult(body));
+    context
+        .cluster()
+        .addListener(
+            new ClusterView.Listener() {
+              @Override
+              public void onRouteReset(int partitionId) {
+                follows.onRouteReset(partitionId);
+                for (ClientConnection client : clients.values()) {
+                  if (client.commits != null) {
+                    client.commits.onRouteReset(partitionId);
+                  }
+                }
+              }
+
+              @Override
+              public void onSuspicionEnded() {
+                for (ClientConnection client : clients.values()) {
+                  if (client.commits != null) {
+                    client.commits.announceAvailablePartitions();
+                  }
+                }
+              }
+
+              @Override
+              public void onWritesRefused() {
+                dismissClients(CUT_OFF_REASON);
+              }
+            });
+    mover = new ClientMover(context, clients.values());
+    // A client leaves at GOAWAY, and its repeated init would find that the cluster already exists.
+    for (ClientConnection client : clients.values()) {
+      client.whenRequestsAnswered(
+          () -> client.sendGoAway("the node has joined its cluster", getGatewayAddresses()));
+    }
+  }
+
+  public void acceptClient(Connection connection, Hello hello, Access access) {
+    ClientConnection client =
+        new ClientConnection(this, connection, ClientIds.deriveClientId(hello.identity()), access);
+    client.acceptsMove = (hello.features() & Hello.ACCEPTS_MOVE) != 0;
+    ClientConnection replaced = clients.get(client.clientId);
+    if (replaced != null) {
+      replaced.closeWithError(
+          ErrorDetail.of(ErrorCode.UNAVAILABLE, "the client has connected again"));
+    }
+    clients.put(client.clientId, client);
+    connection.setHandler(client);
+    connection.setMaxFrameBytes(Limits.MAX_FRAME_BYTES);
+    ClusterView cluster = services == null ? null : services.context().cluster();
+    // A client that knows the cluster id has been assigned before, and must not take a turn.
+    boolean assignsGateway = cluster != null && hello.clusterId() == 0;
+    client.unsentWelcome =
+        new Welcome(
+            Hello.VERSION,
+            assignsGateway ? Welcome.ASSIGNS_GATEWAY : 0,
+            cluster == null ? 0 : cluster.getClusterId(),
+            cluster == null ? 0 : cluster.getLocalNodeId(),
+            getClusterMicros(),
+            Math.toIntExact(budget.getWindowBytes()),
+            assignsGateway ? requireNonNull(cluster).assignGateway() : getGatewayAddresses());
+    sendWelcomeAfterElections(client, MAX_WELCOME_POLLS);
+    scheduleTick();
+  }
+
+  public void dismissClients(String reason) {
+    clients.values().forEach(client -> client.sendGoAway(reason, getGatewayAddresses()));
+  }
+
+  /** Passes the gateway's figures to {@code consumer}, in this or a later iteration. */
+  public void collectSample(Consumer<GatewaySample> consumer) {
+    List<ConnectionFollows> follows =
+        clients.values().stream().map(client -> client.follows).filter(Objects::nonNull).toList();
+    FollowScan.start(
+        loop,
+        follows,
+        summary ->
+            consumer.accept(
+                new GatewaySample(
+                    clients.size(), budget.getInFlightBytes(), budget.latencies.copy(), summary)));
+  }
+
+  long getClusterMicros() {
+    return services == null
+        ? loop.getWallMicros()
+        : services.context().cluster().getClusterMicros();
+  }
+
+  void remove(ClientConnection client) {
+    clients.remove(client.clientId, client);
+  }
+
+  /**
+   * The clients of a dead node arrive just when its partitions elect leaders, and reopen all their
+   * follows. That would triple the time of the elections, which every client waits for.
+   */
+  private void sendWelcomeAfterElections(ClientConnection client, int remainingPolls) {
+    if (remainingPolls > 0
+        && services != null
+        && services.context().cluster().isElectionInProgress()) {
+      loop.schedule(
+          WELCOME_POLL_NANOS, () -> sendWelcomeAfterElections(client, remainingPolls - 1));
+    } else {
+      client.sendWelcome();
+    }
+  }
+
+  private List<String> getGatewayAddresses() {
+    return services == null ? List.of() : services.context().cluster().getGatewayAddresses();
+  }
+
+  private void onResult(ByteBuf body) {
+    ClientConnection client = clients.get(body.readLong());
+    if (client != null && client.commits != null) {
+      client.commits.onResult(body);
+    }
+  }
+
+  private void scheduleTick() {
+    if (!isTickScheduled && !clients.isEmpty()) {
+      isTickScheduled = true;
+      loop.schedule(TICK_NANOS, this::onTick);
+    }
+  }
+
+  private void onTick() {
+    isTickScheduled = false;
+    long nowNanos = loop.getNanos();
+    List<ClientConnection> current = List.copyOf(clients.values());
+    budget.adjust(
+        nowNanos,
+        services == null ? 1 : services.context().cluster().getNodeCount(),
+        (int)
+            current.stream()
+                .filter(client -> client.commits != null && client.commits.isActive(nowNanos))
+                .count());
+    current.forEach(client -> client.onTick(nowNanos));
+    inputBudget.evictStalledConnections();
+    if (mover != null) {
+      mover.reportChanges();
+    }
+    if (services != null && !services.context().cluster().isAcceptingWrites()) {
+      current.stream()
+          .filter(client -> client.shouldMove(nowNanos))
+          .forEach(client -> client.sendGoAway(CUT_OFF_REASON, getGatewayAddresses()));
+    }
+    scheduleTick();
+  }
+}

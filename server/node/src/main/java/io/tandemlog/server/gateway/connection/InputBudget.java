@@ -1,0 +1,128 @@
+package io.tandemlog.server.gateway.connection;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.transport.EventLoop;
+import io.tandemlog.server.gateway.output.TransferProgress;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * One loop's budget for partly received client frames. See {@code journal/client-buffers.md}.
+ *
+ * <p>A large frame reserves its whole length, so that the admitted frames can all complete. Its
+ * connection is not read while it waits for that. The bytes without a reservation have a second
+ * limit of the same size, above which the connection with the most of them is closed.
+ */
+final class InputBudget {
+  private static final int MAX_UNRESERVED_FRAME_BYTES = 64 << 10;
+
+  /** The size of the largest socket read, which a waiting connection may hold. */
+  private static final int MIN_UNRESERVED_LIMIT_BYTES = 1 << 20;
+
+  private final EventLoop loop;
+  private final long budgetBytes;
+  private final ObjectLinkedOpenHashSet<Account> admitted = new ObjectLinkedOpenHashSet<>();
+  private final ObjectLinkedOpenHashSet<Account> waiting = new ObjectLinkedOpenHashSet<>();
+  private final ObjectLinkedOpenHashSet<Account> unreserved = new ObjectLinkedOpenHashSet<>();
+  private long reservedBytes;
+  private long unreservedBytes;
+
+  InputBudget(EventLoop loop, long budgetBytes) {
+    this.loop = loop;
+    this.budgetBytes = budgetBytes;
+  }
+
+  Account createAccount(ClientConnection client) {
+    return new Account(client);
+  }
+
+  /** Closes the connections whose stalled frames keep others waiting. */
+  void evictStalledConnections() {
+    for (Account account : List.copyOf(admitted)) {
+      if (!waiting.isEmpty() && account.progress.isStalled(loop.getNanos())) {
+        account.client.evict("input_stalled");
+      }
+    }
+  }
+
+  private void admitWaitingFrames() {
+    while (!waiting.isEmpty()
+        && (admitted.isEmpty() || reservedBytes + waiting.first().frameBytes <= budgetBytes)) {
+      Account account = waiting.removeFirst();
+      admitted.add(account);
+      reservedBytes += account.frameBytes;
+      account.isAdmitted = true;
+      account.setUnreservedBytes(0);
+      account.progress.restartTimeout(0, loop.getNanos());
+      account.client.output.setInputPaused(false);
+    }
+  }
+
+  /** The partial frame of one connection. */
+  final class Account {
+    private final ClientConnection client;
+    private final TransferProgress progress = new TransferProgress();
+
+    /** The length of a large frame that is waiting or admitted, or 0. */
+    private int frameBytes;
+
+    private int heldBytes;
+    private boolean isAdmitted;
+
+    private Account(ClientConnection client) {
+      this.client = client;
+    }
+
+    void recordPartialFrame(int length, ByteBuf received) {
+      if (frameBytes == 0 && length > MAX_UNRESERVED_FRAME_BYTES) {
+        frameBytes = length;
+        waiting.add(this);
+        admitWaitingFrames();
+        client.output.setInputPaused(!isAdmitted);
+      }
+      if (isAdmitted) {
+        progress.recordPosition(received.readableBytes(), loop.getNanos());
+        return;
+      }
+      setUnreservedBytes(received.capacity());
+      while (unreservedBytes > Math.max(budgetBytes, MIN_UNRESERVED_LIMIT_BYTES)) {
+        Collections.max(unreserved, Comparator.comparingInt(account -> account.heldBytes))
+            .client
+            .evict("input_limit");
+      }
+    }
+
+    /** Called when a frame is complete, or the connection has closed. */
+    void releaseFrame() {
+      setUnreservedBytes(0);
+      if (frameBytes == 0) {
+        return;
+      }
+      if (isAdmitted) {
+        admitted.remove(this);
+        reservedBytes -= frameBytes;
+      } else {
+        waiting.remove(this);
+        client.output.setInputPaused(false);
+      }
+      frameBytes = 0;
+      isAdmitted = false;
+      admitWaitingFrames();
+    }
+
+    private void setUnreservedBytes(int bytes) {
+      if (bytes == heldBytes) {
+        return;
+      }
+      unreservedBytes += bytes - heldBytes;
+      heldBytes = bytes;
+      if (bytes == 0) {
+        unreserved.remove(this);
+      } else {
+        unreserved.add(this);
+      }
+    }
+  }
+}

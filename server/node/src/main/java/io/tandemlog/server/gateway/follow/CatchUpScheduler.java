@@ -1,0 +1,281 @@
+package io.tandemlog.server.gateway.follow;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.gateway.output.OutputBudget;
+import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.messages.DataMessages;
+import io.tandemlog.server.messages.UpstreamRequest;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches records for one loop's follows that are behind and have credit. Connections take turns,
+ * and so do the follows of a connection, under a budget of outstanding bytes for each and for all.
+ */
+final class CatchUpScheduler {
+  private static final int MAX_LOOP_BUDGET_BYTES = 8 << 20;
+
+  /**
+   * A follow has one fetch in flight, so this over the round trip must exceed the busiest stream's
+   * rate.
+   */
+  private static final int MAX_FETCH_BYTES = 2 << 20;
+
+  private static final int MAX_FETCH_RECORDS = 4096;
+  static final int MIN_FETCH_BYTES = 4096;
+  private static final int MARGIN_RECORDS = 8;
+
+  /** A stream is busy if it gains one record while this many are fetched. */
+  private static final int BUSY_STREAM_RATIO = 16;
+
+  /** After this long a fetch stops counting, so that one silent partition delays no other. */
+  private static final long BUDGET_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private final LoopContext context;
+  private final long loopBudgetBytes;
+
+  /** The queues that wait for the output budget. They count as active. */
+  private final ArrayDeque<CatchUpQueue> blockedQueues = new ArrayDeque<>();
+
+  private final ArrayDeque<CatchUpQueue> activeQueues = new ArrayDeque<>();
+  private final ObjectLinkedOpenHashSet<Fetch> countedFetches = new ObjectLinkedOpenHashSet<>();
+
+  private int outstandingBytes;
+  private boolean isStartScheduled;
+  private boolean isTimerSet;
+  private boolean areReadersFirst;
+
+  CatchUpScheduler(LoopContext context, OutputBudget outputBudget) {
+    // With at most half, a queue blocks only while the output budget is being polled.
+    loopBudgetBytes = Math.min(MAX_LOOP_BUDGET_BYTES, outputBudget.getBudgetBytes() / 2);
+    outputBudget.setPollListener(this::retryBlockedQueues);
+    this.context = context;
+  }
+
+  void enqueue(Follow follow, boolean isUrgent) {
+    follow.setPhase(Follow.Phase.QUEUED);
+    follow.owner.catchUpQueue.add(follow, isUrgent);
+    activate(follow.owner.catchUpQueue);
+  }
+
+  /** Ends a follow, whose outstanding request is {@code request}. */
+  void cancel(Follow follow, @Nullable UpstreamRequest request) {
+    boolean wasQueued = follow.getPhase() == Follow.Phase.QUEUED;
+    follow.setPhase(Follow.Phase.ENDED);
+    if (wasQueued) {
+      follow.owner.catchUpQueue.onFollowEnded();
+    }
+    if (request instanceof Fetch fetch) {
+      releaseBudget(fetch);
+    }
+  }
+
+  /** Gives the queue turns again, if it has follows and room. */
+  void activate(CatchUpQueue queue) {
+    if (!queue.isActive && queue.canFetch()) {
+      queue.isActive = true;
+      activeQueues.add(queue);
+    }
+    if (!isStartScheduled && !activeQueues.isEmpty()) {
+      isStartScheduled = true;
+      context.loop().deferWork(this::startFetches);
+    }
+  }
+
+  /**
+   * Each stalled client keeps its memory until the stall timeout. So that a reader does not wait
+   * behind all of them for every record, it goes first in every second admission.
+   */
+  private void retryBlockedQueues() {
+    List<CatchUpQueue> queues = new ArrayList<>(blockedQueues);
+    blockedQueues.clear();
+    queues.sort(
+        Comparator.comparing(queue -> queue.owner.output.isKnownToRead() != areReadersFirst));
+    queues.reversed().forEach(activeQueues::addFirst);
+    startFetches();
+    if (!queues.isEmpty() && !queues.getFirst().equals(blockedQueues.peek())) {
+      areReadersFirst = !areReadersFirst;
+    }
+  }
+
+  private void startFetches() {
+    isStartScheduled = false;
+    while (outstandingBytes < loopBudgetBytes && !activeQueues.isEmpty()) {
+      CatchUpQueue queue = activeQueues.remove();
+      queue.isActive = queue.canFetch();
+      if (!queue.isActive) {
+        continue;
+      }
+      int roomBytes = queue.owner.output.getBudgetRoomBytes(outstandingBytes);
+      if (roomBytes < Math.max(MIN_FETCH_BYTES, queue.peekFollow().getLargeRecordBytes())) {
+        // The connection's next follow may have smaller records.
+        queue.skipFollow();
+        blockedQueues.add(queue);
+      } else {
+        startFetch(queue, roomBytes);
+        activeQueues.add(queue);
+      }
+    }
+    if (!isTimerSet && !countedFetches.isEmpty()) {
+      isTimerSet = true;
+      context.loop().schedule(BUDGET_TIMEOUT_NANOS, this::releaseSlowFetches);
+    }
+  }
+
+  private void startFetch(CatchUpQueue queue, int roomBytes) {
+    boolean isUrgent = queue.isUrgentTurn();
+    Follow follow = queue.takeFollow();
+    Subscription subscription = follow.subscription;
+    if (subscription == null) {
+
+      return;
+    }
+    // Without a leader the follow stays idle. The subscription's renewal advances it.
+    follow.setPhase(Follow.Phase.IDLE);
+    if (follow.nextOffset >= subscription.tailOffset) {
+      follow.owner.advance(follow);
+    } else if (follow.hasCredit()
+        && context.cluster().getLeader(subscription.partitionId) != ClusterView.NO_NODE) {
+      Fetch fetch = new Fetch(follow, subscription, roomBytes, isUrgent);
+      follow.setPhase(Follow.Phase.FETCHING);
+      countedFetches.add(fetch);
+      outstandingBytes += fetch.maxBytes;
+      queue.recordFetch(fetch.maxBytes, isUrgent);
+      follow.owner.submitRequest(follow, fetch);
+    }
+  }
+
+  private void releaseBudget(Fetch fetch) {
+    if (countedFetches.remove(fetch)) {
+      CatchUpQueue queue = fetch.follow.owner.catchUpQueue;
+      outstandingBytes -= fetch.maxBytes;
+      queue.outstandingBytes -= fetch.maxBytes;
+      activate(queue);
+    }
+  }
+
+  private void releaseSlowFetches() {
+    isTimerSet = false;
+    long nowNanos = context.loop().getNanos();
+    while (!countedFetches.isEmpty()
+        && nowNanos - countedFetches.first().startNanos >= BUDGET_TIMEOUT_NANOS) {
+      context.counters().increment("follow.fetch_slow");
+      releaseBudget(countedFetches.first());
+    }
+    startFetches();
+  }
+
+  private final class Fetch extends UpstreamRequest {
+    final Follow follow;
+    final Subscription subscription;
+    final long offset;
+    final int maxRecords;
+    final int maxBytes;
+    final long knownTailOffset;
+    final boolean isUrgent;
+    final long startNanos = context.loop().getNanos();
+
+    Fetch(Follow follow, Subscription subscription, int roomBytes, boolean isUrgent) {
+      super(subscription.partitionId, DataMessages.FETCH);
+      this.follow = follow;
+      this.subscription = subscription;
+      this.isUrgent = isUrgent;
+      knownTailOffset = subscription.tailOffset;
+      offset = follow.nextOffset;
+      // The smallest fetch can hold many more records than a small credit lets through.
+      int usefulRecords =
+          follow.isHeadersOnly || follow.byteCredit >= MIN_FETCH_BYTES
+              ? MAX_FETCH_RECORDS
+              : MARGIN_RECORDS
+                  + follow.byteCredit / Math.max(1, follow.owner.catchUpQueue.estimatedRecordBytes);
+      maxRecords = Math.min(follow.recordCredit, usefulRecords);
+      // The margin covers larger records, and those that a busy stream gains meanwhile.
+      long backlog = Math.min(subscription.tailOffset - offset, maxRecords);
+      long recordCount = backlog + Math.min(backlog, MARGIN_RECORDS + backlog / 4);
+      long estimatedBytes = recordCount * follow.owner.catchUpQueue.estimatedRecordBytes;
+      long limit =
+          follow.isHeadersOnly ? MAX_FETCH_BYTES : Math.min(follow.byteCredit, MAX_FETCH_BYTES);
+      maxBytes =
+          Math.clamp(
+              Math.min(limit, estimatedBytes),
+              Math.max(MIN_FETCH_BYTES, follow.getLargeRecordBytes()),
+              roomBytes);
+    }
+
+    @Override
+    protected void writeBody(ByteBuf output) {
+      subscription.writeName(output);
+      Wire.writeVarint(output, offset);
+      Wire.writeVarint(output, maxRecords);
+      Wire.writeVarint(output, maxBytes);
+      output.writeBoolean(isUrgent).writeBoolean(follow.acceptsTrimmed());
+    }
+
+    @Override
+    protected void onResult(ByteBuf result) {
+      ConnectionFollows owner = follow.owner;
+      owner.completeRequest(follow);
+      releaseBudget(this);
+      long firstOffset = Wire.readVarint(result);
+      long nextOffset = Wire.readVarint(result);
+      boolean isDeleted = result.readBoolean();
+      boolean hasRecords = result.isReadable();
+      offerRecords(result);
+      if (!hasRecords && !isDeleted && follow.nextOffset < firstOffset) {
+        owner.end(
+            follow, ErrorDetail.ofTrimmed(subscription.toString(), follow.nextOffset, firstOffset));
+      }
+
+      subscription.updateTail(nextOffset, isDeleted);
+      if (follow.getPhase() == Follow.Phase.FETCHING) {
+        follow.setPhase(Follow.Phase.IDLE);
+        if (follow.nextOffset < subscription.tailOffset && isNextTurnUrgent()) {
+          enqueue(follow, /* isUrgent= */ true);
+        } else {
+          owner.advance(follow);
+        }
+      }
+    }
+
+    /**
+     * A follow that lacks only the records of the last round trip is about to go live, and one of a
+     * busy stream loses ground while it waits. Behind all others, neither would ever catch up.
+     */
+    private boolean isNextTurnUrgent() {
+      return follow.nextOffset >= knownTailOffset
+          || (subscription.tailOffset - knownTailOffset) * BUSY_STREAM_RATIO
+              > follow.nextOffset - offset;
+    }
+
+    /** The last record is only a timestamp and a length, if it exceeded {@code maxBytes}. */
+    private void offerRecords(ByteBuf result) {
+      int recordCount = 0;
+      long totalBytes = 0;
+      int length = 0;
+      for (; result.isReadable(); recordCount++) {
+        long timestamp = result.readLong();
+        length = Wire.readVarintAsInt(result);
+        totalBytes += length;
+        if (result.isReadable()) {
+          follow.owner.offerRecord(follow, offset + recordCount, timestamp, result, length);
+          follow.owner.fetchedBytes += length;
+          result.skipBytes(length);
+        }
+      }
+      follow.setLargeRecordBytes(length);
+      if (recordCount > 0) {
+        CatchUpQueue queue = follow.owner.catchUpQueue;
+        long meanBytes = Math.min(totalBytes / recordCount, MAX_FETCH_BYTES);
+        queue.estimatedRecordBytes = (int) ((3L * queue.estimatedRecordBytes + meanBytes) / 4);
+      }
+    }
+  }
+}

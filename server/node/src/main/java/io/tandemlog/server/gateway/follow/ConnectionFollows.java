@@ -1,0 +1,401 @@
+package io.tandemlog.server.gateway.follow;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.FrameType;
+import io.tandemlog.protocol.Limits;
+import io.tandemlog.protocol.MalformedFrameException;
+import io.tandemlog.protocol.Names;
+import io.tandemlog.protocol.StartKind;
+import io.tandemlog.protocol.StreamState;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.gateway.output.ClientOutput;
+import io.tandemlog.server.kernel.BulkWork;
+import io.tandemlog.server.kernel.HistoryEpochs;
+import io.tandemlog.server.kernel.security.Access;
+import io.tandemlog.server.kernel.security.Right;
+import io.tandemlog.server.messages.DataMessages;
+import io.tandemlog.server.messages.StoredRecord;
+import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.server.messages.UpstreamRequest;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectArrayFIFOQueue;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
+import java.util.Iterator;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The follows of one client connection, and the frames that concern them. */
+public final class ConnectionFollows {
+  private static final int HEADERS_ONLY_FLAG = 1;
+  private static final int RESUMED_FLAG = 2;
+  private static final int CAUGHT_UP_FLAG = 4;
+  private static final int SNAPSHOT_FLAG = 8;
+
+  /** Bounds the queue of a client that opens and closes faster than the loop attaches. */
+  private static final int MAX_CLOSED_OPENINGS = 1024;
+
+  /** Less than a busy loop's cadence, so that a throttled job runs once in every iteration. */
+  private static final long OPEN_PAUSE_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
+
+  private final FollowService service;
+  final ClientOutput output;
+  private final Access access;
+  private final ObjectOpenHashSet<Follow> follows = new ObjectOpenHashSet<>(2);
+
+  /** The request that resolves a follow's start, or fetches for it. */
+  private final Int2ObjectOpenHashMap<UpstreamRequest> requests = new Int2ObjectOpenHashMap<>(2);
+
+  final CatchUpQueue catchUpQueue = new CatchUpQueue(this);
+
+  /** The accepted follows that have no subscription yet. Some may have been closed since. */
+  private final ObjectArrayFIFOQueue<Opening> openings = new ObjectArrayFIFOQueue<>();
+
+  long fetchedBytes;
+  private int deliveryCredit;
+  private boolean isOpenJobSubmitted;
+  private boolean isClosed;
+
+  private record Opening(
+      Follow follow,
+      StreamName name,
+      int startKind,
+      long startValue,
+      String cursorName,
+      boolean isResumed) {}
+
+  ConnectionFollows(FollowService service, ClientOutput output, Access access) {
+    this.access = access;
+    this.service = service;
+    this.output = output;
+    output.setRoomListener(() -> service.catchUp.activate(catchUpQueue));
+  }
+
+  public void onOpen(ByteBuf body) {
+    int followId = Wire.readVarintAsInt(body);
+    StreamName name = StreamName.read(body);
+    int flags = body.readByte();
+    Follow follow = new Follow(this, followId, (flags & HEADERS_ONLY_FLAG) != 0);
+    int startKind = body.readUnsignedByte();
+    long startValue = Wire.readVarint(body);
+    byte[] cursorName = Wire.readBytes(body);
+    follow.addCredit(Wire.readVarint(body), Wire.readVarint(body));
+    follow.historyId = body.isReadable() ? body.readByte() : 0;
+    if (follows.contains(follow)) {
+      throw new MalformedFrameException("follow_id " + followId + " is in use");
+    }
+    ErrorDetail error = checkOpen(name, startKind, startValue, cursorName);
+    error = error == null ? access.acquireFollow() : error;
+    if (error != null) {
+      sendEnded(followId, error);
+      return;
+    }
+    follows.add(follow);
+    boolean isResumed = startKind == StartKind.OFFSET && (flags & RESUMED_FLAG) != 0;
+    if (isResumed && (flags & SNAPSHOT_FLAG) != 0) {
+      follow.markSnapshot();
+    } else if (isResumed && (flags & CAUGHT_UP_FLAG) != 0) {
+      follow.markCaughtUp();
+    }
+    // Any other follow needs a linearizable read: a deposed leader has a stale first offset and
+    // tail.
+    if (follow.hasCaughtUp()) {
+      follow.nextOffset = startValue;
+    }
+    follow.setStarting(startKind != StartKind.OFFSET);
+    String cursor = startKind == StartKind.CURSOR ? new String(cursorName, UTF_8) : "";
+    openings.enqueue(new Opening(follow, name, startKind, startValue, cursor, isResumed));
+    if (!isOpenJobSubmitted) {
+      isOpenJobSubmitted = true;
+      service.context.bulkWork().submit(this::runOpenStep);
+    } else if (openings.size() > follows.size() + MAX_CLOSED_OPENINGS) {
+      attachFollows();
+    }
+  }
+
+  public void onCredit(ByteBuf body) {
+    Follow follow = follows.get(new FollowId(Wire.readVarintAsInt(body)));
+    long records = Wire.readVarint(body);
+    long bytes = Wire.readVarint(body);
+    if (follow != null) {
+      follow.addCredit(records, bytes);
+      advance(follow);
+    }
+  }
+
+  public void onDeliveryCredit(ByteBuf body) {
+    deliveryCredit = Follow.addSaturating(deliveryCredit, Wire.readVarint(body));
+    service.catchUp.activate(catchUpQueue);
+  }
+
+  public void onClose(ByteBuf body) {
+    int followId = Wire.readVarintAsInt(body);
+    Follow follow = follows.get(new FollowId(followId));
+    if (follow != null) {
+      follows.remove(follow);
+      release(follow);
+      access.releaseFollows(1);
+    }
+    sendEvent(FrameType.FOLLOW_CLOSED, followId);
+  }
+
+  /** Stops all output at once, and releases the follows in slices. */
+  public void closeAll() {
+    isClosed = true;
+    deliveryCredit = 0;
+    openings.clear();
+    access.releaseFollows(follows.size());
+    Iterator<Follow> remaining = follows.iterator();
+    service
+        .context
+        .bulkWork()
+        .submit(
+            () -> {
+              for (int i = 0; i < BulkWork.ITEMS_PER_STEP && remaining.hasNext(); i++) {
+                release(remaining.next());
+              }
+              return remaining.hasNext();
+            });
+  }
+
+  /** Returns the bytes of the records that were fetched for follows that were behind. */
+  public long getFetchedBytes() {
+    return fetchedBytes;
+  }
+
+  public int getFollowCount() {
+    return follows.size();
+  }
+
+  Follow[] copyFollows() {
+    return follows.toArray(new Follow[0]);
+  }
+
+  /** Returns how many record bytes may be fetched for the connection now. */
+  int getCatchUpRoomBytes() {
+    return output.hasRoomForCatchUp() ? Math.max(deliveryCredit, 0) : 0;
+  }
+
+  boolean canDeliver(Follow follow) {
+    return follow.hasCredit() && deliveryCredit > 0 && output.hasRoom();
+  }
+
+  /** Delivers the stored record at {@code source}'s reader index, if the follow can take it now. */
+  void offerRecord(Follow follow, long offset, long timestamp, ByteBuf source, int length) {
+    if (offset != follow.nextOffset
+        || follow.getPhase() == Follow.Phase.OPENING
+        || !canDeliver(follow)) {
+      return;
+    }
+    int index = source.readerIndex();
+    int sentLength =
+        length - (follow.isHeadersOnly ? StoredRecord.getDataLength(source, index) : 0);
+    if (sentLength > output.getBudgetRoomBytes(0)) {
+      return;
+    }
+    ByteBuf frame = Wire.reserveBytes(output.beginFrame(FrameType.RECORD), sentLength);
+    Wire.writeVarint(frame, follow.id);
+    Wire.writeVarint(frame, offset);
+    frame.writeLong(timestamp);
+    frame.writeBytes(
+        source, index + StoredRecord.CHECKSUM_BYTES, sentLength - StoredRecord.CHECKSUM_BYTES);
+    int cost = output.endFrame();
+    follow.nextOffset++;
+    follow.recordCredit--;
+    follow.byteCredit -= cost;
+    deliveryCredit -= cost;
+    if (!follow.hasCredit()) {
+      follow.setStarting(false);
+    }
+  }
+
+  /** Takes the next step that the follow's position, credit and stream call for. */
+  void advance(Follow follow) {
+    Subscription subscription = follow.subscription;
+    if (subscription == null
+        || isClosed
+        || subscription.tailOffset == Subscription.UNKNOWN_TAIL
+        || follow.nextOffset == Follow.UNRESOLVED) {
+      return;
+    }
+    if (follow.getPhase() == Follow.Phase.OPENING) {
+      if (endIfHistoryChanged(follow, subscription)) {
+        return;
+      }
+      follow.setPhase(Follow.Phase.IDLE);
+      ByteBuf frame = output.beginFrame(FrameType.FOLLOW_OPENED);
+      Wire.writeVarint(frame, follow.id);
+      Wire.writeVarint(frame, follow.nextOffset);
+      frame.writeByte(getHistoryId(subscription));
+      output.endFrame();
+    }
+    if (subscription.isDeleted) {
+      String stream = subscription.toString();
+      end(
+          follow,
+          follow.nextOffset < subscription.tailOffset
+              ? ErrorDetail.ofDeletedUnread(stream, follow.nextOffset, subscription.tailOffset)
+              : ErrorDetail.ofDeleted(stream));
+    } else if (follow.nextOffset < subscription.tailOffset) {
+      if (follow.getPhase() == Follow.Phase.IDLE && follow.hasCredit()) {
+        service.catchUp.enqueue(follow, /* isUrgent= */ false);
+      }
+    } else if (!follow.hasCaughtUp()) {
+      follow.markCaughtUp();
+      follow.setStarting(false);
+      sendEvent(FrameType.FOLLOW_CAUGHT_UP, follow.id);
+    }
+  }
+
+  void end(Follow follow, ErrorDetail error) {
+    release(follow);
+    if (!isClosed) {
+      sendEnded(follow.id, error);
+    }
+  }
+
+  void endWithHistoryChange(Follow follow, Subscription subscription) {
+    service.context.counters().increment("follow.history_changed");
+    String message =
+        "partition %d was recovered with data loss, so stream \"%s\" may now have other records at offsets that this follow has delivered"
+            .formatted(subscription.partitionId, subscription);
+    end(
+        follow,
+        new ErrorDetail(ErrorCode.HISTORY_CHANGED, message, subscription.toString(), "", 0));
+  }
+
+  void submitRequest(Follow follow, UpstreamRequest request) {
+    requests.put(follow.id, request);
+    service.upstream.submit(request);
+  }
+
+  void completeRequest(Follow follow) {
+    requests.remove(follow.id);
+  }
+
+  private byte getHistoryId(Subscription subscription) {
+    return HistoryEpochs.getHistoryId(
+        service.context.cluster().getHistoryEpoch(subscription.partitionId));
+  }
+
+  private boolean endIfHistoryChanged(Follow follow, Subscription subscription) {
+    boolean isChanged = follow.historyId != 0 && follow.historyId != getHistoryId(subscription);
+    if (isChanged) {
+      endWithHistoryChange(follow, subscription);
+    }
+    return isChanged;
+  }
+
+  private @Nullable ErrorDetail checkOpen(
+      StreamName name, int startKind, long startValue, byte[] cursorName) {
+    if (follows.size() >= Limits.MAX_FOLLOWS_PER_CONNECTION) {
+      int limit = Limits.MAX_FOLLOWS_PER_CONNECTION;
+      return ErrorDetail.ofLimit("the connection's follow count", follows.size() + 1L, limit);
+    }
+    if (startKind > StartKind.CURSOR || startValue < 0) {
+      String message = "invalid start_kind " + startKind + " or start_value " + startValue;
+      return ErrorDetail.of(ErrorCode.INVALID_REQUEST, message);
+    }
+    ErrorDetail error = Names.checkStreamName(name.getBytes());
+    error = error == null ? access.checkStream(Right.READ, name.getBytes()) : error;
+    return error == null && startKind == StartKind.CURSOR
+        ? Names.checkName("cursor name", cursorName)
+        : error;
+  }
+
+  /**
+   * Each new follow causes several more messages on this loop, so whole slices of them would delay
+   * every commit. Resumed follows never yield, because their records are late already.
+   */
+  private boolean runOpenStep() {
+    isOpenJobSubmitted = attachFollows();
+    if (isOpenJobSubmitted && !openings.first().isResumed && service.throttle.shouldYield()) {
+      service.context.counters().increment("follow.open_throttled");
+      attachFollows();
+      service
+          .context
+          .loop()
+          .schedule(OPEN_PAUSE_NANOS, () -> service.context.bulkWork().submit(this::runOpenStep));
+      return false;
+    }
+    return isOpenJobSubmitted;
+  }
+
+  /** Starts one step's follows, and returns whether more are waiting. */
+  private boolean attachFollows() {
+    for (int i = 0; i < BulkWork.ITEMS_PER_STEP && !openings.isEmpty(); i++) {
+      Opening opening = openings.dequeue();
+      Follow follow = opening.follow;
+      if (follow.getPhase() == Follow.Phase.ENDED) {
+        continue;
+      }
+      service.attach(follow, opening.name);
+      if (follow.nextOffset == Follow.UNRESOLVED) {
+        resolveStart(follow, opening.startKind, opening.startValue, opening.cursorName);
+      } else {
+        advance(follow);
+      }
+    }
+    return !openings.isEmpty();
+  }
+
+  private void resolveStart(Follow follow, int startKind, long startValue, String cursorName) {
+    Subscription subscription = requireNonNull(follow.subscription);
+    submitRequest(
+        follow,
+        new UpstreamRequest(subscription.partitionId, DataMessages.STAT) {
+          @Override
+          protected void writeBody(ByteBuf body) {
+            subscription.writeName(body);
+          }
+
+          @Override
+          protected void onResult(ByteBuf result) {
+            completeRequest(follow);
+            if (endIfHistoryChanged(follow, subscription)) {
+              return;
+            }
+            StreamState state = StreamState.read(result.skipBytes(Long.BYTES));
+            long offset = state.resolveStart(startKind, startValue, cursorName);
+            ErrorDetail error = state.checkStart(subscription.toString(), offset, cursorName);
+            if (error != null) {
+              end(follow, error);
+              return;
+            }
+            follow.nextOffset = offset;
+            subscription.updateTail(state.nextOffset(), state.isDeleted());
+            advance(follow);
+          }
+        });
+  }
+
+  private void release(Follow follow) {
+    if (follow.getPhase() == Follow.Phase.ENDED) {
+      return;
+    }
+    UpstreamRequest request = requests.remove(follow.id);
+    if (request != null) {
+      service.upstream.cancel(request);
+    }
+    service.catchUp.cancel(follow, request);
+    if (follow.subscription != null) {
+      service.detach(follow);
+    }
+  }
+
+  private void sendEnded(int followId, ErrorDetail error) {
+    ByteBuf frame = output.beginFrame(FrameType.FOLLOW_ENDED);
+    Wire.writeVarint(frame, followId);
+    error.write(frame);
+    output.endFrame();
+  }
+
+  private void sendEvent(int frameType, int followId) {
+    Wire.writeVarint(output.beginFrame(frameType), followId);
+    output.endFrame();
+  }
+}

@@ -1,0 +1,154 @@
+package io.tandemlog.server.gateway.follow;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.kernel.CacheWarmer;
+import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.WarmableSet;
+import io.tandemlog.server.messages.DataMessages;
+import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.server.messages.UpstreamRequest;
+import io.tandemlog.server.messages.UpstreamRequests;
+import it.unimi.dsi.fastutil.Hash;
+import it.unimi.dsi.fastutil.objects.ObjectArrayFIFOQueue;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One loop's subscriptions at one partition. They go to its leader in batches, a few at a time, so
+ * that renewing all of them after an election is cheap and fills no iteration of either loop.
+ */
+final class PartitionSubscriptions {
+  private static final int MAX_BATCH_SIZE = 128;
+  private static final int MAX_OUTSTANDING_BATCHES = 3;
+
+  private final LoopContext context;
+  private final UpstreamRequests upstream;
+  private final int partitionId;
+  private final WarmableSet<Subscription> subscriptions =
+      new WarmableSet<>(2, Hash.FAST_LOAD_FACTOR);
+
+  /** May hold subscriptions that have ended since. */
+  private final ObjectArrayFIFOQueue<Subscription> unsent = new ObjectArrayFIFOQueue<>();
+
+  private final List<Batch> outstanding = new ArrayList<>();
+  private boolean isSendDeferred;
+
+  /** The partition's history epoch in which the follows opened. */
+  private int historyEpoch;
+
+  PartitionSubscriptions(LoopContext context, UpstreamRequests upstream, int partitionId) {
+    this.context = context;
+    this.upstream = upstream;
+    this.partitionId = partitionId;
+    historyEpoch = context.cluster().getHistoryEpoch(partitionId);
+  }
+
+  @Nullable Subscription find(StreamName name) {
+    return subscriptions.get(name);
+  }
+
+  boolean isEmpty() {
+    return subscriptions.isEmpty();
+  }
+
+  void warmLookup(StreamName name, CacheWarmer warmer) {
+    subscriptions.warmLookup(name.hashCode(), warmer);
+  }
+
+  /** Adds a subscription. The caller links a follow to it in the same task. */
+  void add(Subscription subscription) {
+    subscriptions.add(subscription);
+    // Without a leader it waits for the route reset, which renews all.
+    if (context.cluster().getLeader(partitionId) != ClusterView.NO_NODE) {
+      unsent.enqueue(subscription);
+      deferSend();
+    }
+  }
+
+  void remove(Subscription subscription) {
+    subscriptions.remove(subscription);
+    if (subscriptions.isEmpty()) {
+      cancelRequests();
+    } else if (unsent.size() > 2 * subscriptions.size() + MAX_BATCH_SIZE) {
+      for (int remaining = unsent.size(); remaining > 0; remaining--) {
+        Subscription queued = unsent.dequeue();
+        if (!queued.isEnded()) {
+          unsent.enqueue(queued);
+        }
+      }
+    }
+  }
+
+  void discardHistoryIfRecovered() {
+    int epoch = context.cluster().getHistoryEpoch(partitionId);
+    if (epoch != historyEpoch) {
+      historyEpoch = epoch;
+      List.copyOf(subscriptions).forEach(Subscription::discardHistory);
+    }
+  }
+
+  /** Sends every subscription again. */
+  void renew() {
+    cancelRequests();
+    subscriptions.forEach(unsent::enqueue);
+    deferSend();
+  }
+
+  private void cancelRequests() {
+    outstanding.forEach(upstream::cancel);
+    outstanding.clear();
+    unsent.clear();
+    unsent.trim();
+  }
+
+  private void deferSend() {
+    if (!isSendDeferred && !unsent.isEmpty() && outstanding.size() < MAX_OUTSTANDING_BATCHES) {
+      isSendDeferred = true;
+      context.loop().deferWork(this::sendBatches);
+    }
+  }
+
+  private void sendBatches() {
+    isSendDeferred = false;
+    while (!unsent.isEmpty() && outstanding.size() < MAX_OUTSTANDING_BATCHES) {
+      Batch batch = new Batch();
+      while (!unsent.isEmpty() && batch.members.size() < MAX_BATCH_SIZE) {
+        batch.members.add(unsent.dequeue());
+      }
+      outstanding.add(batch);
+      upstream.submit(batch);
+    }
+  }
+
+  private final class Batch extends UpstreamRequest {
+    final List<Subscription> members = new ArrayList<>();
+
+    Batch() {
+      super(partitionId, DataMessages.SUBSCRIBE);
+    }
+
+    @Override
+    protected void writeBody(ByteBuf output) {
+      // The UNSUBSCRIBE of an ended subscription has been sent already.
+      members.removeIf(Subscription::isEnded);
+      for (Subscription subscription : members) {
+        subscription.writeName(output);
+      }
+    }
+
+    @Override
+    protected void onResult(ByteBuf result) {
+      outstanding.remove(this);
+      for (Subscription subscription : members) {
+        // Follows that were behind while the partition had no leader can fetch again.
+        if (!subscription.updateTail(Wire.readVarint(result), result.readBoolean())) {
+          subscription.advanceFollows();
+        }
+      }
+      deferSend();
+    }
+  }
+}

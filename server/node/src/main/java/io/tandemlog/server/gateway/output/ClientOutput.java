@@ -1,0 +1,243 @@
+package io.tandemlog.server.gateway.output;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.protocol.transport.Connection;
+import io.tandemlog.protocol.transport.EventLoop;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the frames for one client, and writes them at most once per loop iteration. */
+public final class ClientOutput {
+  /** The most record bytes that one iteration adds. Further follows catch up later. */
+  private static final int MAX_BATCH_BYTES = 4 << 20;
+
+  /**
+   * Well above the transport's limit, at which catch-up stops, so that neither the fetches in
+   * flight nor a short pause of the client make live follows fall behind.
+   */
+  private static final int MAX_UNSENT_BYTES = 8 << 20;
+
+  /** How much a client that does not read may be sent, before its requests are no longer read. */
+  private static final int MAX_UNWRITABLE_BYTES = 1 << 20;
+
+  /** A batch of this size gains little from waiting for more. */
+  private static final int MAX_HELD_BYTES = 192 << 10;
+
+  /** About the most that the kernels of both sides accept for a client that never reads. */
+  private static final int KERNEL_BUFFER_BYTES = 1 << 20;
+
+  private final EventLoop loop;
+  private final Connection connection;
+  private final Runnable flushTask = this::flush;
+  private final Coalescer coalescer;
+  private final OutputBudget budget;
+  private final Runnable evictionHandler;
+  private final ArrayDeque<UnsentBuffer> unsentBuffers = new ArrayDeque<>(1);
+  final TransferProgress progress = new TransferProgress();
+  private final Runnable endHoldTask = this::endHold;
+  private Runnable roomListener = () -> {};
+  private @Nullable ByteBuf buffer;
+  private int frameStartIndex;
+  private int sizeHint;
+  private long writtenBytes;
+
+  /** The capacity of {@code buffer} and of the unsent buffers, as charged to the budget. */
+  private long heldBytes;
+
+  private int chargedBufferBytes;
+  private boolean isKnownToRead;
+  private boolean isInputPaused;
+  private boolean isClosed;
+  private long unwritableBytes;
+  private boolean isReadingSuspended;
+  private boolean isHeld;
+  private boolean isFlushDeferred;
+
+  /** A buffer stays allocated in whole until the byte before {@code endPosition} is sent. */
+  private record UnsentBuffer(long endPosition, int capacity) {}
+
+  /** {@code evictionHandler} closes the connection, and must call {@link #close}. */
+  public ClientOutput(
+      EventLoop loop,
+      Connection connection,
+      Coalescer coalescer,
+      OutputBudget budget,
+      Runnable evictionHandler) {
+    this.budget = budget;
+    this.evictionHandler = evictionHandler;
+    this.coalescer = coalescer;
+    this.loop = loop;
+    this.connection = connection;
+  }
+
+  /** Sets what runs when {@link #hasRoomForCatchUp} may have become true again. */
+  public void setRoomListener(Runnable roomListener) {
+    this.roomListener = roomListener;
+  }
+
+  /** Returns whether records may be added. Other frames are small or bounded, and always may. */
+  public boolean hasRoom() {
+    return (buffer == null || buffer.readableBytes() < MAX_BATCH_BYTES) && !isFull();
+  }
+
+  /** Returns whether more records may be fetched. The rest of the room is for live records. */
+  public boolean hasRoomForCatchUp() {
+    return hasRoom() && connection.isWritable();
+  }
+
+  /** Returns the largest payload that the loop's budget admits, beside {@code reservedBytes}. */
+  public int getBudgetRoomBytes(long reservedBytes) {
+    return budget.getRoomBytes(this, reservedBytes);
+  }
+
+  /** Returns whether the connection must close instead of causing more output. */
+  public boolean isHardLimitExceeded() {
+    return budget.isHardLimitExceededBy(this);
+  }
+
+  /** Returns whether the client has taken more output than a stalled one would. */
+  public boolean isKnownToRead() {
+    return isKnownToRead;
+  }
+
+  /** Stops or resumes reading for a reason other than unsent output. */
+  public void setInputPaused(boolean isPaused) {
+    if (isInputPaused != isPaused) {
+      isInputPaused = isPaused;
+      updateReading();
+    }
+  }
+
+  public ByteBuf beginFrame(int frameType) {
+    ByteBuf output = getBuffer();
+    frameStartIndex = Wire.beginFrame(output, frameType);
+    return output;
+  }
+
+  /** Completes the frame, and returns the length of its body. */
+  public int endFrame() {
+    ByteBuf output = requireNonNull(buffer);
+    chargeBuffer(output);
+    return Wire.endFrame(output, frameStartIndex) - 1;
+  }
+
+  /** Returns the buffer to append whole frames to. */
+  public ByteBuf getBuffer() {
+    if (buffer == null) {
+      buffer = loop.getAllocator().buffer(budget.isUnderPressure() ? 256 : Math.max(sizeHint, 256));
+      isHeld = isHeld || coalescer.tryHold(endHoldTask);
+    }
+    if (!isHeld || buffer.readableBytes() >= MAX_HELD_BYTES) {
+      requestFlush();
+    }
+    return buffer;
+  }
+
+  public void onWritable() {
+    unwritableBytes = 0;
+    if (isReadingSuspended) {
+      isReadingSuspended = false;
+      updateReading();
+    }
+    roomListener.run();
+  }
+
+  public void flush() {
+    isFlushDeferred = false;
+    ByteBuf output = buffer;
+    if (output == null) {
+      return;
+    }
+    buffer = null;
+    int size = output.readableBytes();
+    sizeHint = Math.min(256 << 10, Math.max(size, sizeHint - sizeHint / 16));
+    if (!connection.isWritable()) {
+      // A small batch in a large buffer would hold far more memory than the limit counts.
+      sizeHint = 0;
+      unwritableBytes += isFull() ? output.capacity() : 0;
+    }
+    if (unwritableBytes > MAX_UNWRITABLE_BYTES && !isReadingSuspended) {
+      isReadingSuspended = true;
+      updateReading();
+    }
+    chargeBuffer(output);
+    chargedBufferBytes = 0;
+    releaseSentBuffers();
+    writtenBytes += size;
+    unsentBuffers.add(new UnsentBuffer(writtenBytes, output.capacity()));
+    coalescer.recordWrite();
+    connection.write(output);
+    if (size >= MAX_BATCH_BYTES) {
+      loop.execute(roomListener);
+    }
+  }
+
+  /** Returns the connection's share of the budget. Nothing is charged afterwards. */
+  public void close() {
+    addHeldBytes(-heldBytes);
+    isClosed = true;
+  }
+
+  public long getWrittenBytes() {
+    return writtenBytes;
+  }
+
+  long getHeldBytes() {
+    return heldBytes;
+  }
+
+  void evictConnection() {
+    evictionHandler.run();
+  }
+
+  void releaseSentBuffers() {
+    // The transport's count may include overhead, which can only delay a release.
+    long sentPosition = writtenBytes - connection.getUnsentBytes();
+    while (!unsentBuffers.isEmpty() && unsentBuffers.element().endPosition <= sentPosition) {
+      UnsentBuffer sent = unsentBuffers.remove();
+      isKnownToRead = sent.endPosition >= KERNEL_BUFFER_BYTES;
+      addHeldBytes(-sent.capacity);
+    }
+    if (unsentBuffers.isEmpty()) {
+      progress.restartTimeout(writtenBytes, loop.getNanos());
+    } else {
+      progress.recordPosition(sentPosition, loop.getNanos());
+    }
+  }
+
+  private boolean isFull() {
+    return !connection.isWritable()
+        && connection.getUnsentBytes() >= Math.min(MAX_UNSENT_BYTES, budget.getBudgetBytes() / 4);
+  }
+
+  private void chargeBuffer(ByteBuf output) {
+    addHeldBytes(output.capacity() - chargedBufferBytes);
+    chargedBufferBytes = output.capacity();
+  }
+
+  private void addHeldBytes(long changeBytes) {
+    if (changeBytes != 0 && !isClosed) {
+      heldBytes += changeBytes;
+      budget.recordChange(this, changeBytes);
+    }
+  }
+
+  private void updateReading() {
+    connection.setReading(!isReadingSuspended && !isInputPaused);
+  }
+
+  private void endHold() {
+    isHeld = false;
+    requestFlush();
+  }
+
+  private void requestFlush() {
+    if (!isFlushDeferred) {
+      isFlushDeferred = true;
+      loop.deferFlush(flushTask);
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package io.tandemlog.server.gateway.output;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.Names;
+import io.tandemlog.server.kernel.security.Access;
+import io.tandemlog.server.kernel.security.Right;
+import io.tandemlog.server.messages.StreamName;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A well-formed request that is invalid, not permitted or past a limit. It fails that request
+ * alone.
+ */
+public final class InvalidRequestException extends Exception {
+  private static final long serialVersionUID = 1;
+
+  private final transient ErrorDetail error;
+
+  public InvalidRequestException(ErrorDetail error) {
+    super(error.message(), null, false, false);
+    this.error = error;
+  }
+
+  public InvalidRequestException(String message) {
+    this(ErrorDetail.of(ErrorCode.INVALID_REQUEST, message));
+  }
+
+  public static void throwIfPresent(@Nullable ErrorDetail error) throws InvalidRequestException {
+    if (error != null) {
+      throw new InvalidRequestException(error);
+    }
+  }
+
+  public static void checkLimit(String quantity, long actualValue, long limit)
+      throws InvalidRequestException {
+    if (actualValue > limit) {
+      throw new InvalidRequestException(ErrorDetail.ofLimit(quantity, actualValue, limit));
+    }
+  }
+
+  public static StreamName readStreamName(ByteBuf body) throws InvalidRequestException {
+    StreamName name = StreamName.read(body);
+    throwIfPresent(Names.checkStreamName(name.getBytes()));
+    return name;
+  }
+
+  /** Reads the name of a stream on which {@code access} must have {@code right}. */
+  public static StreamName readStreamName(ByteBuf body, Access access, Right right)
+      throws InvalidRequestException {
+    StreamName name = readStreamName(body);
+    throwIfPresent(access.checkStream(right, name.getBytes()));
+    return name;
+  }
+
+  public ErrorDetail getError() {
+    return error;
+  }
+}

@@ -1,0 +1,123 @@
+package io.tandemlog.server.gateway.request;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.messages.UpstreamRequest;
+import io.tandemlog.server.messages.UpstreamRequests;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.function.Consumer;
+
+/** A client's request while the gateway works on it. It is answered once. */
+final class ClientRequest {
+  static final ErrorDetail MEMORY_EXHAUSTED =
+      ErrorDetail.of(ErrorCode.OVERLOADED, "the node is short of memory for client requests");
+
+  final long id;
+  private final ConnectionRequests owner;
+  private final ObjectLinkedOpenHashSet<UpstreamRequest> outstanding =
+      new ObjectLinkedOpenHashSet<>(2);
+  private long progressNanos;
+  private int weight;
+  private long chargedBytes;
+  private boolean isDone;
+
+  ClientRequest(ConnectionRequests owner, long id, long nowNanos) {
+    this.owner = owner;
+    this.id = id;
+    progressNanos = nowNanos;
+  }
+
+  /** Sends a request to a partition. Its error fails this request, and its result may end it. */
+  void ask(
+      int partitionId, int messageType, Consumer<ByteBuf> bodyWriter, Consumer<ByteBuf> handler) {
+    UpstreamRequests upstream = owner.getServices().upstream();
+    UpstreamRequest request =
+        new UpstreamRequest(partitionId, messageType) {
+          @Override
+          protected void writeBody(ByteBuf output) {
+            bodyWriter.accept(output);
+          }
+
+          @Override
+          protected void onResult(ByteBuf result) {
+            outstanding.remove(this);
+            progressNanos = owner.getServices().context().loop().getNanos();
+            handler.accept(result);
+          }
+
+          @Override
+          protected void onError(ErrorDetail error) {
+            fail(error);
+          }
+        };
+    outstanding.add(request);
+    upstream.submit(request);
+  }
+
+  /** Returns the first partition that has not answered, or -1. */
+  int findUnansweredPartition() {
+    return outstanding.isEmpty() ? -1 : outstanding.first().getPartitionId();
+  }
+
+  long getProgressNanos() {
+    return progressNanos;
+  }
+
+  /** Returns the number of streams that count against the connection's limit. */
+  int getWeight() {
+    return weight;
+  }
+
+  void setWeight(int weight) {
+    this.weight = weight;
+    chargeBytes((long) weight * RequestBudget.STREAM_BYTES);
+  }
+
+  /** Counts memory that the request holds until it ends. */
+  void chargeBytes(long bytes) {
+    chargedBytes += bytes;
+    owner.budget.addBytes(bytes);
+  }
+
+  boolean isHardLimitExceeded() {
+    return owner.budget.isHardLimitExceeded(chargedBytes);
+  }
+
+  void succeed(Consumer<ByteBuf> resultWriter) {
+    if (cancel()) {
+      owner.sendResponse(id, /* isError= */ false, resultWriter);
+    }
+  }
+
+  void succeedWithJson(String json) {
+    succeed(output -> Wire.writeString(output, json));
+  }
+
+  void answerCommand(String json, boolean mustRepeat) {
+    succeed(
+        output -> {
+          Wire.writeString(output, json);
+          output.writeBoolean(mustRepeat);
+        });
+  }
+
+  void fail(ErrorDetail error) {
+    if (cancel()) {
+      owner.sendResponse(id, /* isError= */ true, error::write);
+    }
+  }
+
+  /** Ends the request without an answer. Returns false if it had ended already. */
+  boolean cancel() {
+    if (isDone) {
+      return false;
+    }
+    isDone = true;
+    outstanding.forEach(request -> owner.getServices().upstream().cancel(request));
+    owner.remove(this);
+    chargeBytes(-chargedBytes);
+    return true;
+  }
+}

@@ -1,0 +1,252 @@
+package io.tandemlog.server.gateway.request;
+
+import static io.tandemlog.server.gateway.output.InvalidRequestException.readStreamName;
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.FrameType;
+import io.tandemlog.protocol.Limits;
+import io.tandemlog.protocol.MalformedFrameException;
+import io.tandemlog.protocol.StreamState;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.gateway.output.ClientOutput;
+import io.tandemlog.server.gateway.output.InvalidRequestException;
+import io.tandemlog.server.kernel.AdminService;
+import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.security.Access;
+import io.tandemlog.server.kernel.security.Right;
+import io.tandemlog.server.messages.DataMessages;
+import io.tandemlog.server.messages.StreamName;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The requests of one connection: the frames that a RESPONSE answers. */
+public final class ConnectionRequests {
+  public static final ErrorDetail NOT_INITIALIZED =
+      ErrorDetail.of(
+          ErrorCode.NOT_INITIALIZED,
+          "this node is starting, or belongs to no cluster; \"tandem status\" says which");
+
+  /** A request that no partition has answered for this long fails, and the client may repeat it. */
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private static final int MAX_STREAMS_IN_REQUESTS = 4 * Limits.MAX_STAT_STREAMS;
+
+  /** A request or a response of this size is never refused for lack of memory. */
+  private static final int SMALL_FRAME_BYTES = 1024;
+
+  final RequestBudget budget;
+  private final NodeLoop loop;
+  private final ClientOutput output;
+  private final AdminService admin;
+  private final Access access;
+  private final @Nullable RequestServices services;
+  private final ObjectLinkedOpenHashSet<ClientRequest> requests = new ObjectLinkedOpenHashSet<>(2);
+  private int streamCount;
+  private @Nullable Waiter waiter;
+
+  private record Waiter(Set<ClientRequest> remainingRequests, Runnable callback) {}
+
+  /** A gateway without services belongs to no cluster, and serves only ADMIN. */
+  public ConnectionRequests(
+      NodeLoop loop,
+      AdminService admin,
+      RequestBudget budget,
+      @Nullable RequestServices services,
+      ClientOutput output,
+      Access access) {
+    this.budget = budget;
+    this.access = access;
+    this.loop = loop;
+    this.output = output;
+    this.admin = admin;
+    this.services = services;
+  }
+
+  public void onRequest(int frameType, ByteBuf body) {
+    ClientRequest request = new ClientRequest(this, Wire.readVarint(body), loop.getNanos());
+    requests.add(request);
+    request.chargeBytes(RequestBudget.REQUEST_BYTES);
+    try {
+      if (requests.size() > Limits.MAX_REQUESTS_PER_CONNECTION
+          || streamCount > MAX_STREAMS_IN_REQUESTS) {
+        String message = "the connection has too many unanswered requests";
+        request.fail(ErrorDetail.of(ErrorCode.OVERLOADED, message));
+      } else if (budget.isExhausted() && !isLightRequest(frameType, body)) {
+        request.fail(ClientRequest.MEMORY_EXHAUSTED);
+      } else if (frameType == FrameType.ADMIN) {
+        executeAdmin(request, Wire.readString(body), Wire.readString(body));
+      } else {
+        execute(request, frameType, body, requireServices());
+      }
+    } catch (InvalidRequestException e) {
+      request.fail(e.getError());
+    }
+    streamCount += request.getWeight();
+  }
+
+  public void onTick(long nowNanos) {
+    for (ClientRequest request :
+        requests.isEmpty() ? List.<ClientRequest>of() : List.copyOf(requests)) {
+      int partitionId = request.findUnansweredPartition();
+      if (partitionId >= 0 && nowNanos - request.getProgressNanos() > TIMEOUT_NANOS) {
+        String message =
+            "partition "
+                + partitionId
+                + " has no leader, or a transaction on the stream is in doubt";
+        request.fail(new ErrorDetail(ErrorCode.UNAVAILABLE, message, "", "", partitionId));
+      }
+    }
+  }
+
+  public void close() {
+    List.copyOf(requests).forEach(ClientRequest::cancel);
+  }
+
+  RequestServices getServices() {
+    return requireNonNull(services);
+  }
+
+  void remove(ClientRequest request) {
+    requests.remove(request);
+    streamCount -= request.getWeight();
+    if (waiter != null
+        && waiter.remainingRequests.remove(request)
+        && waiter.remainingRequests.isEmpty()) {
+      // The request's response may not be written yet.
+      loop.execute(waiter.callback);
+      waiter = null;
+    }
+  }
+
+  /** Runs {@code callback} once every request so far has ended. Called at most once. */
+  public void whenCurrentRequestsEnd(Runnable callback) {
+    if (requests.isEmpty()) {
+      callback.run();
+    } else {
+      waiter = new Waiter(new HashSet<>(requests), callback);
+    }
+  }
+
+  void sendResponse(long requestId, boolean isError, Consumer<ByteBuf> writer) {
+    ByteBuf body = Unpooled.buffer();
+    writer.accept(body.writeBoolean(isError));
+    if (body.readableBytes() > Math.max(SMALL_FRAME_BYTES, output.getBudgetRoomBytes(0))) {
+      ClientRequest.MEMORY_EXHAUSTED.write(body.clear().writeBoolean(true));
+    }
+    ByteBuf frame = output.beginFrame(FrameType.RESPONSE);
+    Wire.writeVarint(frame, requestId);
+    Wire.reserveBytes(frame, body.readableBytes()).writeBytes(body);
+    output.endFrame();
+  }
+
+  private boolean isLightRequest(int frameType, ByteBuf body) {
+    return requests.size() == 1
+        && frameType != FrameType.LIST_STREAMS
+        && body.readableBytes() <= SMALL_FRAME_BYTES;
+  }
+
+  private RequestServices requireServices() throws InvalidRequestException {
+    if (services == null) {
+      throw new InvalidRequestException(NOT_INITIALIZED);
+    }
+    return services;
+  }
+
+  private void execute(ClientRequest request, int frameType, ByteBuf body, RequestServices services)
+      throws InvalidRequestException {
+
+    switch (frameType) {
+      case FrameType.STAT -> new StatRequest(request, services, body, access).start();
+      case FrameType.LIST_STREAMS -> new ListRequest(request, services, body, access).start();
+      case FrameType.EXPLAIN ->
+          services.explains().explain(request, readStreamName(body, access, Right.READ));
+      case FrameType.DELETE -> deleteStream(request, readStreamName(body, access, Right.MANAGE));
+      case FrameType.TRIM -> {
+        StreamName name = readStreamName(body, access, Right.MANAGE);
+        long offset = Wire.readVarint(body);
+        if (offset < 0) {
+          throw new InvalidRequestException("the offset to trim to is negative: " + offset);
+        }
+        Consumer<ByteBuf> bodyWriter =
+            message -> {
+              name.writeName(message);
+              Wire.writeVarint(message, offset);
+            };
+        request.ask(
+            services.getPartition(name),
+            DataMessages.TRIM,
+            bodyWriter,
+            result -> relayState(request, name, result));
+      }
+      default -> throw new MalformedFrameException("unknown frame type " + frameType);
+    }
+  }
+
+  /**
+   * The gateway checks that the stream exists, which it then does for ever. If the leader checked,
+   * a delayed copy of a refused DELETE could delete a stream that was created after the refusal.
+   */
+  private void deleteStream(ClientRequest request, StreamName name) {
+    int partitionId = getServices().getPartition(name);
+    request.ask(
+        partitionId,
+        DataMessages.STAT,
+        name::writeName,
+        stat -> {
+          StreamState state = StreamState.read(stat.skipBytes(Long.BYTES));
+          if (state.nextOffset() == 0 && state.cursors().isEmpty() && !state.isDeleted()) {
+            request.fail(ErrorDetail.ofNotFound(name.toString()));
+          } else {
+            request.ask(
+                partitionId,
+                DataMessages.DELETE,
+                name::writeName,
+                result -> relayState(request, name, result));
+          }
+        });
+  }
+
+  /** The right to trim or delete does not include reading the stream's cursors. */
+  private void relayState(ClientRequest request, StreamName name, ByteBuf result) {
+    StreamState state = StreamState.read(result);
+    Map<String, Long> cursors =
+        access.permits(Right.READ, name.getBytes()) ? state.cursors() : Map.of();
+    request.succeed(
+        new StreamState(state.firstOffset(), state.nextOffset(), state.isDeleted(), cursors)
+            ::write);
+  }
+
+  private void executeAdmin(ClientRequest request, String command, String argumentsJson)
+      throws InvalidRequestException {
+    InvalidRequestException.throwIfPresent(access.checkCommand(command));
+    admin.execute(
+        command,
+        argumentsJson,
+        new AdminService.Reply() {
+          @Override
+          public void succeed(String resultJson) {
+            loop.execute(() -> request.answerCommand(resultJson, /* mustRepeat= */ false));
+          }
+
+          @Override
+          public void requestRepeat(String newArgumentsJson) {
+            loop.execute(() -> request.answerCommand(newArgumentsJson, /* mustRepeat= */ true));
+          }
+
+          @Override
+          public void fail(ErrorCode code, String message) {
+            loop.execute(() -> request.fail(ErrorDetail.of(code, message)));
+          }
+        });
+  }
+}

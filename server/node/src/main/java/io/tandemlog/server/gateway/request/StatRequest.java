@@ -1,0 +1,125 @@
+package io.tandemlog.server.gateway.request;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.Limits;
+import io.tandemlog.protocol.StreamState;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.gateway.output.InvalidRequestException;
+import io.tandemlog.server.kernel.security.Access;
+import io.tandemlog.server.kernel.security.Right;
+import io.tandemlog.server.messages.DataMessages;
+import io.tandemlog.server.messages.StreamName;
+import java.util.Arrays;
+
+/**
+ * Collects the states of several streams, each linearizably or all as one snapshot.
+ *
+ * <p>A snapshot needs two phases. The first waits for each stream's unpublished transactions and
+ * reads its partition's clock. The second has every partition pass the highest of those clocks, and
+ * wait for the proposals at or below it. With either wait alone a read can see half a transaction.
+ */
+final class StatRequest {
+  private static final int MAX_RESULT_BYTES = Limits.MAX_FRAME_BYTES - 1024;
+
+  private final ClientRequest request;
+  private final RequestServices services;
+  private final boolean isSnapshot;
+  private final StreamName[] names;
+  private final byte[][] encodedStates;
+  private long timestamp;
+  private long resultBytes;
+  private int remainingCount;
+
+  /** Whether a leader no longer has a stream's state at {@code timestamp}. */
+  private boolean isTimestampTooOld;
+
+  StatRequest(ClientRequest request, RequestServices services, ByteBuf body, Access access)
+      throws InvalidRequestException {
+    this.request = request;
+    this.services = services;
+    isSnapshot = body.readBoolean();
+    int count = Wire.readLength(body);
+    InvalidRequestException.checkLimit(
+        "the request's stream count", count, Limits.MAX_STAT_STREAMS);
+    names = new StreamName[count];
+    for (int i = 0; i < count; i++) {
+      names[i] = InvalidRequestException.readStreamName(body, access, Right.READ);
+    }
+    encodedStates = new byte[count][];
+    request.setWeight(count);
+  }
+
+  void start() {
+    startPhase();
+    Runnable next = isSnapshot ? this::startSecondPhase : this::sendResult;
+    for (int i = 0; i < names.length; i++) {
+      int index = i;
+      request.ask(
+          services.getPartition(names[i]),
+          DataMessages.STAT,
+          output -> {
+            names[index].writeName(output);
+            output.writeBoolean(isSnapshot);
+          },
+          result -> {
+            timestamp = Math.max(timestamp, result.readLong());
+            collectState(index, result, next);
+          });
+    }
+    if (names.length == 0) {
+      sendResult();
+    }
+  }
+
+  private void startSecondPhase() {
+    startPhase();
+    isTimestampTooOld = false;
+    for (int i = 0; i < names.length; i++) {
+      int index = i;
+      long knownNextOffset =
+          StreamState.read(Unpooled.wrappedBuffer(encodedStates[i])).nextOffset();
+      request.ask(
+          services.getPartition(names[i]),
+          DataMessages.STAT_AT,
+          output -> {
+            names[index].writeName(output);
+            Wire.writeVarint(output.writeLong(timestamp), knownNextOffset);
+          },
+          result -> {
+            isTimestampTooOld |= !result.isReadable();
+            collectState(index, result, isTimestampTooOld ? this::start : this::sendResult);
+          });
+    }
+  }
+
+  private void startPhase() {
+    remainingCount = names.length;
+    resultBytes = 0;
+  }
+
+  private void collectState(int index, ByteBuf state, Runnable next) {
+    request.chargeBytes(
+        state.readableBytes() - (encodedStates[index] == null ? 0 : encodedStates[index].length));
+    encodedStates[index] = ByteBufUtil.getBytes(state);
+    resultBytes += encodedStates[index].length;
+    if (resultBytes > MAX_RESULT_BYTES) {
+      request.fail(
+          ErrorDetail.ofLimit("the size of the streams' cursors", resultBytes, MAX_RESULT_BYTES));
+    } else if (request.isHardLimitExceeded()) {
+      request.fail(ClientRequest.MEMORY_EXHAUSTED);
+    } else if (--remainingCount == 0) {
+      next.run();
+    }
+  }
+
+  private void sendResult() {
+    request.succeed(
+        output -> {
+          Wire.writeVarint(output.writeLong(timestamp), encodedStates.length);
+          Arrays.stream(encodedStates).forEach(output::writeBytes);
+        });
+  }
+}

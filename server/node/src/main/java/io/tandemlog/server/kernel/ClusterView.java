@@ -1,0 +1,106 @@
+package io.tandemlog.server.kernel;
+
+import java.util.List;
+
+/** One loop's view of the cluster. It may be stale: safety never depends on it. */
+public interface ClusterView {
+  /** The node id that stands for no node. */
+  int NO_NODE = 0;
+
+  int getLocalNodeId();
+
+  long getClusterId();
+
+  int getPartitionCount();
+
+  /** Returns this node's copy of the retention policy. By itself it permits no trim. */
+  default RetentionPolicy getRetentionPolicy() {
+    return RetentionPolicy.EMPTY;
+  }
+
+  /** Returns the number of members, whatever their state. */
+  default int getNodeCount() {
+    return 1;
+  }
+
+  /** Returns the {@link ClusterTime}. It can step forward by years, so it measures no age. */
+  long getClusterMicros();
+
+  /** Steps cluster time forward to {@code micros}, unless it is higher already. */
+  default void raiseClusterTime(long micros) {}
+
+  /** Returns false while this node has just started, and its time may be behind the cluster's. */
+  default boolean isClusterTimeConfirmed() {
+    return true;
+  }
+
+  /** Returns the node that leads the partition, or {@link #NO_NODE} if none is known to be up. */
+  int getLeader(int partitionId);
+
+  /**
+   * Returns the {@link HistoryEpochs epoch} of the partition's last known leader. A change comes
+   * with {@link Listener#onRouteReset}.
+   */
+  default int getHistoryEpoch(int partitionId) {
+    return 0;
+  }
+
+  /** Returns whether the node was removed, replaced or declared lost. */
+  default boolean isRetired(int nodeId) {
+    return false;
+  }
+
+  /** Returns false while this node is cut off from most of the cluster, or is stopping. */
+  boolean isAcceptingWrites();
+
+  /** Returns advertised addresses of live nodes for clients: at most 32, in random order. */
+  List<String> getGatewayAddresses();
+
+  /** Returns the same addresses, with the next one in turn first. */
+  default List<String> assignGateway() {
+    return getGatewayAddresses();
+  }
+
+  /**
+   * Returns whether heartbeats from the node, a replica peer, are recent and show a working disk.
+   * For this node it returns whether its own disk works.
+   */
+  boolean isPeerAlive(int nodeId);
+
+  /** Returns whether a partition has just lost its leader, and has no new one yet. */
+  default boolean isElectionInProgress() {
+    return false;
+  }
+
+  /** Returns whether the node, a replica peer, has fallen silent but has not timed out yet. */
+  default boolean isPeerSuspect(int nodeId) {
+    return false;
+  }
+
+  /** Returns whether the node, a live replica peer, reports that its disk is nearly full. */
+  boolean isPeerDiskNearlyFull(int nodeId);
+
+  /** Tells {@code nodeId}, which sent a message for a partition not led here, what is known. */
+  void reportMisrouted(int nodeId, int partitionId);
+
+  void addListener(Listener listener);
+
+  /** Receives changes of the view. */
+  interface Listener {
+    /**
+     * The partition has a reachable leader, and earlier messages to or from the partition may have
+     * been lost: its term changed, or the session to its node was reset. A message that is sent to
+     * {@link #getLeader} is either handled by an active leader or followed by this call.
+     */
+    default void onRouteReset(int partitionId) {}
+
+    /** {@link #isPeerAlive} changed. */
+    default void onPeerLivenessChanged(int nodeId) {}
+
+    /** {@link #isPeerSuspect} became false for some node. */
+    default void onSuspicionEnded() {}
+
+    /** {@link #isAcceptingWrites} became false, so clients should move to another node. */
+    default void onWritesRefused() {}
+  }
+}

@@ -1,0 +1,23 @@
+package io.tandemlog.server.kernel;
+
+/**
+ * Numbers a group's histories. A recovery with data loss starts a new <em>epoch</em>, which is the
+ * upper half of the Raft term. So it outranks every leader of the lost history, and every node
+ * learns it with the route. See {@code journal/recovery.md}.
+ */
+public final class HistoryEpochs {
+  private HistoryEpochs() {}
+
+  public static int getEpoch(long term) {
+    return (int) (term >>> Integer.SIZE);
+  }
+
+  public static long getFirstTerm(int epoch) {
+    return (long) epoch << Integer.SIZE;
+  }
+
+  /** Returns the byte by which clients know the epoch. It is never 0. */
+  public static byte getHistoryId(int epoch) {
+    return (byte) (epoch % 255 + 1);
+  }
+}

@@ -1,0 +1,74 @@
+package io.tandemlog.server.kernel;
+
+import io.netty.buffer.ByteBuf;
+
+/**
+ * Sends and receives the messages of one loop. Node ids are positive; this node is a valid
+ * destination, and its messages are never lost nor handled before the sending call returns.
+ *
+ * <p>Messages from one loop to one target on one lane arrive in order and at most once. If any
+ * message between two nodes is lost, then every loop of both nodes gets {@link
+ * Listener#onPeerReset} afterwards, and before it handles any message that was sent after the loss.
+ */
+public interface Messenger {
+  /** The largest message body. */
+  int MAX_MESSAGE_BYTES = 25 << 20;
+
+  /**
+   * Starts a message, and returns the buffer to append its body to. The caller calls {@link #end}
+   * or {@link #cancel} before it starts another. Messages leave when the loop flushes.
+   *
+   * @param messageType 0 to 255: replication 0-31, cluster 32-63, partitions and gateways 64-127
+   * @param target see {@link Targets}
+   */
+  ByteBuf begin(int nodeId, Lane lane, int messageType, int target);
+
+  void end();
+
+  /** Discards the message that was started. */
+  void cancel();
+
+  /**
+   * Returns whether the lane's queue exceeds its soft limit; {@link Listener#onDrained} or a reset
+   * then follows. Senders of large messages check it. A queue past its hard limit resets the peer.
+   */
+  boolean isCongested(int nodeId, Lane lane);
+
+  /**
+   * Returns the largest payload that may be sent on the delivery or the bulk lane. It is unlimited
+   * while this loop's undelivered bytes on those lanes, to all nodes including this one, are below
+   * {@code budgetBytes}. Above that, only a lane that holds little has room.
+   */
+  default int getRoomBytes(int nodeId, Lane lane, long budgetBytes) {
+    return Integer.MAX_VALUE;
+  }
+
+  void register(int messageType, Handler handler);
+
+  /** Sets what prepares the cache for a batch's messages of this type, before any is handled. */
+  default void registerWarmer(int messageType, Warmer warmer) {}
+
+  /** Lets this loop's messages of {@code messageType} wait longer for others to share a packet. */
+  default void markDeferrable(int messageType) {}
+
+  void addListener(Listener listener);
+
+  /** Names the objects that a message's handler will need. It changes no state. */
+  interface Warmer {
+    void warmMessage(int target, ByteBuf body, CacheWarmer warmer);
+  }
+
+  /** Handles one type of message. */
+  interface Handler {
+    /** {@code body} is valid until this returns, and its reader index need not be 0. */
+    void onMessage(int sourceNodeId, int target, ByteBuf body);
+  }
+
+  /** Receives session events. */
+  interface Listener {
+    /** Messages to or from the node were lost. While it is unreachable, sending repeats this. */
+    default void onPeerReset(int nodeId) {}
+
+    default void onDrained(int nodeId, Lane lane) {}
+  }
+}

@@ -1,0 +1,134 @@
+package io.tandemlog.server.kernel;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One immutable version of the cluster's retention rules, as the controller commits it.
+ *
+ * @param version rises with each command that sets or removes a rule
+ * @param rules in order of prefix
+ * @param supersededRules the rules of earlier versions that would trim records which {@code rules}
+ *     keep. They count as enforced until every partition has confirmed {@code version}.
+ * @param recentChangeIds the ids of the last commands, so that a repeated one is not applied again
+ */
+public record RetentionPolicy(
+    long version,
+    List<RetentionRule> rules,
+    List<RetentionRule> supersededRules,
+    List<Long> recentChangeIds) {
+  /** The policy of a new cluster. */
+  public static final RetentionPolicy EMPTY = ofRules(List.of());
+
+  /** The policy in metadata of release 0.1.0, whose rules are still in partition 0. */
+  public static final RetentionPolicy UNMIGRATED =
+      new RetentionPolicy(0, List.of(), List.of(), List.of());
+
+  private static final int MAX_RECENT_CHANGES = 128;
+
+  /** Returns the first version of a policy. */
+  public static RetentionPolicy ofRules(List<RetentionRule> rules) {
+    return new RetentionPolicy(1, rules, List.of(), List.of());
+  }
+
+  public static RetentionPolicy read(ByteBuf input) {
+    return new RetentionPolicy(
+        Wire.readVarint(input),
+        readRules(input),
+        readRules(input),
+        Arrays.stream(Wire.readVarints(input)).boxed().toList());
+  }
+
+  public void write(ByteBuf output) {
+    Wire.writeVarint(output, version);
+    writeRules(output, rules);
+    writeRules(output, supersededRules);
+    Wire.writeVarints(output, recentChangeIds.stream().mapToLong(Long::longValue).toArray());
+  }
+
+  public boolean isMigrated() {
+    return version > 0;
+  }
+
+  /** Returns whether no partition can trim a record that {@link #rules} keep. */
+  public boolean isConfirmed() {
+    return supersededRules.isEmpty();
+  }
+
+  /** Returns the rule for exactly {@code prefix}. */
+  public @Nullable RetentionRule findRule(String prefix) {
+    return rules.stream().filter(rule -> rule.prefix().equals(prefix)).findFirst().orElse(null);
+  }
+
+  /** Returns the rule with the longest prefix of {@code name}. */
+  public @Nullable RetentionRule findMatchingRule(String name) {
+    return rules.stream()
+        .filter(rule -> name.startsWith(rule.prefix()))
+        .max(Comparator.comparingInt(rule -> rule.prefix().length()))
+        .orElse(null);
+  }
+
+  /** Returns the next version, in which {@code prefix} has {@code rule}, or no rule for null. */
+  public RetentionPolicy withRule(String prefix, @Nullable RetentionRule rule) {
+    List<RetentionRule> newRules = new ArrayList<>(rules);
+    boolean hadRule = newRules.removeIf(other -> other.prefix().equals(prefix));
+    if (rule != null) {
+      newRules.add(rule);
+      newRules.sort(Comparator.comparing(RetentionRule::prefix));
+    }
+
+    List<RetentionRule> superseded = new ArrayList<>(supersededRules);
+    RetentionRule oldRule = findMatchingRule(prefix);
+    if (oldRule != null && oldRule.hasLimit() && !superseded.contains(oldRule)) {
+      // A new rule takes its streams away from the rule of a shorter prefix, and out of its total.
+      if (hadRule ? rule == null || !isAtLeastAsStrict(rule, oldRule) : rule != null) {
+        superseded.add(oldRule);
+      }
+    }
+    return new RetentionPolicy(
+        version + 1, List.copyOf(newRules), List.copyOf(superseded), recentChangeIds);
+  }
+
+  /** Returns this version with a record of the command that created it. */
+  public RetentionPolicy withChangeId(long changeId) {
+    List<Long> changeIds =
+        Stream.concat(Stream.of(changeId), recentChangeIds.stream())
+            .limit(MAX_RECENT_CHANGES)
+            .toList();
+    return new RetentionPolicy(version, rules, supersededRules, changeIds);
+  }
+
+  /** Returns this version once every partition has confirmed it. */
+  public RetentionPolicy toConfirmed() {
+    return new RetentionPolicy(version, rules, List.of(), recentChangeIds);
+  }
+
+  public static List<RetentionRule> readRules(ByteBuf input) {
+    List<RetentionRule> rules = new ArrayList<>();
+    for (int remaining = Wire.readLength(input); remaining > 0; remaining--) {
+      rules.add(RetentionRule.read(input));
+    }
+    return List.copyOf(rules);
+  }
+
+  public static void writeRules(ByteBuf output, List<RetentionRule> rules) {
+    Wire.writeVarint(output, rules.size());
+    rules.forEach(rule -> rule.write(output));
+  }
+
+  private static boolean isAtLeastAsStrict(RetentionRule rule, RetentionRule other) {
+    return isWithinLimit(rule.maxAgeMicros(), other.maxAgeMicros())
+        && isWithinLimit(rule.maxBytes(), other.maxBytes())
+        && isWithinLimit(rule.maxStreamBytes(), other.maxStreamBytes());
+  }
+
+  private static boolean isWithinLimit(long limit, long otherLimit) {
+    return otherLimit == 0 || (limit > 0 && limit <= otherLimit);
+  }
+}

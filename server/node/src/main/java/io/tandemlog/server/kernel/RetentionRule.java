@@ -1,0 +1,35 @@
+package io.tandemlog.server.kernel;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
+
+/**
+ * Limits for the streams whose longest matching prefix is {@code prefix}. A limit of 0 is off.
+ *
+ * @param maxBytes the limit for all those streams together, over all partitions, for one replica
+ * @param maxStreamBytes the limit for each of those streams
+ */
+public record RetentionRule(String prefix, long maxAgeMicros, long maxBytes, long maxStreamBytes) {
+  /** Returns the change that removes the rule for {@code prefix}. */
+  public static RetentionRule createRemoval(String prefix) {
+    return new RetentionRule(prefix, -1, 0, 0);
+  }
+
+  public static RetentionRule read(ByteBuf input) {
+    return new RetentionRule(
+        Wire.readString(input), input.readLong(), input.readLong(), input.readLong());
+  }
+
+  public void write(ByteBuf output) {
+    Wire.writeString(output, prefix);
+    output.writeLong(maxAgeMicros).writeLong(maxBytes).writeLong(maxStreamBytes);
+  }
+
+  public boolean isRemoval() {
+    return maxAgeMicros < 0;
+  }
+
+  public boolean hasLimit() {
+    return maxAgeMicros > 0 || maxBytes > 0 || maxStreamBytes > 0;
+  }
+}

@@ -1,0 +1,44 @@
+package io.tandemlog.server.kernel;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * The key space of a node's {@code KeyValueStore}. A key starts with a 3-byte group id and a 1-byte
+ * table id, so that one range holds all of a group's state.
+ */
+public final class StoreKeys {
+  public static final int PREFIX_BYTES = 4;
+
+  /** The group id of node-wide state. */
+  public static final int NODE_GROUP = Targets.CONTROLLER_GROUP + 1;
+
+  /** Tables below this id belong to replication, and the others to the group's state machine. */
+  public static final int FIRST_STATE_MACHINE_TABLE = 16;
+
+  private StoreKeys() {}
+
+  /** Returns a buffer that holds the prefix and has room for {@code suffixBytes} more. */
+  public static ByteBuffer allocateKey(int groupId, int tableId, int suffixBytes) {
+    return ByteBuffer.allocate(PREFIX_BYTES + suffixBytes).putInt(groupId << 8 | tableId);
+  }
+
+  /** Returns the lowest of the node-wide keys outside replication, such as the cluster metadata. */
+  public static byte[] getNodeValuesStart() {
+    return getTableStart(NODE_GROUP, FIRST_STATE_MACHINE_TABLE);
+  }
+
+  public static byte[] getNodeValuesEnd() {
+    return getTableStart(NODE_GROUP + 1, 0);
+  }
+
+  /** Returns the lowest key of a table, which is also the exclusive end of the preceding table. */
+  public static byte[] getTableStart(int groupId, int tableId) {
+    return allocateKey(groupId, tableId, 0).array();
+  }
+
+  /** Returns the lowest key above {@code key}. */
+  public static byte[] getSuccessor(byte[] key) {
+    return Arrays.copyOf(key, key.length + 1);
+  }
+}

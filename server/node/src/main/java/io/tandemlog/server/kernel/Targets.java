@@ -1,0 +1,28 @@
+package io.tandemlog.server.kernel;
+
+/** Addresses inside a node: a Raft group (non-negative) or a set of loops (negative). */
+public final class Targets {
+  /** The controller's group id. A partition's group id is its index. */
+  public static final int CONTROLLER_GROUP = 1 << 20;
+
+  /** Loop 0, which runs the control plane. */
+  public static final int CONTROL_LOOP = ofLoop(0);
+
+  private Targets() {}
+
+  public static int ofLoop(int loopIndex) {
+    return ofLoopMask(1 << loopIndex);
+  }
+
+  /** Returns the target that delivers one message to each loop in {@code loopMask}. */
+  public static int ofLoopMask(int loopMask) {
+    return Integer.MIN_VALUE | loopMask;
+  }
+
+  /** Returns the index of the loop that owns {@code groupId}. */
+  public static int getLoopIndex(int groupId, int loopCount) {
+    // Fibonacci hashing spreads every arithmetic progression of ids, such as one node's leaders.
+    long fraction = Integer.toUnsignedLong(groupId * 0x9E3779B9);
+    return groupId == CONTROLLER_GROUP ? 0 : (int) ((fraction * loopCount) >>> Integer.SIZE);
+  }
+}

@@ -1,0 +1,200 @@
+package io.tandemlog.server.kernel.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.Limits;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** What a credential permits. All connections of a token share one instance. Thread-safe. */
+public final class Access {
+  /** Another node of the cluster. */
+  public static final Access NODE = new Access(true);
+
+  /** A client with every right. */
+  public static final Access FULL = new Access(false);
+
+  /** The error that ends a connection of a revoked token. Clients recognize its condition. */
+  public static final ErrorDetail REVOKED =
+      new ErrorDetail(
+          ErrorCode.UNAUTHENTICATED, "the token was revoked", "", ErrorDetail.REVOKED_CONDITION, 0);
+
+  private static final String NODE_COMMAND_PREFIX = "join.";
+
+  private final boolean isNode;
+  private final @Nullable TokenRecord token;
+
+  /** By right: ascending, and none starts with another. */
+  private final Map<Right, byte[][]> prefixes = new EnumMap<>(Right.class);
+
+  private final AtomicInteger connectionCount = new AtomicInteger();
+  private final AtomicInteger followCount = new AtomicInteger();
+  private volatile boolean isRevoked;
+
+  private Access(boolean isNode) {
+    this.isNode = isNode;
+    token = null;
+    indexGrants(List.of(new Grant(EnumSet.allOf(Right.class), "")));
+  }
+
+  Access(TokenRecord token) {
+    isNode = false;
+    this.token = token;
+    isRevoked = token.isRevoked();
+    indexGrants(token.grants());
+  }
+
+  /** Returns whether the holder may open a node-pair session, and join the cluster. */
+  public boolean isNode() {
+    return isNode;
+  }
+
+  public boolean isRevoked() {
+    return isRevoked;
+  }
+
+  /** Returns whether the holder has {@code right}, one that applies to the whole cluster. */
+  public boolean permits(Right right) {
+    return getPrefixes(right).length > 0 || (right == Right.MONITOR && permits(Right.ADMIN));
+  }
+
+  public boolean permits(Right right, byte[] name) {
+    byte[][] candidates = getPrefixes(right);
+    // Only the greatest prefix that is at most the name can match, because none contains another.
+    int index =
+        candidates.length == 1 ? 0 : Arrays.binarySearch(candidates, name, Arrays::compareUnsigned);
+    index = index >= 0 ? index : -index - 2;
+    return index >= 0 && startsWith(name, candidates[index]);
+  }
+
+  /** Returns the error for a missing {@code right} on the stream {@code name}, or null. */
+  public @Nullable ErrorDetail checkStream(Right right, byte[] name) {
+    if (token == null || permits(right, name)) {
+      return null;
+    }
+    String stream = new String(name, UTF_8);
+    String message = describeMissingRight(right) + " on \"" + stream + "\"";
+    return new ErrorDetail(ErrorCode.PERMISSION_DENIED, message, stream, "", 0);
+  }
+
+  /** Returns {@code abortReason} without the values of a stream that the holder may not read. */
+  public ErrorDetail hideUnreadableValues(ErrorDetail abortReason) {
+    ErrorCode code = abortReason.code();
+    String stream = abortReason.stream();
+    boolean hasValue = code == ErrorCode.CONDITION_FAILED || code == ErrorCode.LIMIT_EXCEEDED;
+    if (!hasValue || stream.isEmpty() || permits(Right.READ, stream.getBytes(UTF_8))) {
+      return abortReason;
+    }
+    String problem =
+        code == ErrorCode.CONDITION_FAILED
+            ? "does not meet the condition " + abortReason.condition()
+            : "would exceed the limit of " + Limits.MAX_CURSORS_PER_STREAM + " cursors";
+    String message =
+        "stream \"%s\" %s; the actual value is hidden, because %s"
+            .formatted(stream, problem, describeMissingRight(Right.READ));
+    return new ErrorDetail(
+        code, message, stream, abortReason.condition(), ErrorDetail.HIDDEN_VALUE);
+  }
+
+  /** Returns the error for an administrative command that the holder may not run, or null. */
+  public @Nullable ErrorDetail checkCommand(String command) {
+    if (command.startsWith(NODE_COMMAND_PREFIX)) {
+      return isNode
+          ? null
+          : ErrorDetail.of(ErrorCode.PERMISSION_DENIED, "only a node may run the join commands");
+    }
+    Right right = command.equals("status") ? Right.MONITOR : Right.ADMIN;
+    return permits(right)
+        ? null
+        : ErrorDetail.of(ErrorCode.PERMISSION_DENIED, describeMissingRight(right));
+  }
+
+  /** Returns disjoint, ascending prefixes that cover the readable names with {@code prefix}. */
+  public List<byte[]> listReadablePrefixes(byte[] prefix) {
+    return permits(Right.READ, prefix)
+        ? List.of(prefix)
+        : Arrays.stream(getPrefixes(Right.READ))
+            .filter(readable -> startsWith(readable, prefix))
+            .toList();
+  }
+
+  /** Counts a follow until {@link #releaseFollows}, or returns the error for the limit. */
+  public @Nullable ErrorDetail acquireFollow() {
+    if (token == null || followCount.incrementAndGet() <= token.maxFollowCount()) {
+      return null;
+    }
+    releaseFollows(1);
+    int limit = token.maxFollowCount();
+    return ErrorDetail.ofLimit("the token's follow count on this node", limit + 1L, limit);
+  }
+
+  public void releaseFollows(int count) {
+    if (token != null) {
+      followCount.addAndGet(-count);
+    }
+  }
+
+  /** Counts a connection until {@link #releaseConnection}, or returns the error for the limit. */
+  public @Nullable ErrorDetail acquireConnection() {
+    if (token != null) {
+      int limit = token.maxConnectionCount();
+      if (connectionCount.incrementAndGet() > limit && limit != 0) {
+        releaseConnection();
+        return ErrorDetail.of(
+            ErrorCode.OVERLOADED,
+            "token \"%s\" is at its limit of %d connections to this node"
+                .formatted(token.name(), limit));
+      }
+    }
+    return null;
+  }
+
+  public void releaseConnection() {
+    if (token != null) {
+      connectionCount.decrementAndGet();
+    }
+  }
+
+  void revoke() {
+    isRevoked = true;
+  }
+
+  private byte[][] getPrefixes(Right right) {
+    return requireNonNull(prefixes.get(right));
+  }
+
+  private String describeMissingRight(Right right) {
+    return "token \"" + requireNonNull(token).name() + "\" has no " + right + " right";
+  }
+
+  private void indexGrants(List<Grant> grants) {
+    for (Right right : Right.values()) {
+      List<byte[]> disjoint = new ArrayList<>();
+      grants.stream()
+          .filter(grant -> grant.rights().contains(right))
+          .map(grant -> grant.prefix().getBytes(UTF_8))
+          .sorted(Arrays::compareUnsigned)
+          .forEachOrdered(
+              prefix -> {
+                if (disjoint.isEmpty() || !startsWith(prefix, disjoint.getLast())) {
+                  disjoint.add(prefix);
+                }
+              });
+      prefixes.put(right, disjoint.toArray(byte[][]::new));
+    }
+  }
+
+  private static boolean startsWith(byte[] name, byte[] prefix) {
+    return name.length >= prefix.length
+        && Arrays.equals(name, 0, prefix.length, prefix, 0, prefix.length);
+  }
+}

@@ -1,0 +1,95 @@
+package io.tandemlog.server.kernel.security;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One immutable version of the cluster's tokens, by name. A revoked token keeps a record, so that a
+ * delayed request cannot create it again and a delta can carry the revocation.
+ *
+ * @param prunedVersion the metadata version that last deleted records; an older copy cannot be
+ *     updated by a delta
+ */
+public record TokenTable(long prunedVersion, SortedMap<String, TokenRecord> records) {
+  public static final TokenTable EMPTY = new TokenTable(0, Collections.emptySortedMap());
+
+  /** The whole table travels in one message to a node that joins. */
+  private static final int MAX_BYTES = 4 << 20;
+
+  private static final int KEPT_REVOKED_COUNT = 1024;
+
+  /** Returns why {@code change}, a new or a revoked token, cannot be applied, or null. */
+  public @Nullable String findConflict(TokenRecord change) {
+    TokenRecord current = records.get(change.name());
+    if (change.isRevoked()) {
+      return current != null && current.hash().equals(change.hash())
+          ? null
+          : "token \"" + change.name() + "\" was replaced meanwhile";
+    } else if (current != null && !current.isRevoked()) {
+      return "token \"" + change.name() + "\" exists; revoke it first, or choose another name";
+    } else if (records.values().stream().anyMatch(other -> other.hash().equals(change.hash()))) {
+      return "\"sha256\" is that of an existing or a revoked token";
+    }
+    long byteCount = records.values().stream().mapToLong(TokenRecord::estimateBytes).sum();
+    return byteCount + change.estimateBytes() > MAX_BYTES
+        ? "the %d tokens fill the limit of %d bytes".formatted(records.size(), MAX_BYTES)
+        : null;
+  }
+
+  public boolean contains(TokenRecord change) {
+    TokenRecord current = records.get(change.name());
+    return current != null && current.hasSameContent(change);
+  }
+
+  /** Returns the table with {@code change}, or this object if it has it already or conflicts. */
+  public TokenTable applyChange(TokenRecord change, long version) {
+    if (contains(change) || findConflict(change) != null) {
+      return this;
+    }
+    SortedMap<String, TokenRecord> newRecords = new TreeMap<>(records);
+    newRecords.put(change.name(), change.withVersion(version));
+    List<TokenRecord> revoked =
+        newRecords.values().stream().filter(TokenRecord::isRevoked).toList();
+    if (revoked.size() <= 2 * KEPT_REVOKED_COUNT) {
+      return new TokenTable(prunedVersion, newRecords);
+    }
+    revoked.stream()
+        .sorted(Comparator.comparingLong(TokenRecord::version).reversed())
+        .skip(KEPT_REVOKED_COUNT)
+        .forEach(record -> newRecords.remove(record.name()));
+    return new TokenTable(version, newRecords);
+  }
+
+  /** Writes what brings the table of {@code baseVersion}, or of a later one, up to this one. */
+  public void writeDelta(ByteBuf output, long baseVersion) {
+    boolean isWhole = baseVersion < prunedVersion;
+    List<TokenRecord> changed =
+        records.values().stream()
+            .filter(record -> isWhole || record.version() > baseVersion)
+            .toList();
+    Wire.writeVarint(output.writeLong(prunedVersion).writeBoolean(isWhole), changed.size());
+    changed.forEach(record -> record.write(output));
+  }
+
+  /** Returns the table after the delta in {@code input}, or this object if that is empty. */
+  public TokenTable applyDelta(ByteBuf input) {
+    long newPrunedVersion = input.readLong();
+    boolean isWhole = input.readBoolean();
+    int count = Wire.readLength(input);
+    if (count == 0 && !isWhole) {
+      return this;
+    }
+    SortedMap<String, TokenRecord> newRecords = isWhole ? new TreeMap<>() : new TreeMap<>(records);
+    for (; count > 0; count--) {
+      TokenRecord record = TokenRecord.read(input);
+      newRecords.put(record.name(), record);
+    }
+    return new TokenTable(newPrunedVersion, newRecords);
+  }
+}

@@ -1,0 +1,5 @@
+/** Credentials and the rights that they give. See {@code docs/security.md}. */
+@NullMarked
+package io.tandemlog.server.kernel.security;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,96 @@
+package io.tandemlog.server.messages;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import io.tandemlog.protocol.MalformedFrameException;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.storage.SharedLog;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/**
+ * A record as it is in the log: {@code crc32c:u32 client_id:i64 sequence sender:string
+ * headers:bytes data:bytes}. The bytes after the checksum are the end of a RECORD frame, unchanged.
+ */
+public final class StoredRecord {
+  public static final int CHECKSUM_BYTES = Integer.BYTES;
+
+  private StoredRecord() {}
+
+  /**
+   * Returns the bytes between the checksum and the headers, which a transaction's records share.
+   */
+  public static byte[] encodePrefix(
+      ByteBufAllocator allocator, long clientId, long sequence, StreamName sender) {
+    // A heap buffer here would make the accessors polymorphic on the hot path.
+    ByteBuf output = allocator.buffer();
+    Wire.writeVarint(output.writeLong(clientId), sequence);
+    sender.writeName(output);
+    byte[] prefix = ByteBufUtil.getBytes(output);
+    output.release();
+    return prefix;
+  }
+
+  /** Returns the checksum of a record whose encoded headers and data are {@code content}. */
+  public static int computeChecksum(byte[] prefix, ByteBuffer content) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(prefix);
+    checksum.update(content);
+    return (int) checksum.getValue();
+  }
+
+  /** Appends a record of {@code length} bytes, whose headers and data are next in {@code input}. */
+  public static void write(ByteBuf output, int checksum, byte[] prefix, ByteBuf input, int length) {
+    output
+        .writeInt(checksum)
+        .writeBytes(prefix)
+        .writeBytes(input, length - CHECKSUM_BYTES - prefix.length);
+  }
+
+  /** Appends a record from the log, and returns whether it is there and intact. Blocks. */
+  public static boolean read(SharedLog log, long position, int length, ByteBuf output) {
+    return log.read(position, length, output)
+        && isIntact(output, output.writerIndex() - length, length);
+  }
+
+  public static boolean isIntact(ByteBuf buffer, int index, int length) {
+    return length > CHECKSUM_BYTES
+        && buffer.getInt(index) == computeStoredChecksum(buffer, index, length);
+  }
+
+  /** Returns whether the readable bytes are a sequence of intact records. Consumes them. */
+  public static boolean areIntact(ByteBuf records) {
+    try {
+      while (records.isReadable()) {
+        int index = records.readerIndex();
+        records.skipBytes(skipToData(records));
+        if (!isIntact(records, index, records.readerIndex() - index)) {
+          return false;
+        }
+      }
+      return true;
+    } catch (MalformedFrameException | IndexOutOfBoundsException _) {
+      return false;
+    }
+  }
+
+  private static int computeStoredChecksum(ByteBuf buffer, int index, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(buffer.nioBuffer(index + CHECKSUM_BYTES, length - CHECKSUM_BYTES));
+    return (int) checksum.getValue();
+  }
+
+  /** Returns the length of the data in the record at {@code index}. The data ends the record. */
+  public static int getDataLength(ByteBuf buffer, int index) {
+    return skipToData(buffer.duplicate().readerIndex(index));
+  }
+
+  /** Moves from the start of a record to its data, and returns the data's length. */
+  private static int skipToData(ByteBuf record) {
+    Wire.readVarint(record.skipBytes(CHECKSUM_BYTES + Long.BYTES));
+    Wire.skipBytes(record);
+    Wire.skipBytes(record);
+    return Wire.readVarintAsInt(record);
+  }
+}

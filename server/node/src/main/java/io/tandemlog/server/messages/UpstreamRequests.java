@@ -1,0 +1,178 @@
+package io.tandemlog.server.messages;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.Messenger;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One loop's requests to partition leaders. A request waits while its partition has no leader or
+ * the session is congested, and is sent again after a route reset or a retryable error.
+ */
+public final class UpstreamRequests {
+  /** Keeps a burst, such as a million resubscriptions, from stalling the loop or filling a lane. */
+  private static final int MAX_SENDS_PER_ITERATION = 2048;
+
+  private static final long BURST_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private final LoopContext context;
+  private final Int2ObjectOpenHashMap<Route> routes = new Int2ObjectOpenHashMap<>();
+  private final ArrayDeque<Route> readyRoutes = new ArrayDeque<>();
+  private long nextToken;
+  private boolean isSendScheduled;
+
+  private static final class Route {
+    final int partitionId;
+    final Long2ObjectLinkedOpenHashMap<UpstreamRequest> unsent =
+        new Long2ObjectLinkedOpenHashMap<>(2);
+    final Long2ObjectLinkedOpenHashMap<UpstreamRequest> sent =
+        new Long2ObjectLinkedOpenHashMap<>(2);
+    boolean isReady;
+
+    Route(int partitionId) {
+      this.partitionId = partitionId;
+    }
+  }
+
+  public UpstreamRequests(LoopContext context) {
+    this.context = context;
+    // A random start keeps a late response to an earlier process from matching a new request.
+    nextToken = context.loop().getRandom().nextLong();
+    context.messenger().register(DataMessages.RESPONSE, (_, _, body) -> onResponse(body));
+    context
+        .cluster()
+        .addListener(
+            new ClusterView.Listener() {
+              @Override
+              public void onRouteReset(int partitionId) {
+                resendAll(partitionId);
+              }
+            });
+  }
+
+  public void submit(UpstreamRequest request) {
+    request.token = nextToken++;
+    Route route = routes.computeIfAbsent(request.partitionId, Route::new);
+    route.unsent.put(request.token, request);
+    markReady(route);
+  }
+
+  /** Sends a request to one replica first. If it is repeated, it goes to the leader. */
+  public void submitTo(int nodeId, UpstreamRequest request) {
+    request.token = nextToken++;
+    send(routes.computeIfAbsent(request.partitionId, Route::new), nodeId, request);
+  }
+
+  /** Forgets a submitted request, if it is unanswered. */
+  public void cancel(UpstreamRequest request) {
+    remove(request.partitionId, request.token);
+  }
+
+  private @Nullable UpstreamRequest remove(int partitionId, long token) {
+    Route route = routes.get(partitionId);
+    if (route == null) {
+      return null;
+    }
+    UpstreamRequest request = route.sent.remove(token);
+    request = request != null ? request : route.unsent.remove(token);
+    if (route.sent.isEmpty() && route.unsent.isEmpty()) {
+      routes.remove(partitionId);
+    }
+    return request;
+  }
+
+  private void onResponse(ByteBuf body) {
+    int partitionId = Wire.readVarintAsInt(body);
+    long token = body.readLong();
+    ErrorDetail error = body.readBoolean() ? ErrorDetail.read(body) : null;
+    if (error != null && error.code().isRetryable()) {
+      context.counters().increment("gateway.request_retried");
+      context.loop().schedule(RETRY_DELAY_NANOS, () -> resend(partitionId, token));
+      return;
+    }
+    UpstreamRequest request = remove(partitionId, token);
+    if (request != null && error != null) {
+      request.onError(error);
+    } else if (request != null) {
+      request.onResult(body);
+    }
+  }
+
+  private void resend(int partitionId, long token) {
+    Route route = routes.get(partitionId);
+    UpstreamRequest request = route == null ? null : route.sent.remove(token);
+    if (route != null && request != null) {
+      route.unsent.put(token, request);
+      markReady(route);
+    }
+  }
+
+  private void resendAll(int partitionId) {
+    Route route = routes.get(partitionId);
+    if (route != null) {
+      while (!route.sent.isEmpty()) {
+        UpstreamRequest request = route.sent.removeLast();
+        // A late answer from the former leader must not count: a subscription there is worthless.
+        request.token = nextToken++;
+        route.unsent.putAndMoveToFirst(request.token, request);
+      }
+      markReady(route);
+    }
+  }
+
+  private void markReady(Route route) {
+    if (!route.isReady) {
+      route.isReady = true;
+      readyRoutes.add(route);
+    }
+    if (!isSendScheduled) {
+      isSendScheduled = true;
+      context.loop().deferWork(this::sendReady);
+    }
+  }
+
+  private void sendReady() {
+    int quota = Math.max(16, MAX_SENDS_PER_ITERATION / Math.max(1, readyRoutes.size()));
+    for (int remaining = readyRoutes.size(); remaining > 0; remaining--) {
+      Route route = readyRoutes.remove();
+      int nodeId = context.cluster().getLeader(route.partitionId);
+      // Without a leader the route sleeps until its reset.
+      route.isReady = nodeId != ClusterView.NO_NODE && !sendRequests(route, nodeId, quota);
+      if (route.isReady) {
+        readyRoutes.add(route);
+      }
+    }
+    isSendScheduled = !readyRoutes.isEmpty();
+    if (isSendScheduled) {
+      context.loop().schedule(BURST_DELAY_NANOS, this::sendReady);
+    }
+  }
+
+  /** Returns whether all were sent. */
+  private boolean sendRequests(Route route, int nodeId, int quota) {
+    for (int i = 0; i < quota && !route.unsent.isEmpty(); i++) {
+      if (context.messenger().isCongested(nodeId, Lane.DELIVERY)) {
+        return false;
+      }
+      send(route, nodeId, route.unsent.removeFirst());
+    }
+    return route.unsent.isEmpty();
+  }
+
+  private void send(Route route, int nodeId, UpstreamRequest request) {
+    route.sent.put(request.token, request);
+    Messenger messenger = context.messenger();
+    ByteBuf output = messenger.begin(nodeId, Lane.DELIVERY, request.messageType, route.partitionId);
+    request.writeBody(output.writeByte(context.loop().getIndex()).writeLong(request.token));
+    messenger.end();
+  }
+}

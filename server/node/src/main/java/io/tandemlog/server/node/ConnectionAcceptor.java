@@ -1,0 +1,287 @@
+package io.tandemlog.server.node;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.ClientIds;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.FrameType;
+import io.tandemlog.protocol.Hello;
+import io.tandemlog.protocol.Limits;
+import io.tandemlog.protocol.MalformedFrameException;
+import io.tandemlog.protocol.transport.Connection;
+import io.tandemlog.protocol.transport.ConnectionHandler;
+import io.tandemlog.server.kernel.Counters;
+import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.security.Access;
+import io.tandemlog.server.kernel.security.Authenticator;
+import io.tandemlog.server.session.PeerFrames;
+import io.tandemlog.server.session.PeerHandshake;
+import io.tandemlog.server.session.SessionLayer;
+import io.tandemlog.server.session.SessionSettings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Validates the first frame of accepted connections, and passes them to a session or a gateway. */
+public final class ConnectionAcceptor {
+  /** A client on a busy machine may take longer to send HELLO than a peer waits for an answer. */
+  private static final int FIRST_FRAME_TIMEOUT_FACTOR = 5;
+
+  /** One loop's limit on partly received HELLO frames. Those of a normal size are never refused. */
+  private static final int MAX_PARTIAL_HELLO_BYTES = 1 << 20;
+
+  private static final int NORMAL_HELLO_BYTES = 512;
+
+  private final List<? extends NodeLoop> loops;
+  private final List<Counters> counters;
+  private final SessionSettings settings;
+  private final Authenticator authenticator;
+  private final ClientHandler clientHandler;
+  private final List<ConnectionCount> connectionCounts = new ArrayList<>();
+  private volatile @Nullable SessionLayer sessions;
+  private volatile Consumer<String> memberListener = _ -> {};
+
+  /** {@code counters} has one element for each loop. */
+  public ConnectionAcceptor(
+      List<? extends NodeLoop> loops,
+      List<Counters> counters,
+      SessionSettings settings,
+      Authenticator authenticator,
+      ClientHandler clientHandler) {
+    this.loops = loops;
+    this.counters = counters;
+    this.settings = settings;
+    this.authenticator = authenticator;
+    this.clientHandler = clientHandler;
+    loops.forEach(_ -> connectionCounts.add(new ConnectionCount()));
+  }
+
+  /** Starts to accept peers, and to check cluster ids. May be called on any thread. */
+  public void attachSessions(SessionLayer sessions) {
+    this.sessions = sessions;
+  }
+
+  /**
+   * Until sessions are attached, passes the address of each member that invites this node to {@code
+   * listener}, on loop 0.
+   */
+  public void setMemberListener(Consumer<String> listener) {
+    memberListener = listener;
+  }
+
+  /** Returns the handler for one connection that is accepted on the loop {@code loopIndex}. */
+  public ConnectionHandler createHandler(int loopIndex) {
+    return new FirstFrameHandler(loops.get(loopIndex));
+  }
+
+  /** Takes over a client's connection, on the loop that owns it. */
+  public interface ClientHandler {
+    void acceptClient(int loopIndex, Connection connection, Hello hello, Access access);
+  }
+
+  /** One loop's share of the connection limit. */
+  private static final class ConnectionCount {
+    int clientCount;
+    int partialHelloBytes;
+
+    /** The connections that have not sent HELLO, oldest first. */
+    final Set<FirstFrameHandler> pendingHandlers = new LinkedHashSet<>();
+  }
+
+  private final class FirstFrameHandler implements ConnectionHandler {
+    private final NodeLoop loop;
+    private final ConnectionCount count;
+    private final int maxCountPerLoop = Math.ceilDiv(settings.maxConnectionCount(), loops.size());
+    private @Nullable Connection connection;
+    private int partialHelloBytes;
+
+    FirstFrameHandler(NodeLoop loop) {
+      this.loop = loop;
+      this.count = connectionCounts.get(loop.getIndex());
+    }
+
+    @Override
+    public void onOpen(Connection opened) {
+      connection = opened;
+      // Evicting the oldest keeps silent connections from locking out peers and clients.
+      if (count.pendingHandlers.size() >= maxCountPerLoop) {
+        count
+            .pendingHandlers
+            .iterator()
+            .next()
+            .refuse(ErrorCode.OVERLOADED, "too many connections have not sent HELLO");
+      }
+      count.pendingHandlers.add(this);
+      Duration timeout = settings.handshakeTimeout().multipliedBy(FIRST_FRAME_TIMEOUT_FACTOR);
+      loop.schedule(
+          TimeUnit.NANOSECONDS.convert(timeout),
+          () -> {
+            if (count.pendingHandlers.contains(this)) {
+              refuse(ErrorCode.TIMEOUT, "no HELLO within " + timeout.toMillis() + " ms");
+            }
+          });
+    }
+
+    @Override
+    public void onFrame(int frameType, ByteBuf body) {
+      if (frameType != FrameType.HELLO) {
+        throw new MalformedFrameException("first frame has type " + frameType + ", expected HELLO");
+      }
+      Hello hello = Hello.read(body);
+      SessionLayer layer = sessions;
+      // Asked first, because the tokens may arrive between the two calls.
+      boolean isAwaitingTokens = authenticator.isAwaitingTokens(hello.credential());
+      Access access =
+          authenticator.authenticate(
+              hello.credential(), requireNonNull(connection).hasNodeCertificate());
+      if (hello.minVersion() > Hello.VERSION || hello.maxVersion() < Hello.VERSION) {
+        refuse(
+            ErrorCode.UNSUPPORTED_VERSION,
+            "protocol versions "
+                + hello.minVersion()
+                + " to "
+                + hello.maxVersion()
+                + " do not include version "
+                + Hello.VERSION);
+      } else if (access == null && isAwaitingTokens) {
+        refuse(
+            ErrorCode.NOT_INITIALIZED,
+            "the node is starting or belongs to no cluster, so it knows no token yet");
+      } else if (access == null) {
+        refuse(ErrorCode.UNAUTHENTICATED, "the credential is missing or wrong");
+      } else if (access.isRevoked()) {
+        refuse(Access.REVOKED);
+      } else if (hello.role() == Hello.ROLE_PEER && !access.isNode()) {
+        refuse(ErrorCode.UNAUTHENTICATED, "a peer needs a node's credential, not a client's");
+      } else if (layer != null && isForeignCluster(hello, layer.getIdentity().clusterId())) {
+        refuse(
+            ErrorCode.WRONG_CLUSTER,
+            String.format(
+                "this node belongs to cluster %016x, not to %016x",
+                layer.getIdentity().clusterId(), hello.clusterId()));
+      } else if (hello.role() == Hello.ROLE_CLIENT) {
+        admitClient(hello, access);
+      } else if (hello.role() == Hello.ROLE_PEER) {
+        admitPeer(layer, PeerHandshake.readFrom(hello));
+      } else {
+        throw new MalformedFrameException("HELLO has role " + hello.role() + ", expected 0 or 1");
+      }
+    }
+
+    @Override
+    public void onPartialFrame(int length, ByteBuf received) {
+      setPartialHelloBytes(received.capacity());
+      if (length > NORMAL_HELLO_BYTES && count.partialHelloBytes > MAX_PARTIAL_HELLO_BYTES) {
+        refuse(ErrorCode.OVERLOADED, "too many connections have sent only a part of HELLO");
+      }
+    }
+
+    @Override
+    public void onMalformedFrame(String description) {
+      refuse(ErrorCode.MALFORMED_FRAME, description);
+    }
+
+    @Override
+    public void onTlsFailure(String description) {
+      counters.get(loop.getIndex()).increment("security.tls_failed");
+    }
+
+    @Override
+    public void onWritable() {}
+
+    @Override
+    public void onClosed(String reason) {
+      count.pendingHandlers.remove(this);
+      setPartialHelloBytes(0);
+      connection = null;
+    }
+
+    private void setPartialHelloBytes(int bytes) {
+      count.partialHelloBytes += bytes - partialHelloBytes;
+      partialHelloBytes = bytes;
+    }
+
+    private static boolean isForeignCluster(Hello hello, long clusterId) {
+      return hello.clusterId() != clusterId
+          && (hello.clusterId() != 0 || hello.role() == Hello.ROLE_PEER);
+    }
+
+    private void admitClient(Hello hello, Access access) {
+      byte[] identity = hello.identity();
+      if (identity.length != ClientIds.IDENTITY_BYTES) {
+        throw new MalformedFrameException(
+            "client identity has "
+                + identity.length
+                + " bytes, expected "
+                + ClientIds.IDENTITY_BYTES);
+      }
+      if (count.clientCount >= maxCountPerLoop) {
+        refuse(
+            ErrorCode.OVERLOADED,
+            "the node is at its limit of " + settings.maxConnectionCount() + " client connections");
+        return;
+      }
+      ErrorDetail limitError = access.acquireConnection();
+      if (limitError != null) {
+        refuse(limitError);
+        return;
+      }
+      count.clientCount++;
+      Connection client =
+          new ObservedConnection(
+              takeConnection(),
+              () -> {
+                count.clientCount--;
+                access.releaseConnection();
+              });
+      client.setMaxFrameBytes(Limits.MAX_FRAME_BYTES);
+      clientHandler.acceptClient(loop.getIndex(), client, hello, access);
+    }
+
+    private void admitPeer(@Nullable SessionLayer layer, PeerHandshake handshake) {
+      if (layer == null) {
+        if (handshake.origin().isInvitation()) {
+          loops.getFirst().execute(() -> memberListener.accept(handshake.advertisedAddress()));
+        }
+        refuse(ErrorCode.NOT_INITIALIZED, "the node does not accept peers yet");
+      } else if (handshake.targetNodeId() != layer.getIdentity().nodeId()) {
+        refuse(
+            ErrorCode.INVALID_REQUEST,
+            "this address belongs to node "
+                + layer.getIdentity().nodeId()
+                + ", not to node "
+                + handshake.targetNodeId());
+      } else {
+        layer.acceptPeer(takeConnection(), handshake);
+      }
+    }
+
+    private void refuse(ErrorCode code, String message) {
+      refuse(ErrorDetail.of(code, message));
+    }
+
+    private void refuse(ErrorDetail error) {
+      counters.get(loop.getIndex()).increment("connection.refused");
+      if (error.code() == ErrorCode.UNAUTHENTICATED) {
+        counters.get(loop.getIndex()).increment("security.credential_refused");
+      }
+      PeerFrames.refuse(takeConnection(), loop.getAllocator(), error);
+    }
+
+    /** Ends the handshake. The timeout keeps this handler alive, so it drops the connection. */
+    private Connection takeConnection() {
+      Connection taken = requireNonNull(connection);
+      connection = null;
+      count.pendingHandlers.remove(this);
+      setPartialHelloBytes(0);
+      return taken;
+    }
+  }
+}

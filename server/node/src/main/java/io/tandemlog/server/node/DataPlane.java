@@ -1,0 +1,144 @@
+package io.tandemlog.server.node;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tandemlog.protocol.Hello;
+import io.tandemlog.protocol.Names;
+import io.tandemlog.protocol.transport.Connection;
+import io.tandemlog.server.control.balancing.PartitionMetrics;
+import io.tandemlog.server.gateway.connection.Gateway;
+import io.tandemlog.server.gateway.connection.GatewaySample;
+import io.tandemlog.server.kernel.AdminService;
+import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.PolicyStore;
+import io.tandemlog.server.kernel.security.Access;
+import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.server.messages.UpstreamRequests;
+import io.tandemlog.server.partition.DataSettings;
+import io.tandemlog.server.partition.PartitionHost;
+import io.tandemlog.server.partition.PartitionMachine;
+import io.tandemlog.server.partition.maintenance.Cleaner;
+import io.tandemlog.server.partition.maintenance.RecordRepair;
+import io.tandemlog.server.partition.retention.RetentionCoordinator;
+import io.tandemlog.server.partition.state.PartitionState;
+import io.tandemlog.server.partition.state.StateCodec;
+import io.tandemlog.server.partition.state.Transaction;
+import io.tandemlog.server.replication.StateMachine;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The partitions and the gateway of one loop. Every method is called on that loop. */
+public final class DataPlane implements PartitionMetrics {
+  private final int loopCount;
+  private final DataSettings settings;
+  private final Gateway gateway;
+  private @Nullable PartitionHost partitions;
+
+  public DataPlane(NodeLoop loop, int loopCount, AdminService admin, DataSettings settings) {
+    this.loopCount = loopCount;
+    this.settings = settings;
+    gateway =
+        new Gateway(
+            loop,
+            admin,
+            settings.admissionBytes() / loopCount,
+            settings.clientBufferBytes() / loopCount);
+  }
+
+  /**
+   * Starts to serve data, once the node belongs to a cluster and before any replica is opened.
+   * Returns the factory for the state machines of this loop's partitions.
+   */
+  public StateMachine.Factory start(LoopContext context) {
+    UpstreamRequests upstream = new UpstreamRequests(context);
+    gateway.start(context, upstream);
+    partitions =
+        new PartitionHost(context, loopCount, settings, new RecordRepair(context, upstream));
+    partitions.start();
+    return partitions;
+  }
+
+  /** Starts to free log space. Called on loop 0, once its replicas are open. */
+  public void startCleaner(Cleaner.LogOwner logOwner) {
+    LoopContext context = requireNonNull(partitions).context;
+    // The admission budget grows with the node's memory, and so with its rate of writes.
+    long maxCopyBytes = 4 * settings.admissionBytes();
+    new Cleaner(context, logOwner, settings.maintenanceInterval().toNanos(), maxCopyBytes).start();
+  }
+
+  /** Starts to drive retention whenever this node leads the controller. Called on loop 0. */
+  public void startRetentionCoordinator(PolicyStore policies) {
+    LoopContext context = requireNonNull(partitions).context;
+    new RetentionCoordinator(context, policies, settings.maintenanceInterval().toNanos()).start();
+  }
+
+  /** Makes one attempt to replace a damaged record, if its partition has a replica here. */
+  public void repairRecord(int partitionId, StreamName name, long offset) {
+    if (partitions != null) {
+      partitions.onDamagedRecord(partitionId, name, offset);
+    }
+  }
+
+  /** Takes over a client's connection after its HELLO was validated, and sends WELCOME. */
+  public void acceptClient(Connection connection, Hello hello, Access access) {
+    gateway.acceptClient(connection, hello, access);
+  }
+
+  /** Passes the gateway's figures to {@code consumer}, in this or a later iteration. */
+  public void collectGatewaySample(Consumer<GatewaySample> consumer) {
+    gateway.collectSample(consumer);
+  }
+
+  /** Sends GOAWAY to every client. */
+  public void dismissClients(String reason) {
+    gateway.dismissClients(reason);
+  }
+
+  @Override
+  public int getInDoubtCount(int partitionId) {
+    return (int)
+        streamUnfinished(partitionId).filter(transaction -> !transaction.isDecided()).count();
+  }
+
+  /** Returns the number of transactions that are neither aborted nor settled in a partition. */
+  public int getUnfinishedCount(int partitionId) {
+    return (int) streamUnfinished(partitionId).count();
+  }
+
+  @Override
+  public long getPublishedCount(int partitionId) {
+    PartitionState state = findState(partitionId);
+    return state == null ? 0 : state.getPublishedCount();
+  }
+
+  @Override
+  public long getClockMicros(int partitionId) {
+    PartitionState state = findState(partitionId);
+    return state == null ? 0 : state.getClock();
+  }
+
+  /** Returns the submit time below which a partition's replica here has forgotten all ids. */
+  public long getHorizonMicros(int partitionId) {
+    PartitionState state = findState(partitionId);
+    return state == null ? 0 : state.getTransactions().getHorizonMicros();
+  }
+
+  /** Returns a hash of a partition's replicated state, equal on replicas at one applied index. */
+  public long computeStateHash(int partitionId) {
+    PartitionState state = findState(partitionId);
+    return state == null ? 0 : Names.hashName(StateCodec.encode(state));
+  }
+
+  private java.util.stream.Stream<Transaction> streamUnfinished(int partitionId) {
+    PartitionState state = findState(partitionId);
+    return (state == null ? List.<Transaction>of() : state.getTransactions().getUnfinished())
+        .stream();
+  }
+
+  private @Nullable PartitionState findState(int partitionId) {
+    PartitionMachine machine = partitions == null ? null : partitions.find(partitionId);
+    return machine == null ? null : machine.state;
+  }
+}

@@ -1,0 +1,95 @@
+package io.tandemlog.server.node.runtime;
+
+import io.tandemlog.protocol.transport.ConnectionHandler;
+import io.tandemlog.protocol.transport.netty.Addresses;
+import io.tandemlog.protocol.transport.netty.NettyListener;
+import io.tandemlog.protocol.transport.netty.TlsContexts;
+import io.tandemlog.server.kernel.NodeLoop;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The threads and the listening socket of a node. The first failure stops all of them. */
+public final class LoopGroup implements AutoCloseable {
+  private final List<ThreadedLoop> loops = new ArrayList<>();
+  private final DescriptorBudget descriptors = DescriptorBudget.ofProcess();
+  private final Workers workers;
+  private final Consumer<Throwable> failureHandler;
+  private final AtomicBoolean isAborted = new AtomicBoolean();
+  private final NettyListener listener;
+  private final @Nullable TlsContexts tls;
+
+  /**
+   * Starts the loops, and binds {@code listenAddress} without accepting yet.
+   *
+   * @param tls secures every accepted and dialed connection, unless it is null
+   * @param failureHandler gets the first exception that escapes a loop or a worker, on that thread
+   */
+  public LoopGroup(
+      String listenAddress,
+      int loopCount,
+      Duration cadence,
+      @Nullable TlsContexts tls,
+      Consumer<Throwable> failureHandler)
+      throws IOException {
+    descriptors.checkMinimum();
+    InetSocketAddress parsed = Addresses.parse(listenAddress);
+    InetSocketAddress resolved = new InetSocketAddress(parsed.getHostString(), parsed.getPort());
+    if (resolved.isUnresolved()) {
+      throw new IOException(
+          "cannot listen on " + listenAddress + ": the host name does not resolve");
+    }
+    this.tls = tls;
+    this.failureHandler = failureHandler;
+    this.workers = new Workers(loopCount, this::fail);
+    for (int index = 0; index < loopCount; index++) {
+      loops.add(new ThreadedLoop(index, cadence, tls, workers, this::fail));
+    }
+    loops.forEach(ThreadedLoop::startThread);
+    try {
+      this.listener = NettyListener.bind(loops, resolved);
+    } catch (IOException e) {
+      close();
+      throw e;
+    }
+  }
+
+  public List<NodeLoop> getLoops() {
+    return List.copyOf(loops);
+  }
+
+  public int getPort() {
+    return listener.getPort();
+  }
+
+  /** {@code handlerFactory} gets a loop's index, and is called on that loop for each connection. */
+  public void startAccepting(IntFunction<ConnectionHandler> handlerFactory) {
+    listener.startAccepting(tls, descriptors.getMaxAcceptedCount(), handlerFactory);
+  }
+
+  /** Stops every thread after its running task, and returns whether this is the first such call. */
+  public boolean abort() {
+    workers.abort();
+    loops.forEach(ThreadedLoop::abort);
+    return !isAborted.getAndSet(true);
+  }
+
+  /** Closes all sockets, and waits until every thread has ended. */
+  @Override
+  public void close() {
+    loops.forEach(ThreadedLoop::close);
+    workers.close();
+  }
+
+  private void fail(Throwable cause) {
+    if (abort()) {
+      failureHandler.accept(cause);
+    }
+  }
+}

@@ -1,5 +1,0 @@
-/** The operations in a partition's log, and their encoding. */
-@NullMarked
-package io.tandemlog.server.operation;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,39 @@
+package io.tandemlog.server.partition;
+
+import java.time.Duration;
+
+/**
+ * The settings of partitions and gateways. Byte and count budgets are for the whole node.
+ *
+ * @param retryWindow how long a transaction id can be sent again
+ * @param keyWindow how long an idempotency key is remembered
+ * @param admissionBytes the budget for transactions that the node's gateway has in flight
+ * @param clientBufferBytes the budget for each kind of buffer that clients make the node hold
+ * @param cachedStreamCount how many streams without follows or changes stay in memory
+ * @param recentRecordCount how many index entries stay in memory before a checkpoint is requested
+ * @param keyFilterBytes the budget for the filters of stored idempotency keys
+ * @param maintenanceInterval how often retention and the cleaner check for work
+ */
+public record DataSettings(
+    Duration retryWindow,
+    Duration keyWindow,
+    long admissionBytes,
+    long clientBufferBytes,
+    int cachedStreamCount,
+    int recentRecordCount,
+    long keyFilterBytes,
+    Duration maintenanceInterval) {
+
+  /** Returns the defaults for a node whose maximum heap size is {@code heapBytes}. */
+  public static DataSettings createDefault(long heapBytes) {
+    return new DataSettings(
+        Duration.ofHours(1),
+        Duration.ofHours(24),
+        Math.min(heapBytes / 16, 32 << 20),
+        heapBytes / 8,
+        (int) Math.min(heapBytes / 1024, 4_000_000),
+        (int) Math.min(heapBytes / 256, 8_000_000),
+        heapBytes / 8,
+        Duration.ofSeconds(2));
+  }
+}

@@ -1,0 +1,269 @@
+package io.tandemlog.server.partition;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.server.kernel.CacheWarmer;
+import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.Messenger;
+import io.tandemlog.server.messages.DataMessages;
+import io.tandemlog.server.messages.Responder;
+import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.server.partition.commit.LeaderSettings;
+import io.tandemlog.server.partition.index.BlockPool;
+import io.tandemlog.server.partition.keys.KeyPolicy;
+import io.tandemlog.server.partition.maintenance.RecordRepair;
+import io.tandemlog.server.partition.read.FetchServer;
+import io.tandemlog.server.partition.read.StreamHistory;
+import io.tandemlog.server.partition.read.UndoQueue;
+import io.tandemlog.server.partition.retention.IndexBuilder;
+import io.tandemlog.server.partition.snapshot.PartitionExporter;
+import io.tandemlog.server.partition.snapshot.PartitionImporter;
+import io.tandemlog.server.partition.state.PartitionState;
+import io.tandemlog.server.partition.state.StateCodec;
+import io.tandemlog.server.partition.state.StreamCache;
+import io.tandemlog.server.replication.Replica;
+import io.tandemlog.server.replication.StateMachine;
+import io.tandemlog.storage.KeyValueReader;
+import io.tandemlog.storage.SharedLog;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The partition replicas of one loop: creates them, and routes messages and events to them. */
+public final class PartitionHost
+    implements StateMachine.Factory, Messenger.Listener, ClusterView.Listener {
+  private static final int[] LEADER_MESSAGE_TYPES = {
+    DataMessages.PREPARE,
+    DataMessages.VOTE,
+    DataMessages.QUERY,
+    DataMessages.PUBLISHED,
+    DataMessages.SETTLED,
+    DataMessages.FINISH,
+    DataMessages.UNSUBSCRIBE,
+    DataMessages.SUBSCRIBE,
+    DataMessages.STAT,
+    DataMessages.STAT_AT,
+    DataMessages.TRIM,
+    DataMessages.DELETE,
+    DataMessages.LIST,
+    DataMessages.EXPLAIN,
+    DataMessages.CHECK_DISKS,
+    DataMessages.RETENTION_POLL,
+    DataMessages.RETENTION_PERMIT
+  };
+
+  private static final long MAX_UNDO_BYTES = 32 << 20;
+
+  private static final int[] WARMED_MESSAGE_TYPES = {
+    DataMessages.PREPARE, DataMessages.VOTE, DataMessages.PUBLISHED, DataMessages.SETTLED
+  };
+
+  private static final long MAX_FIRST_KEY_EXPIRY_NANOS = TimeUnit.MINUTES.toNanos(30);
+
+  public final LoopContext context;
+  final CacheWarmer cacheWarmer = new CacheWarmer();
+  final LeaderSettings leaderSettings;
+  final UndoQueue undoQueue;
+  private final DataSettings settings;
+  private final int loopCount;
+  private final Int2ObjectLinkedOpenHashMap<PartitionMachine> machines =
+      new Int2ObjectLinkedOpenHashMap<>();
+  private final BlockPool blocks = new BlockPool();
+  private final FetchServer fetches;
+  private final RecordRepair repair;
+
+  public PartitionHost(
+      LoopContext context, int loopCount, DataSettings settings, RecordRepair repair) {
+    this.repair = repair;
+    this.context = context;
+    this.settings = settings;
+    this.loopCount = loopCount;
+    leaderSettings =
+        new LeaderSettings(
+            TimeUnit.MICROSECONDS.convert(settings.retryWindow()),
+            TimeUnit.MICROSECONDS.convert(settings.keyWindow()),
+            (int) Math.min(256 << 10, settings.admissionBytes() / 16),
+            settings.admissionBytes(),
+            settings.clientBufferBytes() / loopCount,
+            settings.maintenanceInterval().toNanos());
+    undoQueue =
+        new UndoQueue(
+            context.loop(), Math.min(leaderSettings.deliveryBudgetBytes() / 4, MAX_UNDO_BYTES));
+    fetches = new FetchServer(context, leaderSettings.deliveryBudgetBytes(), this::onDamagedRecord);
+  }
+
+  public void start() {
+    Messenger messenger = context.messenger();
+    for (int type : LEADER_MESSAGE_TYPES) {
+      messenger.register(
+          type, (source, target, body) -> onLeaderMessage(type, source, target, body));
+    }
+    for (int type : WARMED_MESSAGE_TYPES) {
+      messenger.registerWarmer(
+          type, (target, body, warmer) -> warmLeaderMessage(type, target, body, warmer));
+    }
+    messenger.register(DataMessages.FETCH, this::onFetch);
+    messenger.markDeferrable(DataMessages.SETTLED);
+    messenger.addListener(this);
+    context.cluster().addListener(this);
+    new IndexBuilder(
+            context,
+            () ->
+                machines.values().stream()
+                    .map(machine -> machine.state.getRetentionIndex())
+                    .toList(),
+            settings.maintenanceInterval().toNanos())
+        .start();
+    scheduleKeyExpiry(Math.min(getKeyExpiryNanos(), MAX_FIRST_KEY_EXPIRY_NANOS));
+  }
+
+  public @Nullable PartitionMachine find(int partitionId) {
+    return machines.get(partitionId);
+  }
+
+  void remove(PartitionMachine machine) {
+    machines.remove(machine.state.getPartitionId(), machine);
+    blocks.abandonBlocks();
+  }
+
+  /**
+   * A partition may use twice its share, since load is uneven and they take turns to checkpoint.
+   */
+  long getUnstoredEntryLimit() {
+    return 2 * getShare(settings.recentRecordCount());
+  }
+
+  KeyPolicy getKeyPolicy(Replica replica) {
+    return new KeyPolicy(
+        context.cluster().getClusterMicros(),
+        replica.getExpiredTimestamp(leaderSettings.keyWindowMicros()),
+        leaderSettings.keyWindowMicros(),
+        getShare(settings.keyFilterBytes()));
+  }
+
+  @Override
+  public Function<Replica, StateMachine> load(int groupId, KeyValueReader store) {
+    StreamCache streams =
+        new StreamCache(
+            groupId,
+            context.loop(),
+            context.store(),
+            () -> (int) getShare(settings.cachedStreamCount()));
+    PartitionState state = new PartitionState(groupId, streams, blocks);
+    streams.inspectStore(store);
+    StateCodec.restore(state, store);
+    return replica -> {
+      PartitionMachine machine = new PartitionMachine(this, replica, state);
+      machines.put(groupId, machine);
+      machine.loadKeyFilters();
+      return machine;
+    };
+  }
+
+  @Override
+  public StateMachine.SnapshotExporter openExporter(
+      int groupId, KeyValueReader store, SharedLog log) {
+    return new PartitionExporter(
+        groupId,
+        store,
+        log,
+        (partitionId, name, offset) ->
+            context.loop().execute(() -> onDamagedRecord(partitionId, name, offset)));
+  }
+
+  @Override
+  public StateMachine.SnapshotImporter openImporter(int groupId) {
+    return new PartitionImporter(groupId);
+  }
+
+  @Override
+  public void onPeerReset(int nodeId) {
+    forEachLeader(leader -> leader.onPeerReset(nodeId));
+  }
+
+  @Override
+  public void onDrained(int nodeId, Lane lane) {
+    if (lane == Lane.DELIVERY) {
+      forEachLeader(leader -> leader.onDeliveryLaneDrained(nodeId));
+    }
+  }
+
+  @Override
+  public void onRouteReset(int partitionId) {
+    forEachLeader(leader -> leader.onRouteReset(partitionId));
+  }
+
+  /** Only a checkpoint deletes keys, and an idle partition has none unless it is requested. */
+  private void scheduleKeyExpiry(long delayNanos) {
+    context
+        .loop()
+        .schedule(
+            delayNanos,
+            () -> {
+              for (PartitionMachine machine : machines.values()) {
+                if (machine
+                    .state
+                    .getKeys()
+                    .getStored()
+                    .hasExpiredKeys(getKeyPolicy(machine.replica))) {
+                  machine.replica.requestCheckpoint();
+                }
+              }
+              scheduleKeyExpiry(getKeyExpiryNanos());
+            });
+  }
+
+  private long getKeyExpiryNanos() {
+    return TimeUnit.MICROSECONDS.toNanos(leaderSettings.keyWindowMicros() / 8);
+  }
+
+  private long getShare(long nodeBudget) {
+    return nodeBudget / ((long) loopCount * Math.max(1, machines.size()));
+  }
+
+  private void forEachLeader(Consumer<PartitionLeader> action) {
+    for (PartitionMachine machine : machines.values()) {
+      if (machine.leader != null) {
+        action.accept(machine.leader);
+      }
+    }
+  }
+
+  private void onLeaderMessage(int messageType, int sourceNodeId, int partitionId, ByteBuf body) {
+    PartitionMachine machine = machines.get(partitionId);
+    if (machine != null && machine.leader != null) {
+      machine.leader.onMessage(messageType, sourceNodeId, body);
+    } else {
+      context.cluster().reportMisrouted(sourceNodeId, partitionId);
+    }
+  }
+
+  private void warmLeaderMessage(
+      int messageType, int partitionId, ByteBuf body, CacheWarmer warmer) {
+    PartitionMachine machine = machines.get(partitionId);
+    if (machine != null && machine.leader != null) {
+      machine.leader.warmMessage(messageType, body, warmer);
+    }
+  }
+
+  private void onFetch(int sourceNodeId, int partitionId, ByteBuf body) {
+    PartitionMachine machine = machines.get(partitionId);
+    if (machine != null) {
+      Responder responder = Responder.read(context.messenger(), sourceNodeId, partitionId, body);
+      StreamHistory history = machine.leader == null ? null : machine.leader.getHistory();
+      fetches.onFetch(machine.state, history, responder, body);
+    } else {
+      context.cluster().reportMisrouted(sourceNodeId, partitionId);
+    }
+  }
+
+  public void onDamagedRecord(int partitionId, StreamName name, long offset) {
+    PartitionMachine machine = machines.get(partitionId);
+    if (machine != null) {
+      repair.repair(machine.replica, name, offset);
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package io.tandemlog.server.partition;
+
+import io.tandemlog.server.kernel.RetentionRule;
+import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.server.messages.operation.Operation;
+import io.tandemlog.server.partition.commit.EntryWriter;
+import io.tandemlog.server.partition.retention.RetainedPartition;
+import io.tandemlog.server.partition.state.PartitionState;
+import io.tandemlog.server.replication.Replica;
+import java.util.List;
+
+/** Gives retention its view of a partition's leader. */
+record RetentionAdapter(Replica replica, PartitionState state, EntryWriter entries)
+    implements RetainedPartition {
+  @Override
+  public long getExpiredTimestamp(long ageMicros) {
+    return replica.getExpiredTimestamp(ageMicros);
+  }
+
+  @Override
+  public void appendTrim(StreamName name, long firstOffset) {
+    entries.append(new Operation.Trim(name, firstOffset));
+  }
+
+  @Override
+  public void whenApplied(Runnable callback) {
+    entries.whenApplied(callback);
+  }
+
+  @Override
+  public void confirmLeadership(Runnable callback) {
+    replica.confirmLeadership(callback);
+  }
+
+  @Override
+  public List<RetentionRule> getLegacyRules() {
+    return state.getLegacyRetentionRules();
+  }
+}

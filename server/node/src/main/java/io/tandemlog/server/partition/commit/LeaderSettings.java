@@ -1,0 +1,16 @@
+package io.tandemlog.server.partition.commit;
+
+/**
+ * The settings of a partition's leader.
+ *
+ * @param targetEntryBytes the size at which an entry is sealed before its iteration ends
+ * @param maxQueuedBytes the backlog above which a leader refuses transactions
+ * @param deliveryBudgetBytes one loop's budget for records on their way to gateways
+ */
+public record LeaderSettings(
+    long retryWindowMicros,
+    long keyWindowMicros,
+    int targetEntryBytes,
+    long maxQueuedBytes,
+    long deliveryBudgetBytes,
+    long maintenanceIntervalNanos) {}

@@ -1,0 +1,96 @@
+package io.tandemlog.server.partition.index;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.messages.Deltas;
+import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.storage.KeyValueStore;
+import java.util.Arrays;
+
+/** The log positions, lengths and timestamps of consecutive records of one stream. */
+public final class IndexChunk {
+  /** The most records in one stored chunk. */
+  public static final int MAX_STORED_RECORDS = 512;
+
+  private final long firstOffset;
+  private final long[] fields;
+
+  public IndexChunk(long firstOffset, int recordCount) {
+    this.firstOffset = firstOffset;
+    this.fields = new long[3 * recordCount];
+  }
+
+  /** Decodes a stored chunk. Its key holds {@code endOffset}. */
+  public static IndexChunk decode(long endOffset, byte[] value) {
+    ByteBuf input = Unpooled.wrappedBuffer(value);
+    int recordCount = Wire.readLength(input);
+    IndexChunk chunk = new IndexChunk(endOffset - recordCount, recordCount);
+    long position = 0;
+    long timestamp = 0;
+    for (long offset = chunk.firstOffset; offset < endOffset; offset++) {
+      position = Deltas.read(input, position);
+      timestamp += Wire.readVarint(input);
+      chunk.set(offset, position, Wire.readVarintAsInt(input), timestamp);
+    }
+    return chunk;
+  }
+
+  /** Stores the entries. */
+  public void store(KeyValueStore.Batch batch, int partitionId, StreamName name) {
+    for (long start = firstOffset; start < getEndOffset(); start += MAX_STORED_RECORDS) {
+      long end = Math.min(start + MAX_STORED_RECORDS, getEndOffset());
+      batch.put(PartitionKeys.getChunkKey(partitionId, name, end), encodeRange(start, end));
+    }
+  }
+
+  public void set(long offset, long position, int length, long timestamp) {
+    int index = getIndex(offset);
+    fields[index] = position;
+    fields[index + 1] = length;
+    fields[index + 2] = timestamp;
+  }
+
+  public void setPosition(long offset, long position) {
+    fields[getIndex(offset)] = position;
+  }
+
+  public long getFirstOffset() {
+    return firstOffset;
+  }
+
+  public long getEndOffset() {
+    return firstOffset + fields.length / 3;
+  }
+
+  public long getPosition(long offset) {
+    return fields[getIndex(offset)];
+  }
+
+  public int getLength(long offset) {
+    return (int) fields[getIndex(offset) + 1];
+  }
+
+  public long getTimestamp(long offset) {
+    return fields[getIndex(offset) + 2];
+  }
+
+  private int getIndex(long offset) {
+    return 3 * Math.toIntExact(offset - firstOffset);
+  }
+
+  private byte[] encodeRange(long start, long end) {
+    byte[] output = new byte[Varints.MAX_BYTES * (1 + 3 * (int) (end - start))];
+    int size = Varints.put(output, 0, end - start);
+    long position = 0;
+    long timestamp = 0;
+    for (long offset = start; offset < end; offset++) {
+      size = Varints.put(output, size, Deltas.encode(getPosition(offset), position));
+      size = Varints.put(output, size, getTimestamp(offset) - timestamp);
+      size = Varints.put(output, size, getLength(offset));
+      position = getPosition(offset);
+      timestamp = getTimestamp(offset);
+    }
+    return Arrays.copyOf(output, size);
+  }
+}

@@ -1,0 +1,79 @@
+package io.tandemlog.server.partition.keys;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tandemlog.protocol.Names;
+import io.tandemlog.server.partition.index.BlockPool;
+import io.tandemlog.storage.KeyValueStore;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A partition's settled idempotency keys. Each is in memory until a checkpoint has stored it. Owned
+ * by the partition's loop.
+ */
+public final class KeyTable {
+  private final BlockPool pool;
+  private final StoredKeys stored;
+
+  private RecentKeys recent;
+
+  /** The keys of the running checkpoint. */
+  private @Nullable RecentKeys storing;
+
+  private long storeVersion;
+
+  public KeyTable(int partitionId, BlockPool pool) {
+    this.pool = pool;
+    stored = new StoredKeys(partitionId);
+    recent = new RecentKeys(pool);
+  }
+
+  public static long hashKey(byte[] scopedName) {
+    return Names.hashName(scopedName);
+  }
+
+  public StoredKeys getStored() {
+    return stored;
+  }
+
+  /**
+   * Returns a number that changes whenever keys leave memory. While it is unchanged, {@link
+   * #findRecent} has every key that a read of the store may have missed.
+   */
+  public long getStoreVersion() {
+    return storeVersion;
+  }
+
+  public int getRecentCount() {
+    return recent.getKeyCount();
+  }
+
+  public void add(byte[] scopedName, KeyResult result) {
+    recent.add(scopedName, hashKey(scopedName), result);
+  }
+
+  /** Returns the latest result for the key among those that may be missing from the store. */
+  public @Nullable KeyResult findRecent(byte[] scopedName, long hash) {
+    KeyResult result = recent.find(scopedName, hash);
+    return result != null || storing == null ? result : storing.find(scopedName, hash);
+  }
+
+  /** Returns the write, for the maintenance worker, of the keys that are in memory now. */
+  public Consumer<KeyValueStore.Batch> startCheckpoint(KeyPolicy policy) {
+    RecentKeys keys = recent;
+    storing = keys;
+    recent = new RecentKeys(pool);
+    return batch -> stored.write(keys, policy, batch);
+  }
+
+  /** Drops the keys of the checkpoint, whose write is visible now. */
+  public void finishCheckpoint() {
+    RecentKeys keys = requireNonNull(storing);
+    storing = null;
+    if (keys.getKeyCount() > 0) {
+      storeVersion++;
+      keys.release();
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** The idempotency keys of settled transactions, in memory and in the store. */
+@NullMarked
+package io.tandemlog.server.partition.keys;
+
+import org.jspecify.annotations.NullMarked;

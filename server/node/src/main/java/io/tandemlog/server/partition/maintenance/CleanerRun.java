@@ -1,0 +1,196 @@
+package io.tandemlog.server.partition.maintenance;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.server.partition.index.IndexChunk;
+import io.tandemlog.server.partition.index.IndexWalk;
+import io.tandemlog.server.partition.index.PartitionKeys;
+import io.tandemlog.server.partition.index.PayloadLocation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * One run of the cleaner: surveys every partition's index and drops its trimmed chunks, moves the
+ * few untrimmed records out of the log's oldest part, and releases that part.
+ */
+final class CleanerRun {
+  /** A byte is moved only if that frees this many, so that copying adds little to the writes. */
+  private static final int COPY_COST = 8;
+
+  private static final int COPY_COST_WHEN_FULL = 2;
+  private static final int MAX_PAGE_COPY_BYTES = 4 << 20;
+
+  /** Copies take space before any is freed, and the log buffer needs the rest of the reserve. */
+  private static final int FREE_BYTES_PER_COPIED_BYTE = 8;
+
+  private final LoopContext context;
+  private final LogReleaser releaser;
+  private final long maxCopyBytes;
+  private final Listener listener;
+  private final LogUsage usage;
+  private final List<byte[]> trimmedChunkKeys = new ArrayList<>();
+  private long releasePosition;
+  private long chunkCount;
+  private long pageCopyBytes;
+  private boolean hasMoreToFree;
+
+  interface Listener {
+    void onFinished(long chunkCount, boolean hasMoreToFree);
+  }
+
+  CleanerRun(
+      LoopContext context,
+      LogReleaser releaser,
+      long lowestNeededPosition,
+      long maxCopyBytes,
+      Listener listener) {
+    this.context = context;
+    this.releaser = releaser;
+    this.maxCopyBytes = maxCopyBytes;
+    this.listener = listener;
+    usage = new LogUsage(releaser.getUnreferencedPosition(), lowestNeededPosition);
+  }
+
+  void start() {
+    surveyPartition(0);
+  }
+
+  private void surveyPartition(int partitionId) {
+    if (partitionId == context.cluster().getPartitionCount()) {
+      chooseRelease();
+      return;
+    }
+    IndexWalk walk =
+        new IndexWalk(
+            context.store(),
+            partitionId,
+            (name, chunk, live) -> surveyChunk(partitionId, name, chunk, live));
+    // Payloads come first: one that is published meanwhile then shows up in the walk.
+    runJob(() -> pinPayloads(partitionId), _ -> surveyPages(partitionId, walk));
+  }
+
+  private boolean pinPayloads(int partitionId) {
+    for (PayloadLocation payload : PayloadLocation.load(context.store(), partitionId)) {
+      if (payload.length() > 0) {
+        usage.pin(payload.position());
+      }
+    }
+    return true;
+  }
+
+  private void surveyPages(int partitionId, IndexWalk walk) {
+    runJob(
+        () -> {
+          boolean hasMore = walk.visitPage();
+          if (!trimmedChunkKeys.isEmpty()) {
+            context.store().write(batch -> trimmedChunkKeys.forEach(batch::delete));
+            trimmedChunkKeys.clear();
+          }
+          return hasMore;
+        },
+        hasMore -> {
+          if (hasMore) {
+            surveyPages(partitionId, walk);
+          } else {
+            surveyPartition(partitionId + 1);
+          }
+        });
+  }
+
+  private boolean surveyChunk(int partitionId, StreamName name, IndexChunk chunk, long liveOffset) {
+    chunkCount++;
+    if (liveOffset == chunk.getEndOffset()) {
+      trimmedChunkKeys.add(PartitionKeys.getChunkKey(partitionId, name, chunk.getEndOffset()));
+    }
+    for (long offset = liveOffset; offset < chunk.getEndOffset(); offset++) {
+      usage.addRecord(chunk.getPosition(offset), chunk.getLength(offset));
+    }
+    return true;
+  }
+
+  private void chooseRelease() {
+    long bestEnd =
+        usage.findBestEnd(context.log().isNearlyFull() ? COPY_COST_WHEN_FULL : COPY_COST);
+    releasePosition =
+        usage.limitEnd(
+            bestEnd,
+            Math.min(maxCopyBytes, context.log().getFreeBytes() / FREE_BYTES_PER_COPIED_BYTE));
+    hasMoreToFree = releasePosition < bestEnd;
+    if (usage.hasLiveBytesBefore(releasePosition)) {
+      context.counters().increment("cleaner.moved_records");
+      movePartition(0);
+    } else {
+      release();
+    }
+  }
+
+  private void movePartition(int partitionId) {
+    if (partitionId == context.cluster().getPartitionCount()) {
+      release();
+      return;
+    }
+    RecordMover mover = new RecordMover(context, partitionId);
+    PartitionMove move = new PartitionMove(mover);
+    movePages(partitionId, new IndexWalk(context.store(), partitionId, move::moveChunk), mover);
+  }
+
+  private void movePages(int partitionId, IndexWalk walk, RecordMover mover) {
+    pageCopyBytes = 0;
+    runJob(
+        walk::visitPage,
+        hasMore ->
+            mover.commit(
+                hasMore
+                    ? () -> movePages(partitionId, walk, mover)
+                    : () -> movePartition(partitionId + 1)));
+  }
+
+  private final class PartitionMove {
+    private final RecordMover mover;
+    private final ByteBuf record = Unpooled.buffer();
+
+    PartitionMove(RecordMover mover) {
+      this.mover = mover;
+    }
+
+    /** A damaged record is copied as it is: a reader detects it and has it repaired. */
+    boolean moveChunk(StreamName name, IndexChunk chunk, long liveOffset) {
+      for (long offset = liveOffset; offset < chunk.getEndOffset(); offset++) {
+        long position = chunk.getPosition(offset);
+        if (position >= releasePosition) {
+          continue;
+        }
+        if (pageCopyBytes >= MAX_PAGE_COPY_BYTES
+            || (context.log().read(position, chunk.getLength(offset), record.clear())
+                && !mover.appendCopy(name, offset, position, record))) {
+          return false;
+        }
+        pageCopyBytes += chunk.getLength(offset);
+      }
+      return true;
+    }
+  }
+
+  private void release() {
+    Runnable finish = () -> listener.onFinished(chunkCount, hasMoreToFree);
+    if (releasePosition <= releaser.getUnreferencedPosition()) {
+      finish.run();
+      return;
+    }
+    runJob(
+        () -> {
+          context.store().flush();
+          return true;
+        },
+        _ -> releaser.releaseBefore(releasePosition, finish));
+  }
+
+  private void runJob(Supplier<Boolean> work, Consumer<Boolean> completion) {
+    context.loop().runBlocking(NodeLoop.WorkClass.MAINTENANCE, work, completion);
+  }
+}

@@ -1,0 +1,160 @@
+package io.tandemlog.server.partition.maintenance;
+
+import io.netty.buffer.Unpooled;
+import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.NodeLoop;
+import java.util.Iterator;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Makes a node independent of the damaged ranges of its log, which are never rewritten. A round
+ * checkpoints past them, searches the index for records in them, and has those fetched from other
+ * replicas. Rounds repeat until one finds nothing. It runs on loop 0.
+ */
+final class LogRepair {
+  private static final long MIN_ROUND_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long MAX_ROUND_DELAY_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  /** Keeps the requests within what {@link RecordRepair} accepts at a time. */
+  private static final long PAUSE_NANOS_PER_RECORD = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** A record that recovery skips, as it does all types from 128 on. */
+  private static final byte FILLER_RECORD_TYPE = (byte) 129;
+
+  private final LoopContext context;
+  private final ScrubTarget target;
+  private final Runnable onRepaired;
+  private DamagedRanges nextRanges = new DamagedRanges();
+  private long roundDelayNanos = MIN_ROUND_DELAY_NANOS;
+  private long damagedRecordCount;
+  private boolean isActive;
+
+  LogRepair(LoopContext context, ScrubTarget target, Runnable onRepaired) {
+    this.context = context;
+    this.target = target;
+    this.onRepaired = onRepaired;
+  }
+
+  void addRange(long start, long end) {
+    nextRanges.addRange(start, end);
+    if (!isActive) {
+      isActive = true;
+      context.loop().schedule(roundDelayNanos, this::startRound);
+    }
+  }
+
+  boolean isActive() {
+    return isActive;
+  }
+
+  long getDamagedRecordCount() {
+    return damagedRecordCount;
+  }
+
+  private void startRound() {
+    Round round = new Round(nextRanges);
+    nextRanges = new DamagedRanges();
+    long endPosition = round.ranges.getEndPosition();
+    // A recovery that starts at the log's end reads the seal before it, which may be the damage.
+    if (context.log().getEndPosition() <= endPosition) {
+      context.log().append(Unpooled.wrappedBuffer(new byte[] {FILLER_RECORD_TYPE}));
+    }
+    Runnable search =
+        () -> {
+          round.isCheckpointed = target.getRecoveryPosition() > endPosition;
+          round.searchPartition(0);
+        };
+    if (target.getRecoveryPosition() > endPosition) {
+      search.run();
+    } else {
+      target.checkpointNode(search);
+    }
+  }
+
+  private void finishRound(Round round) {
+    boolean hasProgress = round.foundCount < damagedRecordCount;
+    damagedRecordCount = round.foundCount;
+    if (round.foundCount > 0 || !round.isCheckpointed) {
+      nextRanges.addAll(round.ranges);
+      // The backoff is for records that no peer has, not for peers that are busy.
+      roundDelayNanos =
+          hasProgress
+              ? MIN_ROUND_DELAY_NANOS
+              : Math.min(2 * roundDelayNanos, MAX_ROUND_DELAY_NANOS);
+    } else {
+      roundDelayNanos = MIN_ROUND_DELAY_NANOS;
+    }
+    isActive = nextRanges.getRangeCount() > 0;
+    if (isActive) {
+      context.loop().schedule(roundDelayNanos, this::startRound);
+    } else {
+      onRepaired.run();
+    }
+  }
+
+  private final class Round {
+    final DamagedRanges ranges;
+
+    /** Whether everything that refers to the ranges was in the store when the search began. */
+    boolean isCheckpointed;
+
+    long foundCount;
+
+    Round(DamagedRanges ranges) {
+      this.ranges = ranges;
+    }
+
+    void searchPartition(int partitionId) {
+      if (partitionId == context.cluster().getPartitionCount()) {
+        flushAndFinish();
+      } else {
+        searchPage(partitionId, new DamageSearch(context, partitionId, ranges));
+      }
+    }
+
+    /** Without the flush, a crash would point the index at the damage again. */
+    private void flushAndFinish() {
+      context
+          .loop()
+          .runBlocking(
+              NodeLoop.WorkClass.MAINTENANCE,
+              () -> {
+                context.store().flush();
+                return true;
+              },
+              _ -> finishRound(this));
+    }
+
+    private void searchPage(int partitionId, DamageSearch search) {
+      context
+          .loop()
+          .runBlocking(
+              NodeLoop.WorkClass.SCRUB,
+              search::searchPage,
+              page -> {
+                foundCount += page.records().size() + page.damagedPayloadCount();
+                damagedRecordCount = Math.max(damagedRecordCount, foundCount);
+                repairRecords(
+                    partitionId,
+                    page.records().iterator(),
+                    page.hasMore()
+                        ? () -> searchPage(partitionId, search)
+                        : () -> searchPartition(partitionId + 1));
+              });
+    }
+
+    private void repairRecords(
+        int partitionId, Iterator<DamageSearch.DamagedRecord> records, Runnable onDone) {
+      if (!records.hasNext()) {
+        onDone.run();
+        return;
+      }
+      DamageSearch.DamagedRecord record = records.next();
+      context.counters().increment("scrub.damaged_record");
+      target.repairRecord(partitionId, record.name(), record.offset());
+      context
+          .loop()
+          .schedule(PAUSE_NANOS_PER_RECORD, () -> repairRecords(partitionId, records, onDone));
+    }
+  }
+}

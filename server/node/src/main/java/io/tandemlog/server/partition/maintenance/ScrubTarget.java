@@ -1,0 +1,15 @@
+package io.tandemlog.server.partition.maintenance;
+
+import io.tandemlog.server.messages.StreamName;
+
+/** What the scrub needs from the node that it verifies. Called on loop 0. */
+public interface ScrubTarget {
+  /** Returns the lowest log position that a restart reads. */
+  long getRecoveryPosition();
+
+  /** Starts a checkpoint of every group, which raises that position. */
+  void checkpointNode(Runnable onDurable);
+
+  /** Makes one attempt to replace a record by another replica's copy. */
+  void repairRecord(int partitionId, StreamName name, long offset);
+}

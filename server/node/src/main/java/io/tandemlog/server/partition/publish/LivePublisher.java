@@ -1,0 +1,249 @@
+package io.tandemlog.server.partition.publish;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.kernel.BulkWork;
+import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.Messenger;
+import io.tandemlog.server.kernel.Targets;
+import io.tandemlog.server.messages.DataMessages;
+import io.tandemlog.server.messages.Responder;
+import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.server.partition.state.PartitionState;
+import io.tandemlog.server.partition.state.Stream;
+import io.tandemlog.server.partition.state.StreamCache;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a leader's new records to the gateways that subscribe to their streams, once per node.
+ *
+ * <p>Nothing is queued for a slow gateway. While its lane is congested only the names of the
+ * changed streams are kept; it later gets their new tails, and its follows catch up from the log.
+ */
+public final class LivePublisher {
+  /** A reset often means a failover, which needs the loop first. */
+  private static final long SWEEP_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final LoopContext context;
+  private final Messenger messenger;
+  private final int partitionId;
+  private final long budgetBytes;
+  private final StreamCache streams;
+  private final Int2IntOpenHashMap streamCountByNode = new Int2IntOpenHashMap();
+  private final Int2ObjectOpenHashMap<ObjectLinkedOpenHashSet<Stream>> staleStreamsByNode =
+      new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectOpenHashMap<Sweep> sweepsByNode = new Int2ObjectOpenHashMap<>();
+  private boolean isClosed;
+
+  public LivePublisher(LoopContext context, PartitionState state, long budgetBytes) {
+    this.budgetBytes = budgetBytes;
+    this.context = context;
+    this.messenger = context.messenger();
+    this.partitionId = state.getPartitionId();
+    this.streams = state.getStreams();
+  }
+
+  public void onSubscribe(Responder responder, ByteBuf body) {
+    int nodeId = responder.nodeId();
+    Sweep sweep = sweepsByNode.get(nodeId);
+    if (sweep != null) {
+      // Later it would drop the new subscriptions too.
+      sweep.visitStreams(Integer.MAX_VALUE);
+    }
+    SubscribeReply reply = new SubscribeReply(responder);
+    while (body.isReadable()) {
+      Stream stream = streams.pin(StreamName.read(body));
+      setLoopMask(stream, nodeId, stream.findLoopMask(nodeId) | 1 << responder.loopIndex());
+      reply.addStream(stream);
+    }
+    reply.run();
+  }
+
+  public void onUnsubscribe(int nodeId, ByteBuf body) {
+    int loopIndex = body.readByte();
+    Stream stream = streams.find(StreamName.read(body));
+    if (stream != null) {
+      setLoopMask(stream, nodeId, stream.findLoopMask(nodeId) & ~(1 << loopIndex));
+    }
+  }
+
+  public void publishRecord(Stream stream, long offset, long timestamp, long position, int length) {
+    for (int i = 0; i < stream.getSubscriberCount(); i++) {
+      int nodeId = stream.getSubscriberNode(i);
+      if (deferIfCongested(stream, nodeId)) {
+        continue;
+      }
+      // A gateway cannot refuse a push, so it fetches a record that is large for the budget.
+      if (length
+          > Math.min(budgetBytes / 8, messenger.getRoomBytes(nodeId, Lane.DELIVERY, budgetBytes))) {
+        context.counters().increment("follow.live_record_over_budget");
+        sendTail(stream, nodeId);
+        continue;
+      }
+      ByteBuf output =
+          begin(nodeId, stream.getSubscriberLoopMask(i), DataMessages.LIVE_RECORD, stream);
+      Wire.writeVarint(Wire.reserveBytes(output, length), offset);
+      if (context.log().readCached(position, length, output.writeLong(timestamp))) {
+        messenger.end();
+      } else {
+        context.counters().increment("follow.live_record_not_cached");
+        messenger.cancel();
+        sendTail(stream, nodeId);
+      }
+    }
+  }
+
+  public void publishDeletion(Stream stream) {
+    for (int i = 0; i < stream.getSubscriberCount(); i++) {
+      if (!deferIfCongested(stream, stream.getSubscriberNode(i))) {
+        sendTail(stream, stream.getSubscriberNode(i));
+      }
+    }
+  }
+
+  public void onDrained(int nodeId) {
+    ObjectLinkedOpenHashSet<Stream> staleStreams = staleStreamsByNode.get(nodeId);
+    while (staleStreams != null && !staleStreams.isEmpty()) {
+      if (messenger.isCongested(nodeId, Lane.DELIVERY)) {
+        return;
+      }
+      sendTail(staleStreams.removeFirst(), nodeId);
+    }
+    staleStreamsByNode.remove(nodeId);
+  }
+
+  /** Drops the node's subscriptions. It gets the same reset, and subscribes again. */
+  public void onPeerReset(int nodeId) {
+    if (streamCountByNode.get(nodeId) > 0 && !sweepsByNode.containsKey(nodeId)) {
+      Sweep sweep = new Sweep(nodeId);
+      sweepsByNode.put(nodeId, sweep);
+      context
+          .loop()
+          .schedule(
+              SWEEP_DELAY_NANOS,
+              () -> context.bulkWork().submit(() -> sweep.visitStreams(BulkWork.ITEMS_PER_STEP)));
+    }
+    staleStreamsByNode.remove(nodeId);
+  }
+
+  public void close() {
+    isClosed = true;
+    for (Stream stream : streams.listSubscribed()) {
+      stream.clearSubscribers();
+      streams.evictIfUnused(stream);
+    }
+  }
+
+  private void setLoopMask(Stream stream, int nodeId, int loopMask) {
+    int countBefore = stream.getSubscriberCount();
+    stream.setLoopMask(nodeId, loopMask);
+    streamCountByNode.addTo(nodeId, stream.getSubscriberCount() - countBefore);
+    if (loopMask == 0) {
+      Set<Stream> staleStreams = staleStreamsByNode.get(nodeId);
+      if (staleStreams != null) {
+        staleStreams.remove(stream);
+      }
+      streams.evictIfUnused(stream);
+    }
+  }
+
+  private boolean deferIfCongested(Stream stream, int nodeId) {
+    if (!sweepsByNode.isEmpty() && sweepsByNode.containsKey(nodeId)) {
+      return true;
+    }
+    if (!messenger.isCongested(nodeId, Lane.DELIVERY)) {
+      return false;
+    }
+    if (staleStreamsByNode
+        .computeIfAbsent(nodeId, _ -> new ObjectLinkedOpenHashSet<>())
+        .add(stream)) {
+      context.counters().increment("follow.delivery_lane_congested");
+    }
+    return true;
+  }
+
+  private void sendTail(Stream stream, int nodeId) {
+    writeTail(begin(nodeId, stream.findLoopMask(nodeId), DataMessages.TAIL, stream), stream);
+    messenger.end();
+  }
+
+  static void writeTail(ByteBuf output, Stream stream) {
+    Wire.writeVarint(output, stream.getNextOffset());
+    output.writeBoolean(stream.isDeleted());
+  }
+
+  private ByteBuf begin(int nodeId, int loopMask, int messageType, Stream stream) {
+    ByteBuf output =
+        messenger.begin(nodeId, Lane.DELIVERY, messageType, Targets.ofLoopMask(loopMask));
+    Wire.writeVarint(output, partitionId);
+    stream.writeName(output);
+    return output;
+  }
+
+  /** Answers a SUBSCRIBE once all its streams are loaded. It runs once more than it has streams. */
+  private final class SubscribeReply implements Runnable {
+    private final Responder responder;
+    private final List<Stream> pinnedStreams = new ArrayList<>();
+    private int remainingRunCount = 1;
+
+    SubscribeReply(Responder responder) {
+      this.responder = responder;
+    }
+
+    void addStream(Stream stream) {
+      pinnedStreams.add(stream);
+      remainingRunCount++;
+      streams.whenLoaded(stream, this);
+    }
+
+    @Override
+    public void run() {
+      if (--remainingRunCount > 0) {
+        return;
+      }
+      if (!isClosed) {
+        responder.sendResult(
+            Lane.DELIVERY, output -> pinnedStreams.forEach(stream -> writeTail(output, stream)));
+      }
+      pinnedStreams.forEach(streams::unpin);
+    }
+  }
+
+  /** Drops a node's subscriptions. Until it has, the node is sent nothing. */
+  private final class Sweep {
+    private final int nodeId;
+    private Stream @Nullable [] snapshot;
+    private int nextIndex;
+
+    Sweep(int nodeId) {
+      this.nodeId = nodeId;
+    }
+
+    /** Returns whether streams remain. */
+    boolean visitStreams(int maxCount) {
+      if (snapshot == null) {
+        snapshot = streams.copyStreams();
+      }
+      for (int i = 0; i < maxCount && nextIndex < snapshot.length && !isClosed; i++) {
+        Stream stream = snapshot[nextIndex++];
+        // A stream without this subscriber may have been evicted and replaced.
+        if (stream.findLoopMask(nodeId) != 0) {
+          setLoopMask(stream, nodeId, 0);
+        }
+      }
+      if (nextIndex < snapshot.length && !isClosed) {
+        return true;
+      }
+      sweepsByNode.remove(nodeId, this);
+      return false;
+    }
+  }
+}

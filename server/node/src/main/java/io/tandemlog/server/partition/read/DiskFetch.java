@@ -1,0 +1,140 @@
+package io.tandemlog.server.partition.read;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.partition.index.ChunkReader;
+import io.tandemlog.server.partition.index.IndexChunk;
+import io.tandemlog.server.partition.index.PartitionKeys;
+import io.tandemlog.storage.KeyValueReader;
+import io.tandemlog.storage.SharedLog;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A fetch whose index entries or records are not in memory. One worker finds its records and
+ * divides them into parts, which different workers may read at the same time.
+ */
+final class DiskFetch {
+  /** Scattered records cost one read each, so this bounds the time that one part takes. */
+  private static final int MAX_PART_RECORDS = 128;
+
+  final Fetch request;
+  private final List<Part> parts = new ArrayList<>();
+  private long plannedEndOffset;
+  private int plannedBytes;
+
+  /** The header of the record that exceeded {@code maxBytes}, if one did. */
+  private ByteBuf excessHeader = Unpooled.EMPTY_BUFFER;
+
+  /** Consecutive records of one index chunk. */
+  static final class Part {
+    private final IndexChunk chunk;
+    private final long endOffset;
+    private final int recordBytes;
+    private long nextOffset;
+    private ByteBuf records = Unpooled.EMPTY_BUFFER;
+
+    private Part(IndexChunk chunk, long firstOffset, long endOffset, int recordBytes) {
+      this.chunk = chunk;
+      this.endOffset = endOffset;
+      this.recordBytes = recordBytes;
+      nextOffset = firstOffset;
+    }
+
+    /** Reads up to the first record that is damaged or missing. Blocks. */
+    Part readRecords(SharedLog log) {
+      // A pooled buffer would leave a cache and a chunk of direct memory with each reader thread.
+      int maxHeaderBytes = Long.BYTES + Integer.BYTES;
+      records = Unpooled.buffer(recordBytes + maxHeaderBytes * (int) (endOffset - nextOffset));
+      ChunkReader reader = new ChunkReader(log, chunk, endOffset, Integer.MAX_VALUE);
+      for (; nextOffset < endOffset; nextOffset++) {
+        int startIndex = records.writerIndex();
+        Fetch.writeRecordHeader(records, chunk, nextOffset);
+        if (!reader.readRecord(nextOffset, records)) {
+          records.writerIndex(startIndex);
+          break;
+        }
+      }
+      return this;
+    }
+
+    private boolean isComplete() {
+      return nextOffset == endOffset;
+    }
+  }
+
+  DiskFetch(Fetch request) {
+    this.request = request;
+    plannedEndOffset = request.offset;
+  }
+
+  /** Returns the parts, which hold at most the request's {@code maxBytes}. Blocks. */
+  List<Part> planParts(KeyValueReader store) {
+    if (request.offset < request.recent.getFirstOffset()) {
+      int partitionId = request.responder.partitionId();
+      PartitionKeys.scanChunks(store, partitionId, request.name, request.offset, this::planChunk);
+    }
+    planChunk(request.recent);
+    return parts;
+  }
+
+  /** Returns the size of the records that the result will have, unless one is damaged. */
+  int getPlannedBytes() {
+    return plannedBytes;
+  }
+
+  /** Returns the offset of the first record that could not be read, or -1. */
+  long findDamagedOffset() {
+    for (Part part : parts) {
+      if (!part.isComplete()) {
+        return part.nextOffset;
+      }
+    }
+    return -1;
+  }
+
+  boolean hasResult() {
+    return parts.isEmpty() ? excessHeader.isReadable() : parts.getFirst().records.isReadable();
+  }
+
+  void writeResult(ByteBuf output) {
+    request.writeHeader(output);
+    Wire.reserveBytes(output, parts.stream().mapToInt(part -> part.records.readableBytes()).sum());
+    for (Part part : parts) {
+      output.writeBytes(part.records);
+      if (!part.isComplete()) {
+        return;
+      }
+    }
+    output.writeBytes(excessHeader);
+  }
+
+  /** Adds the chunk's records that follow the planned ones. Returns whether more are needed. */
+  private boolean planChunk(IndexChunk chunk) {
+    if (plannedEndOffset < chunk.getFirstOffset()) {
+      return false;
+    }
+    long endOffset = Math.min(request.getEndOffset(), chunk.getEndOffset());
+    while (plannedEndOffset < endOffset && !excessHeader.isReadable()) {
+      planPart(chunk, Math.min(endOffset, plannedEndOffset + MAX_PART_RECORDS));
+    }
+    return plannedEndOffset < request.getEndOffset() && !excessHeader.isReadable();
+  }
+
+  private void planPart(IndexChunk chunk, long maxEndOffset) {
+    long firstOffset = plannedEndOffset;
+    int bytesBefore = plannedBytes;
+    while (plannedEndOffset < maxEndOffset
+        && plannedBytes + chunk.getLength(plannedEndOffset) <= request.maxBytes) {
+      plannedBytes += chunk.getLength(plannedEndOffset++);
+    }
+    if (plannedEndOffset > firstOffset) {
+      parts.add(new Part(chunk, firstOffset, plannedEndOffset, plannedBytes - bytesBefore));
+    }
+    if (plannedEndOffset < maxEndOffset) {
+      excessHeader = Unpooled.buffer(2 * Long.BYTES);
+      Fetch.writeRecordHeader(excessHeader, chunk, plannedEndOffset);
+    }
+  }
+}

@@ -1,0 +1,151 @@
+package io.tandemlog.server.partition.read;
+
+import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.ReplayThrottle;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Runs one loop's disk fetches as a bounded number of jobs, in order of arrival. Urgent fetches go
+ * first, and only the others are throttled. See {@code journal/catch-up-convergence.md}.
+ */
+final class DiskFetchQueue {
+  private static final int MAX_JOB_COUNT = 32;
+
+  /** A job's reads are serial, so it takes no further fetch once it has this many records. */
+  private static final int TARGET_JOB_RECORDS = 16;
+
+  private static final int MAX_JOB_BYTES = 256 << 10;
+
+  /** The estimated heap memory of a fetch that waits for a job. */
+  private static final int QUEUED_FETCH_BYTES = 512;
+
+  private final LoopContext context;
+  private final long budgetBytes;
+  private final ReplayThrottle throttle;
+  private final Consumer<DiskFetch> completionHandler;
+  private final ArrayDeque<Fetch> urgentFetches = new ArrayDeque<>();
+  private final ArrayDeque<Fetch> otherFetches = new ArrayDeque<>();
+  private int jobCount;
+  private int throttledJobCount;
+
+  /** The most that the results of the running jobs can hold. */
+  private long jobBytes;
+
+  private boolean isStartScheduled;
+
+  DiskFetchQueue(LoopContext context, long budgetBytes, Consumer<DiskFetch> completionHandler) {
+    this.context = context;
+    this.budgetBytes = budgetBytes;
+    this.completionHandler = completionHandler;
+    throttle = new ReplayThrottle(context);
+  }
+
+  boolean isFull() {
+    return urgentFetches.size() + otherFetches.size() > budgetBytes / QUEUED_FETCH_BYTES;
+  }
+
+  void add(Fetch fetch) {
+    (fetch.isUrgent ? urgentFetches : otherFetches).add(fetch);
+    scheduleJobs();
+  }
+
+  private void scheduleJobs() {
+    if (!isStartScheduled) {
+      isStartScheduled = true;
+      context.loop().deferWork(this::startJobs);
+    }
+  }
+
+  private void startJobs() {
+    isStartScheduled = false;
+    while (hasJobRoom() && !urgentFetches.isEmpty()) {
+      new Job(urgentFetches, /* isThrottled= */ false).start();
+    }
+    boolean isThrottled = throttle.shouldYield();
+    while (hasJobRoom() && !otherFetches.isEmpty()) {
+      if (isThrottled && throttledJobCount >= throttle.getMaxJobCount()) {
+        context.counters().increment("follow.fetch_throttled");
+        return;
+      }
+      new Job(otherFetches, isThrottled).start();
+    }
+  }
+
+  private boolean hasJobRoom() {
+    return jobCount < MAX_JOB_COUNT && jobBytes < budgetBytes;
+  }
+
+  /** A batch of small fetches, of which the last may be large. */
+  private final class Job {
+    private final List<DiskFetch> fetches = new ArrayList<>();
+    private final boolean isThrottled;
+    private int maxBytes;
+    private int unreadPartCount;
+
+    Job(ArrayDeque<Fetch> queue, boolean isThrottled) {
+      this.isThrottled = isThrottled;
+      long recordCount = 0;
+      while (maxBytes < MAX_JOB_BYTES && recordCount < TARGET_JOB_RECORDS && !queue.isEmpty()) {
+        Fetch fetch = queue.remove();
+        fetches.add(new DiskFetch(fetch));
+        recordCount += fetch.getEndOffset() - fetch.offset;
+        maxBytes += fetch.maxBytes;
+      }
+    }
+
+    void start() {
+      jobBytes += maxBytes;
+      jobCount++;
+      throttledJobCount += isThrottled ? 1 : 0;
+      context.loop().runBlocking(NodeLoop.WorkClass.READ, this::readSerially, this::readInParallel);
+    }
+
+    /** Returns the parts that it left for other workers. Blocks. */
+    private List<DiskFetch.Part> readSerially() {
+      List<DiskFetch.Part> unreadParts = new ArrayList<>();
+      for (DiskFetch fetch : fetches) {
+        List<DiskFetch.Part> parts = fetch.planParts(context.store());
+        boolean isLarge = fetch.request.getEndOffset() - fetch.request.offset > TARGET_JOB_RECORDS;
+        if (isLarge && parts.size() > 1 && !isThrottled) {
+          unreadParts.addAll(parts);
+        } else {
+          parts.forEach(part -> part.readRecords(context.log()));
+        }
+      }
+      return unreadParts;
+    }
+
+    private void readInParallel(List<DiskFetch.Part> parts) {
+      unreadPartCount = parts.size();
+      for (DiskFetch.Part part : parts) {
+        context.counters().increment("follow.fetch_part_in_parallel");
+        context
+            .loop()
+            .runBlocking(
+                NodeLoop.WorkClass.READ,
+                () -> part.readRecords(context.log()),
+                _ -> {
+                  unreadPartCount--;
+                  finishIfRead();
+                });
+      }
+      if (parts.isEmpty()) {
+        finishIfRead();
+      }
+    }
+
+    private void finishIfRead() {
+      if (unreadPartCount == 0) {
+        fetches.forEach(completionHandler);
+        jobBytes -= maxBytes;
+        jobCount--;
+        throttledJobCount -= isThrottled ? 1 : 0;
+        scheduleJobs();
+      }
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package io.tandemlog.server.partition.read;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.partition.commit.CommitDriver;
+import io.tandemlog.server.partition.state.Stream;
+import io.tandemlog.server.partition.state.Transaction;
+import java.util.Arrays;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Describes a stream for the {@code explain} command, as its partition's leader sees it. */
+public final class Explanation {
+  private Explanation() {}
+
+  public static void write(
+      ByteBuf output, Stream stream, ClusterView cluster, CommitDriver commits) {
+    ObjectNode json = JsonNodeFactory.instance.objectNode();
+    json.put("first_offset", stream.getFirstOffset());
+    json.put("next_offset", stream.getNextOffset());
+    json.put("deleted", stream.isDeleted());
+    json.put("unpublished_transactions", stream.getPendingCount());
+    Transaction blocker = stream.getFirstPending();
+    if (blocker == null) {
+      json.putNull("blocked_by");
+    } else {
+      describeBlocker(
+          json.putObject("blocked_by"), blocker, cluster, commits.findMissingVoters(blocker));
+    }
+    Wire.writeString(output, json.toString());
+    Wire.writeVarint(output, stream.getSubscriberCount());
+    for (int i = 0; i < stream.getSubscriberCount(); i++) {
+      Wire.writeVarint(output, stream.getSubscriberNode(i));
+      Wire.writeVarint(output, stream.getSubscriberLoopMask(i));
+    }
+  }
+
+  private static void describeBlocker(
+      ObjectNode json, Transaction blocker, ClusterView cluster, int[] missingVoters) {
+    json.put("transaction", blocker.toString());
+    json.put("age_ms", Math.max(0, cluster.getClusterMicros() - blocker.getSubmitMicros()) / 1000);
+    Arrays.stream(missingVoters).forEach(json.putArray("waiting_for_partitions")::add);
+    int[] leaderless =
+        Arrays.stream(missingVoters)
+            .filter(peer -> cluster.getLeader(peer) == ClusterView.NO_NODE)
+            .toArray();
+    String reason;
+    if (leaderless.length > 0) {
+      reason = "partitions " + Arrays.toString(leaderless) + " have no reachable leader";
+    } else if (blocker.isWaiting()) {
+      reason = "the sender's preceding transaction is undecided";
+    } else if (missingVoters.length > 0) {
+      reason = "partitions " + Arrays.toString(missingVoters) + " have not voted";
+    } else {
+      reason = "its decision is being replicated";
+    }
+    json.put("reason", reason);
+  }
+}

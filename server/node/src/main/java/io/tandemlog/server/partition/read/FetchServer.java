@@ -1,0 +1,155 @@
+package io.tandemlog.server.partition.read;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.Messenger;
+import io.tandemlog.server.messages.Responder;
+import io.tandemlog.server.partition.index.DamageListener;
+import io.tandemlog.server.partition.index.IndexChunk;
+import io.tandemlog.server.partition.state.PartitionState;
+import io.tandemlog.server.partition.state.Stream;
+import io.tandemlog.server.partition.state.StreamCache;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves one loop's catch-up reads. Published records never change, so any replica may answer.
+ *
+ * <p>A result holds at most the requested bytes of records. It ends with the timestamp and length
+ * of the record that did not fit, so that the gateway can budget for it.
+ *
+ * <p>Recent records are copied from the log's memory at once. Older ones wait in a {@link
+ * DiskFetchQueue}; each gateway bounds the requests that it has outstanding.
+ */
+public final class FetchServer {
+  private final LoopContext context;
+  private final long budgetBytes;
+  private final DamageListener damageListener;
+  private final DiskFetchQueue diskFetches;
+
+  public FetchServer(LoopContext context, long budgetBytes, DamageListener damageListener) {
+    this.budgetBytes = budgetBytes;
+    diskFetches = new DiskFetchQueue(context, budgetBytes, this::sendFromDisk);
+    this.context = context;
+    this.damageListener = damageListener;
+  }
+
+  public void onFetch(
+      PartitionState partition,
+      @Nullable StreamHistory history,
+      Responder responder,
+      ByteBuf body) {
+    Fetch fetch = new Fetch(responder, body);
+    StreamCache streams = partition.getStreams();
+    Stream stream = streams.pin(fetch.name);
+    streams.whenLoaded(
+        stream,
+        () -> {
+          fetch.state = stream.getState();
+          if (isReadable(fetch, stream, history)) {
+            serve(fetch, partition, stream);
+          } else {
+            sendTrimmed(fetch);
+          }
+          streams.unpin(stream);
+        });
+  }
+
+  private static boolean isReadable(Fetch fetch, Stream stream, @Nullable StreamHistory history) {
+    return fetch.offset >= stream.getFirstOffset()
+        || (fetch.acceptsTrimmed
+            && !stream.isDeleted()
+            && history != null
+            && history.isRecentlyTrimmed(stream, fetch.offset));
+  }
+
+  private static void sendTrimmed(Fetch fetch) {
+    fetch.responder.sendResult(Lane.DELIVERY, fetch::writeHeader);
+  }
+
+  private void serve(Fetch fetch, PartitionState partition, Stream stream) {
+    if (fetch.offset >= stream.getNextOffset()) {
+      fetch.responder.sendError(ErrorCode.UNAVAILABLE, "this replica has not applied that offset");
+    } else if (!fetch.responder.refuseIfCongested(Lane.BULK)) {
+      int roomBytes = getRoomBytes(fetch, Lane.BULK);
+      if (roomBytes == 0 || diskFetches.isFull()) {
+        refuseForMemory(fetch);
+        return;
+      }
+      fetch.isReduced = roomBytes < fetch.maxBytes;
+      fetch.maxBytes = Math.min(fetch.maxBytes, roomBytes);
+      fetch.recent = partition.findRecent(stream, fetch.offset, fetch.getEndOffset());
+      if (fetch.recent.getFirstOffset() > fetch.offset || !sendCached(fetch)) {
+        diskFetches.add(fetch);
+      }
+    }
+  }
+
+  private int getRoomBytes(Fetch fetch, Lane lane) {
+    return context.messenger().getRoomBytes(fetch.responder.nodeId(), lane, budgetBytes);
+  }
+
+  private void refuseForMemory(Fetch fetch) {
+    context.counters().increment("follow.fetch_over_budget");
+    fetch.responder.sendError(
+        ErrorCode.OVERLOADED, "too many records are on their way to gateways");
+  }
+
+  /** Returns whether it has answered. */
+  private boolean sendCached(Fetch fetch) {
+    IndexChunk chunk = fetch.recent;
+    long endOffset = fetch.offset;
+    int bytes = 0;
+    while (endOffset < chunk.getEndOffset()
+        && bytes + chunk.getLength(endOffset) <= fetch.maxBytes) {
+      bytes += chunk.getLength(endOffset++);
+    }
+    if (bytes == 0 && fetch.isReduced) {
+      refuseForMemory(fetch);
+      return true;
+    }
+    // An answer that reaches the tail stays in order with the live records that come after it.
+    // On the slower lane they would overtake it, and a follow of a busy stream would never go live.
+    Messenger messenger = context.messenger();
+    boolean joinsLiveRecords =
+        endOffset == fetch.state.nextOffset()
+            && !messenger.isCongested(fetch.responder.nodeId(), Lane.DELIVERY)
+            && bytes <= getRoomBytes(fetch, Lane.DELIVERY);
+    ByteBuf output = fetch.responder.beginResult(joinsLiveRecords ? Lane.DELIVERY : Lane.BULK);
+    fetch.writeHeader(Wire.reserveBytes(output, bytes));
+    for (long offset = fetch.offset; offset < endOffset; offset++) {
+      Fetch.writeRecordHeader(output, chunk, offset);
+      if (!context.log().readCached(chunk.getPosition(offset), chunk.getLength(offset), output)) {
+        messenger.cancel();
+        return false;
+      }
+    }
+    if (endOffset < chunk.getEndOffset()) {
+      Fetch.writeRecordHeader(output, chunk, endOffset);
+    }
+    messenger.end();
+    return true;
+  }
+
+  private void sendFromDisk(DiskFetch result) {
+    Fetch fetch = result.request;
+    context.counters().increment("follow.fetch_from_disk");
+    long damagedOffset = result.findDamagedOffset();
+    // A trimmed record is missing because the cleaner has freed it, and needs no repair.
+    if (damagedOffset >= fetch.state.firstOffset()) {
+      damageListener.onDamagedRecord(fetch.responder.partitionId(), fetch.name, damagedOffset);
+    }
+    int recordBytes = result.getPlannedBytes();
+    if (recordBytes > getRoomBytes(fetch, Lane.BULK) || (fetch.isReduced && recordBytes == 0)) {
+      refuseForMemory(fetch);
+    } else if (result.hasResult()) {
+      fetch.responder.sendLargeResult(Lane.BULK, result::writeResult);
+    } else if (fetch.offset < fetch.state.firstOffset()) {
+      sendTrimmed(fetch);
+    } else {
+      fetch.responder.sendError(ErrorCode.UNAVAILABLE, "the record is being moved or repaired");
+    }
+  }
+}

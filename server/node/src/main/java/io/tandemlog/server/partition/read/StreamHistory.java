@@ -1,0 +1,103 @@
+package io.tandemlog.server.partition.read;
+
+import io.tandemlog.protocol.StreamState;
+import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.messages.operation.CursorChange;
+import io.tandemlog.server.partition.state.Stream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's recent trims and cursor changes, by which a read sees a stream as it was at the read's
+ * timestamp. See {@code journal/snapshot-reads.md}.
+ */
+public final class StreamHistory {
+  /** A gateway ends a request after this long without progress. */
+  private static final long RECORDING_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** The estimated heap memory of a {@link CursorValue}, without the characters of its name. */
+  private static final int CURSOR_VALUE_BYTES = 80;
+
+  private final NodeLoop loop;
+  private final UndoLog<Long> firstOffsets;
+  private final UndoLog<List<CursorValue>> cursors;
+
+  /** Commits pay for the history of cursors only until this time. */
+  private long recordingEndNanos;
+
+  /** {@code value} is null for a cursor that did not exist. */
+  private record CursorValue(String name, @Nullable Long value) {}
+
+  public StreamHistory(NodeLoop loop, UndoQueue queue, long startTimestamp) {
+    this.loop = loop;
+    firstOffsets = new UndoLog<>(queue, startTimestamp);
+    cursors = new UndoLog<>(queue, startTimestamp);
+    recordingEndNanos = loop.getNanos();
+  }
+
+  /** Prepares for a snapshot whose timestamp will be at or above the partition's clock. */
+  void expectSnapshot() {
+    recordingEndNanos = loop.getNanos() + RECORDING_NANOS;
+  }
+
+  /** Called before the first offset of {@code stream} rises. */
+  public void recordTrim(Stream stream, long timestamp) {
+    firstOffsets.addChange(stream, timestamp, stream.getFirstOffset(), 2 * Long.BYTES);
+  }
+
+  /** Called before {@code changes} apply to {@code stream}. */
+  public void recordCursorChanges(Stream stream, long timestamp, List<CursorChange> changes) {
+    if (loop.getNanos() - recordingEndNanos >= 0) {
+      cursors.omitChange(timestamp);
+      return;
+    }
+    Map<String, Long> current = stream.getState().cursors();
+    List<CursorValue> previousValues = new ArrayList<>(changes.size());
+    int bytes = 0;
+    for (CursorChange change : changes) {
+      if (change.isSet()) {
+        previousValues.add(new CursorValue(change.name(), current.get(change.name())));
+        bytes += CURSOR_VALUE_BYTES + 2 * change.name().length();
+      }
+    }
+    if (!previousValues.isEmpty()) {
+      cursors.addChange(stream, timestamp, previousValues, bytes);
+    }
+  }
+
+  /**
+   * Returns the state of {@code stream} with its first offset and cursors as of {@code timestamp},
+   * or null if this history does not reach back that far. The other fields are current.
+   */
+  @Nullable StreamState undoChangesAfter(Stream stream, long timestamp) {
+    if (!firstOffsets.hasAllChangesAfter(timestamp) || !cursors.hasAllChangesAfter(timestamp)) {
+      return null;
+    }
+    StreamState current = stream.getState();
+    long firstOffset = current.firstOffset();
+    var trim = firstOffsets.findNewestChange(stream);
+    for (; trim != null && trim.timestamp > timestamp; trim = trim.older) {
+      firstOffset = trim.previousValue;
+    }
+    var change = cursors.findNewestChange(stream);
+    Map<String, Long> values =
+        change == null ? current.cursors() : new TreeMap<>(current.cursors());
+    for (; change != null && change.timestamp > timestamp; change = change.older) {
+      change.previousValue.forEach(cursor -> values.compute(cursor.name, (_, _) -> cursor.value));
+    }
+    return new StreamState(firstOffset, current.nextOffset(), current.isDeleted(), values);
+  }
+
+  /** Returns whether the trim that passed {@code trimmedOffset} is in this history. */
+  boolean isRecentlyTrimmed(Stream stream, long trimmedOffset) {
+    var trim = firstOffsets.findNewestChange(stream);
+    while (trim != null && trim.previousValue > trimmedOffset) {
+      trim = trim.older;
+    }
+    return trim != null;
+  }
+}

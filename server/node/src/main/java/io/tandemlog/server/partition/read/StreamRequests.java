@@ -1,0 +1,212 @@
+package io.tandemlog.server.partition.read;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.StreamState;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.messages.Responder;
+import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.server.messages.operation.Operation;
+import io.tandemlog.server.partition.commit.EntryWriter;
+import io.tandemlog.server.partition.index.IndexChunk;
+import io.tandemlog.server.partition.index.PartitionKeys;
+import io.tandemlog.server.partition.state.PartitionState;
+import io.tandemlog.server.partition.state.Stream;
+import io.tandemlog.server.replication.Replica;
+import java.util.function.Consumer;
+
+/** Serves a leader's linearizable requests on single streams: stat, snapshot, trim and delete. */
+public final class StreamRequests {
+  private static final long UNKNOWN_OFFSET = -1;
+
+  private final LoopContext context;
+  private final Replica replica;
+  private final PartitionState state;
+  private final EntryWriter entries;
+  private final StreamBarriers barriers;
+  private final StreamHistory history;
+
+  public StreamRequests(
+      LoopContext context,
+      Replica replica,
+      PartitionState state,
+      EntryWriter entries,
+      StreamBarriers barriers,
+      StreamHistory history) {
+    this.context = context;
+    this.replica = replica;
+    this.state = state;
+    this.entries = entries;
+    this.barriers = barriers;
+    this.history = history;
+  }
+
+  public void onStat(Responder responder, ByteBuf body) {
+    StreamName name = StreamName.read(body);
+    boolean isSnapshot = body.isReadable() && body.readBoolean();
+    readLinearizably(
+        responder,
+        name,
+        stream -> {
+          if (isSnapshot) {
+            history.expectSnapshot();
+          }
+          StreamState current = stream.getState();
+          sendState(
+              responder, current, output -> current.write(output.writeLong(state.getClock())));
+        });
+  }
+
+  /** Serves the second phase of a snapshot. The first has confirmed leadership and waited once. */
+  public void onStatAt(Responder responder, ByteBuf body) {
+    StreamName name = StreamName.read(body);
+    long timestamp = body.readLong();
+    long knownNextOffset = Wire.readVarint(body);
+    Runnable awaitEarlierProposals =
+        () ->
+            barriers.awaitTimestamp(
+                name,
+                timestamp,
+                stream -> sendStateAt(responder, stream, timestamp, knownNextOffset));
+    if (state.getClock() >= timestamp) {
+      awaitEarlierProposals.run();
+    } else {
+      entries.advanceClock(timestamp);
+      entries.whenApplied(awaitEarlierProposals);
+    }
+  }
+
+  public void onTrim(Responder responder, ByteBuf body) {
+    StreamName name = StreamName.read(body);
+    long offset = Wire.readVarint(body);
+    readLinearizably(
+        responder,
+        name,
+        stream -> {
+          if (offset > stream.getNextOffset()) {
+            responder.sendError(
+                ErrorCode.INVALID_REQUEST,
+                String.format(
+                    "cannot trim stream \"%s\" to offset %d: its next offset is %d",
+                    name, offset, stream.getNextOffset()));
+            return;
+          }
+          entries.append(new Operation.Trim(name, offset));
+          entries.whenApplied(
+              () -> barriers.whenLoaded(name, trimmed -> sendState(responder, trimmed)));
+        });
+  }
+
+  public void onDelete(Responder responder, ByteBuf body) {
+    StreamName name = StreamName.read(body);
+
+    entries.append(new Operation.Delete(name));
+    entries.whenApplied(() -> barriers.awaitPending(name, stream -> sendState(responder, stream)));
+  }
+
+  private void readLinearizably(Responder responder, StreamName name, Consumer<Stream> reader) {
+    if (barriers.isFull()) {
+      responder.sendError(ErrorCode.OVERLOADED, "too many reads wait for transactions in doubt");
+    } else {
+      replica.confirmLeadership(() -> barriers.awaitPending(name, reader));
+    }
+  }
+
+  /** Records below {@code knownNextOffset} are at or below {@code timestamp}; later ones may be. */
+  private void sendStateAt(
+      Responder responder, Stream stream, long timestamp, long knownNextOffset) {
+    StreamState current = stream.getState();
+    StreamState past = history.undoChangesAfter(stream, timestamp);
+    if (past == null) {
+      requestNewSnapshot(responder);
+      return;
+    }
+    IndexChunk recent = state.findRecent(stream, knownNextOffset, current.nextOffset());
+    long endOffset = findEndOffset(recent, timestamp);
+    if (endOffset > recent.getFirstOffset() || recent.getFirstOffset() <= knownNextOffset) {
+      sendState(responder, truncateState(current, past, endOffset));
+      return;
+    }
+    context.counters().increment("read.snapshot_end_from_store");
+    context
+        .loop()
+        .runBlocking(
+            NodeLoop.WorkClass.READ,
+            () -> findStoredEndOffset(stream, knownNextOffset, endOffset, timestamp),
+            storedEndOffset -> {
+              if (storedEndOffset == UNKNOWN_OFFSET) {
+                requestNewSnapshot(responder);
+              } else {
+                sendState(responder, truncateState(current, past, storedEndOffset));
+              }
+            });
+  }
+
+  private void requestNewSnapshot(Responder responder) {
+    context.counters().increment("read.snapshot_too_old");
+    responder.sendResult(Lane.DELIVERY, _ -> {});
+  }
+
+  /**
+   * Returns the stream's end at {@code timestamp}, which is from {@code minOffset} to {@code
+   * maxOffset}, or {@link #UNKNOWN_OFFSET} if the cleaner has dropped an index entry that decides
+   * it.
+   */
+  private long findStoredEndOffset(
+      StreamName name, long minOffset, long maxOffset, long timestamp) {
+    long[] lowerBound = {minOffset};
+    long[] upperBound = {maxOffset};
+    PartitionKeys.scanChunks(
+        context.store(),
+        state.getPartitionId(),
+        name,
+        minOffset,
+        chunk -> {
+          long endOffset = findEndOffset(chunk, timestamp);
+          if (endOffset > chunk.getFirstOffset()) {
+            lowerBound[0] = endOffset;
+          }
+          if (endOffset < chunk.getEndOffset()) {
+            upperBound[0] = Math.min(endOffset, maxOffset);
+          }
+          return endOffset == chunk.getEndOffset();
+        });
+    return lowerBound[0] == upperBound[0] ? lowerBound[0] : UNKNOWN_OFFSET;
+  }
+
+  private static long findEndOffset(IndexChunk chunk, long timestamp) {
+    long offset = chunk.getFirstOffset();
+    while (offset < chunk.getEndOffset() && chunk.getTimestamp(offset) <= timestamp) {
+      offset++;
+    }
+    return offset;
+  }
+
+  /**
+   * A deleted stream never changes, so one that differs from {@code current} was not deleted yet.
+   */
+  private static StreamState truncateState(StreamState current, StreamState past, long endOffset) {
+    boolean isDeleted =
+        current.isDeleted() && endOffset == current.nextOffset() && past.equals(current);
+    return new StreamState(past.firstOffset(), endOffset, isDeleted, past.cursors());
+  }
+
+  private static void sendState(Responder responder, Stream stream) {
+    sendState(responder, stream.getState());
+  }
+
+  private static void sendState(Responder responder, StreamState state) {
+    sendState(responder, state, state::write);
+  }
+
+  private static void sendState(Responder responder, StreamState state, Consumer<ByteBuf> writer) {
+    if (state.cursors().isEmpty()) {
+      responder.sendResult(Lane.DELIVERY, writer);
+    } else {
+      responder.sendLargeResult(Lane.DELIVERY, writer);
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package io.tandemlog.server.partition.read;
+
+import io.tandemlog.server.messages.StreamName;
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The recent changes of one property of a partition's streams, each with the value that it
+ * replaced. The timestamps of one stream's changes never decrease.
+ */
+final class UndoLog<V> {
+  /**
+   * The estimated heap memory of a change, without its value and the bytes of its stream's name.
+   */
+  private static final int CHANGE_BYTES = 160;
+
+  private final UndoQueue queue;
+  private final Map<StreamName, Change> newestChanges = new Object2ObjectOpenHashMap<>();
+
+  /** Every change with a higher timestamp is in this log. */
+  private long horizonTimestamp;
+
+  final class Change {
+    final long timestamp;
+    final V previousValue;
+    @Nullable Change older;
+    private @Nullable Change newer;
+    private final StreamName name;
+
+    private Change(StreamName name, long timestamp, V previousValue) {
+      this.name = name;
+      this.timestamp = timestamp;
+      this.previousValue = previousValue;
+    }
+
+    /** Removes this change, which is the oldest of its stream. */
+    void discard() {
+      omitChange(timestamp);
+      if (newer == null) {
+        newestChanges.remove(name);
+      } else {
+        newer.older = null;
+      }
+    }
+  }
+
+  /** No change so far has a timestamp above {@code startTimestamp}. */
+  UndoLog(UndoQueue queue, long startTimestamp) {
+    this.queue = queue;
+    horizonTimestamp = startTimestamp;
+  }
+
+  void addChange(StreamName stream, long timestamp, V previousValue, int valueBytes) {
+    Change older = newestChanges.get(stream);
+    // A Stream as the key would keep its cursors in memory after its eviction.
+    StreamName name = older == null ? new StreamName(stream.getBytes()) : older.name;
+    Change change = new Change(name, timestamp, previousValue);
+    if (older != null) {
+      change.older = older;
+      older.newer = change;
+    }
+    newestChanges.put(name, change);
+    queue.add(change, CHANGE_BYTES + name.getBytes().length + valueBytes);
+  }
+
+  /** Records that a change at {@code timestamp} is not in this log. */
+  void omitChange(long timestamp) {
+    horizonTimestamp = Math.max(horizonTimestamp, timestamp);
+  }
+
+  boolean hasAllChangesAfter(long timestamp) {
+    return timestamp >= horizonTimestamp;
+  }
+
+  @Nullable Change findNewestChange(StreamName stream) {
+    return newestChanges.get(stream);
+  }
+}

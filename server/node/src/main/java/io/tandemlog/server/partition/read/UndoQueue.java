@@ -1,0 +1,57 @@
+package io.tandemlog.server.partition.read;
+
+import io.tandemlog.server.kernel.NodeLoop;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Bounds all the {@link UndoLog}s of one loop: it discards their oldest changes by size and age.
+ */
+public final class UndoQueue {
+  private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long EXPIRY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final NodeLoop loop;
+  private final long budgetBytes;
+  private final ArrayDeque<Item> items = new ArrayDeque<>();
+  private long usedBytes;
+  private boolean isExpiryScheduled;
+
+  private record Item(UndoLog<?>.Change change, int bytes, long addedNanos) {}
+
+  public UndoQueue(NodeLoop loop, long budgetBytes) {
+    this.loop = loop;
+    this.budgetBytes = budgetBytes;
+  }
+
+  void add(UndoLog<?>.Change change, int bytes) {
+    items.add(new Item(change, bytes, loop.getNanos()));
+    usedBytes += bytes;
+    while (usedBytes > budgetBytes) {
+      discardOldest();
+    }
+    scheduleExpiry();
+  }
+
+  private void scheduleExpiry() {
+    if (!isExpiryScheduled && !items.isEmpty()) {
+      isExpiryScheduled = true;
+      loop.schedule(EXPIRY_INTERVAL_NANOS, this::discardExpired);
+    }
+  }
+
+  private void discardExpired() {
+    isExpiryScheduled = false;
+    long nowNanos = loop.getNanos();
+    while (!items.isEmpty() && nowNanos - items.element().addedNanos >= MAX_AGE_NANOS) {
+      discardOldest();
+    }
+    scheduleExpiry();
+  }
+
+  private void discardOldest() {
+    Item oldest = items.remove();
+    usedBytes -= oldest.bytes;
+    oldest.change.discard();
+  }
+}

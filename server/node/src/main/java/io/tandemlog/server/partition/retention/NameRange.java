@@ -1,0 +1,66 @@
+package io.tandemlog.server.partition.retention;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.kernel.RetentionPolicy;
+import io.tandemlog.server.kernel.RetentionRule;
+import io.tandemlog.server.messages.StreamName;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Consecutive stream names that one rule governs. It has only the limit that its index depends on,
+ * so a change of the rule's other limits keeps the index.
+ *
+ * @param end exclusive
+ */
+record NameRange(StreamName start, StreamName end, long maxStreamBytes) {
+  /** Above every byte of UTF-8, so a prefix followed by it is above all names with the prefix. */
+  private static final byte END_BYTE = (byte) 0xFF;
+
+  /** Returns the ranges of the rules that have a limit, in order of name. */
+  static Map<NameRange, RetentionRule> listRanges(RetentionPolicy policy) {
+    NavigableMap<byte[], RetentionRule> boundaries = new TreeMap<>(Arrays::compareUnsigned);
+    for (RetentionRule rule : policy.rules()) {
+      byte[] prefix = rule.prefix().getBytes(UTF_8);
+      boundaries.put(prefix, rule);
+      boundaries.put(
+          ByteBuffer.allocate(prefix.length + 1).put(prefix).put(END_BYTE).array(), rule);
+    }
+
+    Map<NameRange, RetentionRule> ranges = new LinkedHashMap<>();
+    ArrayDeque<RetentionRule> enclosingRules = new ArrayDeque<>();
+    StreamName start = new StreamName(new byte[0]);
+    for (Map.Entry<byte[], RetentionRule> boundary : boundaries.entrySet()) {
+      StreamName end = new StreamName(boundary.getKey());
+      RetentionRule rule = enclosingRules.peek();
+      if (rule != null && rule.hasLimit()) {
+        ranges.put(new NameRange(start, end, rule.maxStreamBytes()), rule);
+      }
+      if (boundary.getValue().equals(rule)) {
+        enclosingRules.pop();
+      } else {
+        enclosingRules.push(boundary.getValue());
+      }
+      start = end;
+    }
+    return ranges;
+  }
+
+  static NameRange read(ByteBuf input) {
+    return new NameRange(StreamName.read(input), StreamName.read(input), Wire.readVarint(input));
+  }
+
+  void write(ByteBuf output) {
+    start.writeName(output);
+    end.writeName(output);
+    Wire.writeVarint(output, maxStreamBytes);
+  }
+}

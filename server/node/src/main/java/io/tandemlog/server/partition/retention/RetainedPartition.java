@@ -1,0 +1,22 @@
+package io.tandemlog.server.partition.retention;
+
+import io.tandemlog.server.kernel.RetentionRule;
+import io.tandemlog.server.messages.StreamName;
+import java.util.List;
+
+/** What retention needs from a partition's leader. Callbacks are dropped when leadership ends. */
+public interface RetainedPartition {
+  /** Returns the highest timestamp that is certainly {@code ageMicros} old, or 0. */
+  long getExpiredTimestamp(long ageMicros);
+
+  void appendTrim(StreamName name, long firstOffset);
+
+  /** Appends an entry, and runs {@code callback} once that and all before it are applied. */
+  void whenApplied(Runnable callback);
+
+  /** Runs {@code callback} once the state includes everything committed before this call. */
+  void confirmLeadership(Runnable callback);
+
+  /** Returns the rules that release 0.1.0 stored in this partition, in order of prefix. */
+  List<RetentionRule> getLegacyRules();
+}

@@ -1,0 +1,230 @@
+package io.tandemlog.server.partition.retention;
+
+import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.PolicyStore;
+import io.tandemlog.server.kernel.RetentionPolicy;
+import io.tandemlog.server.kernel.RetentionRule;
+import io.tandemlog.server.messages.DataMessages;
+import io.tandemlog.server.partition.retention.RetentionMessages.Report;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drives retention from the controller's leader, on loop 0. In each round it polls the partitions'
+ * leaders, confirms that the policy is still current, and then permits those that reported to trim.
+ *
+ * <p>A permit is valid only for the leader whose report preceded the confirmation, and only until
+ * its next poll with another version. So once every partition has reported under a version, no
+ * present or later leader trims under an older one.
+ */
+public final class RetentionCoordinator {
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long POLL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** Lengthens the interval of a large cluster, so that the rate of messages is bounded. */
+  private static final long INTERVAL_NANOS_PER_PARTITION = TimeUnit.MILLISECONDS.toNanos(3);
+
+  private final LoopContext context;
+  private final PolicyStore store;
+  private final long intervalNanos;
+
+  /** Each partition's last report, so that unchanged sizes are not sent again. */
+  private final Map<Integer, Report> latestReports = new HashMap<>();
+
+  /** The partitions that have reported under {@code polledVersion}. */
+  private final BitSet confirmedPartitions = new BitSet();
+
+  private @Nullable PendingPoll pendingPoll;
+  private long polledVersion = -1;
+  private long nextRoundNanos;
+
+  /** A poll of {@code leaderCount} partitions, with their reports by partition id. */
+  private record PendingPoll(
+      long id,
+      long deadlineNanos,
+      int leaderCount,
+      Map<Integer, Report> reports,
+      Consumer<Map<Integer, Report>> onFinished) {}
+
+  public RetentionCoordinator(LoopContext context, PolicyStore store, long minIntervalNanos) {
+    this.context = context;
+    this.store = store;
+    intervalNanos =
+        Math.max(
+            minIntervalNanos, context.cluster().getPartitionCount() * INTERVAL_NANOS_PER_PARTITION);
+  }
+
+  public void start() {
+    context
+        .messenger()
+        .register(DataMessages.RETENTION_REPORT, (_, _, body) -> onReport(Report.read(body)));
+    onTick();
+  }
+
+  /**
+   * Returns the highest timestamp that the rule's {@code maxBytes} trims, or 0. Partitions answer
+   * at different times, so it counts only the bytes that were in both of a partition's reports: all
+   * of those were stored at once, between the two polls.
+   */
+  static long findSizeCutoff(
+      RetentionRule rule, Map<Integer, Report> firstReports, Map<Integer, Report> secondReports) {
+    List<SizeHistogram> histograms = new ArrayList<>();
+    long newBytes = 0;
+    for (Report second : secondReports.values()) {
+      Report first = firstReports.get(second.partitionId());
+      RuleSize size = second.sizes().get(rule.prefix());
+      RuleSize firstSize =
+          first != null && first.epoch() == second.epoch()
+              ? first.sizes().get(rule.prefix())
+              : null;
+      if (size != null && firstSize != null && size.addedBytes() >= firstSize.addedBytes()) {
+        histograms.add(size.histogram());
+        newBytes += size.addedBytes() - firstSize.addedBytes();
+      }
+    }
+    return SizeHistogram.findCutoff(
+        histograms, Math.min(rule.maxBytes(), Long.MAX_VALUE - newBytes) + newBytes);
+  }
+
+  private void onTick() {
+    context.loop().schedule(TICK_NANOS, this::onTick);
+    long nowNanos = context.loop().getNanos();
+    RetentionPolicy policy = store.getLeaderPolicy();
+    if (policy == null || !needsRounds(policy)) {
+      pendingPoll = null;
+      polledVersion = -1;
+      latestReports.clear();
+    } else if (policy.version() != polledVersion
+        || (pendingPoll == null && nowNanos - nextRoundNanos >= 0)) {
+      if (policy.version() != polledVersion) {
+        polledVersion = policy.version();
+        confirmedPartitions.clear();
+      }
+      nextRoundNanos = nowNanos + intervalNanos;
+      pollPartitions(policy, reports -> onFirstPoll(policy, reports));
+    } else if (pendingPoll != null && nowNanos - pendingPoll.deadlineNanos >= 0) {
+      finishPoll(pendingPoll);
+    }
+  }
+
+  private static boolean needsRounds(RetentionPolicy policy) {
+    return !policy.isMigrated()
+        || !policy.isConfirmed()
+        || policy.rules().stream().anyMatch(RetentionRule::hasLimit);
+  }
+
+  private void onFirstPoll(RetentionPolicy policy, Map<Integer, Report> reports) {
+    if (!policy.isMigrated()) {
+      // Release 0.1.0 listed the rules of partition 0. Another partition can have different ones.
+      Report report = reports.get(0);
+      if (report != null) {
+        store.replacePolicy(policy, RetentionPolicy.ofRules(report.legacyRules()));
+      }
+      return;
+    }
+    reports.keySet().forEach(confirmedPartitions::set);
+    if (!policy.isConfirmed()
+        && confirmedPartitions.cardinality() == context.cluster().getPartitionCount()) {
+      store.replacePolicy(policy, policy.toConfirmed());
+    }
+
+    List<RetentionRule> exceededRules = listExceededRules(policy, reports);
+    if (exceededRules.isEmpty()) {
+      sendPermits(policy, reports, Map.of());
+      return;
+    }
+    pollPartitions(
+        policy,
+        secondReports -> {
+          Map<String, Long> cutoffs = new LinkedHashMap<>();
+          exceededRules.forEach(
+              rule -> cutoffs.put(rule.prefix(), findSizeCutoff(rule, reports, secondReports)));
+          sendPermits(policy, secondReports, cutoffs);
+        });
+  }
+
+  private static List<RetentionRule> listExceededRules(
+      RetentionPolicy policy, Map<Integer, Report> reports) {
+    Map<String, Long> totalBytes = new HashMap<>();
+    for (Report report : reports.values()) {
+      report
+          .sizes()
+          .forEach(
+              (prefix, size) ->
+                  totalBytes.merge(prefix, size.histogram().getTotalBytes(), Long::sum));
+    }
+    return policy.rules().stream()
+        .filter(
+            rule ->
+                rule.maxBytes() > 0 && totalBytes.getOrDefault(rule.prefix(), 0L) > rule.maxBytes())
+        .toList();
+  }
+
+  private void sendPermits(
+      RetentionPolicy policy, Map<Integer, Report> reports, Map<String, Long> sizeCutoffs) {
+    store.readPolicy(
+        current -> {
+          if (current.version() != policy.version()) {
+            return;
+          }
+          for (Report report : reports.values()) {
+            int leaderId = context.cluster().getLeader(report.partitionId());
+            if (leaderId != ClusterView.NO_NODE) {
+              new RetentionMessages.Permit(report.epoch(), sizeCutoffs)
+                  .send(context.messenger(), leaderId, report.partitionId());
+            }
+          }
+        });
+  }
+
+  private void pollPartitions(RetentionPolicy policy, Consumer<Map<Integer, Report>> onFinished) {
+    long pollId = context.loop().getRandom().nextLong();
+    int leaderCount = 0;
+    for (int partitionId = 0; partitionId < context.cluster().getPartitionCount(); partitionId++) {
+      int leaderId = context.cluster().getLeader(partitionId);
+      if (leaderId != ClusterView.NO_NODE) {
+        Report latest = latestReports.get(partitionId);
+        new RetentionMessages.Poll(
+                pollId, policy.version(), latest == null ? 0 : latest.measurementId())
+            .send(context.messenger(), leaderId, partitionId);
+        leaderCount++;
+      }
+    }
+    long deadlineNanos = context.loop().getNanos() + POLL_TIMEOUT_NANOS;
+    pendingPoll =
+        leaderCount == 0
+            ? null
+            : new PendingPoll(pollId, deadlineNanos, leaderCount, new TreeMap<>(), onFinished);
+  }
+
+  private void onReport(Report received) {
+    PendingPoll poll = pendingPoll;
+    if (poll == null || received.pollId() != poll.id) {
+      return;
+    }
+    Report latest = latestReports.get(received.partitionId());
+    Report report =
+        latest != null && latest.measurementId() == received.measurementId()
+            ? received.withSizes(latest.sizes())
+            : received;
+    latestReports.put(report.partitionId(), report);
+    poll.reports.put(report.partitionId(), report);
+    if (poll.reports.size() == poll.leaderCount) {
+      finishPoll(poll);
+    }
+  }
+
+  private void finishPoll(PendingPoll poll) {
+    pendingPoll = null;
+    poll.onFinished.accept(poll.reports);
+  }
+}

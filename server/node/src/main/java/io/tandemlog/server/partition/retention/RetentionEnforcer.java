@@ -1,0 +1,196 @@
+package io.tandemlog.server.partition.retention;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.RetentionPolicy;
+import io.tandemlog.server.kernel.RetentionRule;
+import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.storage.KeyValueStore;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's part of retention: it answers the {@link RetentionCoordinator}'s polls, and trims when
+ * it gets a permit. It starts nothing by itself, because its node's metadata may be stale.
+ */
+public final class RetentionEnforcer {
+  private final LoopContext context;
+  private final RetentionIndex index;
+  private final RetainedPartition partition;
+  private @Nullable Epoch currentEpoch;
+  private int unappliedPageCount;
+
+  public RetentionEnforcer(LoopContext context, RetentionIndex index, RetainedPartition partition) {
+    this.context = context;
+    this.index = index;
+    this.partition = partition;
+  }
+
+  /** Reports once no trim under another policy version can take effect any more. */
+  public void onPoll(int sourceNodeId, ByteBuf body) {
+    RetentionMessages.Poll poll = RetentionMessages.Poll.read(body);
+    if (currentEpoch == null || currentEpoch.policyVersion != poll.policyVersion()) {
+      close();
+      currentEpoch = new Epoch(poll.policyVersion());
+    }
+    Epoch epoch = currentEpoch;
+    Runnable answer = () -> epoch.answerPoll(sourceNodeId, poll);
+    if (unappliedPageCount > 0) {
+      partition.whenApplied(answer);
+    } else {
+      partition.confirmLeadership(answer);
+    }
+  }
+
+  public void onPermit(ByteBuf body) {
+    RetentionMessages.Permit permit = RetentionMessages.Permit.read(body);
+    if (currentEpoch != null && currentEpoch.id == permit.epoch()) {
+      currentEpoch.startPasses(permit.sizeCutoffs());
+    }
+  }
+
+  /** Ends the running passes, and invalidates every permit. */
+  public void close() {
+    if (currentEpoch != null) {
+      currentEpoch.isClosed = true;
+      currentEpoch = null;
+    }
+  }
+
+  /** The work under one version of the policy. */
+  private final class Epoch {
+    final long id = context.loop().getRandom().nextLong();
+    final long policyVersion;
+    boolean isClosed;
+
+    private final ArrayDeque<RetentionPass> runningPasses = new ArrayDeque<>();
+    private final Map<NameRange, RetentionPass> passes = new HashMap<>();
+    private @Nullable SizeMeter meter;
+    private SizeMeter.Measurement measurement = SizeMeter.Measurement.EMPTY;
+    private long measuredChangeCount = -1;
+    private boolean isMeasuring;
+
+    Epoch(long policyVersion) {
+      this.policyVersion = policyVersion;
+    }
+
+    /** A poll that arrives during a measurement gets no answer, which only delays trims. */
+    void answerPoll(int nodeId, RetentionMessages.Poll poll) {
+      if (isClosed || isMeasuring) {
+        return;
+      }
+      RetentionPolicy policy = context.cluster().getRetentionPolicy();
+      if (policy.version() != policyVersion) {
+        measurement = SizeMeter.Measurement.EMPTY;
+        measuredChangeCount = -1;
+      } else if (measuredChangeCount != index.getChangeCount()) {
+        measureSizes(policy, () -> sendReport(nodeId, poll));
+        return;
+      }
+      sendReport(nodeId, poll);
+    }
+
+    void startPasses(Map<String, Long> sizeCutoffs) {
+      if (!runningPasses.isEmpty()) {
+        return;
+      }
+      for (SizeMeter.BuiltRange range : measurement.ranges()) {
+        RetentionRule rule = range.rule();
+        long ageCutoff =
+            rule.maxAgeMicros() > 0 ? partition.getExpiredTimestamp(rule.maxAgeMicros()) : 0;
+        long cutoff = Math.max(ageCutoff, sizeCutoffs.getOrDefault(rule.prefix(), 0L));
+        RetentionPass pass = passes.get(range.names());
+        if (pass != null && pass.range.equals(range)) {
+          pass.repeatIfDue(cutoff);
+        } else {
+          pass = new RetentionPass(range, cutoff);
+          passes.put(range.names(), pass);
+        }
+        if (!pass.isFinished()) {
+          runningPasses.add(pass);
+        }
+      }
+      runNextPage();
+    }
+
+    private void measureSizes(RetentionPolicy policy, Runnable onMeasured) {
+      SizeMeter currentMeter = meter != null ? meter : new SizeMeter(policy);
+      List<Map.Entry<StreamName, Long>> unstoredTrims = index.listUnstoredTrims();
+      meter = currentMeter;
+      measuredChangeCount = index.getChangeCount();
+      isMeasuring = true;
+      readIndex(
+          table -> currentMeter.measureSizes(table, unstoredTrims),
+          result -> {
+            isMeasuring = false;
+            measurement = result;
+            onMeasured.run();
+          });
+    }
+
+    private void sendReport(int nodeId, RetentionMessages.Poll poll) {
+      long measurementId = id + measuredChangeCount;
+      new RetentionMessages.Report(
+              poll.pollId(),
+              index.partitionId,
+              id,
+              measurementId,
+              measurementId == poll.knownMeasurementId() ? Map.of() : measurement.sizes(),
+              policyVersion == RetentionPolicy.UNMIGRATED.version()
+                  ? partition.getLegacyRules()
+                  : List.of())
+          .send(context.messenger(), nodeId);
+    }
+
+    private void runNextPage() {
+      if (!runningPasses.isEmpty() && runningPasses.element().isFinished()) {
+        runningPasses.remove();
+      }
+      if (!runningPasses.isEmpty()) {
+        context.counters().increment("retention.page_read");
+        readIndex(runningPasses.element()::selectTrims, this::appendTrims);
+      }
+    }
+
+    private void appendTrims(Map<StreamName, Long> trims) {
+      if (trims.isEmpty()) {
+        runNextPage();
+        return;
+      }
+      context.counters().increment("retention.trimmed");
+      trims.forEach(partition::appendTrim);
+      unappliedPageCount++;
+      partition.whenApplied(
+          () -> {
+            unappliedPageCount--;
+            if (!isClosed) {
+              runNextPage();
+            }
+          });
+    }
+
+    /** Runs {@code reader} on a worker, and drops its result if this epoch has ended. */
+    private <T> void readIndex(Function<IndexTable, T> reader, Consumer<T> completion) {
+      context
+          .loop()
+          .runBlocking(
+              NodeLoop.WorkClass.READ,
+              () -> {
+                try (KeyValueStore.Snapshot snapshot = context.store().openSnapshot()) {
+                  return reader.apply(new IndexTable(snapshot, index.partitionId));
+                }
+              },
+              result -> {
+                if (!isClosed) {
+                  completion.accept(result);
+                }
+              });
+    }
+  }
+}

@@ -1,0 +1,154 @@
+package io.tandemlog.server.partition.retention;
+
+import io.tandemlog.server.kernel.StoreKeys;
+import io.tandemlog.server.messages.StreamName;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Selects the trims of one range, a page at a time, on a worker. It visits only the streams that it
+ * trims: first those with a record at or below the cutoff, and then those above their own limit.
+ */
+final class RetentionPass {
+  private static final int PAGE_STREAM_COUNT = 512;
+
+  /**
+   * Until a checkpoint stores its trims, a pass is repeated only when the cutoff has crossed this
+   * fraction of the remaining timestamps. Otherwise busy streams would get a trim for each record.
+   */
+  private static final int REPEAT_DIVISOR = 4;
+
+  final SizeMeter.BuiltRange range;
+
+  /**
+   * For each stream that this pass has trimmed in the index's {@code trimmedRevision}, the
+   * timestamp of its oldest remaining record. The stream's entry in that revision has an older one.
+   */
+  private final Map<StreamName, Long> remainingTimestamps = new HashMap<>();
+
+  private long trimmedRevision;
+  private long cutoffTimestamp;
+  private Phase phase = Phase.EXPIRIES;
+  private long nextTimestamp;
+  private StreamName nextName;
+  private long repeatTimestamp = Long.MAX_VALUE;
+
+  private enum Phase {
+    EXPIRIES,
+    EXCESSES,
+    FINISHED
+  }
+
+  RetentionPass(SizeMeter.BuiltRange range, long cutoffTimestamp) {
+    this.range = range;
+    this.cutoffTimestamp = cutoffTimestamp;
+    nextName = range.names().start();
+  }
+
+  boolean isFinished() {
+    return phase == Phase.FINISHED;
+  }
+
+  /** Starts this finished pass again, if {@code newCutoffTimestamp} is high enough for that. */
+  void repeatIfDue(long newCutoffTimestamp) {
+    if (newCutoffTimestamp >= repeatTimestamp) {
+      cutoffTimestamp = newCutoffTimestamp;
+      repeatTimestamp = Long.MAX_VALUE;
+      phase = Phase.EXPIRIES;
+      nextTimestamp = 0;
+      nextName = range.names().start();
+    }
+  }
+
+  /** Returns the new first offsets of the next page. {@code table} must be an immutable view. */
+  Map<StreamName, Long> selectTrims(IndexTable table) {
+    Map<StreamName, Long> trims = new LinkedHashMap<>();
+    RangeSummary summary = table.readSummary(range.id());
+    if (summary == null || !summary.range.equals(range.names())) {
+      phase = Phase.FINISHED; // The index was changed for a newer policy.
+      return trims;
+    }
+    if (phase == Phase.EXPIRIES) {
+      selectExpiries(table, summary, trims);
+    }
+    if (phase == Phase.EXCESSES) {
+      selectExcesses(table, summary, trims);
+    }
+    return trims;
+  }
+
+  private void selectExpiries(IndexTable table, RangeSummary summary, Map<StreamName, Long> trims) {
+    if (summary.revision != trimmedRevision) {
+      trimmedRevision = summary.revision;
+      remainingTimestamps.clear();
+    }
+    long remainingSpan = summary.sizes.getNewestTimestamp() - cutoffTimestamp;
+    RecordScan scan = table.createRecordScan();
+    table.scanExpiries(
+        summary,
+        Math.max(nextTimestamp, summary.oldestTimestamp),
+        nextName,
+        (oldestTimestamp, name, firstOffset) -> {
+          nextTimestamp = oldestTimestamp;
+          nextName = getSuccessor(name);
+          if (oldestTimestamp > cutoffTimestamp) {
+            repeatTimestamp = repeatTimestamp == Long.MAX_VALUE ? oldestTimestamp : repeatTimestamp;
+            return false;
+          }
+          repeatTimestamp = cutoffTimestamp + Math.max(1, remainingSpan / REPEAT_DIVISOR);
+          if (remainingTimestamps.getOrDefault(name, oldestTimestamp) <= cutoffTimestamp) {
+            trims.put(name, firstOffset);
+            remainingTimestamps.put(name, Long.MAX_VALUE);
+            scan.addStream(name, firstOffset, createExpiryVisitor(name, trims));
+          }
+          return trims.size() < PAGE_STREAM_COUNT;
+        });
+    scan.visitStreams();
+    if (trims.size() < PAGE_STREAM_COUNT) {
+      phase = Phase.EXCESSES;
+      nextName = range.names().start();
+    }
+  }
+
+  private RecordScan.Visitor createExpiryVisitor(StreamName name, Map<StreamName, Long> trims) {
+    return (offset, timestamp, _) -> {
+      if (timestamp > cutoffTimestamp) {
+        remainingTimestamps.put(name, timestamp);
+        return false;
+      }
+      trims.put(name, offset + 1);
+      return true;
+    };
+  }
+
+  private void selectExcesses(IndexTable table, RangeSummary summary, Map<StreamName, Long> trims) {
+    RecordScan scan = table.createRecordScan();
+    table.scanExcesses(
+        summary,
+        nextName,
+        (name, excessBytes) -> {
+          nextName = getSuccessor(name);
+          long firstOffset = table.readFirstOffset(name);
+          long[] remainingBytes = {excessBytes};
+          trims.putIfAbsent(name, firstOffset);
+          scan.addStream(
+              name,
+              firstOffset,
+              (offset, _, length) -> {
+                trims.merge(name, offset + 1, Math::max);
+                remainingBytes[0] -= length;
+                return remainingBytes[0] > 0;
+              });
+          return trims.size() < PAGE_STREAM_COUNT;
+        });
+    scan.visitStreams();
+    if (trims.size() < PAGE_STREAM_COUNT) {
+      phase = Phase.FINISHED;
+    }
+  }
+
+  private static StreamName getSuccessor(StreamName name) {
+    return new StreamName(StoreKeys.getSuccessor(name.getBytes()));
+  }
+}

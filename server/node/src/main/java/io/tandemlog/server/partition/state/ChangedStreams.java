@@ -1,0 +1,86 @@
+package io.tandemlog.server.partition.state;
+
+import io.tandemlog.protocol.StreamState;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The streams of a partition that changed between two checkpoints. A stream's state is copied here
+ * when it changes, so a checkpoint hands this list to a worker without touching any stream.
+ */
+final class ChangedStreams {
+  private static final int FIRST_OFFSET = 0;
+  private static final int START_OFFSET = 1;
+  private static final int IS_SEALED = 2;
+  private static final int FIELD_COUNT = 3;
+
+  /** The {@link Stream#changeNumber} of slot 0. Numbers continue from one list to the next. */
+  private final long firstNumber;
+
+  private final List<Stream> streams = new ArrayList<>();
+  private final List<Map<String, Long>> cursors = new ArrayList<>();
+  private final LongArrayList fields = new LongArrayList();
+
+  ChangedStreams(long firstNumber) {
+    this.firstNumber = firstNumber;
+  }
+
+  /** Returns the empty list that follows this one. */
+  ChangedStreams createSuccessor() {
+    return new ChangedStreams(firstNumber + streams.size());
+  }
+
+  long getFirstNumber() {
+    return firstNumber;
+  }
+
+  List<Stream> getStreams() {
+    return streams;
+  }
+
+  /** Adds the stream unless it is here, and returns its slot. Must precede an append to it. */
+  int addStream(Stream stream) {
+    if (stream.changeNumber < firstNumber) {
+      stream.changeNumber = firstNumber + streams.size();
+      streams.add(stream);
+      cursors.add(stream.getCursors());
+      fields.add(stream.firstOffset);
+      fields.add(stream.nextOffset);
+      fields.add(stream.isSealed ? 1 : 0);
+    }
+    return (int) (stream.changeNumber - firstNumber);
+  }
+
+  /** Records a change of the stream's first offset, seal or cursors. */
+  void updateStream(Stream stream) {
+    int slot = addStream(stream);
+    cursors.set(slot, stream.getCursors());
+    fields.set(FIELD_COUNT * slot + FIRST_OFFSET, stream.firstOffset);
+    fields.set(FIELD_COUNT * slot + IS_SEALED, stream.isSealed ? 1 : 0);
+  }
+
+  /** Returns the state of a stream that got {@code recordCount} records since it was added. */
+  StreamState getState(int slot, int recordCount) {
+    return new StreamState(
+        fields.getLong(FIELD_COUNT * slot + FIRST_OFFSET),
+        fields.getLong(FIELD_COUNT * slot + START_OFFSET) + recordCount,
+        fields.getLong(FIELD_COUNT * slot + IS_SEALED) != 0,
+        cursors.get(slot));
+  }
+
+  /** Returns the slots in order of name, in which the store inserts several times faster. */
+  int[] sortSlots() {
+    byte[][] names = new byte[streams.size()][];
+    int[] slots = new int[names.length];
+    for (int slot = 0; slot < names.length; slot++) {
+      names[slot] = streams.get(slot).getBytes();
+      slots[slot] = slot;
+    }
+    IntArrays.mergeSort(slots, (left, right) -> Arrays.compareUnsigned(names[left], names[right]));
+    return slots;
+  }
+}

@@ -1,0 +1,96 @@
+package io.tandemlog.server.partition.state;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.StreamState;
+import io.tandemlog.server.kernel.StoreKeys;
+import io.tandemlog.server.partition.index.IndexChunk;
+import io.tandemlog.server.partition.index.PartitionKeys;
+import io.tandemlog.server.partition.index.PayloadLocation;
+import io.tandemlog.server.partition.index.RecentIndex;
+import io.tandemlog.server.partition.keys.KeyPolicy;
+import io.tandemlog.server.partition.retention.IndexUpdate;
+import io.tandemlog.server.replication.StateMachine;
+import io.tandemlog.storage.KeyValueReader;
+import io.tandemlog.storage.KeyValueStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Moves a partition's changes since its last checkpoint from memory to the store. */
+public final class PartitionCheckpoint implements StateMachine.Checkpoint {
+  private final PartitionState state;
+  private final byte[] encodedState;
+  private final RecentIndex index;
+  private final Consumer<KeyValueStore.Batch> keyWriter;
+  private final Function<KeyValueStore.Batch, IndexUpdate> retentionUpdater;
+  private final Runnable onStored;
+  private final List<PayloadLocation> payloads = new ArrayList<>();
+  private final ChangedStreams changes;
+
+  /**
+   * Captures the state on the loop, in time proportional to the transactions in progress.
+   *
+   * @param onTrimsStored runs once the checkpoint is written, if it has trims
+   */
+  public PartitionCheckpoint(
+      PartitionState state, KeyValueReader store, KeyPolicy keyPolicy, Runnable onTrimsStored) {
+    onStored = state.hasUnstoredTrims ? onTrimsStored : () -> {};
+    state.hasUnstoredTrims = false;
+    this.state = state;
+    encodedState = StateCodec.encode(state);
+    index = state.recentIndex.createView();
+    keyWriter = state.keys.startCheckpoint(keyPolicy);
+    for (Transaction transaction : state.transactions.getUnfinished()) {
+      if (transaction.unpublishedCount > 0) {
+        int length = transaction.getPrepare().getPayloadBytes();
+        payloads.add(new PayloadLocation(transaction.ordinal, transaction.payloadPosition, length));
+      }
+    }
+    changes = state.streams.startCheckpoint();
+    retentionUpdater = state.retentionIndex.startCheckpoint(store);
+  }
+
+  @Override
+  public void write(KeyValueStore.Batch batch) {
+    int partitionId = state.partitionId;
+    batch.put(StoreKeys.getTableStart(partitionId, PartitionKeys.STATE_TABLE), encodedState);
+    PayloadLocation.store(batch, partitionId, payloads);
+    storeStreams(batch, partitionId);
+    keyWriter.accept(batch);
+  }
+
+  @Override
+  public void onWritten() {
+    state.recentIndex.discard(index);
+    state.keys.finishCheckpoint();
+    state.streams.finishCheckpoint();
+    state.retentionIndex.finishCheckpoint();
+    onStored.run();
+  }
+
+  private void storeStreams(KeyValueStore.Batch batch, int partitionId) {
+    List<Stream> streams = changes.getStreams();
+    RecentIndex.SlotGroups records = index.groupBySlot(streams.size());
+    int[] slots = changes.sortSlots();
+    ByteBuf scratch = Unpooled.buffer();
+    for (int slot : slots) {
+      changes.getState(slot, records.getRecordCount(slot)).write(scratch.clear());
+      batch.put(
+          PartitionKeys.getStreamKey(partitionId, streams.get(slot)),
+          ByteBufUtil.getBytes(scratch));
+    }
+    IndexUpdate retention = retentionUpdater.apply(batch);
+    for (int slot : slots) {
+      StreamState stream = changes.getState(slot, records.getRecordCount(slot));
+      // A running read may still need trimmed entries. The cleaner drops them.
+      long fromOffset = stream.isDeleted() ? stream.nextOffset() : 0;
+      IndexChunk chunk = records.getChunk(slot, fromOffset, stream.nextOffset());
+      chunk.store(batch, partitionId, streams.get(slot));
+      retention.addStream(streams.get(slot), stream.firstOffset(), chunk);
+    }
+    retention.storeTotals();
+  }
+}

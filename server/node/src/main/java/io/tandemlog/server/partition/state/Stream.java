@@ -1,0 +1,181 @@
+package io.tandemlog.server.partition.state;
+
+import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.StreamState;
+import io.tandemlog.server.kernel.CacheWarmer;
+import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.server.messages.operation.CursorChange;
+import io.tandemlog.server.partition.index.RecentIndex;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A stream's state while it is in memory. */
+public final class Stream extends StreamName implements CacheWarmer.Source {
+  private static final long[] NO_SUBSCRIBERS = {};
+
+  long firstOffset;
+  long nextOffset;
+  boolean isSealed;
+  @Nullable PendingWrites pending;
+
+  /** Immutable, so that a checkpoint can share it. Null if there is no cursor. */
+  private @Nullable Map<String, Long> cursors;
+
+  private long lastEntry = RecentIndex.NO_ENTRY;
+
+  /** How far before {@code lastEntry} the entry of the last skip offset is. Saturates. */
+  private int skipDistance;
+
+  // The remaining fields are local to this replica.
+  boolean isLoaded;
+
+  boolean isCached;
+  int pinCount;
+
+  /** The number of its latest slot in {@link ChangedStreams}. */
+  long changeNumber = -1;
+
+  /** Each subscriber is a node id in the upper half and a mask of its loops in the lower. */
+  private long firstSubscriber;
+
+  private long[] otherSubscribers = NO_SUBSCRIBERS;
+
+  Stream(StreamName name) {
+    super(name);
+  }
+
+  public long getFirstOffset() {
+    return firstOffset;
+  }
+
+  public long getNextOffset() {
+    return nextOffset;
+  }
+
+  /** Returns whether the stream is sealed and its last pending transaction has finished. */
+  public boolean isDeleted() {
+    return isSealed && pending == null;
+  }
+
+  public int getPendingCount() {
+    return pending == null ? 0 : pending.size();
+  }
+
+  /** Returns the unpublished transaction that is first in the stream's order. */
+  public @Nullable Transaction getFirstPending() {
+    return pending == null ? null : pending.peek().transaction;
+  }
+
+  Map<String, Long> getCursors() {
+    return cursors == null ? Map.of() : cursors;
+  }
+
+  void setCursors(List<CursorChange> changes) {
+    Map<String, Long> changed = null;
+    for (CursorChange change : changes) {
+      if (change.isSet()) {
+        changed = changed != null ? changed : new TreeMap<>(getCursors());
+        changed.put(change.name(), change.newValue());
+      }
+    }
+    cursors = changed != null ? changed : cursors;
+  }
+
+  /** Returns the state that clients see. */
+  public StreamState getState() {
+    return new StreamState(firstOffset, nextOffset, isDeleted(), getCursors());
+  }
+
+  void load(byte @Nullable [] stored) {
+    isLoaded = true;
+    if (stored != null) {
+      StreamState state = StreamState.read(Unpooled.wrappedBuffer(stored));
+      firstOffset = state.firstOffset();
+      nextOffset = state.nextOffset();
+      isSealed = state.isDeleted();
+      cursors = state.cursors().isEmpty() ? null : state.cursors();
+    }
+  }
+
+  void appendRecord(RecentIndex index, int slot, long position, int length, long timestamp) {
+    long skipEntry = lastEntry - skipDistance;
+    lastEntry = index.append(slot, position, length, timestamp, lastEntry, skipEntry);
+    boolean isSkipOffset = nextOffset++ % RecentIndex.SKIP_INTERVAL == 0;
+    skipDistance = isSkipOffset ? 0 : (int) Math.min(lastEntry - skipEntry, Integer.MAX_VALUE);
+  }
+
+  long getLastEntry() {
+    return lastEntry;
+  }
+
+  public int getSubscriberCount() {
+    return firstSubscriber == 0 ? 0 : 1 + otherSubscribers.length;
+  }
+
+  public int getSubscriberNode(int index) {
+    return (int) (getSubscriber(index) >>> Integer.SIZE);
+  }
+
+  public int getSubscriberLoopMask(int index) {
+    return (int) getSubscriber(index);
+  }
+
+  /** Returns the mask of the node's loops that subscribe to this stream. */
+  public int findLoopMask(int nodeId) {
+    int index = findSubscriber(nodeId);
+    return index < getSubscriberCount() ? getSubscriberLoopMask(index) : 0;
+  }
+
+  public void setLoopMask(int nodeId, int loopMask) {
+    int count = getSubscriberCount();
+    int index = findSubscriber(nodeId);
+    if (loopMask != 0) {
+      resizeSubscribers(Math.max(count, index + 1));
+      setSubscriber(index, (long) nodeId << Integer.SIZE | loopMask);
+    } else if (index < count) {
+      setSubscriber(index, count == 1 ? 0 : getSubscriber(count - 1));
+      resizeSubscribers(count - 1);
+    }
+  }
+
+  public void clearSubscribers() {
+    firstSubscriber = 0;
+    otherSubscribers = NO_SUBSCRIBERS;
+  }
+
+  private int findSubscriber(int nodeId) {
+    int index = 0;
+    while (index < getSubscriberCount() && getSubscriberNode(index) != nodeId) {
+      index++;
+    }
+    return index;
+  }
+
+  private void resizeSubscribers(int count) {
+    if (count - 1 != otherSubscribers.length) {
+      otherSubscribers = count <= 1 ? NO_SUBSCRIBERS : Arrays.copyOf(otherSubscribers, count - 1);
+    }
+  }
+
+  private long getSubscriber(int index) {
+    return index == 0 ? firstSubscriber : otherSubscribers[index - 1];
+  }
+
+  private void setSubscriber(int index, long subscriber) {
+    if (index == 0) {
+      firstSubscriber = subscriber;
+    } else {
+      otherSubscribers[index - 1] = subscriber;
+    }
+  }
+
+  @Override
+  public void addReferences(CacheWarmer warmer) {
+    warmer.addLeaf(getBytes());
+    warmer.addLeaf(pending);
+    warmer.addLeaf(otherSubscribers);
+  }
+}

@@ -1,9 +1,0 @@
-/**
- * Turns the controller's retention rules into trims. A partition takes part through {@link
- * io.tandemlog.server.retention.RetentionIndex} and {@link
- * io.tandemlog.server.retention.RetainedPartition}. See {@code journal/retention.md}.
- */
-@NullMarked
-package io.tandemlog.server.retention;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Runs a node on real threads, sockets and disks. */
-@NullMarked
-package io.tandemlog.server.runtime;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Credentials and the rights that they give. See {@code docs/security.md}. */
-@NullMarked
-package io.tandemlog.server.security;
-
-import org.jspecify.annotations.NullMarked;

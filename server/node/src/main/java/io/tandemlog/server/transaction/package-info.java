@@ -1,5 +1,0 @@
-/** The leader's half of the commit protocol: admission, votes, results and recovery. */
-@NullMarked
-package io.tandemlog.server.transaction;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,376 @@
+package io.tandemlog.server.control.placement;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tandemlog.server.control.context.NodeDescription;
+import io.tandemlog.server.control.metadata.ClusterMetadata;
+import io.tandemlog.server.control.metadata.MetadataEditor;
+import io.tandemlog.server.control.metadata.NodeRecord;
+import io.tandemlog.server.control.metadata.NodeState;
+import io.tandemlog.server.control.metadata.Placement;
+import io.tandemlog.server.kernel.Targets;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
+
+class PlacementTest {
+  private ClusterMetadata metadata = ClusterMetadata.EMPTY;
+  private final Set<Integer> lostIds = new HashSet<>();
+  private int moveCount;
+
+  @Property(tries = 60)
+  void initialPlacementIsEvenAndSpansZones(
+      @ForAll @IntRange(min = 1, max = 40) int nodesPerZone,
+      @ForAll @IntRange(min = 1, max = 500) int partitionCount) {
+    formCluster(3 * nodesPerZone, partitionCount, 3, index -> "zone-" + index / nodesPerZone);
+
+    assertThat(getSpread(countLeaders())).isLessThanOrEqualTo(1);
+    assertThat(getSpread(countReplicas())).isLessThanOrEqualTo(1);
+    assertThat(getMaxPeerCount()).isLessThanOrEqualTo(4);
+    assertEachPartitionSpansZones(3);
+    assertThat(countZones(metadata.getPlacement(Targets.CONTROLLER_GROUP))).isEqualTo(3);
+  }
+
+  @Property(tries = 60)
+  void unevenZonesStillGiveDistinctReplicas(
+      @ForAll @IntRange(min = 1, max = 30) int nodeCount,
+      @ForAll @IntRange(min = 1, max = 7) int replicaCount,
+      @ForAll long seed) {
+    Random random = new Random(seed);
+    formCluster(nodeCount, 20, replicaCount, _ -> "zone-" + random.nextInt(random.nextInt(1, 5)));
+
+    long zoneCount = metadata.nodes().values().stream().map(NodeRecord::getZone).distinct().count();
+    int[] counts = countReplicas();
+    int maxCount = ZoneRule.getMaxReplicasPerNode(20, Math.min(nodeCount, replicaCount), nodeCount);
+    assertThat(Arrays.stream(counts).max().orElseThrow()).isLessThanOrEqualTo(maxCount);
+    for (Placement placement : getPartitions()) {
+      assertThat(placement.target().toIntArray())
+          .doesNotHaveDuplicates()
+          .hasSize(Math.min(nodeCount, replicaCount));
+      if (countZones(placement) < Math.min(2, Math.min(zoneCount, replicaCount))) {
+        String zone = requireNonNull(metadata.getNode(placement.target().getInt(0))).getZone();
+        assertThat(metadata.nodes().values())
+            .allMatch(node -> node.getZone().equals(zone) || counts[node.id() - 1] == maxCount);
+      }
+    }
+  }
+
+  @Property(tries = 40)
+  void leadersAreSpreadOverLoops(
+      @ForAll @IntRange(min = 3, max = 12) int nodeCount,
+      @ForAll @IntRange(min = 1, max = 8) int loopCount) {
+    formCluster(nodeCount, 48, 3, _ -> "");
+
+    int[][] counts = new int[nodeCount][loopCount];
+    for (Placement placement : getPartitions()) {
+      counts[placement.target().getInt(0) - 1][
+          Targets.getLoopIndex(placement.groupId(), loopCount)]++;
+    }
+    // An incomplete last round is spaced for even replica counts, which can add one leader.
+    int limit = Math.ceilDiv(48 / loopCount + 2, nodeCount) + (48 % nodeCount == 0 ? 0 : 1);
+    assertThat(Arrays.stream(counts).flatMapToInt(Arrays::stream).max().orElseThrow())
+        .isLessThanOrEqualTo(limit);
+  }
+
+  @Property(tries = 30)
+  void balancedClusterPlansNoMove(@ForAll @IntRange(min = 1, max = 60) int nodeCount) {
+    formCluster(nodeCount, InitialPlacement.getDefaultPartitionCount(nodeCount), 3, _ -> "");
+    settleCluster();
+
+    assertThat(metadata.version()).isEqualTo(1);
+  }
+
+  @Property(tries = 25)
+  void growthIsEvenAndMovesLittleMoreThanTheNewShare(
+      @ForAll @IntRange(min = 1, max = 8) int oldPerZone,
+      @ForAll @IntRange(min = 1, max = 4) int newPerZone) {
+    formCluster(3 * oldPerZone, 96, 3, index -> "zone-" + index % 3);
+    editMetadata(
+        editor ->
+            IntStream.range(0, 3 * newPerZone)
+                .forEach(i -> addNode(editor, "new-" + i, "zone-" + i % 3)));
+    settleCluster();
+
+    assertThat(getSpread(countReplicas())).isLessThanOrEqualTo(1);
+    assertThat(getSpread(countLeaders())).isLessThanOrEqualTo(1);
+    assertEachPartitionSpansZones(3);
+    int newShare = 3 * newPerZone * Math.ceilDiv(96, oldPerZone + newPerZone);
+    assertThat(moveCount).isLessThanOrEqualTo(newShare);
+  }
+
+  @Test
+  void successorsOfOneLeaderAreSpreadOverItsPeers() {
+    formCluster(3, 48, 3, _ -> "");
+
+    assertThat(
+            countPerNode(
+                placement ->
+                    placement.target().getInt(0) == 1
+                        ? IntStream.of(placement.target().getInt(1))
+                        : IntStream.empty()))
+        .containsExactly(0, 8, 8);
+  }
+
+  @Test
+  void singleNodeClusterGrowsToItsReplicationFactor() {
+    formCluster(1, 6, 3, _ -> "");
+    editMetadata(editor -> IntStream.range(0, 2).forEach(i -> addNode(editor, "new-" + i, "")));
+    settleCluster();
+
+    assertThat(metadata.placements())
+        .allSatisfy(placement -> assertThat(placement.target().toIntArray()).hasSize(3));
+    assertThat(countLeaders()).containsOnly(2);
+  }
+
+  @Test
+  void newDiskTakesExactlyItsPredecessorsReplicas() {
+    formCluster(9, 48, 3, _ -> "");
+    ClusterMetadata before = metadata;
+    editMetadata(editor -> addNode(editor, "host-1", ""));
+    settleCluster();
+
+    assertThat(metadata.nodes()).containsKey(10).doesNotContainKey(2);
+    for (Placement placement : before.placements()) {
+      assertThat(metadata.getPlacement(placement.groupId()).target().toIntArray())
+          .containsExactly(placement.target().intStream().map(id -> id == 2 ? 10 : id).toArray());
+    }
+  }
+
+  @Test
+  void lostNodeIsRebuiltInItsOwnZone() {
+    formCluster(12, 48, 3, index -> "zone-" + index % 3);
+    lostIds.add(1);
+    settleCluster();
+
+    assertThat(metadata.placements()).noneMatch(placement -> placement.isHostedBy(1));
+    assertEachPartitionSpansZones(3);
+    assertThat(moveCount).isEqualTo(12);
+  }
+
+  @Test
+  void lostZoneIsNotRebuiltInTheOthers() {
+    formCluster(6, 48, 3, index -> "zone-" + index % 3);
+    lostIds.addAll(List.of(1, 4));
+    settleCluster();
+
+    assertThat(moveCount).isZero();
+  }
+
+  @Test
+  void onlyNodeOfANewZoneGetsAtMostThreeTimesTheMean() {
+    formCluster(48, 192, 3, index -> "zone-" + index % 2);
+    editMetadata(editor -> addNode(editor, "new", ""));
+    settleCluster();
+
+    assertThat(countReplicas()[48]).isEqualTo(36);
+  }
+
+  @Test
+  void onlyFounderOfAZoneGetsAtMostThreeTimesTheMean() {
+    formCluster(49, 192, 3, index -> index == 48 ? "small" : "zone-" + index % 2);
+
+    assertThat(countReplicas()[48]).isEqualTo(36);
+  }
+
+  @Test
+  void lastNodeOfAZoneGetsAtMostThreeTimesTheMean() {
+    formCluster(48, 192, 3, index -> "zone-" + index % 3);
+    IntStream.range(1, 16).forEach(index -> lostIds.add(3 * index));
+    settleCluster();
+
+    assertThat(countReplicas()[47]).isEqualTo(36);
+  }
+
+  @Test
+  void lostNodeIsRebuiltWhereTheZoneRuleCannotBeMet() {
+    formCluster(49, 192, 3, index -> index == 48 ? "small" : "zone-" + index % 2);
+    lostIds.add(1);
+    settleCluster();
+
+    assertThat(metadata.placements()).noneMatch(placement -> placement.isHostedBy(1));
+  }
+
+  @Test
+  void nodesWithoutAZoneHoldNoReplicaBesideThreeZones() {
+    formCluster(7, 48, 3, index -> index == 6 ? "" : "zone-" + index % 3);
+    editMetadata(editor -> addNode(editor, "new", ""));
+    settleCluster();
+
+    assertThat(metadata.placements())
+        .noneMatch(placement -> placement.isHostedBy(7) || placement.isHostedBy(8));
+    assertEachPartitionSpansZones(3);
+  }
+
+  @Test
+  void growthOfOneZoneNeverWeakensAPlacement() {
+    formCluster(3, 48, 3, index -> "zone-" + index);
+    editMetadata(
+        editor -> IntStream.range(0, 15).forEach(i -> addNode(editor, "new-" + i, "zone-0")));
+    settleCluster();
+
+    assertEachPartitionSpansZones(3);
+  }
+
+  @Test
+  void removedNodesAreDeletedOnceEmpty() {
+    formCluster(12, 48, 3, _ -> "");
+    editMetadata(
+        editor ->
+            IntStream.rangeClosed(1, 9).forEach(id -> editor.setNodeState(id, NodeState.REMOVING)));
+    settleCluster();
+
+    assertThat(metadata.nodes()).containsOnlyKeys(10, 11, 12);
+    assertThat(countLeaders()).containsOnly(16);
+    assertThat(metadata.getPlacement(Targets.CONTROLLER_GROUP).target().toIntArray())
+        .containsOnly(10, 11, 12);
+  }
+
+  @Test
+  void replacedMemberLeavesAControllerThatHasItsSuccessorAlready() {
+    formCluster(5, 6, 3, _ -> "");
+    editMetadata(
+        editor -> {
+          addNode(editor, "host-4", "");
+          editor.setNodeState(4, NodeState.REMOVING);
+          editor.setTarget(Targets.CONTROLLER_GROUP, IntList.of(6, 2, 3, 5));
+        });
+    settleCluster();
+
+    assertThat(metadata.nodes()).containsOnlyKeys(1, 2, 3, 6);
+  }
+
+  @Test
+  void deltaIsSmallAndAppliesOnlyToItsBaseOrLater() {
+    formCluster(1000, 4000, 3, index -> "zone-" + index % 3);
+    ClusterMetadata first = metadata;
+    editMetadata(editor -> editor.setNodeState(7, NodeState.DRAINING_LEADERS));
+    editMetadata(editor -> editor.setNodeState(8, NodeState.DRAINING_LEADERS));
+
+    assertThat(metadata.encodeDelta(2)).hasSizeLessThan(256);
+    assertThat(first.applyDelta(metadata.encodeDelta(2))).isNull();
+    assertThat(first.applyDelta(metadata.encodeDelta(1))).isEqualTo(metadata);
+    assertThat(metadata.applyDelta(first.encodeDelta(0))).isSameAs(metadata);
+    assertThat(ClusterMetadata.decode(metadata.encodeDelta(0))).isEqualTo(metadata);
+  }
+
+  private void formCluster(
+      int nodeCount, int partitionCount, int replicaCount, IntFunction<String> zones) {
+    List<NodeDescription> founders =
+        IntStream.range(0, nodeCount)
+            .mapToObj(i -> new NodeDescription(i, "host-" + i, zones.apply(i)))
+            .toList();
+    metadata = InitialPlacement.createMetadata(1, founders, partitionCount, replicaCount);
+    moveCount = 0;
+  }
+
+  private static void addNode(MetadataEditor editor, String address, String zone) {
+    int nodeId = editor.getResult().nextNodeId();
+    NodeDescription description = new NodeDescription(-nodeId, address, zone);
+    editor.addNode(description);
+    editor.confirmNode(nodeId, description);
+  }
+
+  /** Applies the edit through its delta, as every node does. */
+  private void editMetadata(Consumer<MetadataEditor> edit) {
+    MetadataEditor editor = new MetadataEditor(metadata);
+    edit.accept(editor);
+    metadata =
+        requireNonNull(metadata.applyDelta(editor.getResult().encodeDelta(metadata.version())));
+    assertThat(metadata).isEqualTo(editor.getResult());
+  }
+
+  /** Plans and finishes moves until none is left, and checks the rate limit on the way. */
+  private void settleCluster() {
+    NodeHealth health =
+        new NodeHealth() {
+          @Override
+          public boolean isUp(int nodeId) {
+            return !isLost(nodeId) && !metadata.isRetired(nodeId);
+          }
+
+          @Override
+          public boolean isLost(int nodeId) {
+            return lostIds.contains(nodeId);
+          }
+        };
+    long firstVersion = metadata.version();
+    for (long version = 0; version != metadata.version(); ) {
+      version = metadata.version();
+      assertThat(version).as("planning converges").isLessThan(firstVersion + 500);
+      editMetadata(editor -> Rebalancer.planMoves(editor, health));
+      int[] arrivingCounts = countPerNode(placement -> placement.arriving().intStream());
+      assertThat(Arrays.stream(arrivingCounts).max().orElseThrow())
+          .isLessThanOrEqualTo(Rebalancer.MAX_ARRIVING_PER_NODE);
+      moveCount += Arrays.stream(arrivingCounts).sum();
+      editMetadata(
+          editor -> {
+            metadata
+                .placements()
+                .forEach(placement -> editor.finishMove(placement.groupId(), placement.version()));
+            editor.deleteVacatedNodes();
+          });
+    }
+  }
+
+  private List<Placement> getPartitions() {
+    return metadata.placements().subList(0, metadata.getPartitionCount());
+  }
+
+  private int[] countLeaders() {
+    return countPerNode(placement -> IntStream.of(placement.target().getInt(0)));
+  }
+
+  private int[] countReplicas() {
+    return countPerNode(Placement::streamHosts);
+  }
+
+  private int[] countPerNode(Function<Placement, IntStream> nodeIds) {
+    int[] counts = new int[metadata.nextNodeId()];
+    getPartitions().stream().flatMapToInt(nodeIds).forEach(nodeId -> counts[nodeId]++);
+    return metadata.nodes().keySet().stream().mapToInt(nodeId -> counts[nodeId]).toArray();
+  }
+
+  private long getMaxPeerCount() {
+    return metadata.nodes().keySet().stream()
+        .mapToLong(
+            id ->
+                getPartitions().stream()
+                        .filter(placement -> placement.isHostedBy(id))
+                        .flatMapToInt(Placement::streamHosts)
+                        .distinct()
+                        .count()
+                    - 1)
+        .max()
+        .orElseThrow();
+  }
+
+  private void assertEachPartitionSpansZones(int zoneCount) {
+    assertThat(getPartitions()).allMatch(placement -> countZones(placement) == zoneCount);
+  }
+
+  private long countZones(Placement placement) {
+    return placement
+        .streamHosts()
+        .mapToObj(id -> metadata.nodes().get(id).getZone())
+        .distinct()
+        .count();
+  }
+
+  private static int getSpread(int[] counts) {
+    IntSummaryStatistics statistics = Arrays.stream(counts).summaryStatistics();
+    return statistics.getMax() - statistics.getMin();
+  }
+}

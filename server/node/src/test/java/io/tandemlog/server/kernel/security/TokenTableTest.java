@@ -1,0 +1,57 @@
+package io.tandemlog.server.kernel.security;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class TokenTableTest {
+  @Test
+  void delayedCreationDoesNotUndoARevocation() {
+    TokenRecord token = createRecord("a");
+    TokenTable table = TokenTable.EMPTY.applyChange(token, 1).applyChange(token.toRevoked(), 2);
+    assertThat(table.applyChange(token, 3)).isSameAs(table);
+  }
+
+  @Test
+  void delayedRevocationSparesTheSuccessor() {
+    TokenRecord first = createRecord("a");
+    TokenRecord second = new TokenRecord("a", 0, "other", false, first.grants(), 0, 1);
+    TokenTable table =
+        TokenTable.EMPTY
+            .applyChange(first, 1)
+            .applyChange(first.toRevoked(), 2)
+            .applyChange(second, 3);
+    assertThat(table.applyChange(first.toRevoked(), 4).contains(second)).isTrue();
+  }
+
+  @Test
+  void nodeThatMissedAPrunedRevocationStillLosesTheToken() {
+    TokenTable stale = TokenTable.EMPTY.applyChange(createRecord("lost"), 1);
+    TokenAuthenticator authenticator = new TokenAuthenticator(new SharedSecret("s", true));
+    authenticator.updateTokens(stale);
+    Access access = requireNonNull(authenticator.authenticate("lost", false));
+
+    TokenTable table = stale.applyChange(createRecord("lost").toRevoked(), 2);
+    for (long version = 3; table.prunedVersion() == 0; version += 2) {
+      TokenRecord token = createRecord("t" + version);
+      table = table.applyChange(token, version).applyChange(token.toRevoked(), version + 1);
+    }
+    ByteBuf delta = Unpooled.buffer();
+    table.writeDelta(delta, 1);
+    TokenTable updated = stale.applyDelta(delta);
+    authenticator.updateTokens(updated);
+
+    assertThat(updated).isEqualTo(table);
+    assertThat(access.isRevoked()).isTrue();
+    assertThat(authenticator.authenticate("lost", false)).isNull();
+  }
+
+  private static TokenRecord createRecord(String name) {
+    return new TokenRecord(
+        name, 0, Tokens.hashToken(name), false, List.of(Grant.parse("read:")), 0, 1);
+  }
+}
