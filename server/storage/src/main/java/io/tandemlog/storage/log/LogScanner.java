@@ -118,7 +118,7 @@ final class LogScanner {
   }
 
   /** Verifies each record, even of a verified batch: one larger than the window is read twice. */
-  private void visitBatch(long start, long end, SharedLog.RecordVisitor visitor) {
+  void visitBatch(long start, long end, SharedLog.RecordVisitor visitor) {
     FrameFormat.Trailer trailer = readTrailer(end);
     long recordsEnd = trailer == null ? end : end - trailer.sealBytes();
     for (long position = start; position < recordsEnd; ) {

@@ -1,5 +1,6 @@
 package io.tandemlog.storage.log;
 
+import io.netty.buffer.ByteBuf;
 import io.tandemlog.storage.SharedLog;
 import io.tandemlog.storage.Verifier;
 
@@ -50,13 +51,27 @@ final class LogVerifier implements Verifier {
     long end = scanner.verifyBatch(start, inspector::isIntactPayload);
     if (end == LogScanner.DAMAGED) {
       end = scanner.findBatchEnd(start, Math.min(endPosition, start + partBytes));
-      // A segment that was released during the read may hold other bytes by now.
-      if (start < getStartPosition()) {
-        return;
-      }
-      inspector.onDamagedRange(start, end);
+      scanner.visitBatch(start, end, new DamageLocator());
     }
-    position = end;
+    position = start < getStartPosition() ? start : end;
+  }
+
+  /** Reports single records, because the repair reads every stored record in a reported range. */
+  private final class DamageLocator implements SharedLog.RecordVisitor {
+    @Override
+    public void visitRecord(long position, ByteBuf record) {
+      if (!inspector.isIntactPayload(record.nioBuffer())) {
+        visitDamage(position, position + FrameFormat.HEADER_BYTES + record.readableBytes());
+      }
+    }
+
+    @Override
+    public void visitDamage(long start, long end) {
+      // A segment that was released during the read may hold other bytes by now.
+      if (start >= getStartPosition()) {
+        inspector.onDamagedRange(start, end);
+      }
+    }
   }
 
   private long getStartPosition() {

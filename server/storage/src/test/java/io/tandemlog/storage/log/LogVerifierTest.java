@@ -41,16 +41,17 @@ class LogVerifierTest implements SharedLog.DamageInspector {
   }
 
   @Test
-  void everyDamagedByteOfARecordIsReportedWithItsBatch() {
+  void everyDamagedByteOfARecordIsReportedWithoutTheRestOfItsBatch() {
     appendRecords(3);
-    long position = fixture.appendSynced(300);
-    long batchEnd = fixture.log.getSyncedPosition();
+    fixture.records.append(fixture.log, 500);
+    long position = fixture.records.append(fixture.log, 300);
+    long nextPosition = fixture.appendSynced(500);
     appendRecords(3);
     for (int index = 0; index < FrameFormat.HEADER_BYTES + 300; index++) {
       LogFixture.damageLog(fixture.directory, position + index, 1 << index % 8);
       damagedRanges.clear();
       verifyAll(fixture.log.openVerifier(this));
-      assertThat(damagedRanges).isEqualTo(Map.of(position, batchEnd));
+      assertThat(damagedRanges).isEqualTo(Map.of(position, nextPosition));
       LogFixture.damageLog(fixture.directory, position + index, 1 << index % 8);
     }
   }
@@ -74,8 +75,8 @@ class LogVerifierTest implements SharedLog.DamageInspector {
       assertThat(range.getKey()).isEqualTo(coveredEnd);
       coveredEnd = range.getValue();
     }
-    assertThat(coveredEnd).isBetween(end, end + 1024);
-    assertThat(inspectedCount).isEqualTo(19);
+    assertThat(coveredEnd).isEqualTo(end);
+    assertThat(inspectedCount).isEqualTo(20);
   }
 
   @Test

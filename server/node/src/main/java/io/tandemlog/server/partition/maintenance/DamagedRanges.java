@@ -6,7 +6,7 @@ import java.util.TreeMap;
 
 /** A set of log ranges in bounded memory. At the limit it grows to cover intact bytes too. */
 final class DamagedRanges {
-  static final int MAX_RANGE_COUNT = 1024;
+  static final int MAX_RANGE_COUNT = 16_384;
 
   /** Disjoint ranges: the exclusive end by the start. */
   private final NavigableMap<Long, Long> ends = new TreeMap<>();
