@@ -100,7 +100,7 @@ final class EntryRepair {
     }
   }
 
-  /** Lets the running repair give up what the live replicas lack, even if it was committed. */
+  /** Lets the running repair give up what no replica can supply, even if it was committed. */
   void acceptLoss() {
     isLossAccepted = true;
   }
@@ -203,13 +203,15 @@ final class EntryRepair {
         || peerIds.stream().anyMatch(this::isReplyAwaited)) {
       return;
     }
-    EntryId lastKept = state.detached.findEntryBelow(missingEntry);
-    if (!isLossAccepted) {
-      lastKept = Collections.max(List.of(lastKept, findLastEntryOfMajority(members.voters())));
-    }
     EntryId requiredEntry = state.detached.getRequiredEntry();
-    if (lastKept.compareTo(requiredEntry) < 0
-        && (isLossAccepted || lastKept.index() >= state.detached.getKnownCommitIndex())) {
+    EntryId belowMissing = state.detached.findEntryBelow(missingEntry);
+    EntryId lastNeeded =
+        Collections.max(List.of(belowMissing, findLastEntryOfMajority(members.voters())));
+    boolean mayBeCommitted =
+        lastNeeded.compareTo(requiredEntry) >= 0
+            || lastNeeded.index() < state.detached.getKnownCommitIndex();
+    if (!mayBeCommitted || isLossAccepted) {
+      EntryId lastKept = mayBeCommitted ? belowMissing : lastNeeded;
       LOGGER.warn(
           "No replica of group {} has {}, so this one gives up its entries from {} (exclusive) to {}",
           state.groupId,
@@ -219,7 +221,7 @@ final class EntryRepair {
       host.counters.increment("replication.detached_entries_dropped");
       state.detached.lowerRequiredEntry(lastKept);
       onLogRewritten();
-      if (isLossAccepted) {
+      if (mayBeCommitted) {
         // Offsets will be used again, so follows must end, as after any recovery with data loss.
         long term = HistoryEpochs.getFirstTerm(HistoryEpochs.getEpoch(state.hardState.term()) + 1);
         requireNonNull(group.getMember()).raft.onMessage(Raft.NO_MEMBER, new Resignation(term));
@@ -228,16 +230,13 @@ final class EntryRepair {
   }
 
   private boolean isReplyAwaited(int memberId) {
-    return !lastKnownEntries.containsKey(memberId)
-        && (host.cluster.isPeerAlive(memberId)
-            || (!isLossAccepted
-                && (!host.cluster.isRetired(memberId)
-                    || latestConfiguration.configuration().isVoter(memberId))));
+    return !lastKnownEntries.containsKey(memberId) && !host.cluster.isRetired(memberId);
   }
 
+  /** A retired voter cannot answer, and may have had every entry. */
   private EntryId findLastEntryOfMajority(List<Integer> voterIds) {
     return voterIds.stream()
-        .map(voterId -> requireNonNull(lastKnownEntries.get(voterId)))
+        .map(voterId -> lastKnownEntries.getOrDefault(voterId, state.getLastKnownEntry()))
         .sorted(Comparator.reverseOrder())
         .toList()
         .get(voterIds.size() / 2);

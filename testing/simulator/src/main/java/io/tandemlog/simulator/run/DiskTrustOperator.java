@@ -44,6 +44,7 @@ public final class DiskTrustOperator {
         .anyMatch(
             replica ->
                 !replica.hasProof()
+                    && !replica.lacksEntries()
                     && replica.leaderId() == Raft.NO_MEMBER
                     && !nodeIds.containsAll(replica.configuration().getElectorate()));
   }

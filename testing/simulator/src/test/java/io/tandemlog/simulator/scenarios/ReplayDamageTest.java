@@ -161,6 +161,21 @@ class ReplayDamageTest {
   }
 
   @Test
+  void trustingADiskGivesUpNoEntryThatAnAbsentReplicaHas() {
+    appendRecords(10);
+    killAllNodes();
+    for (SimulatedNode node : List.of(leader, second)) {
+      damageText(node, 6, false);
+      node.start();
+    }
+    scenario.runFor(5 * SECOND);
+    cluster.waitFor(client.admin("trust-disk", "{\"all\":true,\"accept_data_loss\":true}"));
+    scenario.runFor(5 * SECOND);
+
+    assertRepairedAfterStart();
+  }
+
+  @Test
   void damagedConfigurationIsFetched() {
     appendRecords(3);
     killAllNodes();

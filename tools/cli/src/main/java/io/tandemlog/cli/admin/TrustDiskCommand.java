@@ -18,7 +18,7 @@ import tools.jackson.databind.JsonNode;
     description = {
       "Vouch for a rebooted node's disk, so that its partitions stop waiting for a node that is down.",
       "If the disk is an earlier copy, acknowledged records can be lost. Starting the awaited node is always safe.",
-      "It also gives up damaged entries that no running replica can supply, with all later records of their partitions."
+      "It also gives up damaged entries that no replica can supply, with all later records of their partitions."
     })
 final class TrustDiskCommand implements Callable<Integer> {
   private final Console console;

@@ -109,11 +109,16 @@ public final class DiskTrust {
             groupId -> {
               ReplicaReport replica = status.getReplica(groupId, nodeId);
               return replica != null
-                  && (replica.lacksEntries()
+                  && ((replica.lacksEntries() && hasEveryMemberReported(status, replica))
                       ? status.getLeader(groupId) == ClusterView.NO_NODE
                       : !replica.hasProof() && !status.findAwaitedNodes(groupId).isEmpty());
             })
         .toList();
+  }
+
+  private static boolean hasEveryMemberReported(ClusterStatus status, ReplicaReport replica) {
+    return replica.configuration().getMembers().stream()
+        .allMatch(id -> status.getReport(id) != null || status.getMetadata().isRetired(id));
   }
 
   private void onRequest(ByteBuf body) {
