@@ -1,7 +1,7 @@
 # Audit of the promises
 
 The simulator and the benchmark check Tandem with Tandem's own client and checkers, so a misreading that
-they share with the server would pass. `audit/` was written from the customer's requirements, the README,
+they share with the server would pass. `testing/audit/` was written from the customer's requirements, the README,
 `docs/` and the error table of `protocol/test-vectors/wire.json`, before its author read any of the code.
 The author is a model, like the authors of the code.
 
@@ -76,9 +76,9 @@ crash and reconnect at random. The cluster must be healthy within 90 s after eac
 
 ## Does it detect anything?
 
-`audit/tests` plants faults, one at a time, in a correct history; each rule has at least one. Six
+`testing/audit/tests` plants faults, one at a time, in a correct history; each rule has at least one. Six
 `SafetyRule`s were also removed from real nodes, for one run of about 10 s of load each
-(`TANDEM_JAVA_OPTS=-Dtandem.unsafe.removedRule=RULE audit/run --rate 200 --duration 1 --faults pause wipe`):
+(`TANDEM_JAVA_OPTS=-Dtandem.unsafe.removedRule=RULE testing/audit/run --rate 200 --duration 1 --faults pause wipe`):
 
 | Removed rule | Result |
 |---|---|

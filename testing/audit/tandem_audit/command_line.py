@@ -10,7 +10,7 @@ from .connection import Endpoint
 from .history import History, Submission
 from .json_formats import encode_transaction, record_delivery, record_result
 
-PROJECT_DIRECTORY = Path(os.environ.get("AUDIT_PROJECT", Path(__file__).resolve().parents[2]))
+PROJECT_DIRECTORY = Path(os.environ.get("AUDIT_PROJECT", Path(__file__).resolve().parents[3]))
 LAUNCHER = str(PROJECT_DIRECTORY / "bin" / "tandem")
 REPEAT_TIMEOUT_SECONDS = 120
 
