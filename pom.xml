@@ -17,10 +17,12 @@
     <module>server/node</module>
     <module>server/http</module>
     <module>tools/json-formats</module>
+    <module>tools/local-cluster</module>
     <module>tools/cli</module>
     <module>tools/testkit</module>
     <module>testing/simulator</module>
     <module>testing/checker</module>
+    <module>testing/architecture</module>
     <module>benchmarks/bench</module>
     <module>examples</module>
   </modules>
@@ -83,6 +85,12 @@
       </dependency>
       <dependency>
         <groupId>io.tandemlog</groupId>
+        <artifactId>tandem-storage</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
+      </dependency>
+      <dependency>
+        <groupId>io.tandemlog</groupId>
         <artifactId>tandem-server</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -118,18 +126,24 @@
       </dependency>
       <dependency>
         <groupId>io.tandemlog</groupId>
+        <artifactId>tandem-local-cluster</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tandemlog</groupId>
         <artifactId>tandem-cli</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tandemlog</groupId>
+        <artifactId>tandem-cli</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
       </dependency>
       <dependency>
         <groupId>it.unimi.dsi</groupId>
         <artifactId>fastutil-core</artifactId>
         <version>8.5.18</version>
-      </dependency>
-      <dependency>
-        <groupId>org.jctools</groupId>
-        <artifactId>jctools-core</artifactId>
-        <version>4.0.7</version>
       </dependency>
       <dependency>
         <groupId>info.picocli</groupId>

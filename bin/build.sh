@@ -72,15 +72,15 @@ build_project() (
     echo "tandem: building" >&2
     cd "$work_directory"
     if ! MAVEN_OPTS="-XX:TieredStopAtLevel=1 -Djansi.noreset=true ${MAVEN_OPTS:-}" "$maven" --batch-mode \
-      --quiet -Dstyle.color=never --threads 1C --projects :tandem-cli,:tandem-testkit --also-make -Dmaven.test.skip package </dev/null >&2; then
+      --quiet -Dstyle.color=never --threads 1C --projects :tandem-bench,:tandem-testkit --also-make -Dmaven.test.skip package </dev/null >&2; then
       echo "tandem: the build failed" >&2
       exit 1
     fi
     mkdir output
-    mv tools/cli/target/lib output
-    mv tools/cli/target/tandem-cli-*.jar tools/testkit/target/tandem-testkit-*.jar output/lib
+    mv benchmarks/bench/target/lib output
+    mv benchmarks/bench/target/tandem-bench-*.jar tools/testkit/target/tandem-testkit-*.jar output/lib
     cp tools/cli/src/main/jvm/client-jvm.options output
-    cp benchmarks/bench/src/main/resources/io/tandemlog/bench/cluster/server-jvm.options output
+    cp tools/local-cluster/src/main/resources/io/tandemlog/localcluster/server-jvm.options output
     create_aot_cache "$work_directory/output"
     mv output "$build_directory"
     delete_unused_builds "$builds_directory"

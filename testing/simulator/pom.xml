@@ -18,6 +18,11 @@
     </dependency>
     <dependency>
       <groupId>io.tandemlog</groupId>
+      <artifactId>tandem-storage</artifactId>
+      <type>test-jar</type>
+    </dependency>
+    <dependency>
+      <groupId>io.tandemlog</groupId>
       <artifactId>tandem-client</artifactId>
     </dependency>
     <dependency>

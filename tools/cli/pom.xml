@@ -26,7 +26,12 @@
     </dependency>
     <dependency>
       <groupId>io.tandemlog</groupId>
-      <artifactId>tandem-bench</artifactId>
+      <artifactId>tandem-local-cluster</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bcpkix-jdk18on</artifactId>
+      <version>1.84</version>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
@@ -36,11 +41,6 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>
       <scope>runtime</scope>
-    </dependency>
-    <dependency>
-      <groupId>com.tngtech.archunit</groupId>
-      <artifactId>archunit</artifactId>
-      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.tandemlog</groupId>
@@ -57,23 +57,24 @@
           <archive>
             <manifest>
               <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
+              <!-- A server's class path is this jar and the dependencies that its manifest lists. -->
+              <addClasspath>true</addClasspath>
             </manifest>
           </archive>
         </configuration>
-      </plugin>
-      <!-- Collects the class path of bin/tandem. -->
-      <plugin>
-        <artifactId>maven-dependency-plugin</artifactId>
-        <version>3.8.1</version>
         <executions>
+          <!-- The fixtures for tests of commands. Dependents resolve it even with maven.test.skip. -->
           <execution>
-            <phase>package</phase>
             <goals>
-              <goal>copy-dependencies</goal>
+              <goal>test-jar</goal>
             </goals>
             <configuration>
-              <includeScope>runtime</includeScope>
-              <outputDirectory>${project.build.directory}/lib</outputDirectory>
+              <skip>false</skip>
+              <includes>
+                <include>**/CommandResult*</include>
+                <include>**/SharedCluster*</include>
+                <include>junit-platform.properties</include>
+              </includes>
             </configuration>
           </execution>
         </executions>

@@ -2,14 +2,14 @@ package io.tandemlog.examples;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tandemlog.bench.cluster.LocalCluster;
-import io.tandemlog.bench.cluster.LocalClusterOptions;
 import io.tandemlog.client.FollowOptions;
 import io.tandemlog.client.Position;
 import io.tandemlog.client.RecordIterator;
 import io.tandemlog.client.StreamRecord;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
+import io.tandemlog.localcluster.LocalCluster;
+import io.tandemlog.localcluster.LocalClusterOptions;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -3,7 +3,6 @@ package io.tandemlog.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tandemlog.bench.cluster.CertificateAuthority;
 import io.tandemlog.client.ClientBuilder;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
@@ -60,11 +59,7 @@ final class HttpCluster implements AutoCloseable {
   HttpCluster(Path directory, int nodeCount, boolean isSecure, long httpMemoryBytes)
       throws Exception {
     this.isSecure = isSecure;
-    TlsFiles tls =
-        isSecure
-            ? new CertificateAuthority(directory.resolve("tls"))
-                .issueCertificate(List.of("127.0.0.1"), Duration.ofDays(1))
-            : null;
+    TlsFiles tls = isSecure ? TestCertificates.issueCertificate(directory.resolve("tls")) : null;
     List<String> addresses = LoopbackAddresses.findFreeAddresses(nodeCount);
     for (String address : addresses) {
       ServerSettings plain =

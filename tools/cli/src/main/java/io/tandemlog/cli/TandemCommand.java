@@ -7,10 +7,7 @@ import io.tandemlog.cli.admin.NodeCommand;
 import io.tandemlog.cli.admin.PartitionCommand;
 import io.tandemlog.cli.admin.RetentionCommand;
 import io.tandemlog.cli.admin.StatusCommand;
-import io.tandemlog.cli.admin.TlsCommand;
 import io.tandemlog.cli.admin.TokenCommand;
-import io.tandemlog.cli.bench.BenchCommand;
-import io.tandemlog.cli.bench.DemoCommand;
 import io.tandemlog.cli.commit.AppendCommand;
 import io.tandemlog.cli.commit.CommitCommand;
 import io.tandemlog.cli.io.BadInputException;
@@ -24,15 +21,19 @@ import io.tandemlog.cli.stream.ReadCommand;
 import io.tandemlog.cli.stream.StatCommand;
 import io.tandemlog.cli.stream.StreamsCommand;
 import io.tandemlog.cli.stream.TrimCommand;
+import io.tandemlog.cli.tls.TlsCommand;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.protocol.ErrorCode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Constructor;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.ServiceLoader;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -56,7 +57,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     usageHelpWidth = 100,
     versionProvider = TandemCommand.VersionProvider.class)
 public final class TandemCommand {
-  /** The subcommands, in the order of the help text. */
+  /** The subcommands of this module, in the order of the help text. */
   private static final List<Class<?>> SUBCOMMANDS =
       List.of(
           // Data
@@ -80,14 +81,7 @@ public final class TandemCommand {
           TlsCommand.class,
 
           // Servers
-          ServerCommand.class,
-
-          // Benchmarks
-          DemoCommand.class,
-          BenchCommand.class,
-
-          // Help
-          HelpCommand.class);
+          ServerCommand.class);
 
   /** What the JVM substitutes for bytes of an argument that are not UTF-8. */
   private static final int REPLACEMENT_CHARACTER = 0xFFFD;
@@ -124,15 +118,27 @@ public final class TandemCommand {
 
   /** Returns only the invoked subcommand if there is one, because modeling all takes 100 ms. */
   private static List<Class<?>> selectSubcommands(String[] arguments) {
-    for (Class<?> subcommand : SUBCOMMANDS) {
-      Command annotation = subcommand.getAnnotation(Command.class);
+    List<Class<?>> subcommands = new ArrayList<>(SUBCOMMANDS);
+    Class<?> invoked = findInvokedSubcommand(subcommands, arguments);
+    if (invoked == null) {
+      // The search for providers opens every jar, so this module's commands skip it.
+      ServiceLoader.load(CommandProvider.class)
+          .forEach(provider -> subcommands.addAll(provider.getCommands()));
+      invoked = findInvokedSubcommand(subcommands, arguments);
+    }
+    subcommands.add(HelpCommand.class);
+    return invoked == null ? subcommands : List.of(invoked);
+  }
+
+  private static @Nullable Class<?> findInvokedSubcommand(
+      List<Class<?>> subcommands, String[] arguments) {
+    for (Class<?> subcommand : subcommands) {
       if (arguments.length > 0
-          && annotation.name().equals(arguments[0])
-          && !annotation.helpCommand()) {
-        return List.of(subcommand);
+          && subcommand.getAnnotation(Command.class).name().equals(arguments[0])) {
+        return subcommand;
       }
     }
-    return SUBCOMMANDS;
+    return null;
   }
 
   private static int reportUsageError(ParameterException exception, Console console) {

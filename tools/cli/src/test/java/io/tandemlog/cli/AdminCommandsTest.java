@@ -2,7 +2,7 @@ package io.tandemlog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tandemlog.bench.cluster.LocalCluster;
+import io.tandemlog.localcluster.LocalCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import tools.jackson.databind.JsonNode;

@@ -2,8 +2,8 @@ package io.tandemlog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tandemlog.bench.cluster.LocalCluster;
-import io.tandemlog.bench.cluster.LocalClusterOptions;
+import io.tandemlog.localcluster.LocalCluster;
+import io.tandemlog.localcluster.LocalClusterOptions;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

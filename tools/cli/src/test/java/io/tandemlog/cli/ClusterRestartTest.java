@@ -3,10 +3,10 @@ package io.tandemlog.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tandemlog.bench.cluster.LocalCluster;
 import io.tandemlog.client.Position;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
+import io.tandemlog.localcluster.LocalCluster;
 import io.tandemlog.protocol.Limits;
 import java.io.BufferedReader;
 import java.io.IOException;

@@ -14,8 +14,8 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The outcome of a command that ran in this JVM. */
-record CommandResult(int exitCode, String output, String error) {
-  static CommandResult runCommand(String... arguments) {
+public record CommandResult(int exitCode, String output, String error) {
+  public static CommandResult runCommand(String... arguments) {
     return runWithInput(new byte[0], arguments);
   }
 
@@ -28,7 +28,7 @@ record CommandResult(int exitCode, String output, String error) {
     return new CommandResult(exitCode, output.toString(UTF_8), error.toString());
   }
 
-  CommandResult assertExitCode(int expectedExitCode) {
+  public CommandResult assertExitCode(int expectedExitCode) {
     assertThat(exitCode).as("exit code of %s", this).isEqualTo(expectedExitCode);
     return this;
   }
@@ -37,11 +37,11 @@ record CommandResult(int exitCode, String output, String error) {
     return output.lines().toList();
   }
 
-  JsonNode parseJson() {
+  public JsonNode parseJson() {
     return JsonMapper.shared().readTree(output);
   }
 
-  List<JsonNode> parseJsonLines() {
+  public List<JsonNode> parseJsonLines() {
     return output.lines().map(JsonMapper.shared()::readTree).toList();
   }
 

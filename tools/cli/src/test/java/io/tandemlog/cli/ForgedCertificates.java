@@ -2,7 +2,7 @@ package io.tandemlog.cli;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tandemlog.bench.cluster.CertificateAuthority;
+import io.tandemlog.cli.tls.CertificateAuthority;
 import io.tandemlog.protocol.transport.netty.PemFiles;
 import io.tandemlog.protocol.transport.netty.TlsFiles;
 import java.math.BigInteger;

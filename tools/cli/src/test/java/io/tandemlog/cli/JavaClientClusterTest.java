@@ -2,8 +2,6 @@ package io.tandemlog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tandemlog.bench.cluster.LocalCluster;
-import io.tandemlog.bench.cluster.LocalClusterOptions;
 import io.tandemlog.client.CommitResult;
 import io.tandemlog.client.FollowHandler;
 import io.tandemlog.client.FollowOptions;
@@ -14,6 +12,8 @@ import io.tandemlog.client.StreamSummary;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
+import io.tandemlog.localcluster.LocalCluster;
+import io.tandemlog.localcluster.LocalClusterOptions;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.Limits;
 import java.nio.file.Path;

@@ -21,7 +21,8 @@ class LauncherTest {
       echo build >>"$BUILD_LOG"
       echo "Maven output"
       ! grep -q broken tools/cli/src/main/Source.java || exit 1
-      mkdir -p tools/cli/target/lib && touch tools/cli/target/tandem-cli-1.jar
+      mkdir -p benchmarks/bench/target/lib
+      touch benchmarks/bench/target/tandem-bench-1.jar benchmarks/bench/target/lib/tandem-cli-1.jar
       mkdir -p tools/testkit/target && touch tools/testkit/target/tandem-testkit-1.jar
       """;
 
@@ -41,7 +42,7 @@ class LauncherTest {
             "examples/pom.xml",
             "tools/cli/pom.xml",
             "tools/cli/src/main/jvm/client-jvm.options",
-            "benchmarks/bench/src/main/resources/io/tandemlog/bench/cluster/server-jvm.options")) {
+            "tools/local-cluster/src/main/resources/io/tandemlog/localcluster/server-jvm.options")) {
       writeExecutable(project.resolve(file), Files.readString(Path.of("../..", file)));
     }
     writeSource("first");
@@ -89,6 +90,15 @@ class LauncherTest {
     assertThat(process.errorReader(UTF_8).lines())
         .contains("Maven output", "tandem: the build failed");
     assertThat(process.waitFor()).isEqualTo(1);
+  }
+
+  @Test
+  void serverClassPathIsOnlyTheCommandLineJar() throws Exception {
+    List<String> arguments = readOutput(startLauncher("server"));
+    String classPath = arguments.get(arguments.indexOf("-cp") + 1);
+    assertThat(classPath).endsWith("/lib/tandem-cli-1.jar").doesNotContain(":");
+    assertThat(readOutput(startLauncher("bench")))
+        .contains("-Dtandem.server.class.path=" + classPath);
   }
 
   @Test

@@ -2,8 +2,8 @@ package io.tandemlog.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tandemlog.bench.cluster.LocalCluster;
-import io.tandemlog.bench.cluster.LocalClusterOptions;
+import io.tandemlog.localcluster.LocalCluster;
+import io.tandemlog.localcluster.LocalClusterOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,7 +15,7 @@ import org.junit.jupiter.api.extension.ParameterContext;
 import org.junit.jupiter.api.extension.ParameterResolver;
 
 /** Three real nodes for all test classes. Each test uses streams of its own. */
-final class SharedCluster implements AutoCloseable {
+public final class SharedCluster implements AutoCloseable {
   private final Path directory;
   private final LocalCluster cluster;
 
@@ -37,7 +37,7 @@ final class SharedCluster implements AutoCloseable {
     }
   }
 
-  LocalCluster getLocalCluster() {
+  public LocalCluster getLocalCluster() {
     return cluster;
   }
 
@@ -51,7 +51,7 @@ final class SharedCluster implements AutoCloseable {
     return CommandResult.runCommand(addServers(arguments));
   }
 
-  CommandResult runSuccessfully(String... arguments) {
+  public CommandResult runSuccessfully(String... arguments) {
     return runCommand(arguments).assertExitCode(0);
   }
 
@@ -68,7 +68,7 @@ final class SharedCluster implements AutoCloseable {
   }
 
   /** Starts the cluster on first use, and closes it after the last test. */
-  static final class Resolver implements ParameterResolver {
+  public static final class Resolver implements ParameterResolver {
     @Override
     public boolean supportsParameter(ParameterContext parameter, ExtensionContext context) {
       return parameter.getParameter().getType() == SharedCluster.class;

@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tandemlog.bench.cluster.CertificateAuthority;
 import io.tandemlog.cli.server.ParsedSettings;
+import io.tandemlog.cli.tls.CertificateAuthority;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.protocol.Hello;
 import io.tandemlog.protocol.transport.netty.Addresses;

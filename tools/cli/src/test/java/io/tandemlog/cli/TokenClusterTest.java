@@ -5,8 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tandemlog.bench.cluster.LocalCluster;
-import io.tandemlog.bench.cluster.LocalClusterOptions;
+import io.tandemlog.cli.tls.LocalCertificateIssuer;
 import io.tandemlog.client.ClientBuilder;
 import io.tandemlog.client.FollowOptions;
 import io.tandemlog.client.Position;
@@ -15,6 +14,8 @@ import io.tandemlog.client.StreamSummary;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
+import io.tandemlog.localcluster.LocalCluster;
+import io.tandemlog.localcluster.LocalClusterOptions;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.Hello;
@@ -85,7 +86,7 @@ class TokenClusterTest {
         new LocalCluster(
             new LocalClusterOptions(directory.resolve("cluster"), 3)
                 .partitionCount(4)
-                .tls(true)
+                .tls(new LocalCertificateIssuer())
                 .secret(SECRET)
                 .serverArguments(List.of("--secret-file=" + secretFile))
                 .jvmOptions(

@@ -85,7 +85,7 @@ class UsageTest {
   @Test
   void helpAndVersionGoToStandardOutput() {
     assertThat(CommandResult.runCommand("--help").assertExitCode(0).output())
-        .contains("append", "follow", "cluster", "server", "bench", "demo");
+        .contains("append", "follow", "cluster", "server");
     assertThat(CommandResult.runCommand("help", "read").assertExitCode(0).output())
         .contains("--from");
     assertThat(CommandResult.runCommand("node", "drain", "--help").assertExitCode(0).output())

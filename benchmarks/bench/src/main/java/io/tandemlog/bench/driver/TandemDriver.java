@@ -1,9 +1,9 @@
 package io.tandemlog.bench.driver;
 
-import io.tandemlog.bench.cluster.ClientCredentials;
 import io.tandemlog.client.ClientBuilder;
 import io.tandemlog.client.ClientStatistics;
 import io.tandemlog.client.TandemClient;
+import io.tandemlog.localcluster.ClientCredentials;
 import io.tandemlog.protocol.transport.netty.NettyEventLoop;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -3,13 +3,14 @@ package io.tandemlog.bench.fault;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.tandemlog.bench.cluster.CpuList;
-import io.tandemlog.bench.cluster.LocalCluster;
-import io.tandemlog.bench.cluster.LocalClusterOptions;
 import io.tandemlog.bench.driver.TandemDriver;
 import io.tandemlog.bench.resources.ProcessFiles;
 import io.tandemlog.bench.resources.ServerProcess;
 import io.tandemlog.bench.resources.TcpSocket;
+import io.tandemlog.cli.tls.LocalCertificateIssuer;
+import io.tandemlog.localcluster.CpuList;
+import io.tandemlog.localcluster.LocalCluster;
+import io.tandemlog.localcluster.LocalClusterOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,7 +69,7 @@ public final class DisposableCluster implements AutoCloseable {
     LocalClusterOptions options =
         new LocalClusterOptions(directory, settings.nodeCount())
             .cpus(settings.cpus())
-            .tls(settings.usesTls())
+            .tls(settings.usesTls() ? new LocalCertificateIssuer() : null)
             // This class has the only shutdown hook, so that isRemoved is set before any node ends.
             .keepRunningOnExit()
             .progressListener(progress);

@@ -1,12 +1,12 @@
 package io.tandemlog.bench.fault;
 
-import io.tandemlog.bench.cluster.LocalCluster;
 import io.tandemlog.bench.load.RunClock;
 import io.tandemlog.bench.report.Metrics;
 import io.tandemlog.bench.report.PartialReport;
 import io.tandemlog.bench.resources.ServerMonitor;
 import io.tandemlog.bench.workload.Fault;
 import io.tandemlog.bench.workload.Workload;
+import io.tandemlog.localcluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

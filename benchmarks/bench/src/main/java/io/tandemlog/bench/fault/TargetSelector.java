@@ -1,8 +1,8 @@
 package io.tandemlog.bench.fault;
 
-import io.tandemlog.bench.cluster.LocalCluster;
 import io.tandemlog.bench.resources.ServerMonitor;
 import io.tandemlog.bench.workload.Fault;
+import io.tandemlog.localcluster.LocalCluster;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

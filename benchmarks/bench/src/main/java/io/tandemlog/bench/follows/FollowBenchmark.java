@@ -1,12 +1,12 @@
 package io.tandemlog.bench.follows;
 
-import io.tandemlog.bench.cluster.LocalCluster;
 import io.tandemlog.bench.fault.DisposableCluster;
 import io.tandemlog.bench.resources.ProcessFiles;
 import io.tandemlog.client.ClientBuilder;
 import io.tandemlog.client.FollowOptions;
 import io.tandemlog.client.Position;
 import io.tandemlog.client.TandemClient;
+import io.tandemlog.localcluster.LocalCluster;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

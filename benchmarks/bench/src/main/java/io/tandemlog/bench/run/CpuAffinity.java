@@ -2,8 +2,8 @@ package io.tandemlog.bench.run;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tandemlog.bench.cluster.CpuList;
 import io.tandemlog.bench.resources.ProcessFiles;
+import io.tandemlog.localcluster.CpuList;
 import java.io.IOException;
 import java.util.List;
 

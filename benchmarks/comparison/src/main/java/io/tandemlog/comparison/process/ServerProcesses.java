@@ -1,8 +1,8 @@
 package io.tandemlog.comparison.process;
 
-import io.tandemlog.bench.cluster.CpuList;
-import io.tandemlog.bench.cluster.LocalCluster;
 import io.tandemlog.bench.run.CpuAffinity;
+import io.tandemlog.localcluster.CpuList;
+import io.tandemlog.localcluster.LocalCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

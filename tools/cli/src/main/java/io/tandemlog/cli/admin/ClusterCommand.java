@@ -1,10 +1,10 @@
 package io.tandemlog.cli.admin;
 
-import io.tandemlog.bench.cluster.LocalCluster;
 import io.tandemlog.cli.io.BadInputException;
 import io.tandemlog.cli.io.ClientOptions;
 import io.tandemlog.cli.io.Console;
 import io.tandemlog.cli.io.TerminalText;
+import io.tandemlog.localcluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

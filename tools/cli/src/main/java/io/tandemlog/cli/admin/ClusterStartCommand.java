@@ -1,11 +1,12 @@
 package io.tandemlog.cli.admin;
 
-import io.tandemlog.bench.cluster.CpuList;
-import io.tandemlog.bench.cluster.LocalCluster;
-import io.tandemlog.bench.cluster.LocalClusterOptions;
 import io.tandemlog.cli.io.BadInputException;
 import io.tandemlog.cli.io.Console;
 import io.tandemlog.cli.io.SecretOption;
+import io.tandemlog.cli.tls.LocalCertificateIssuer;
+import io.tandemlog.localcluster.CpuList;
+import io.tandemlog.localcluster.LocalCluster;
+import io.tandemlog.localcluster.LocalClusterOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -137,7 +138,7 @@ final class ClusterStartCommand implements Callable<Integer> {
             .cpus(settings.cpus() == null ? null : CpuList.parse(settings.cpus()))
             .partitionCount(ClusterCommand.checkCount("--partitions", partitionCount))
             .replicaCount(ClusterCommand.checkCount("--replicas", replicaCount))
-            .tls(Boolean.TRUE.equals(settings.usesTls()))
+            .tls(Boolean.TRUE.equals(settings.usesTls()) ? new LocalCertificateIssuer() : null)
             .keepRunningOnExit()
             .progressListener(console::printNotice);
     if (replicaCount != null && replicaCount > nodeCount) {

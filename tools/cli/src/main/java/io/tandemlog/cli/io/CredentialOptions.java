@@ -1,6 +1,6 @@
 package io.tandemlog.cli.io;
 
-import io.tandemlog.bench.cluster.ClientCredentials;
+import io.tandemlog.localcluster.ClientCredentials;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
