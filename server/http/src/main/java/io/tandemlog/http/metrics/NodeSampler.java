@@ -3,9 +3,9 @@ package io.tandemlog.http.metrics;
 import io.tandemlog.http.metrics.NodeSample.Partition;
 import io.tandemlog.server.gateway.connection.GatewaySample;
 import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.ScrubStatus;
-import io.tandemlog.server.kernel.Targets;
 import io.tandemlog.server.node.DataPlane;
 import io.tandemlog.server.node.Node;
 import io.tandemlog.server.node.runtime.Server;
@@ -109,7 +109,7 @@ public final class NodeSampler {
           List<Partition> partitions = new ArrayList<>();
           for (ReplicaStatus replica : node.getReplicaStatuses(loop.getIndex())) {
             int id = replica.groupId();
-            if (id != Targets.CONTROLLER_GROUP) {
+            if (id != MessageTargets.CONTROLLER_GROUP) {
               partitions.add(
                   new Partition(
                       id,

@@ -27,12 +27,12 @@ import io.tandemlog.server.control.controller.MovePermit;
 import io.tandemlog.server.control.controller.RetentionService;
 import io.tandemlog.server.control.disk.DiskNotNeededException;
 import io.tandemlog.server.control.disk.DiskWitness;
-import io.tandemlog.server.control.disk.Membership;
-import io.tandemlog.server.control.liveness.Contact;
+import io.tandemlog.server.control.disk.StoredMembership;
 import io.tandemlog.server.control.liveness.DelayMonitor;
 import io.tandemlog.server.control.liveness.MinorityDetector;
 import io.tandemlog.server.control.liveness.PeerMonitor;
 import io.tandemlog.server.control.liveness.ProbeService;
+import io.tandemlog.server.control.liveness.ProbeState;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.MetadataService;
 import io.tandemlog.server.control.metadata.NodeRecord;
@@ -46,9 +46,9 @@ import io.tandemlog.server.control.status.StatusCollector;
 import io.tandemlog.server.control.status.ZoneWarnings;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.PolicyStore;
-import io.tandemlog.server.kernel.Targets;
 import io.tandemlog.server.replication.ReplicationHost;
 import io.tandemlog.server.replication.ReplicationNode;
 import io.tandemlog.server.replication.StateMachine;
@@ -113,7 +113,7 @@ public final class ControlPlane {
       NodeServices services,
       ControlSettings settings,
       SessionLayer sessions,
-      Membership membership,
+      StoredMembership membership,
       StoredIncarnation storedIncarnation) {
     this.services = services;
     this.settings = settings;
@@ -213,7 +213,9 @@ public final class ControlPlane {
         .start();
     incarnation.runWhenAdmitted(
         () -> {
-          probes.getContacts().stream().filter(this::isWitness).forEach(probes::probeAtOnce);
+          probes.getProbeStates().stream()
+              .filter(this::isWitness)
+              .forEach(probes::probeWithoutDialLimit);
           awaitWitnesses(context.getNanos() + WITNESS_TIMEOUT_NANOS, onDiskChecked);
         });
     search.start();
@@ -243,7 +245,7 @@ public final class ControlPlane {
     ReplicationHost host =
         replication.startHost(
             loopContext,
-            groupId -> groupId == Targets.CONTROLLER_GROUP ? controllerStorage : partitions,
+            groupId -> groupId == MessageTargets.CONTROLLER_GROUP ? controllerStorage : partitions,
             replicas.createListener());
     int loopIndex = loopContext.loop().getIndex();
     replicas.startManager(
@@ -266,7 +268,7 @@ public final class ControlPlane {
         .forEach(warning -> LOGGER.warn("In this cluster, {}", warning));
 
     updateOwnState();
-    probes.getContacts().stream().filter(this::isWitness).forEach(probes::requestProbe);
+    probes.getProbeStates().stream().filter(this::isWitness).forEach(probes::requestProbe);
   }
 
   /** Refuses new writes, hands over the leaderships, and then runs {@code onDone}. */
@@ -277,8 +279,8 @@ public final class ControlPlane {
   }
 
   private void awaitWitnesses(long deadlineNanos, Runnable onDiskChecked) {
-    if (probes.getContacts().stream()
-            .allMatch(contact -> contact.isResolved() || !isWitness(contact))
+    if (probes.getProbeStates().stream()
+            .allMatch(probeState -> probeState.isResolved() || !isWitness(probeState))
         || context.getNanos() - deadlineNanos >= 0) {
       witness.countStart(onDiskChecked);
     } else {
@@ -288,9 +290,12 @@ public final class ControlPlane {
     }
   }
 
-  private boolean isWitness(Contact contact) {
-    return peerIds.get(contact.nodeId)
-        || metadata.getMetadata().getPlacement(Targets.CONTROLLER_GROUP).isHostedBy(contact.nodeId);
+  private boolean isWitness(ProbeState probeState) {
+    return peerIds.get(probeState.nodeId)
+        || metadata
+            .getMetadata()
+            .getPlacement(MessageTargets.CONTROLLER_GROUP)
+            .isHostedBy(probeState.nodeId);
   }
 
   private void onMetadataChanged(ClusterMetadata current) {

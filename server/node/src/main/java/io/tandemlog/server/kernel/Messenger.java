@@ -19,7 +19,7 @@ public interface Messenger {
    * or {@link #cancel} before it starts another. Messages leave when the loop flushes.
    *
    * @param messageType 0 to 255: replication 0-31, cluster 32-63, partitions and gateways 64-127
-   * @param target see {@link Targets}
+   * @param target see {@link MessageTargets}
    */
   ByteBuf begin(int nodeId, Lane lane, int messageType, int target);
 
@@ -37,9 +37,9 @@ public interface Messenger {
   /**
    * Returns the largest payload that may be sent on the delivery or the bulk lane. It is unlimited
    * while this loop's undelivered bytes on those lanes, to all nodes including this one, are below
-   * {@code budgetBytes}. Above that, only a lane that holds little has room.
+   * {@code budgetBytes}. Above that, only a lane that holds little has capacity.
    */
-  default int getRoomBytes(int nodeId, Lane lane, long budgetBytes) {
+  default int getAvailableBytes(int nodeId, Lane lane, long budgetBytes) {
     return Integer.MAX_VALUE;
   }
 

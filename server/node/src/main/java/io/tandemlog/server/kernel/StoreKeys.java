@@ -11,7 +11,7 @@ public final class StoreKeys {
   public static final int PREFIX_BYTES = 4;
 
   /** The group id of node-wide state. */
-  public static final int NODE_GROUP = Targets.CONTROLLER_GROUP + 1;
+  public static final int NODE_GROUP = MessageTargets.CONTROLLER_GROUP + 1;
 
   /** Tables below this id belong to replication, and the others to the group's state machine. */
   public static final int FIRST_STATE_MACHINE_TABLE = 16;

@@ -92,8 +92,8 @@ public final class DataPlane implements PartitionMetrics {
   }
 
   /** Sends GOAWAY to every client. */
-  public void dismissClients(String reason) {
-    gateway.dismissClients(reason);
+  public void sendGoAwayToAll(String reason) {
+    gateway.sendGoAwayToAll(reason);
   }
 
   @Override

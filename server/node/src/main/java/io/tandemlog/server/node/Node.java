@@ -14,7 +14,7 @@ import io.tandemlog.server.control.command.JsonObject;
 import io.tandemlog.server.control.context.NodeDescription;
 import io.tandemlog.server.control.context.NodeServices;
 import io.tandemlog.server.control.disk.DiskNotNeededException;
-import io.tandemlog.server.control.disk.Membership;
+import io.tandemlog.server.control.disk.StoredMembership;
 import io.tandemlog.server.kernel.AdminService;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Counters;
@@ -147,7 +147,7 @@ public final class Node {
             // The checkpoint only shortens the next start.
             controlPlane.stop(() -> host.checkpointNode(linger));
           }
-          runOnEachLoop(index -> dataPlanes.get(index).dismissClients("the node is stopping"));
+          runOnEachLoop(index -> dataPlanes.get(index).sendGoAwayToAll("the node is stopping"));
         });
   }
 
@@ -287,10 +287,10 @@ public final class Node {
     joiner.start();
   }
 
-  private record MemberDisk(Membership membership, StoredIncarnation incarnation) {}
+  private record MemberDisk(StoredMembership membership, StoredIncarnation incarnation) {}
 
   private void startMember(NodeServices services, ReplicationNode replication, MemberDisk disk) {
-    Membership membership = disk.membership();
+    StoredMembership membership = disk.membership();
     nodeId = membership.identity().nodeId();
     LOGGER.info(
         "Starting as node {} of cluster {}", nodeId, membership.metadata().formatClusterId());

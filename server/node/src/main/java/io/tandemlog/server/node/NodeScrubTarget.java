@@ -1,7 +1,7 @@
 package io.tandemlog.server.node;
 
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.NodeLoop;
-import io.tandemlog.server.kernel.Targets;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.maintenance.ScrubTarget;
 import io.tandemlog.server.replication.ReplicationHost;
@@ -27,7 +27,7 @@ record NodeScrubTarget(
 
   @Override
   public void repairRecord(int partitionId, StreamName name, long offset) {
-    int index = Targets.getLoopIndex(partitionId, loops.size());
+    int index = MessageTargets.getLoopIndex(partitionId, loops.size());
     loops.get(index).execute(() -> dataPlanes.get(index).repairRecord(partitionId, name, offset));
   }
 }

@@ -3,7 +3,7 @@ package io.tandemlog.server.node;
 import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.server.control.disk.DiskIdentity;
-import io.tandemlog.server.control.disk.Membership;
+import io.tandemlog.server.control.disk.StoredMembership;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.StoredMetadata;
 import io.tandemlog.server.kernel.ClusterView;
@@ -71,7 +71,7 @@ record RecoveredDisk(
   }
 
   /** Decides which proofs the start of a member keeps. Blocks. */
-  Membership openMembership(NodeStorage storage, ContinuityMemory memory, long startId) {
+  StoredMembership openMembership(NodeStorage storage, ContinuityMemory memory, long startId) {
     int byteCount = Continuity.getByteCount(requireNonNull(metadata).getPartitionCount());
     ByteBuffer bytes = null;
     try {
@@ -88,6 +88,6 @@ record RecoveredDisk(
             new Continuity.DiskState(identity.lastStart().startId(), position, wasEmpty),
             startId);
     replication.setContinuity(continuity);
-    return new Membership(identity, metadata, position, startId, continuity, bytes != null);
+    return new StoredMembership(identity, metadata, position, startId, continuity, bytes != null);
   }
 }

@@ -7,7 +7,7 @@ import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.messages.DataMessages;
-import io.tandemlog.server.messages.Responder;
+import io.tandemlog.server.messages.RequestResponder;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.commit.LeaderSettings;
 import io.tandemlog.server.partition.index.BlockPool;
@@ -252,7 +252,8 @@ public final class PartitionHost
   private void onFetch(int sourceNodeId, int partitionId, ByteBuf body) {
     PartitionMachine machine = machines.get(partitionId);
     if (machine != null) {
-      Responder responder = Responder.read(context.messenger(), sourceNodeId, partitionId, body);
+      RequestResponder responder =
+          RequestResponder.read(context.messenger(), sourceNodeId, partitionId, body);
       StreamHistory history = machine.leader == null ? null : machine.leader.getHistory();
       fetches.onFetch(machine.state, history, responder, body);
     } else {

@@ -5,7 +5,7 @@ import io.tandemlog.server.kernel.CacheWarmer;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.messages.DataMessages;
-import io.tandemlog.server.messages.Responder;
+import io.tandemlog.server.messages.RequestResponder;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.operation.CursorChange;
 import io.tandemlog.server.messages.operation.TransactionId;
@@ -97,7 +97,8 @@ public final class PartitionLeader implements PartitionObserver {
       default ->
           onRequest(
               messageType,
-              Responder.read(context.messenger(), sourceNodeId, state.getPartitionId(), body),
+              RequestResponder.read(
+                  context.messenger(), sourceNodeId, state.getPartitionId(), body),
               body);
     }
   }
@@ -111,11 +112,11 @@ public final class PartitionLeader implements PartitionObserver {
   }
 
   public void onRouteReset(int partitionId) {
-    commits.getRecovery().onRouteReset(partitionId);
+    commits.getInDoubtResolver().onRouteReset(partitionId);
   }
 
   public void onPeerReset(int nodeId) {
-    commits.getRecovery().onPeerReset(nodeId);
+    commits.getInDoubtResolver().onPeerReset(nodeId);
     publisher.onPeerReset(nodeId);
   }
 
@@ -166,7 +167,7 @@ public final class PartitionLeader implements PartitionObserver {
     barriers.onStreamAdvanced(stream);
   }
 
-  private void onRequest(int messageType, Responder responder, ByteBuf body) {
+  private void onRequest(int messageType, RequestResponder responder, ByteBuf body) {
     switch (messageType) {
       case DataMessages.SUBSCRIBE -> publisher.onSubscribe(responder, body);
       case DataMessages.STAT -> requests.onStat(responder, body);

@@ -55,7 +55,7 @@ public final class PartitionMachine implements StateMachine {
 
   @Override
   public void prefetch(byte[] operations) {
-    applier.announce(operations);
+    applier.prefetchEntry(operations);
   }
 
   @Override

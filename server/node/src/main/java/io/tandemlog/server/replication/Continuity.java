@@ -2,8 +2,8 @@ package io.tandemlog.server.replication;
 
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.ProofClaim;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.NodeLoop;
-import io.tandemlog.server.kernel.Targets;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
@@ -186,7 +186,7 @@ public final class Continuity {
   }
 
   private static int getSlot(int groupId) {
-    return groupId == Targets.CONTROLLER_GROUP ? 0 : groupId + 1;
+    return groupId == MessageTargets.CONTROLLER_GROUP ? 0 : groupId + 1;
   }
 
   private static int getIndex(int slot, int field) {

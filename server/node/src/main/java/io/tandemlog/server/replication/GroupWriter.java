@@ -17,35 +17,35 @@ final class GroupWriter {
   private final HostServices host;
   private final GroupState state;
   private final LogSync.Queue syncQueue;
-  private final Runnable onRoomAvailable;
+  private final Runnable onCapacityAvailable;
 
   /** Tasks that wait for a hard state that the log has not accepted yet. */
   private final List<Runnable> blockedTasks = new ArrayList<>();
 
   private int unwrittenStateType = NO_RECORD;
-  private boolean isWaitingForRoom;
+  private boolean isWaitingForCapacity;
   private boolean isWaitingForDisk;
 
   /**
    * Creates a writer.
    *
-   * @param onRoomAvailable runs some time after an append was refused
+   * @param onCapacityAvailable runs some time after an append was refused
    */
-  GroupWriter(HostServices host, GroupState state, Runnable onRoomAvailable) {
+  GroupWriter(HostServices host, GroupState state, Runnable onCapacityAvailable) {
     this.host = host;
     this.state = state;
     this.syncQueue = host.logSync.createQueue();
-    this.onRoomAvailable = onRoomAvailable;
+    this.onCapacityAvailable = onCapacityAvailable;
   }
 
-  boolean isWaitingForRoom() {
-    return isWaitingForRoom;
+  boolean isWaitingForCapacity() {
+    return isWaitingForCapacity;
   }
 
   /**
    * Returns whether the disk can take records from a leader, and otherwise has {@code
-   * onRoomAvailable} run later. Leaders refuse writes for a replica whose disk is nearly full, but
-   * one that catches up would still fill it.
+   * onCapacityAvailable} run later. Leaders refuse writes for a replica whose disk is nearly full,
+   * but one that catches up would still fill it.
    */
   boolean hasDiskSpace() {
     boolean isLow = host.log.isReserveLow();
@@ -56,7 +56,7 @@ final class GroupWriter {
           DISK_POLL_NANOS,
           () -> {
             isWaitingForDisk = false;
-            onRoomAvailable.run();
+            onCapacityAvailable.run();
           });
     }
     return !isLow;
@@ -130,7 +130,7 @@ final class GroupWriter {
   private long appendRecord(ByteBuf... parts) {
     long position = host.log.append(parts);
     if (position == SharedLog.BUFFER_FULL) {
-      waitForRoom();
+      waitForCapacity();
       return position;
     }
     state.endPosition = position;
@@ -142,20 +142,20 @@ final class GroupWriter {
     return position;
   }
 
-  private void waitForRoom() {
-    if (isWaitingForRoom) {
+  private void waitForCapacity() {
+    if (isWaitingForCapacity) {
       return;
     }
-    isWaitingForRoom = true;
+    isWaitingForCapacity = true;
     host.counters.increment("replication.log_buffer_full");
-    host.logSync.runWhenRoomAvailable(
+    host.logSync.runWhenCapacityAvailable(
         () -> {
-          isWaitingForRoom = false;
+          isWaitingForCapacity = false;
           if (unwrittenStateType != NO_RECORD) {
             retryHardState();
           }
-          if (!isWaitingForRoom) {
-            onRoomAvailable.run();
+          if (!isWaitingForCapacity) {
+            onCapacityAvailable.run();
           }
         });
   }

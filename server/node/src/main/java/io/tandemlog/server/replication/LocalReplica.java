@@ -278,7 +278,7 @@ final class LocalReplica implements Replica {
   }
 
   private boolean hasProposalCapacity() {
-    if (!isActiveLeader() || !raft.canPropose() || member.group.writer.isWaitingForRoom()) {
+    if (!isActiveLeader() || !raft.canPropose() || member.group.writer.isWaitingForCapacity()) {
       return false;
     }
     EntryLocations locations = state.entries.locations;

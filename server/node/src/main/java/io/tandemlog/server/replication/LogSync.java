@@ -11,7 +11,7 @@ import java.util.List;
  * writer wake the loop only when a task waits for the position that was synced.
  */
 final class LogSync {
-  private static final long ROOM_POLL_NANOS = 1_000_000;
+  private static final long CAPACITY_POLL_NANOS = 1_000_000;
 
   private final NodeLoop loop;
   private final SharedLog log;
@@ -19,7 +19,7 @@ final class LogSync {
   private final Runnable flushTask = this::flush;
   private final Runnable completionTask = this::runCompletedTasks;
   private final List<Queue> waitingQueues = new ArrayList<>();
-  private final List<Runnable> roomWaiters = new ArrayList<>();
+  private final List<Runnable> capacityWaiters = new ArrayList<>();
   private boolean isFlushScheduled;
   private boolean isSyncNeeded;
 
@@ -67,26 +67,26 @@ final class LogSync {
   }
 
   /** Runs {@code task} once an append that the log has just refused may succeed. */
-  void runWhenRoomAvailable(Runnable task) {
+  void runWhenCapacityAvailable(Runnable task) {
     requestSync();
-    roomWaiters.add(task);
-    if (roomWaiters.size() == 1) {
-      pollForRoom(log.getSyncedPosition());
+    capacityWaiters.add(task);
+    if (capacityWaiters.size() == 1) {
+      pollForCapacity(log.getSyncedPosition());
     }
   }
 
-  /** Polls, because the sync that makes room may have ended before the refusal was noticed. */
-  private void pollForRoom(long refusedAtPosition) {
+  /** Polls, because the sync that frees capacity may have ended before the refusal was noticed. */
+  private void pollForCapacity(long refusedAtPosition) {
     loop.schedule(
-        ROOM_POLL_NANOS,
+        CAPACITY_POLL_NANOS,
         () -> {
           long syncedPosition = log.getSyncedPosition();
           if (syncedPosition == refusedAtPosition && syncedPosition < log.getEndPosition()) {
-            pollForRoom(refusedAtPosition);
+            pollForCapacity(refusedAtPosition);
             return;
           }
-          List<Runnable> tasks = List.copyOf(roomWaiters);
-          roomWaiters.clear();
+          List<Runnable> tasks = List.copyOf(capacityWaiters);
+          capacityWaiters.clear();
           tasks.forEach(Runnable::run);
         });
   }

@@ -27,14 +27,14 @@ final class LostReplicaReplay {
   }
 
   /** Returns whether the record is an entry that was added to the log. */
-  boolean replayRecord(long position, ByteBuf record, boolean hasRoomForEntry) {
+  boolean replayRecord(long position, ByteBuf record, boolean hasCapacityForEntry) {
     long endPosition = position + record.readableBytes();
     int type = record.getUnsignedByte(record.readerIndex());
     boolean isReplayed = type != RecordType.SNAPSHOT;
     if (RecordType.isEntry(type)) {
       EntryRecord entry = EntryRecord.parse(record.slice());
       raiseLastKnownEntry(entry.getId());
-      isReplayed = hasRoomForEntry && continuesLog(entry);
+      isReplayed = hasCapacityForEntry && continuesLog(entry);
       // A repaired copy of an entry that the log already has says nothing about later entries.
       mayHaveStaleEntries &= state.raftLog.containsEntry(entry.index(), entry.term());
     } else if (type == RecordType.SNAPSHOT) {

@@ -38,7 +38,7 @@ final class ReplicaGroup {
   ReplicaGroup(HostServices host, GroupState state) {
     this.host = host;
     this.state = state;
-    this.writer = new GroupWriter(host, state, this::onRoomAvailable);
+    this.writer = new GroupWriter(host, state, this::onCapacityAvailable);
     this.repair = new EntryRepair(host, this);
     this.repairResponder = new RepairResponder(host, this);
   }
@@ -216,7 +216,7 @@ final class ReplicaGroup {
         });
   }
 
-  private void onRoomAvailable() {
+  private void onCapacityAvailable() {
     if (member != null) {
       member.raft.onStorageReady();
       member.scheduleUpdate();

@@ -34,7 +34,7 @@ public final class ReplicationHost {
   /** Indexes {@link HostServices#groups} for the lookup that every message needs. */
   private final Int2ObjectOpenHashMap<ReplicaGroup> groupsById = new Int2ObjectOpenHashMap<>();
 
-  /** The new groups whose first entry waits for room in the log. */
+  /** The new groups whose first entry waits for capacity in the log. */
   private final Set<Integer> pendingGroupIds = new HashSet<>();
 
   ReplicationHost(
@@ -161,7 +161,7 @@ public final class ReplicationHost {
     ByteBuf record = GroupWriter.encodeInternalEntry(groupId, new EntryId(1, 1), 1, configuration);
     long position = host.log.append(record);
     if (position == SharedLog.BUFFER_FULL) {
-      host.logSync.runWhenRoomAvailable(() -> bootstrapGroup(groupId, configuration));
+      host.logSync.runWhenCapacityAvailable(() -> bootstrapGroup(groupId, configuration));
       return;
     }
     host.logSync.requestSync();

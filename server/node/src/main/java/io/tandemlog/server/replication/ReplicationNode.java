@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.LoopContext;
-import io.tandemlog.server.kernel.Targets;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.SharedLog;
@@ -185,7 +185,7 @@ public final class ReplicationNode {
   }
 
   private LoopSlot getSlot(int groupId) {
-    return slots.get(Targets.getLoopIndex(groupId, slots.size()));
+    return slots.get(MessageTargets.getLoopIndex(groupId, slots.size()));
   }
 
   private void replayLog(long replayPosition) {

@@ -1,7 +1,7 @@
 package io.tandemlog.server.replication;
 
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.StoreKeys;
-import io.tandemlog.server.kernel.Targets;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.StoreDamageException;
@@ -35,7 +35,7 @@ public record StoreSalvage(KeyValueReader source, KeyValueStore target) {
     for (int partitionId = 0; partitionId < partitionCount; partitionId++) {
       copyGroup(partitionId);
     }
-    copyGroup(Targets.CONTROLLER_GROUP);
+    copyGroup(MessageTargets.CONTROLLER_GROUP);
   }
 
   private void copyGroup(int groupId) {

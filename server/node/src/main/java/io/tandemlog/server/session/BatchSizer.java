@@ -12,7 +12,7 @@ final class BatchSizer {
   private int expectedIterationBytes;
 
   /** Returns whether a message is likely to fit {@code buffer}: growing it would copy it. */
-  boolean hasRoom(ByteBuf buffer) {
+  boolean hasCapacity(ByteBuf buffer) {
     return buffer.isWritable(largeMessageBytes);
   }
 

@@ -20,7 +20,7 @@ final class InboundBatch implements Runnable {
   final ByteBuf bodies;
 
   private final MessageHandlers handlers;
-  private final List<Runnable> receipts = new ArrayList<>();
+  private final List<Runnable> deliveryCallbacks = new ArrayList<>();
   private int[] fields = new int[8 * FIELD_COUNT];
   private int fieldCount;
 
@@ -43,13 +43,13 @@ final class InboundBatch implements Runnable {
   }
 
   /** Adds a task that runs on the addressed loop, just before the messages are handled. */
-  void addReceipt(Runnable receipt) {
-    receipts.add(receipt);
+  void addDeliveryCallback(Runnable callback) {
+    deliveryCallbacks.add(callback);
   }
 
   @Override
   public void run() {
-    receipts.forEach(Runnable::run);
+    deliveryCallbacks.forEach(Runnable::run);
     if (fieldCount > FIELD_COUNT) {
       warmCache();
     }

@@ -62,7 +62,8 @@ final class InboundLane {
     if (message.readableBytes() == messageBytes) {
       for (int mask = readLoopMask(message, message.readerIndex()); mask != 0; mask &= mask - 1) {
         int loopIndex = Integer.numberOfTrailingZeros(mask);
-        addReceipt(shard.sorter.shareMessage(loopIndex, nodeId, message), loopIndex, messageBytes);
+        addDeliveryCallback(
+            shard.sorter.shareMessage(loopIndex, nodeId, message), loopIndex, messageBytes);
       }
       releasePartialMessage();
     }
@@ -124,7 +125,7 @@ final class InboundLane {
     for (int loopIndex = 0; loopIndex < bytesByLoop.length; loopIndex++) {
       InboundBatch batch = lastBatchByLoop[loopIndex];
       if (batch != null) {
-        addReceipt(batch, loopIndex, bytesByLoop[loopIndex]);
+        addDeliveryCallback(batch, loopIndex, bytesByLoop[loopIndex]);
       }
     }
   }
@@ -134,9 +135,9 @@ final class InboundLane {
         messages.getInt(index + PeerFrames.MESSAGE_TARGET_OFFSET), shard.loopCount);
   }
 
-  private void addReceipt(InboundBatch batch, int loopIndex, int bytes) {
+  private void addDeliveryCallback(InboundBatch batch, int loopIndex, int bytes) {
     unhandledBytes += bytes;
-    batch.addReceipt(() -> reportFromTargetLoop(loopIndex, bytes));
+    batch.addDeliveryCallback(() -> reportFromTargetLoop(loopIndex, bytes));
   }
 
   private static int readMessageBytes(ByteBuf messages, int index) {

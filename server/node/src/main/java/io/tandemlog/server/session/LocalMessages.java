@@ -33,7 +33,7 @@ final class LocalMessages {
 
     InboundBatch prepareBatch() {
       InboundBatch batch = openBatch;
-      if (batch == null || !sizer.hasRoom(batch.bodies)) {
+      if (batch == null || !sizer.hasCapacity(batch.bodies)) {
         closeBatch();
         batch =
             new InboundBatch(
@@ -55,7 +55,7 @@ final class LocalMessages {
         int bytes = bytesByLane[laneIndex];
         if (bytes > 0) {
           Outbox outbox = messenger.getOutbox(localNodeId, PeerFrames.LANES.get(laneIndex));
-          batch.addReceipt(() -> messenger.recordDelivered(outbox, bytes));
+          batch.addDeliveryCallback(() -> messenger.recordDelivered(outbox, bytes));
           bytesByLane[laneIndex] = 0;
         }
       }

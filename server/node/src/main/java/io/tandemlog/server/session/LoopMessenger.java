@@ -17,7 +17,7 @@ final class LoopMessenger implements Messenger {
   /**
    * What a lane may hold while the loop's budget is exhausted, so that small records still flow.
    */
-  private static final int LIGHT_LANE_BYTES = 64 << 10;
+  private static final int MIN_RESERVED_LANE_BYTES = 64 << 10;
 
   private final SessionShard shard;
   private final Int2ObjectOpenHashMap<@Nullable Outbox[]> outboxesByNode =
@@ -110,11 +110,13 @@ final class LoopMessenger implements Messenger {
   }
 
   @Override
-  public int getRoomBytes(int nodeId, Lane lane, long budgetBytes) {
+  public int getAvailableBytes(int nodeId, Lane lane, long budgetBytes) {
     if (undelivered.getBytes() < budgetBytes) {
       return Integer.MAX_VALUE;
     }
-    return getOutbox(nodeId, lane).undelivered.getBytes() < LIGHT_LANE_BYTES ? LIGHT_LANE_BYTES : 0;
+    return getOutbox(nodeId, lane).undelivered.getBytes() < MIN_RESERVED_LANE_BYTES
+        ? MIN_RESERVED_LANE_BYTES
+        : 0;
   }
 
   @Override
@@ -188,7 +190,7 @@ final class LoopMessenger implements Messenger {
 
   private Batch prepareBatch(Outbox outbox) {
     Batch batch = outbox.openBatch;
-    if (batch == null || !outbox.sizer.hasRoom(batch.messages)) {
+    if (batch == null || !outbox.sizer.hasCapacity(batch.messages)) {
       batch =
           new Batch(outbox, shard.loop.getAllocator().buffer(outbox.sizer.estimateBatchBytes()));
       outbox.openBatch = batch;

@@ -40,7 +40,7 @@ final class Mailboxes {
   }
 
   /** Like {@link #post}, but hands the event over before this iteration's writes. */
-  void postPromptly(int loopIndex, Runnable event) {
+  void postBeforeFlush(int loopIndex, Runnable event) {
     if (loopIndex != getOwnIndex() && !isEarlyFlushDeferred) {
       isEarlyFlushDeferred = true;
       loop.deferWork(earlyFlushTask);

@@ -8,7 +8,7 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.FrameSplitter;
 import io.tandemlog.server.kernel.Lane;
-import io.tandemlog.server.kernel.Targets;
+import io.tandemlog.server.kernel.MessageTargets;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -72,7 +72,7 @@ public final class PeerFrames {
   static int getLoopMask(int target, int loopCount) {
     return target < 0
         ? target & (-1 >>> (Integer.SIZE - loopCount))
-        : 1 << Targets.getLoopIndex(target, loopCount);
+        : 1 << MessageTargets.getLoopIndex(target, loopCount);
   }
 
   /** Returns a lane's initial credit, given the receiver's {@code laneWindowBytes} setting. */

@@ -148,7 +148,7 @@ final class Relay implements Messenger.Listener {
     long sequence = packet.readLong();
     Tunnel tunnel = tunnelsById.get(route.tunnelId());
     if (tunnel == null && sequence == Tunnel.OPEN) {
-      PeerArrival arrival = new PeerArrival(shard, null);
+      InboundHandshakeHandler arrival = new InboundHandshakeHandler(shard, null);
       tunnel = openTunnel(route, false, arrival);
       tunnel.receive(sequence, packet);
       // The first packet holds the whole HELLO, so a tunnel needs no handshake timeout.

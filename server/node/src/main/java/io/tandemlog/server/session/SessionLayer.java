@@ -3,9 +3,9 @@ package io.tandemlog.server.session;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.server.kernel.ClusterTime;
 import io.tandemlog.server.kernel.Counters;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.NodeLoop;
-import io.tandemlog.server.kernel.Targets;
 import io.tandemlog.server.kernel.security.Authenticator;
 import java.util.ArrayList;
 import java.util.List;
@@ -137,11 +137,11 @@ public final class SessionLayer {
   /** Takes over an authenticated peer's connection after its HELLO. Called on its current loop. */
   public void acceptPeer(Connection connection, PeerHandshake handshake) {
     SessionShard owner = getOwningShard(handshake.sourceNodeId());
-    connection.moveTo(owner.loop, new PeerArrival(owner, handshake));
+    connection.moveTo(owner.loop, new InboundHandshakeHandler(owner, handshake));
   }
 
   SessionShard getOwningShard(int nodeId) {
-    return shards.get(Targets.getLoopIndex(getSessionTarget(nodeId), shards.size()));
+    return shards.get(MessageTargets.getLoopIndex(getSessionTarget(nodeId), shards.size()));
   }
 
   /** Returns the target that addresses, on any node, the loop of the session with the node. */

@@ -15,9 +15,9 @@ import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.Hello;
 import io.tandemlog.server.kernel.Counters;
 import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.NodeLoop;
-import io.tandemlog.server.kernel.Targets;
 import io.tandemlog.server.kernel.security.SharedSecret;
 import io.tandemlog.server.node.ConnectionAcceptor;
 import io.tandemlog.server.node.runtime.LoopGroup;
@@ -336,7 +336,7 @@ class SocketSessionTest {
 
     void sendOnLoop(int nodeId, byte[] payload) {
       Messenger messenger = sessions.getMessenger(1);
-      messenger.begin(nodeId, Lane.COMMIT, 0, Targets.ofLoop(2)).writeBytes(payload);
+      messenger.begin(nodeId, Lane.COMMIT, 0, MessageTargets.ofLoop(2)).writeBytes(payload);
       messenger.end();
     }
   }

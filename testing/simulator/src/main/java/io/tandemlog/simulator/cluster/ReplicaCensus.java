@@ -2,7 +2,7 @@ package io.tandemlog.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tandemlog.server.kernel.Targets;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.node.DataPlane;
 import io.tandemlog.server.replication.ReplicaStatus;
 import java.util.ArrayList;
@@ -19,7 +19,7 @@ public final class ReplicaCensus {
 
   public ReplicaCensus(SimulatedCluster cluster) {
     settings = cluster.getSettings();
-    membersByGroup.put(Targets.CONTROLLER_GROUP, new ArrayList<>());
+    membersByGroup.put(MessageTargets.CONTROLLER_GROUP, new ArrayList<>());
     for (int i = 0; i < settings.partitionCount(); i++) {
       membersByGroup.put(i, new ArrayList<>());
     }
@@ -34,7 +34,7 @@ public final class ReplicaCensus {
   public @Nullable String findReplicationProblem() {
     for (int groupId : membersByGroup.keySet()) {
       int voterCount =
-          groupId == Targets.CONTROLLER_GROUP
+          groupId == MessageTargets.CONTROLLER_GROUP
               ? Math.min(3, settings.nodeCount())
               : settings.replicaCount();
       Member leader = findLeaderMember(groupId);

@@ -3,7 +3,7 @@ package io.tandemlog.simulator.cluster;
 import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.server.control.context.ControlSettings;
-import io.tandemlog.server.kernel.Targets;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.node.DataPlane;
 import io.tandemlog.server.node.Node;
 import io.tandemlog.server.node.NodeSalvager;
@@ -198,7 +198,8 @@ public final class SimulatedNode {
 
   /** Returns the data plane of the loop that owns {@code partitionId}. */
   public DataPlane getDataPlane(int partitionId) {
-    return getNode().getDataPlane(Targets.getLoopIndex(partitionId, clusterSettings.loopCount()));
+    return getNode()
+        .getDataPlane(MessageTargets.getLoopIndex(partitionId, clusterSettings.loopCount()));
   }
 
   /** Adds the counters of every process that has run here to {@code totals}. */

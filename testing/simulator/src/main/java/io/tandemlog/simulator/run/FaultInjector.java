@@ -4,7 +4,7 @@ import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 
 import io.tandemlog.checker.history.History;
-import io.tandemlog.server.kernel.Targets;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.simulator.runtime.Scheduler;
@@ -391,7 +391,7 @@ final class FaultInjector {
   private SimulatedNode pickLeader() {
     int groupId =
         random.nextInt(8) == 0
-            ? Targets.CONTROLLER_GROUP
+            ? MessageTargets.CONTROLLER_GROUP
             : random.nextInt(cluster.getSettings().partitionCount());
     SimulatedNode leader = cluster.findLeader(groupId);
     return leader != null ? leader : pickNodes(1).getFirst();

@@ -3,8 +3,8 @@ package io.tandemlog.simulator.run;
 import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.StoreKeys;
-import io.tandemlog.server.kernel.Targets;
 import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
@@ -63,7 +63,7 @@ final class StoreFaults {
     }
     for (int groupId = 0; groupId <= partitionCount; groupId++) {
       if (random.nextInt(4) > 0) {
-        damageTable(groupId == partitionCount ? Targets.CONTROLLER_GROUP : groupId);
+        damageTable(groupId == partitionCount ? MessageTargets.CONTROLLER_GROUP : groupId);
       }
     }
     damageRange(pickNode(), StoreKeys.getNodeValuesStart(), StoreKeys.getNodeValuesEnd());

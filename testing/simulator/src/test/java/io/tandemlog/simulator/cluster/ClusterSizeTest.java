@@ -11,7 +11,7 @@ import io.tandemlog.client.StreamRecord;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.server.control.placement.InitialPlacement;
-import io.tandemlog.server.kernel.Targets;
+import io.tandemlog.server.kernel.MessageTargets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -49,7 +49,7 @@ class ClusterSizeTest {
     int exchangeCount = 4 * NODE_COUNT;
     for (int index = 0; index < exchangeCount; index++) {
       if (index == exchangeCount / 2) {
-        requireNonNull(cluster.findLeader(Targets.CONTROLLER_GROUP)).kill();
+        requireNonNull(cluster.findLeader(MessageTargets.CONTROLLER_GROUP)).kill();
       }
       String text = "exchange-" + index;
       Transaction.Builder exchange = Transaction.builder();

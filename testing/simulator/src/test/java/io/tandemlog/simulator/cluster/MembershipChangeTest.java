@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
-import io.tandemlog.server.kernel.Targets;
+import io.tandemlog.server.kernel.MessageTargets;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -156,7 +156,9 @@ class MembershipChangeTest {
 
   private static long countLeaderships(SimulatedNode node) {
     return node.getReplicaStatuses().stream()
-        .filter(status -> status.isActiveLeader() && status.groupId() != Targets.CONTROLLER_GROUP)
+        .filter(
+            status ->
+                status.isActiveLeader() && status.groupId() != MessageTargets.CONTROLLER_GROUP)
         .count();
   }
 

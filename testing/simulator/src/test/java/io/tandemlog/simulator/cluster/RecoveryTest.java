@@ -15,7 +15,7 @@ import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ErrorCode;
-import io.tandemlog.server.kernel.Targets;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.replication.ReplicationHost;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -159,7 +159,7 @@ class RecoveryTest {
     appendText(cluster, writer, "lost");
     lost.kill();
     fixture.runFor(SECOND);
-    int loopIndex = Targets.getLoopIndex(0, cluster.getSettings().loopCount());
+    int loopIndex = MessageTargets.getLoopIndex(0, cluster.getSettings().loopCount());
     ReplicationHost host =
         requireNonNull(survivors.getLast().getNode().getReplicationHost(loopIndex));
     survivors

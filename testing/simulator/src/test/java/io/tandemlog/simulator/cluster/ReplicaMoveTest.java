@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
-import io.tandemlog.server.kernel.Targets;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.replication.ReplicaStatus;
 import io.tandemlog.simulator.runtime.Scheduler;
 import java.time.Duration;
@@ -156,7 +156,7 @@ class ReplicaMoveTest {
 
   private static Stream<ReplicaStatus> streamPartitions(SimulatedNode node) {
     return node.getReplicaStatuses().stream()
-        .filter(status -> status.groupId() != Targets.CONTROLLER_GROUP);
+        .filter(status -> status.groupId() != MessageTargets.CONTROLLER_GROUP);
   }
 
   /** Runs one interval of a load of 8,000 records a second. */

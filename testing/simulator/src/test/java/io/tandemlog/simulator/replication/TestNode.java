@@ -7,9 +7,9 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Counters;
 import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.NodeLoop;
-import io.tandemlog.server.kernel.Targets;
 import io.tandemlog.server.replication.Continuity;
 import io.tandemlog.server.replication.ReplicaStatus;
 import io.tandemlog.server.replication.ReplicationHost;
@@ -153,7 +153,7 @@ final class TestNode {
   }
 
   Loop getLoop(int groupId) {
-    return loops.get(Targets.getLoopIndex(groupId, loops.size()));
+    return loops.get(MessageTargets.getLoopIndex(groupId, loops.size()));
   }
 
   ReplicaStatus getStatus(int groupId) {

@@ -4,7 +4,7 @@ import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.server.kernel.Lane;
-import io.tandemlog.server.kernel.Targets;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.simulator.runtime.NetworkSettings;
 import io.tandemlog.simulator.runtime.SimulatedHost;
 import io.tandemlog.simulator.session.SessionCluster.Message;
@@ -111,7 +111,7 @@ class ResetOrderingTest {
                           senderLoop,
                           receiver.nodeId,
                           lane,
-                          Targets.ofLoopMask(loopMask),
+                          MessageTargets.ofLoopMask(loopMask),
                           payloadBytes);
                   sentByIndex.put(sendIndex, new Sent(sender, senderLoop));
                   BitSet.valueOf(new long[] {loopMask}).stream()

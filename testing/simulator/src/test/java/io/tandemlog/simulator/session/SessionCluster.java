@@ -7,9 +7,9 @@ import io.netty.buffer.ByteBufUtil;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.Counters;
 import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.NodeLoop;
-import io.tandemlog.server.kernel.Targets;
 import io.tandemlog.server.kernel.security.SharedSecret;
 import io.tandemlog.server.node.ConnectionAcceptor;
 import io.tandemlog.server.session.LinkListener;
@@ -165,7 +165,8 @@ final class SessionCluster {
     void send(int destinationId, Lane lane, int payloadBytes) {
       process
           .getLoop(0)
-          .execute(() -> sendOnLoop(0, destinationId, lane, Targets.ofLoop(0), payloadBytes));
+          .execute(
+              () -> sendOnLoop(0, destinationId, lane, MessageTargets.ofLoop(0), payloadBytes));
     }
 
     /** Returns the event index of the send. */

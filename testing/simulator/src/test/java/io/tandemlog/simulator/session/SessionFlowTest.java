@@ -8,7 +8,7 @@ import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.server.kernel.Lane;
-import io.tandemlog.server.kernel.Targets;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.session.SessionSettings;
 import io.tandemlog.simulator.runtime.NetworkSettings;
 import io.tandemlog.simulator.session.SessionCluster.Message;
@@ -87,7 +87,7 @@ class SessionFlowTest {
         .execute(
             () -> {
               for (int i = 0; i < 3000; i++) {
-                sender.sendOnLoop(0, 2, COMMIT, Targets.ofLoop(i % 3), 3000);
+                sender.sendOnLoop(0, 2, COMMIT, MessageTargets.ofLoop(i % 3), 3000);
               }
               assertThat(sender.sessions.getMessenger(0).isCongested(2, COMMIT)).isTrue();
               assertThat(sender.sessions.getMessenger(0).isCongested(2, BULK)).isFalse();

@@ -21,7 +21,7 @@ import io.tandemlog.server.control.status.NodeReport;
 import io.tandemlog.server.control.status.ReplicaReport;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.HistoryEpochs;
-import io.tandemlog.server.kernel.Targets;
+import io.tandemlog.server.kernel.MessageTargets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -98,7 +98,7 @@ public final class GroupRecovery {
         }
       }
       // Any node may hold the newest metadata, and any host the most recent log.
-      boolean isController = groupId == Targets.CONTROLLER_GROUP;
+      boolean isController = groupId == MessageTargets.CONTROLLER_GROUP;
       checkNodesAnswer(
           status, isController ? streamStartedNodes(metadata) : placement.streamHosts(), isLost);
       if (best != null) {
@@ -133,7 +133,7 @@ public final class GroupRecovery {
       IntPredicate isLost) {
     ClusterMetadata metadata = status.getMetadata();
     boolean isControllerLost =
-        lostGroups.stream().anyMatch(group -> group.groupId() == Targets.CONTROLLER_GROUP);
+        lostGroups.stream().anyMatch(group -> group.groupId() == MessageTargets.CONTROLLER_GROUP);
     if (lostIds.stream().allMatch(metadata::isRetired)) {
       // A survivor that still accepts the lost nodes could elect a leader with them.
       lostGroups.stream()
@@ -235,7 +235,7 @@ public final class GroupRecovery {
 
   private static JsonObject describeGroup(LostGroup group) {
     JsonObject description = new JsonObject().put("survivor", group.survivorId());
-    return group.groupId() == Targets.CONTROLLER_GROUP
+    return group.groupId() == MessageTargets.CONTROLLER_GROUP
         ? description.put("controller", true)
         : description
             .put("partition", group.groupId())

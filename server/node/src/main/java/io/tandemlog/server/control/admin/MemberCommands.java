@@ -17,7 +17,7 @@ import io.tandemlog.server.control.status.StatusCollector;
 import io.tandemlog.server.control.status.StatusDocument;
 import io.tandemlog.server.kernel.AdminService;
 import io.tandemlog.server.kernel.ClusterView;
-import io.tandemlog.server.kernel.Targets;
+import io.tandemlog.server.kernel.MessageTargets;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -188,7 +188,7 @@ public final class MemberCommands implements CommandHandler {
       reply.succeed(describeProgress(status, nodeId, state).toString());
       return;
     }
-    if (status.getLeader(Targets.CONTROLLER_GROUP) == ClusterView.NO_NODE) {
+    if (status.getLeader(MessageTargets.CONTROLLER_GROUP) == ClusterView.NO_NODE) {
       throw CommandException.ofUnavailable("the controller has no leader");
     } else if (!status.isMetadataCurrent()) {
       throw CommandException.ofUnavailable("this node is fetching newer metadata");
@@ -230,7 +230,7 @@ public final class MemberCommands implements CommandHandler {
       }
     }
     boolean isDone = commonLevel <= current.formatLevel();
-    if (!isDone && status.getLeader(Targets.CONTROLLER_GROUP) == ClusterView.NO_NODE) {
+    if (!isDone && status.getLeader(MessageTargets.CONTROLLER_GROUP) == ClusterView.NO_NODE) {
       throw CommandException.ofUnavailable("the controller has no leader");
     } else if (!isDone) {
       controller.requestFormatLevel(commonLevel, current.nextNodeId());
@@ -241,15 +241,17 @@ public final class MemberCommands implements CommandHandler {
   private static void checkCapacity(ClusterMetadata current, int nodeId, NodeState state) {
     List<NodeRecord> others =
         current.nodes().values().stream().filter(node -> node.id() != nodeId).toList();
-    long stayingCount = others.stream().filter(node -> !node.state().isVacating()).count();
+    long remainingNodeCount =
+        others.stream().filter(node -> !node.state().mustMoveReplicas()).count();
     int requiredCount = current.getMinReplicaCount(0);
-    if (current.getPlacement(Targets.CONTROLLER_GROUP).isHostedBy(nodeId)) {
-      requiredCount = Math.max(requiredCount, current.getMinReplicaCount(Targets.CONTROLLER_GROUP));
+    if (current.getPlacement(MessageTargets.CONTROLLER_GROUP).isHostedBy(nodeId)) {
+      requiredCount =
+          Math.max(requiredCount, current.getMinReplicaCount(MessageTargets.CONTROLLER_GROUP));
     }
-    if (state.isVacating() && stayingCount < requiredCount) {
+    if (state.mustMoveReplicas() && remainingNodeCount < requiredCount) {
       throw CommandException.ofInvalid(
           "without node %d, %d nodes would remain for groups of %d replicas; add a node first"
-              .formatted(nodeId, stayingCount, requiredCount));
+              .formatted(nodeId, remainingNodeCount, requiredCount));
     } else if (state == NodeState.DRAINING_LEADERS
         && others.stream().noneMatch(node -> node.state() == NodeState.ACTIVE)) {
       throw CommandException.ofInvalid("no node other than " + nodeId + " accepts leaders");
@@ -260,7 +262,7 @@ public final class MemberCommands implements CommandHandler {
     ClusterMetadata current = status.getMetadata();
 
     long replicaCount =
-        state.isVacating()
+        state.mustMoveReplicas()
             ? current.placements().stream()
                 .filter(placement -> placement.isHostedBy(nodeId))
                 .count()

@@ -12,7 +12,7 @@ import io.tandemlog.server.control.status.ClusterStatus;
 import io.tandemlog.server.control.status.NodeReport;
 import io.tandemlog.server.control.status.StatusCollector;
 import io.tandemlog.server.kernel.AdminService;
-import io.tandemlog.server.kernel.Targets;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.security.Grant;
 import io.tandemlog.server.kernel.security.TokenAuthenticator;
 import io.tandemlog.server.kernel.security.TokenRecord;
@@ -150,13 +150,13 @@ public final class TokenCommands implements CommandHandler {
 
     void poll() {
       collector.collectStatus(
-          false, status -> CommandException.runStep(reply, () -> advance(status)));
+          false, status -> CommandException.runStep(reply, () -> advanceChange(status)));
     }
 
-    private void advance(ClusterStatus status) {
+    private void advanceChange(ClusterStatus status) {
       boolean isLate = context.getNanos() - deadlineNanos >= 0;
       ClusterMetadata current = status.getMetadata();
-      NodeReport leader = status.getReport(status.getLeader(Targets.CONTROLLER_GROUP));
+      NodeReport leader = status.getReport(status.getLeader(MessageTargets.CONTROLLER_GROUP));
       // A stale copy could show a name as revoked although it has a new token.
       if (leader != null && leader.metadataVersion() <= current.version()) {
         TokenRecord change = planner.apply(current.tokens());

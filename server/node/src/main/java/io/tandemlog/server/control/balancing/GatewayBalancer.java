@@ -5,16 +5,16 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.control.bootstrap.PeerAdmission;
 import io.tandemlog.server.control.context.ControlContext;
 import io.tandemlog.server.control.context.MessageTypes;
-import io.tandemlog.server.control.liveness.Contact;
 import io.tandemlog.server.control.liveness.PeerMonitor;
 import io.tandemlog.server.control.liveness.ProbeService;
+import io.tandemlog.server.control.liveness.ProbeState;
 import io.tandemlog.server.control.metadata.NodeRecord;
 import io.tandemlog.server.control.metadata.NodeState;
 import io.tandemlog.server.control.routing.LoopView;
 import io.tandemlog.server.kernel.BalancerMessages;
 import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.Messenger;
-import io.tandemlog.server.kernel.Targets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -57,14 +57,14 @@ public final class GatewayBalancer {
 
   private long lastTickNanos;
   private long nextAcceptNanos;
-  private long fillingUntilNanos;
-  private final Streak lightStreak = new Streak();
-  private final Streak heavyStreak = new Streak();
+  private long rebalancingEndNanos;
+  private final ImbalanceTimer underloadTimer = new ImbalanceTimer();
+  private final ImbalanceTimer overloadTimer = new ImbalanceTimer();
 
   /**
    * A series of observed imbalances. A short one, such as a burst of opens, is not worth a move.
    */
-  private static final class Streak {
+  private static final class ImbalanceTimer {
     private static final long DURATION_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private boolean hasStarted;
@@ -103,7 +103,7 @@ public final class GatewayBalancer {
   public void start() {
     lastTickNanos = context.getNanos();
     nextAcceptNanos = lastTickNanos + STABLE_NANOS;
-    fillingUntilNanos = lastTickNanos;
+    rebalancingEndNanos = lastTickNanos;
     Messenger messenger = context.messenger();
     messenger.register(BalancerMessages.CLIENT_LOAD, (_, _, body) -> onLoad(body));
     messenger.register(
@@ -130,12 +130,13 @@ public final class GatewayBalancer {
     if (findBusiestLoop((long) (MAX_WEIGHT_SHARE * load)) < 0 || view.isRecoveringFromFault()) {
       return;
     }
-    List<Contact> contacts = List.copyOf(probes.getContacts());
-    if (!contacts.isEmpty()) {
-      Contact contact = contacts.get(context.loop().getRandom().nextInt(contacts.size()));
-      if (!contact.isDown()) {
+    List<ProbeState> probeStates = List.copyOf(probes.getProbeStates());
+    if (!probeStates.isEmpty()) {
+      ProbeState probeState =
+          probeStates.get(context.loop().getRandom().nextInt(probeStates.size()));
+      if (!probeState.isDown()) {
         context.sendMessage(
-            contact.nodeId, MessageTypes.CLIENT_OFFER, body -> body.writeLong(load));
+            probeState.nodeId, MessageTypes.CLIENT_OFFER, body -> body.writeLong(load));
       }
     }
   }
@@ -146,8 +147,8 @@ public final class GatewayBalancer {
 
   private void onOffer(int sourceId, long sourceLoad) {
     long difference = sourceLoad - getLoad();
-    boolean isFilling = context.getNanos() - fillingUntilNanos < 0;
-    if (difference <= sourceLoad * (isFilling ? STOP_SHARE : START_SHARE)
+    boolean isRebalancing = context.getNanos() - rebalancingEndNanos < 0;
+    if (difference <= sourceLoad * (isRebalancing ? STOP_SHARE : START_SHARE)
         || context.getNanos() - nextAcceptNanos < 0
         || wasPaused()
         || view.isRecoveringFromFault()
@@ -156,9 +157,9 @@ public final class GatewayBalancer {
       return;
     }
     nextAcceptNanos = context.getNanos() + INTERVAL_NANOS;
-    boolean hasLasted = lightStreak.recordImbalance(context.getNanos());
-    if (hasLasted) {
-      fillingUntilNanos = context.getNanos() + STABLE_NANOS;
+    boolean isImbalanceSustained = underloadTimer.recordImbalance(context.getNanos());
+    if (isImbalanceSustained) {
+      rebalancingEndNanos = context.getNanos() + STABLE_NANOS;
     }
     replicas.collectReport(
         report -> {
@@ -169,14 +170,17 @@ public final class GatewayBalancer {
             context.sendMessage(
                 sourceId,
                 MessageTypes.CLIENT_REQUEST,
-                body -> body.writeLong(maxWeight).writeBoolean(hasLasted));
+                body -> body.writeLong(maxWeight).writeBoolean(isImbalanceSustained));
           }
         });
   }
 
-  /** In a large cluster only the one node that stands out sees a series, whichever side it is. */
-  private void onRequest(int sourceId, long maxWeight, boolean hasLasted) {
-    if (heavyStreak.recordImbalance(context.getNanos()) || hasLasted) {
+  /**
+   * Either node's timer suffices: offers go to random nodes, so in a large cluster only the node
+   * whose load deviates observes consecutive imbalances.
+   */
+  private void onRequest(int sourceId, long maxWeight, boolean isImbalanceSustained) {
+    if (overloadTimer.recordImbalance(context.getNanos()) || isImbalanceSustained) {
       moveClients(sourceId, maxWeight);
     }
   }
@@ -191,7 +195,7 @@ public final class GatewayBalancer {
               context.nodeId(),
               Lane.CONTROL,
               BalancerMessages.MOVE_CLIENTS,
-              Targets.ofLoop(loopIndex));
+              MessageTargets.ofLoop(loopIndex));
       Wire.writeString(body, admission.getAddress(destination));
       body.writeLong(maxWeight);
       messenger.end();

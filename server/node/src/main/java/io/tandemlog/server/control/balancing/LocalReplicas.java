@@ -7,8 +7,8 @@ import io.tandemlog.server.control.liveness.ProbeService;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.Placement;
 import io.tandemlog.server.control.status.NodeReport;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.NodeLoop;
-import io.tandemlog.server.kernel.Targets;
 import io.tandemlog.server.replication.ReplicationListener;
 import java.util.BitSet;
 import java.util.List;
@@ -59,7 +59,7 @@ public final class LocalReplicas {
       @Override
       public void onConfigurationChanged(
           int groupId, Configuration configuration, boolean isCommitted) {
-        ReplicaManager manager = managers[Targets.getLoopIndex(groupId, managers.length)];
+        ReplicaManager manager = managers[MessageTargets.getLoopIndex(groupId, managers.length)];
         if (isCommitted && manager != null) {
           manager.getMoves().advanceMove(groupId);
         }
@@ -105,21 +105,21 @@ public final class LocalReplicas {
 
   public void onMovePermit(MovePermit permit) {
     visitManager(
-        Targets.getLoopIndex(permit.groupId(), managers.length),
+        MessageTargets.getLoopIndex(permit.groupId(), managers.length),
         (manager, _) -> manager.getMoves().onPermit(permit),
         () -> {});
   }
 
   public void restartGroup(int groupId, List<Integer> lostIds, long term, int minEpoch) {
     visitManager(
-        Targets.getLoopIndex(groupId, managers.length),
+        MessageTargets.getLoopIndex(groupId, managers.length),
         (manager, _) -> manager.restartGroup(groupId, lostIds, term, minEpoch),
         () -> {});
   }
 
   public void trustDisk(int groupId) {
     visitManager(
-        Targets.getLoopIndex(groupId, managers.length),
+        MessageTargets.getLoopIndex(groupId, managers.length),
         (manager, _) -> manager.trustDisk(groupId),
         () -> {});
   }

@@ -49,7 +49,8 @@ record MoveStep(Action action, int nodeId) {
     // A lost node that has no replacement stays in the target, and no move waits for it.
     List<Integer> requiredIds =
         target.stream()
-            .filter(id -> !members.isLost().test(id) || placement.arriving().contains((int) id))
+            .filter(
+                id -> !members.isLost().test(id) || placement.addingReplicas().contains((int) id))
             .toList();
     int requiredCount =
         Math.max(

@@ -12,8 +12,8 @@ import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Counters;
 import io.tandemlog.server.kernel.HistoryEpochs;
 import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.NodeLoop;
-import io.tandemlog.server.kernel.Targets;
 import io.tandemlog.server.replication.ReplicaStatus;
 import io.tandemlog.server.replication.ReplicationHost;
 import java.util.ArrayList;
@@ -48,11 +48,14 @@ public final class ReplicaManager {
    * Under load, the mean time between a node's transfers for moves and drains. Each delays its
    * partition's transactions by about 100 ms. See {@code journal/placement.md}.
    */
-  private static final long BUSY_VACATE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long BUSY_DRAIN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final long BUSY_RECORDS_PER_TICK = 1000;
 
-  /** A cluster that a fault has stalled is not idle. */
+  /**
+   * How long the loop still counts as loaded after a tick with {@link #BUSY_RECORDS_PER_TICK},
+   * because a fault also lowers the rate.
+   */
   private static final long BUSY_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** A loop weighs the nodes' delays from this rate on. A new leader tells every node of itself. */
@@ -74,7 +77,7 @@ public final class ReplicaManager {
   private long nextReturnNanos;
   private long busyUntilNanos;
   private boolean isStopping;
-  private boolean canVacateInThisTick;
+  private boolean isTransferPermitted;
 
   public ReplicaManager(
       LoopView view,
@@ -109,12 +112,12 @@ public final class ReplicaManager {
     for (Placement placement : metadata.placements()) {
       int groupId = placement.groupId();
       if (placement.version() <= reconciledVersion
-          || Targets.getLoopIndex(groupId, loopCount) != view.getLoop().getIndex()) {
+          || MessageTargets.getLoopIndex(groupId, loopCount) != view.getLoop().getIndex()) {
         continue;
       }
       if (placement.isHostedBy(nodeId)) {
-        if (placement.founders().contains(nodeId)) {
-          host.createGroup(groupId, placement.founders().toIntArray());
+        if (placement.initialVoters().contains(nodeId)) {
+          host.createGroup(groupId, placement.initialVoters().toIntArray());
         }
         host.createLearner(groupId);
       } else if (host.hasReplica(groupId)) {
@@ -174,7 +177,7 @@ public final class ReplicaManager {
   NodeReport.LoopPart createReport() {
     List<ReplicaReport> replicas = new ArrayList<>();
     for (ReplicaStatus status : host.getStatuses()) {
-      boolean isPartition = status.groupId() != Targets.CONTROLLER_GROUP;
+      boolean isPartition = status.groupId() != MessageTargets.CONTROLLER_GROUP;
       replicas.add(
           ReplicaReport.fromStatus(
               status,
@@ -203,9 +206,9 @@ public final class ReplicaManager {
       busyUntilNanos = view.getLoop().getNanos() + BUSY_MEMORY_NANOS;
     }
     // A draw, unlike a timer, also spreads the first transfers of nodes that are drained together.
-    canVacateInThisTick =
+    isTransferPermitted =
         isUnderLoad()
-            && view.getLoop().getRandom().nextLong(loopCount * BUSY_VACATE_INTERVAL_NANOS)
+            && view.getLoop().getRandom().nextLong(loopCount * BUSY_DRAIN_INTERVAL_NANOS)
                 < TICK_NANOS;
     for (ReplicaStatus status : statuses) {
       remover.checkReplica(status.groupId());
@@ -222,9 +225,9 @@ public final class ReplicaManager {
   }
 
   private int choosePreferredLeader(ReplicaStatus status, Placement placement) {
-    if (!isWilling(nodeId)) {
+    if (!isEligibleLeader(nodeId)) {
       int successorId = chooseSuccessor(status, 0);
-      return isWilling(successorId) ? paceSuccessor(successorId) : ClusterView.NO_NODE;
+      return isEligibleLeader(successorId) ? paceSuccessor(successorId) : ClusterView.NO_NODE;
     }
     long nowNanos = view.getLoop().getNanos();
 
@@ -244,10 +247,10 @@ public final class ReplicaManager {
 
   /** Returns {@code successorId} if a move or drain may transfer a leadership now, or no node. */
   private int paceSuccessor(int successorId) {
-    if (successorId == ClusterView.NO_NODE || (isUnderLoad() && !canVacateInThisTick)) {
+    if (successorId == ClusterView.NO_NODE || (isUnderLoad() && !isTransferPermitted)) {
       return ClusterView.NO_NODE;
     }
-    canVacateInThisTick = false;
+    isTransferPermitted = false;
     return successorId;
   }
 
@@ -260,7 +263,7 @@ public final class ReplicaManager {
         && !(isBalancedByDelay() && delays.wasRecentlySlow(preferredId, nowNanos))) {
       return preferredId;
     }
-    if (!isBalancedByDelay() || status.groupId() == Targets.CONTROLLER_GROUP) {
+    if (!isBalancedByDelay() || status.groupId() == MessageTargets.CONTROLLER_GROUP) {
       return ClusterView.NO_NODE;
     }
     List<Integer> candidates = new ArrayList<>(placement.target());
@@ -269,7 +272,7 @@ public final class ReplicaManager {
   }
 
   private boolean canTakeOver(ReplicaStatus status, int memberId, long stableNanos) {
-    return isWilling(memberId)
+    return isEligibleLeader(memberId)
         && view.canLead(memberId, stableNanos)
         && status.isFollowerCaughtUp(memberId);
   }
@@ -303,15 +306,15 @@ public final class ReplicaManager {
             !status.configuration().isVoter(id)
                 || !view.canLead(id, stableNanos)
                 || !status.isFollowerCaughtUp(id));
-    if (candidates.stream().anyMatch(this::isWilling)) {
-      candidates.removeIf(id -> !isWilling(id));
+    if (candidates.stream().anyMatch(this::isEligibleLeader)) {
+      candidates.removeIf(id -> !isEligibleLeader(id));
     }
     return candidates.isEmpty()
         ? ClusterView.NO_NODE
         : candidates.get(status.groupId() % candidates.size());
   }
 
-  private boolean isWilling(int memberId) {
+  private boolean isEligibleLeader(int memberId) {
     return view.getMetadata().hasState(memberId, NodeState.ACTIVE);
   }
 

@@ -60,7 +60,7 @@ public final class ClusterJoiner implements CommandHandler {
   private final NodeServices services;
   private final NodeLoop loop;
   private final Listener listener;
-  private final Roster roster;
+  private final PendingNodeTable pendingNodes;
   private final @Nullable String nextAddress;
   private final List<String> otherAddresses;
   private long retryMillis = MIN_RETRY_MILLIS;
@@ -94,7 +94,7 @@ public final class ClusterJoiner implements CommandHandler {
     this.services = services;
     this.listener = listener;
     loop = services.getControlLoop();
-    roster = new Roster(loop, services.self());
+    pendingNodes = new PendingNodeTable(loop, services.self());
     String ownAddress = services.self().address();
     nextAddress =
         joinAddresses.stream()
@@ -125,11 +125,11 @@ public final class ClusterJoiner implements CommandHandler {
     }
     switch (command) {
       case JoinProtocol.REGISTER -> {
-        addToRoster(arguments);
+        addPendingNode(arguments);
         reply.succeed(
             JoinProtocol.encodeNode(services.self())
                 .put(NEXT_ADDRESS, nextAddress)
-                .put(JoinProtocol.RETRY_MILLIS, roster.getRetryMillis())
+                .put(JoinProtocol.RETRY_MILLIS, pendingNodes.getRetryMillis())
                 .toString());
       }
       case JoinProtocol.IDENTIFY -> reply.succeed(describeSelf().toString());
@@ -153,10 +153,10 @@ public final class ClusterJoiner implements CommandHandler {
     return JoinProtocol.encodeNode(services.self()).put(KNOWN_MEMBERS, knownMemberAddresses);
   }
 
-  private void addToRoster(JsonObject description) {
+  private void addPendingNode(JsonObject description) {
     List<String> addresses =
         description.get(KNOWN_MEMBERS) == null ? List.of() : description.getStrings(KNOWN_MEMBERS);
-    roster.addNode(
+    pendingNodes.addNode(
         JoinProtocol.decodeNode(description),
         addresses.stream().limit(MAX_KNOWN_MEMBER_COUNT).toList());
   }
@@ -168,7 +168,8 @@ public final class ClusterJoiner implements CommandHandler {
         finding.thenAccept(
             problem ->
                 reply.succeed(
-                    StatusDocument.describeRoster(roster.getNodes(), problem).toString()));
+                    StatusDocument.describePendingNodes(pendingNodes.getNodes(), problem)
+                        .toString()));
     Consumer<String> onSilence =
         reason ->
             finding.complete(
@@ -202,7 +203,7 @@ public final class ClusterJoiner implements CommandHandler {
   private void checkNextAddress(
       Set<String> checked, Runnable onChecked, Consumer<ErrorDetail> onError) {
     String address =
-        Stream.of(otherAddresses, knownMemberAddresses, roster.getMemberAddresses())
+        Stream.of(otherAddresses, knownMemberAddresses, pendingNodes.getMemberAddresses())
             .flatMap(Collection::stream)
             .filter(candidate -> !checked.contains(candidate))
             .findFirst()
@@ -219,7 +220,7 @@ public final class ClusterJoiner implements CommandHandler {
         new JsonObject(),
         answer -> {
           if (!recordMembership(address, answer)) {
-            addToRoster(answer);
+            addPendingNode(answer);
           }
           checkNextAddress(checked, onChecked, onError);
         },
@@ -377,7 +378,7 @@ public final class ClusterJoiner implements CommandHandler {
       this.reply = reply;
       partitionCount = arguments.getInt("partitions", 0, 1, MAX_PARTITION_COUNT);
       replicaCount = arguments.getInt("replicas", 3, 1, MAX_REPLICA_COUNT);
-      expectedNodeCount = arguments.getInt("expected_nodes", 1, 1, Roster.MAX_NODE_COUNT);
+      expectedNodeCount = arguments.getInt("expected_nodes", 1, 1, PendingNodeTable.MAX_NODE_COUNT);
     }
 
     void start() {
@@ -393,7 +394,7 @@ public final class ClusterJoiner implements CommandHandler {
     }
 
     private void formCluster() {
-      List<NodeDescription> nodes = roster.getNodes();
+      List<NodeDescription> nodes = pendingNodes.getNodes();
       if (isDecided) {
         throw CommandException.ofUnavailable("the cluster is being formed");
       } else if (nodes.size() < expectedNodeCount) {

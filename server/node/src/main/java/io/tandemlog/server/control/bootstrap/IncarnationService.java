@@ -5,7 +5,7 @@ import io.tandemlog.server.control.context.ControlContext;
 import io.tandemlog.server.control.context.MessageTypes;
 import io.tandemlog.server.control.context.NodeServices;
 import io.tandemlog.server.control.disk.DiskWitness;
-import io.tandemlog.server.control.disk.Membership;
+import io.tandemlog.server.control.disk.StoredMembership;
 import io.tandemlog.server.control.metadata.MetadataService;
 import io.tandemlog.server.control.metadata.NodeRecord;
 import io.tandemlog.server.session.LinkListener;
@@ -39,7 +39,7 @@ public final class IncarnationService implements LinkListener {
   public IncarnationService(
       ControlContext context,
       NodeServices services,
-      Membership membership,
+      StoredMembership membership,
       StoredIncarnation stored,
       MetadataService metadata,
       DiskWitness witness,

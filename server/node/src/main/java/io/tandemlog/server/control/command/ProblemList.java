@@ -1,6 +1,6 @@
 package io.tandemlog.server.control.command;
 
-import io.tandemlog.server.kernel.Targets;
+import io.tandemlog.server.kernel.MessageTargets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -32,7 +32,7 @@ public final class ProblemList {
 
   /** The cause must complete "the controller has ...". No read or write needs the controller. */
   public void addForGroup(int groupId, Problem problem) {
-    if (groupId == Targets.CONTROLLER_GROUP) {
+    if (groupId == MessageTargets.CONTROLLER_GROUP) {
       add(Problem.ofDegraded("the controller has " + problem.cause(), problem.nextStep()));
     } else {
       getIds(problem, "partition").add(groupId);

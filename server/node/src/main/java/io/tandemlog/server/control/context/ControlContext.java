@@ -4,9 +4,9 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Counters;
 import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.NodeLoop;
-import io.tandemlog.server.kernel.Targets;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -20,7 +20,7 @@ public record ControlContext(int nodeId, NodeLoop loop, Messenger messenger, Cou
   public void sendMessage(int destinationId, int messageType, Consumer<ByteBuf> writer) {
     if (destinationId != ClusterView.NO_NODE) {
       writer.accept(
-          messenger.begin(destinationId, Lane.CONTROL, messageType, Targets.CONTROL_LOOP));
+          messenger.begin(destinationId, Lane.CONTROL, messageType, MessageTargets.CONTROL_LOOP));
       messenger.end();
     }
   }

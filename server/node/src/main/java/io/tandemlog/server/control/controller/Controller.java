@@ -156,7 +156,7 @@ public final class Controller implements StateMachine {
     pendingEdits.values().forEach(edit -> edit.accept(editor));
     pendingEdits.clear();
     Rebalancer.planMoves(editor, environment);
-    editor.deleteVacatedNodes();
+    editor.deleteDrainedNodes();
     if (editor.getResult().version() == metadata.version()) {
       plannedVersion = metadata.version();
       plannedHealth = health;

@@ -10,9 +10,9 @@ import io.tandemlog.server.control.context.ControlSettings;
 import io.tandemlog.server.control.context.MessageTypes;
 import io.tandemlog.server.control.context.NodeDescription;
 import io.tandemlog.server.control.context.NodeServices;
-import io.tandemlog.server.control.liveness.Contact;
 import io.tandemlog.server.control.liveness.PeerMonitor;
 import io.tandemlog.server.control.liveness.ProbeService;
+import io.tandemlog.server.control.liveness.ProbeState;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.MetadataService;
 import io.tandemlog.server.control.metadata.NodeIds;
@@ -20,7 +20,7 @@ import io.tandemlog.server.control.metadata.NodeRecord;
 import io.tandemlog.server.control.metadata.NodeState;
 import io.tandemlog.server.control.routing.RouteTable;
 import io.tandemlog.server.kernel.ClusterView;
-import io.tandemlog.server.kernel.Targets;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.security.TokenRecord;
 import java.util.HashSet;
 import java.util.List;
@@ -176,10 +176,10 @@ public final class ControllerService implements Controller.Environment {
 
   @Override
   public boolean isLost(int nodeId) {
-    Contact contact = probes.getContact(nodeId);
+    ProbeState probeState = probes.getProbeState(nodeId);
     Long downSinceNanos = joiningSinceNanos.get(nodeId);
-    if (contact != null) {
-      downSinceNanos = contact.getDownSinceNanos();
+    if (probeState != null) {
+      downSinceNanos = probeState.getDownSinceNanos();
     }
     return downSinceNanos != null && context.getNanos() - downSinceNanos > rebuildDelayNanos;
   }
@@ -199,7 +199,7 @@ public final class ControllerService implements Controller.Environment {
   }
 
   private void sendRequest(int messageType, Consumer<ByteBuf> writer) {
-    context.sendMessage(routes.getLeader(Targets.CONTROLLER_GROUP), messageType, writer);
+    context.sendMessage(routes.getLeader(MessageTargets.CONTROLLER_GROUP), messageType, writer);
   }
 
   private void registerRequest(int messageType, RequestHandler handler) {

@@ -1,8 +1,8 @@
 package io.tandemlog.server.control.controller;
 
 import io.tandemlog.server.control.metadata.ClusterMetadata;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.StoreKeys;
-import io.tandemlog.server.kernel.Targets;
 import io.tandemlog.server.replication.Replica;
 import io.tandemlog.server.replication.StateMachine;
 import io.tandemlog.storage.KeyValueReader;
@@ -60,6 +60,7 @@ public final class ControllerStorage implements StateMachine.Factory {
   }
 
   private static byte[] getKey() {
-    return StoreKeys.getTableStart(Targets.CONTROLLER_GROUP, StoreKeys.FIRST_STATE_MACHINE_TABLE);
+    return StoreKeys.getTableStart(
+        MessageTargets.CONTROLLER_GROUP, StoreKeys.FIRST_STATE_MACHINE_TABLE);
   }
 }

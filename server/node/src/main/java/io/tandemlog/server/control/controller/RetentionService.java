@@ -5,11 +5,11 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.control.context.ControlContext;
 import io.tandemlog.server.control.context.MessageTypes;
 import io.tandemlog.server.control.routing.RouteTable;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.PolicyStore;
 import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.kernel.RetentionRule;
-import io.tandemlog.server.kernel.Targets;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -52,7 +52,7 @@ public final class RetentionService implements PolicyStore {
   public void requestChange(
       long baseVersion, long changeId, String prefix, @Nullable RetentionRule rule) {
     context.sendMessage(
-        routes.getLeader(Targets.CONTROLLER_GROUP),
+        routes.getLeader(MessageTargets.CONTROLLER_GROUP),
         MessageTypes.CHANGE_RETENTION,
         body -> {
           Wire.writeString(body.writeLong(baseVersion).writeLong(changeId), prefix);
@@ -86,7 +86,7 @@ public final class RetentionService implements PolicyStore {
 
   private void sendRead(long token, long deadlineNanos) {
     context.sendMessage(
-        routes.getLeader(Targets.CONTROLLER_GROUP),
+        routes.getLeader(MessageTargets.CONTROLLER_GROUP),
         MessageTypes.READ_RETENTION,
         body -> body.writeLong(token));
     context

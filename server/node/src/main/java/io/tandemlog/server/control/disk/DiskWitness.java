@@ -24,7 +24,7 @@ public final class DiskWitness {
 
   private final ControlContext context;
   private final NodeStorage storage;
-  private final Membership membership;
+  private final StoredMembership membership;
   private final Map<Integer, DiskStamp> stamps;
   private BitSet peerIds = new BitSet();
   private long earlierStartCount;
@@ -34,7 +34,7 @@ public final class DiskWitness {
   private boolean isDirty;
   private boolean isSaving;
 
-  public DiskWitness(ControlContext context, NodeStorage storage, Membership membership) {
+  public DiskWitness(ControlContext context, NodeStorage storage, StoredMembership membership) {
     this.context = context;
     this.storage = storage;
     DiskIdentity identity = membership.identity();

@@ -18,7 +18,7 @@ import java.util.function.IntConsumer;
 final class DialWindow {
   private static final int MIN_LIMIT = 4;
   private static final int MAX_LIMIT = 64;
-  private static final long QUICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long HANDSHAKE_LATENCY_THRESHOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** A failed dial occupies the window for this long, which bounds the rate of refusals. */
   private static final long FAILURE_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -48,7 +48,7 @@ final class DialWindow {
   void onConnected(int nodeId) {
     Dial dial = dials.remove(nodeId);
     if (dial != null) {
-      adjustLimit(loop.getNanos() - dial.startNanos() < QUICK_NANOS ? 1 : -1);
+      adjustLimit(loop.getNanos() - dial.startNanos() < HANDSHAKE_LATENCY_THRESHOLD_NANOS ? 1 : -1);
     }
     if (waitingIds.remove(nodeId)) {
       dialer.accept(nodeId);

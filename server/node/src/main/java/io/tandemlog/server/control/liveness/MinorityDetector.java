@@ -68,8 +68,8 @@ public final class MinorityDetector {
   }
 
   private void probeSample(int sampleSize) {
-    List<Contact> candidates = new ArrayList<>(probes.getContacts());
-    candidates.removeIf(contact -> contact.isAwaited || contact.isDown);
+    List<ProbeState> candidates = new ArrayList<>(probes.getProbeStates());
+    candidates.removeIf(probeState -> probeState.isAwaited || probeState.isDown);
     for (int count = 0; count < sampleSize && !candidates.isEmpty(); count++) {
       int index = context.loop().getRandom().nextInt(candidates.size());
       Collections.swap(candidates, index, candidates.size() - 1);

@@ -32,7 +32,7 @@ public final class PeerMonitor {
   public static final long PAUSE_NANOS = 3 * INTERVAL_NANOS;
 
   /** How long a node that is not a peer by this node's metadata is answered. */
-  private static final long GUEST_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long NON_PEER_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private static final int REQUESTS_HEARTBEATS = 1;
   private static final int HAS_ECHO = 2;
@@ -68,7 +68,7 @@ public final class PeerMonitor {
       this.nodeId = nodeId;
       jitter = new HeartbeatJitter(nowNanos);
       confirmedNanos = nowNanos;
-      requestedNanos = nowNanos - GUEST_NANOS;
+      requestedNanos = nowNanos - NON_PEER_EXPIRY_NANOS;
     }
   }
 
@@ -123,7 +123,8 @@ public final class PeerMonitor {
       context.counters().increment("cluster.own_pause_detected");
     }
     for (Peer peer : List.copyOf(peers.values())) {
-      if (!requiredIds.get(peer.nodeId) && nowNanos - peer.requestedNanos >= GUEST_NANOS) {
+      if (!requiredIds.get(peer.nodeId)
+          && nowNanos - peer.requestedNanos >= NON_PEER_EXPIRY_NANOS) {
         onSessionLost(peer.nodeId);
         peers.remove(peer.nodeId);
         continue;

@@ -66,12 +66,12 @@ public final class ProbeService {
   private final ProbeTimeout timeout = new ProbeTimeout();
   private final Runnable changeListener;
   private LongConsumer roundTripListener = _ -> {};
-  private final Map<Integer, Contact> contacts = new TreeMap<>();
+  private final Map<Integer, ProbeState> probeStates = new TreeMap<>();
   private final Map<Integer, Long> ownClaims = new TreeMap<>();
-  private final ArrayDeque<Contact> sendQueue = new ArrayDeque<>();
+  private final ArrayDeque<ProbeState> sendQueue = new ArrayDeque<>();
 
   /** The nodes that have not been probed since this node started. */
-  private final BitSet untriedIds = new BitSet();
+  private final BitSet unprobedIds = new BitSet();
 
   private boolean isSendScheduled;
   private boolean hasMetadata;
@@ -106,8 +106,8 @@ public final class ProbeService {
     roundTripListener = listener;
   }
 
-  public Collection<Contact> getContacts() {
-    return contacts.values();
+  public Collection<ProbeState> getProbeStates() {
+    return probeStates.values();
   }
 
   /** Returns the factor, at least 1, by which slow answers have raised the timeout of a probe. */
@@ -115,20 +115,20 @@ public final class ProbeService {
     return (double) timeout.getNanos() / ProbeTimeout.MIN_NANOS;
   }
 
-  public @Nullable Contact getContact(int nodeId) {
-    return contacts.get(nodeId);
+  public @Nullable ProbeState getProbeState(int nodeId) {
+    return probeStates.get(nodeId);
   }
 
   public boolean isUp(int nodeId) {
-    Contact contact = contacts.get(nodeId);
-    return nodeId == context.nodeId() || (contact != null && !contact.isDown);
+    ProbeState probeState = probeStates.get(nodeId);
+    return nodeId == context.nodeId() || (probeState != null && !probeState.isDown);
   }
 
   public void onMetadataChanged(ClusterMetadata newMetadata) {
-    for (int nodeId : List.copyOf(contacts.keySet())) {
+    for (int nodeId : List.copyOf(probeStates.keySet())) {
       if (newMetadata.isRetired(nodeId)) {
-        contacts.remove(nodeId);
-        untriedIds.clear(nodeId);
+        probeStates.remove(nodeId);
+        unprobedIds.clear(nodeId);
         routes.clearRoutesTo(nodeId);
       }
     }
@@ -136,19 +136,19 @@ public final class ProbeService {
       int nodeId = node.id();
       if (nodeId != context.nodeId()
           && node.state().isExpectedUp()
-          && !contacts.containsKey(nodeId)) {
-        Contact contact = new Contact(nodeId);
-        contacts.put(nodeId, contact);
+          && !probeStates.containsKey(nodeId)) {
+        ProbeState probeState = new ProbeState(nodeId);
+        probeStates.put(nodeId, probeState);
         if (hasMetadata) {
           // The controller has just heard from the node, so it is presumed up.
-          requestProbe(contact);
+          requestProbe(probeState);
         } else {
-          contact.markUntried(context.getNanos(), drawJitter());
-          untriedIds.set(nodeId);
+          probeState.markUnprobed(context.getNanos(), drawJitter());
+          unprobedIds.set(nodeId);
         }
       }
     }
-    downCount = hasMetadata ? downCount : contacts.size();
+    downCount = hasMetadata ? downCount : probeStates.size();
     hasMetadata = true;
   }
 
@@ -156,7 +156,9 @@ public final class ProbeService {
     ownClaims.put(groupId, term);
     routes.applyClaims(context.nodeId(), ownClaims);
     // A contact that needs a probe gets the claims with it.
-    contacts.values().stream().filter(contact -> !contact.needsProbe).forEach(this::enqueueContact);
+    probeStates.values().stream()
+        .filter(probeState -> !probeState.needsProbe)
+        .forEach(this::enqueueProbe);
   }
 
   /** Other nodes learn of it from the next leader, or when they send a misrouted message. */
@@ -166,55 +168,55 @@ public final class ProbeService {
   }
 
   public void sendClaims(int nodeId) {
-    Contact contact = contacts.get(nodeId);
-    if (contact != null) {
-      enqueueContact(contact);
+    ProbeState probeState = probeStates.get(nodeId);
+    if (probeState != null) {
+      enqueueProbe(probeState);
     }
   }
 
   /** Messages to or from the node were lost, or it has gone silent. */
   public void onContactLost(int nodeId) {
-    Contact contact = contacts.get(nodeId);
-    if (contact == null) {
+    ProbeState probeState = probeStates.get(nodeId);
+    if (probeState == null) {
       return;
     }
     routes.clearRoutesTo(nodeId);
     dialWindow.onDialFailed(nodeId);
-    contact.isResolved = true;
-    contact.needsProbe = true;
-    contact.awaitAnswer(context.getNanos());
-    if (contact.attemptCount == 0) {
-      requestProbe(contact);
+    probeState.isResolved = true;
+    probeState.needsProbe = true;
+    probeState.awaitAnswer(context.getNanos());
+    if (probeState.attemptCount == 0) {
+      requestProbe(probeState);
     }
   }
 
   /** A replica peer's heartbeats have timed out, which is sooner than a probe would. */
   public void onPeerSilent(int nodeId) {
     onContactLost(nodeId);
-    Contact contact = contacts.get(nodeId);
-    if (contact != null && !contact.isDown) {
-      contact.isDown = true;
+    ProbeState probeState = probeStates.get(nodeId);
+    if (probeState != null && !probeState.isDown) {
+      probeState.isDown = true;
       changeListener.run();
     }
   }
 
   public void onConnected(int nodeId) {
     dialWindow.onConnected(nodeId);
-    Contact contact = contacts.get(nodeId);
-    if (contact != null && contact.needsProbe) {
-      requestProbe(contact);
+    ProbeState probeState = probeStates.get(nodeId);
+    if (probeState != null && probeState.needsProbe) {
+      requestProbe(probeState);
     }
   }
 
-  public void requestProbe(Contact contact) {
-    contact.isAnswerRequested = true;
-    enqueueContact(contact);
+  public void requestProbe(ProbeState probeState) {
+    probeState.isAnswerRequested = true;
+    enqueueProbe(probeState);
   }
 
   /** Probes the node without waiting for the dial window. */
-  public void probeAtOnce(Contact contact) {
-    contact.isAnswerRequested = true;
-    enqueueSend(contact);
+  public void probeWithoutDialLimit(ProbeState probeState) {
+    probeState.isAnswerRequested = true;
+    enqueueSend(probeState);
   }
 
   /** Repeats probes that are due, and returns how many contacts have just timed out. */
@@ -226,52 +228,53 @@ public final class ProbeService {
     dialWindow.releaseFailedDials();
     int timedOutCount = 0;
     downCount = 0;
-    for (Contact contact : contacts.values()) {
-      if (contact.isAwaited && !contact.isDown) {
+    for (ProbeState probeState : probeStates.values()) {
+      if (probeState.isAwaited && !probeState.isDown) {
         if (wasPaused) {
-          contact.awaitedSinceNanos = nowNanos;
-        } else if (nowNanos - contact.awaitedSinceNanos > timeout.getNanos()) {
-          contact.isDown = true;
+          probeState.awaitedSinceNanos = nowNanos;
+        } else if (nowNanos - probeState.awaitedSinceNanos > timeout.getNanos()) {
+          probeState.isDown = true;
           timedOutCount++;
         }
       }
-      downCount += contact.isDown ? 1 : 0;
+      downCount += probeState.isDown ? 1 : 0;
       long delayNanos =
-          contact.needsProbe
-              ? Math.min(MIN_BACKOFF_NANOS << Math.min(contact.attemptCount, 16), MAX_BACKOFF_NANOS)
+          probeState.needsProbe
+              ? Math.min(
+                  MIN_BACKOFF_NANOS << Math.min(probeState.attemptCount, 16), MAX_BACKOFF_NANOS)
               : REPEAT_NANOS;
-      if (contact.isDown) {
+      if (probeState.isDown) {
         // A node that starts probes all others, so only a healed cut waits for these retries.
-        delayNanos = Math.max(delayNanos, (long) (roundNanos * contact.retryJitter));
+        delayNanos = Math.max(delayNanos, (long) (roundNanos * probeState.retryJitter));
       }
-      if ((contact.needsProbe || contact.isAwaited)
-          && !contact.isAnswerRequested
-          && nowNanos - contact.lastProbeNanos >= delayNanos) {
-        requestProbe(contact);
+      if ((probeState.needsProbe || probeState.isAwaited)
+          && !probeState.isAnswerRequested
+          && nowNanos - probeState.lastProbeNanos >= delayNanos) {
+        requestProbe(probeState);
       }
     }
     return timedOutCount;
   }
 
-  private void enqueueContact(Contact contact) {
-    if (connectionTest.test(contact.nodeId)) {
-      enqueueSend(contact);
+  private void enqueueProbe(ProbeState probeState) {
+    if (connectionTest.test(probeState.nodeId)) {
+      enqueueSend(probeState);
     } else {
-      dialWindow.requestDial(contact.nodeId);
+      dialWindow.requestDial(probeState.nodeId);
     }
   }
 
   private void onDialPermitted(int nodeId) {
-    Contact contact = contacts.get(nodeId);
-    if (contact != null) {
-      enqueueSend(contact);
+    ProbeState probeState = probeStates.get(nodeId);
+    if (probeState != null) {
+      enqueueSend(probeState);
     }
   }
 
-  private void enqueueSend(Contact contact) {
-    if (!contact.isQueued) {
-      contact.isQueued = true;
-      sendQueue.add(contact);
+  private void enqueueSend(ProbeState probeState) {
+    if (!probeState.isQueued) {
+      probeState.isQueued = true;
+      sendQueue.add(probeState);
     }
     if (!isSendScheduled) {
       isSendScheduled = true;
@@ -286,24 +289,25 @@ public final class ProbeService {
       context.loop().schedule(BATCH_INTERVAL_NANOS, this::sendBatch);
     }
     for (int count = 0; count < SENDS_PER_BATCH && !sendQueue.isEmpty(); count++) {
-      Contact contact = sendQueue.remove();
-      contact.isQueued = false;
-      if (contacts.containsKey(contact.nodeId)) {
-        sendProbe(contact.nodeId, contact.isAnswerRequested ? startAttempt(contact) : 0, 0);
+      ProbeState probeState = sendQueue.remove();
+      probeState.isQueued = false;
+      if (probeStates.containsKey(probeState.nodeId)) {
+        sendProbe(
+            probeState.nodeId, probeState.isAnswerRequested ? startAttempt(probeState) : 0, 0);
       }
     }
   }
 
   /** Returns the flag that requests an answer. */
-  private int startAttempt(Contact contact) {
-    contact.isAnswerRequested = false;
-    contact.needsProbe = false;
-    contact.attemptCount++;
-    contact.retryJitter = drawJitter();
-    untriedIds.clear(contact.nodeId);
-    contact.lastProbeNanos = context.getNanos();
-    contact.awaitAnswer(context.getNanos());
-    return REQUESTS_ANSWER | (untriedIds.isEmpty() ? 0 : REQUESTS_CONNECTED_IDS);
+  private int startAttempt(ProbeState probeState) {
+    probeState.isAnswerRequested = false;
+    probeState.needsProbe = false;
+    probeState.attemptCount++;
+    probeState.retryJitter = drawJitter();
+    unprobedIds.clear(probeState.nodeId);
+    probeState.lastProbeNanos = context.getNanos();
+    probeState.awaitAnswer(context.getNanos());
+    return REQUESTS_ANSWER | (unprobedIds.isEmpty() ? 0 : REQUESTS_CONNECTED_IDS);
   }
 
   private double drawJitter() {
@@ -312,17 +316,17 @@ public final class ProbeService {
 
   private byte[] encodeConnectedIds() {
     BitSet connectedIds = new BitSet();
-    contacts.keySet().forEach(nodeId -> connectedIds.set(nodeId, connectionTest.test(nodeId)));
+    probeStates.keySet().forEach(nodeId -> connectedIds.set(nodeId, connectionTest.test(nodeId)));
     return connectedIds.toByteArray();
   }
 
-  private void probeUntriedNodes(BitSet connectedIds) {
-    connectedIds.and(untriedIds);
-    untriedIds.andNot(connectedIds);
+  private void probeUnprobedNodes(BitSet connectedIds) {
+    connectedIds.and(unprobedIds);
+    unprobedIds.andNot(connectedIds);
     List<Integer> nodeIds = new ArrayList<>(connectedIds.stream().boxed().toList());
     // In one common order, all starting nodes would dial the same node at the same time.
     Collections.shuffle(nodeIds, context.loop().getRandom());
-    nodeIds.forEach(nodeId -> requestProbe(requireNonNull(contacts.get(nodeId))));
+    nodeIds.forEach(nodeId -> requestProbe(requireNonNull(probeStates.get(nodeId))));
   }
 
   /** An answer repeats the send time of its request as {@code echoNanos}. */
@@ -367,27 +371,29 @@ public final class ProbeService {
     }
     routes.applyClaims(sourceId, claims);
     if ((flags & HAS_CONNECTED_IDS) != 0) {
-      probeUntriedNodes(BitSet.valueOf(Wire.readBytes(body)));
+      probeUnprobedNodes(BitSet.valueOf(Wire.readBytes(body)));
     }
 
-    Contact contact = contacts.computeIfAbsent(sourceId, Contact::new);
-    boolean wasDown = contact.isDown;
+    ProbeState probeState = probeStates.computeIfAbsent(sourceId, ProbeState::new);
+    boolean wasDown = probeState.isDown;
     if ((flags & IS_ANSWER) != 0) {
-      contact.isAwaited = false;
-      contact.isDown = false;
-      contact.isResolved = true;
-      contact.attemptCount = 0;
+      probeState.isAwaited = false;
+      probeState.isDown = false;
+      probeState.isResolved = true;
+      probeState.attemptCount = 0;
       long roundTripNanos = context.getNanos() - echoNanos;
-      timeout.recordRoundTrip(roundTripNanos, contacts.size());
+      timeout.recordRoundTrip(roundTripNanos, probeStates.size());
       roundTripListener.accept(roundTripNanos);
       clock.onProbeAnswer(sourceId, wallMicros, echoNanos, (flags & IS_TIME_CONFIRMED) != 0);
     }
     if ((flags & REQUESTS_ANSWER) != 0) {
       int answerFlags = IS_ANSWER | ((flags & REQUESTS_CONNECTED_IDS) != 0 ? HAS_CONNECTED_IDS : 0);
       sendProbe(
-          sourceId, answerFlags | (contact.needsProbe ? startAttempt(contact) : 0), sentNanos);
+          sourceId,
+          answerFlags | (probeState.needsProbe ? startAttempt(probeState) : 0),
+          sentNanos);
     }
-    if (wasDown && !contact.isDown) {
+    if (wasDown && !probeState.isDown) {
       changeListener.run();
     }
   }

@@ -7,8 +7,8 @@ import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.control.context.NodeDescription;
 import io.tandemlog.server.kernel.HistoryEpochs;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.RetentionPolicy;
-import io.tandemlog.server.kernel.Targets;
 import io.tandemlog.server.kernel.security.TokenTable;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -67,7 +67,7 @@ public record ClusterMetadata(
 
   /** Returns the index of a group in {@link #placements}. */
   public static int getGroupIndex(int groupId, int partitionCount) {
-    return groupId == Targets.CONTROLLER_GROUP ? partitionCount : groupId;
+    return groupId == MessageTargets.CONTROLLER_GROUP ? partitionCount : groupId;
   }
 
   public Placement getPlacement(int groupId) {
@@ -80,7 +80,7 @@ public record ClusterMetadata(
    */
   public int getMinReplicaCount(int groupId) {
     int size = getPlacement(groupId).target().size();
-    if (groupId == Targets.CONTROLLER_GROUP) {
+    if (groupId == MessageTargets.CONTROLLER_GROUP) {
       return Math.min(3, size);
     }
     return size < replicationFactor ? 1 : size;

@@ -144,7 +144,7 @@ public final class MetadataEditor {
    * Deletes the records of removed nodes and lost disks that no placement names, which retires
    * them. All their groups have then committed their removal.
    */
-  public void deleteVacatedNodes() {
+  public void deleteDrainedNodes() {
     BitSet hostIds = new BitSet();
     placements.forEach(placement -> placement.streamHosts().forEach(hostIds::set));
     isChanged |=
@@ -170,10 +170,10 @@ public final class MetadataEditor {
         Comparator.comparing((NodeRecord other) -> other.getAddress().equals(node.getAddress()))
             .thenComparing(other -> other.getZone().equals(node.getZone()));
     for (Placement placement : List.copyOf(placements)) {
-      if (placement.leaving().contains(nodeId) && !placement.arriving().isEmpty()) {
+      if (placement.removingReplicas().contains(nodeId) && !placement.addingReplicas().isEmpty()) {
         NodeRecord replacement =
             placement
-                .arriving()
+                .addingReplicas()
                 .intStream()
                 .mapToObj(id -> requireNonNull(nodes.get(id)))
                 .max(similarity)

@@ -22,7 +22,7 @@ public enum NodeState {
   DISPLACED;
 
   /** Returns whether the node's replicas must move to other nodes. */
-  public boolean isVacating() {
+  public boolean mustMoveReplicas() {
     return this == DRAINING || this == REMOVING || isDiskLost();
   }
 

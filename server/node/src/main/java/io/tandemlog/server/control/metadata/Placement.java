@@ -11,30 +11,30 @@ import java.util.stream.IntStream;
  *
  * @param version the metadata version that last changed this placement
  * @param target the intended voters; the first is the preferred leader
- * @param arriving the nodes of {@code target} that may not be voters yet
- * @param leaving the nodes outside {@code target} that may still be members
- * @param founders the group's first configuration, until its first move has finished
+ * @param addingReplicas the nodes of {@code target} that may not be voters yet
+ * @param removingReplicas the nodes outside {@code target} that may still be members
+ * @param initialVoters the group's first configuration, until its first move has finished
  */
 public record Placement(
     int groupId,
     long version,
     IntList target,
-    IntList arriving,
-    IntList leaving,
-    IntList founders) {
+    IntList addingReplicas,
+    IntList removingReplicas,
+    IntList initialVoters) {
 
   public boolean isMoving() {
-    return !arriving.isEmpty() || !leaving.isEmpty();
+    return !addingReplicas.isEmpty() || !removingReplicas.isEmpty();
   }
 
   /** Returns whether the node must keep a replica of the group. */
   public boolean isHostedBy(int nodeId) {
-    return target.contains(nodeId) || leaving.contains(nodeId);
+    return target.contains(nodeId) || removingReplicas.contains(nodeId);
   }
 
   /** Returns the nodes that keep a replica of the group. */
   public IntStream streamHosts() {
-    return IntStream.concat(target.intStream(), leaving.intStream());
+    return IntStream.concat(target.intStream(), removingReplicas.intStream());
   }
 
   /**
@@ -46,16 +46,16 @@ public record Placement(
   }
 
   Placement withTarget(long newVersion, IntList newTarget) {
-    IntStream newArriving =
-        newTarget.intStream().filter(id -> !target.contains(id) || arriving.contains(id));
-    IntStream newLeaving = streamHosts().filter(id -> !newTarget.contains(id));
+    IntStream newAddingReplicas =
+        newTarget.intStream().filter(id -> !target.contains(id) || addingReplicas.contains(id));
+    IntStream newRemovingReplicas = streamHosts().filter(id -> !newTarget.contains(id));
     return new Placement(
         groupId,
         newVersion,
         new IntImmutableList(newTarget),
-        IntImmutableList.toList(newArriving),
-        IntImmutableList.toList(newLeaving),
-        founders);
+        IntImmutableList.toList(newAddingReplicas),
+        IntImmutableList.toList(newRemovingReplicas),
+        initialVoters);
   }
 
   Placement withMoveFinished(long newVersion) {
@@ -76,8 +76,8 @@ public record Placement(
     Wire.writeVarint(output, groupId);
     Wire.writeVarint(output, version);
     NodeIds.write(output, target);
-    NodeIds.write(output, arriving);
-    NodeIds.write(output, leaving);
-    NodeIds.write(output, founders);
+    NodeIds.write(output, addingReplicas);
+    NodeIds.write(output, removingReplicas);
+    NodeIds.write(output, initialVoters);
   }
 }

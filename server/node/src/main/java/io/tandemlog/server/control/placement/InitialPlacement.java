@@ -7,8 +7,8 @@ import io.tandemlog.server.control.metadata.NodeState;
 import io.tandemlog.server.control.metadata.Placement;
 import io.tandemlog.server.control.metadata.Presence;
 import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.RetentionPolicy;
-import io.tandemlog.server.kernel.Targets;
 import io.tandemlog.server.kernel.security.TokenTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntImmutableList;
@@ -41,13 +41,16 @@ public final class InitialPlacement {
     return nodeCount >= 5 ? 5 : nodeCount >= 3 ? 3 : 1;
   }
 
-  /** Assigns ids from 1 in the order of {@code founders}, and places every group. */
+  /** Assigns ids from 1 in the order of {@code initialNodes}, and places every group. */
   public static ClusterMetadata createMetadata(
-      long clusterId, List<NodeDescription> founders, int partitionCount, int replicationFactor) {
+      long clusterId,
+      List<NodeDescription> initialNodes,
+      int partitionCount,
+      int replicationFactor) {
     TreeMap<Integer, NodeRecord> nodes = new TreeMap<>();
-    for (NodeDescription founder : founders) {
+    for (NodeDescription initialNode : initialNodes) {
       int nodeId = nodes.size() + 1;
-      nodes.put(nodeId, new NodeRecord(nodeId, 1, NodeState.ACTIVE, Presence.PRESENT, founder));
+      nodes.put(nodeId, new NodeRecord(nodeId, 1, NodeState.ACTIVE, Presence.PRESENT, initialNode));
     }
     int[] ring = buildRing(nodes.values());
     int replicaCount = Math.min(replicationFactor, ring.length);
@@ -58,7 +61,7 @@ public final class InitialPlacement {
     List<Integer> partitionIds =
         IntStream.range(0, partitionCount)
             .boxed()
-            .sorted(Comparator.comparingInt(id -> Targets.getLoopIndex(id, 1 << 30)))
+            .sorted(Comparator.comparingInt(id -> MessageTargets.getLoopIndex(id, 1 << 30)))
             .toList();
     Placement[] placements = new Placement[partitionCount + 1];
     int[] ringIndexes =
@@ -89,7 +92,7 @@ public final class InitialPlacement {
     int controllerRingIndex = ring.length < 4 * controllerSize ? 0 : ring.length / 2;
     placements[partitionCount] =
         createPlacement(
-            Targets.CONTROLLER_GROUP,
+            MessageTargets.CONTROLLER_GROUP,
             chooseCopyset(
                 ring,
                 controllerRingIndex,
@@ -135,10 +138,11 @@ public final class InitialPlacement {
   }
 
   /**
-   * Each member after the first is the nearest successor that has room and the lowest zone cost.
+   * Each member after the first is the nearest successor that has capacity and the lowest zone
+   * cost.
    */
   private static IntList chooseCopyset(
-      int[] ring, int startIndex, int replicaCount, ZoneRule zoneRule, IntPredicate hasRoom) {
+      int[] ring, int startIndex, int replicaCount, ZoneRule zoneRule, IntPredicate hasCapacity) {
     IntList members = IntArrayList.of(ring[startIndex]);
     while (members.size() < replicaCount) {
       int bestId = ClusterView.NO_NODE;
@@ -146,7 +150,7 @@ public final class InitialPlacement {
       for (int step = 1; step < ring.length && bestRank > 0; step++) {
         int nodeId = ring[(startIndex + step) % ring.length];
         long rank =
-            (hasRoom.test(nodeId) ? 0 : 1L << 32)
+            (hasCapacity.test(nodeId) ? 0 : 1L << 32)
                 + zoneRule.getCost(members, ClusterView.NO_NODE, nodeId);
         if (rank < bestRank && !members.contains(nodeId)) {
           bestRank = rank;

@@ -9,7 +9,7 @@ import io.tandemlog.server.control.metadata.NodeRecord;
 import io.tandemlog.server.control.metadata.NodeState;
 import io.tandemlog.server.control.metadata.Placement;
 import io.tandemlog.server.control.metadata.Presence;
-import io.tandemlog.server.kernel.Targets;
+import io.tandemlog.server.kernel.MessageTargets;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
@@ -42,9 +42,9 @@ public final class Rebalancer {
   private final BitSet readyIds = new BitSet();
 
   private final int[] replicaCounts;
-  private final int[] arrivingCounts;
+  private final int[] addingReplicaCounts;
   private final BitSet[] peers;
-  private final int stayingNodeCount;
+  private final int remainingNodeCount;
   private final int replicaCount;
   private final int maxReplicasPerNode;
   private final ZoneRule partitionZoneRule;
@@ -64,19 +64,20 @@ public final class Rebalancer {
             .collect(Collectors.toSet());
     candidateIds =
         nodes.stream()
-            .filter(node -> !node.state().isVacating() && node.presence() == Presence.PRESENT)
+            .filter(node -> !node.state().mustMoveReplicas() && node.presence() == Presence.PRESENT)
             .filter(node -> !displacedAddresses.contains(node.getAddress()))
             .mapToInt(NodeRecord::id)
             .toArray();
     IntStream.of(candidateIds).filter(this::isRunning).forEach(readyIds::set);
-    stayingNodeCount = (int) nodes.stream().filter(node -> !node.state().isVacating()).count();
-    replicaCount = Math.min(metadata.replicationFactor(), stayingNodeCount);
+    remainingNodeCount =
+        (int) nodes.stream().filter(node -> !node.state().mustMoveReplicas()).count();
+    replicaCount = Math.min(metadata.replicationFactor(), remainingNodeCount);
     maxReplicasPerNode =
         ZoneRule.getMaxReplicasPerNode(
-            metadata.getPartitionCount(), replicaCount, stayingNodeCount);
+            metadata.getPartitionCount(), replicaCount, remainingNodeCount);
     partitionZoneRule = new ZoneRule(metadata.nodes(), metadata.replicationFactor());
     replicaCounts = new int[metadata.nextNodeId()];
-    arrivingCounts = new int[metadata.nextNodeId()];
+    addingReplicaCounts = new int[metadata.nextNodeId()];
     peers = new BitSet[metadata.nextNodeId()];
     Arrays.setAll(peers, _ -> new BitSet());
     metadata.placements().forEach(placement -> countPlacement(placement, 1));
@@ -86,9 +87,11 @@ public final class Rebalancer {
     updatePresences(editor, health);
     Rebalancer rebalancer = new Rebalancer(editor, health);
     ClusterMetadata metadata = editor.getResult();
-    int controllerSize = InitialPlacement.getControllerSize(rebalancer.stayingNodeCount);
+    int controllerSize = InitialPlacement.getControllerSize(rebalancer.remainingNodeCount);
     rebalancer.repairGroup(
-        Targets.CONTROLLER_GROUP, controllerSize, new ZoneRule(metadata.nodes(), controllerSize));
+        MessageTargets.CONTROLLER_GROUP,
+        controllerSize,
+        new ZoneRule(metadata.nodes(), controllerSize));
     for (int partitionId = 0; partitionId < metadata.getPartitionCount(); partitionId++) {
       rebalancer.repairGroup(partitionId, rebalancer.replicaCount, rebalancer.partitionZoneRule);
     }
@@ -135,11 +138,11 @@ public final class Rebalancer {
     }
   }
 
-  /** Drops a vacating member that no node can replace. */
+  /** Drops a member whose replicas must move, if no node can replace it. */
   private void shrinkGroup(Placement placement) {
     for (int memberId : placement.target().toIntArray()) {
       NodeRecord member = requireNonNull(editor.getResult().getNode(memberId));
-      if (member.state().isVacating() && findSuccessor(placement, member) == NO_NODE) {
+      if (member.state().mustMoveReplicas() && findSuccessor(placement, member) == NO_NODE) {
         IntList newTarget = new IntArrayList(placement.target());
         newTarget.rem(memberId);
         editor.setTarget(placement.groupId(), newTarget);
@@ -156,7 +159,7 @@ public final class Rebalancer {
     }
     int cost = zoneRule.getCost(placement.target(), member.id(), member.id());
     int maxCost;
-    if (member.state().isVacating()) {
+    if (member.state().mustMoveReplicas()) {
       maxCost = Integer.MAX_VALUE;
     } else if (member.presence() == Presence.LONG_DOWN) {
       // The node may return, so the replicas of a lost zone are not copied into the other zones.
@@ -176,7 +179,7 @@ public final class Rebalancer {
     }
     NodeRecord successor = editor.getResult().findNodeAt(member.getAddress());
     return successor == null
-            || successor.state().isVacating()
+            || successor.state().mustMoveReplicas()
             || successor.presence() != Presence.PRESENT
             || placement.target().contains(successor.id())
         ? NO_NODE
@@ -190,7 +193,7 @@ public final class Rebalancer {
    */
   private int chooseDestination(Placement placement, int sourceId, ZoneRule zoneRule, int maxCost) {
     IntList target = placement.target();
-    boolean isPartition = placement.groupId() != Targets.CONTROLLER_GROUP;
+    boolean isPartition = placement.groupId() != MessageTargets.CONTROLLER_GROUP;
     int bestId = NO_NODE;
     long bestRank = Long.MAX_VALUE;
     for (int nodeId : candidateIds) {
@@ -278,7 +281,7 @@ public final class Rebalancer {
       return false;
     }
     ClusterMetadata metadata = editor.getResult();
-    return placement.arriving().intStream().allMatch(health::isUp)
+    return placement.addingReplicas().intStream().allMatch(health::isUp)
         && placement.target().intStream().filter(id -> !metadata.isLost(id)).count()
             >= placement.getMinVoterCount();
   }
@@ -294,7 +297,8 @@ public final class Rebalancer {
 
   /** Replaces {@code sourceId}, or adds a replica if it is {@code NO_NODE}, within the limits. */
   private boolean tryMove(Placement placement, int sourceId, int destinationId) {
-    if (arrivingCounts[destinationId] >= MAX_ARRIVING_PER_NODE || moveCount >= MAX_MOVES_PER_PLAN) {
+    if (addingReplicaCounts[destinationId] >= MAX_ARRIVING_PER_NODE
+        || moveCount >= MAX_MOVES_PER_PLAN) {
       return false;
     }
     IntList target = new IntArrayList(placement.target());
@@ -311,13 +315,14 @@ public final class Rebalancer {
   }
 
   private void countPlacement(Placement placement, int sign) {
-    if (placement.groupId() == Targets.CONTROLLER_GROUP) {
+    if (placement.groupId() == MessageTargets.CONTROLLER_GROUP) {
       return;
     }
     boolean isActive = isMoveActive(placement);
     for (int memberId : placement.target().toIntArray()) {
       replicaCounts[memberId] += sign;
-      arrivingCounts[memberId] += isActive && placement.arriving().contains(memberId) ? sign : 0;
+      addingReplicaCounts[memberId] +=
+          isActive && placement.addingReplicas().contains(memberId) ? sign : 0;
       placement.target().intStream().forEach(peers[memberId]::set);
     }
   }

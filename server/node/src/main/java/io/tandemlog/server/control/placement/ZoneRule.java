@@ -29,7 +29,7 @@ final class ZoneRule {
   ZoneRule(SortedMap<Integer, NodeRecord> nodes, int replicaCount) {
     Map<String, Integer> zoneSizes = new HashMap<>();
     for (NodeRecord node : nodes.values()) {
-      if (!node.state().isVacating()) {
+      if (!node.state().mustMoveReplicas()) {
         zoneSizes.merge(node.getZone(), 1, Integer::sum);
       }
     }

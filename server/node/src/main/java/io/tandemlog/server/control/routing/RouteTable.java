@@ -4,7 +4,7 @@ import static io.tandemlog.server.kernel.ClusterView.NO_NODE;
 
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.kernel.HistoryEpochs;
-import io.tandemlog.server.kernel.Targets;
+import io.tandemlog.server.kernel.MessageTargets;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.Map;
@@ -53,7 +53,7 @@ public final class RouteTable {
     for (int index = 0; index < leaders.length; index++) {
       if (leaders[index] == nodeId
           && !termsByGroup.containsKey(
-              index == partitionCount ? Targets.CONTROLLER_GROUP : index)) {
+              index == partitionCount ? MessageTargets.CONTROLLER_GROUP : index)) {
         setRoute(index, NO_NODE, changes);
       }
     }

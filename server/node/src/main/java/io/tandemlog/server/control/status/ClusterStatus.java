@@ -5,8 +5,8 @@ import io.tandemlog.server.control.command.ProblemList;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.Placement;
 import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.ScrubStatus;
-import io.tandemlog.server.kernel.Targets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -115,7 +115,7 @@ public final class ClusterStatus {
                   .configuration()
                   .hasQuorum(id -> id != nodeId && hasWorkingReplica(groupId, id));
       if (placement.isHostedBy(nodeId) && !keepsQuorum) {
-        if (groupId == Targets.CONTROLLER_GROUP) {
+        if (groupId == MessageTargets.CONTROLLER_GROUP) {
           risks.add("the controller would have no majority of caught-up voters");
         } else {
           partitionIds.add(groupId);

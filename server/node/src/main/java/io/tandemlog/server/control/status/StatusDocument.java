@@ -9,8 +9,8 @@ import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.NodeRecord;
 import io.tandemlog.server.control.metadata.NodeState;
 import io.tandemlog.server.control.metadata.Placement;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.ScrubStatus;
-import io.tandemlog.server.kernel.Targets;
 import io.tandemlog.storage.DiskUsage;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,13 +24,16 @@ public final class StatusDocument {
   private StatusDocument() {}
 
   /** Describes the nodes that wait for {@code init}. */
-  public static JsonObject describeRoster(List<NodeDescription> roster, Problem problem) {
+  public static JsonObject describePendingNodes(
+      List<NodeDescription> pendingNodes, Problem problem) {
     ProblemList problems = new ProblemList();
     problems.add(problem);
     return problems
         .writeTo(new JsonObject().put("cluster_id", null))
         .put("verified", false)
-        .put("nodes", roster.stream().map(node -> describeNode(0, "joining", node, 0, 0)).toList())
+        .put(
+            "nodes",
+            pendingNodes.stream().map(node -> describeNode(0, "joining", node, 0, 0)).toList())
         .put("partitions", List.of());
   }
 
@@ -96,8 +99,8 @@ public final class StatusDocument {
         .put(
             "controller",
             new JsonObject()
-                .put("leader", status.getLeader(Targets.CONTROLLER_GROUP))
-                .put("members", metadata.getPlacement(Targets.CONTROLLER_GROUP).target()))
+                .put("leader", status.getLeader(MessageTargets.CONTROLLER_GROUP))
+                .put("members", metadata.getPlacement(MessageTargets.CONTROLLER_GROUP).target()))
         .put("partition_count", metadata.getPartitionCount())
         .put("replication_factor", metadata.replicationFactor())
         .put("in_doubt", inDoubtCount)

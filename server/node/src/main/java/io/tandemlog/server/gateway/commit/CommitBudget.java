@@ -61,7 +61,7 @@ public final class CommitBudget {
   }
 
   /** Returns whether a connection with {@code connectionBytes} in flight may add a transaction. */
-  boolean admits(long connectionBytes, int transactionBytes) {
+  boolean canAdmitTransaction(long connectionBytes, int transactionBytes) {
     // A client learns of a smaller window late, so only the fixed limits refuse.
     return inFlightBytes < maxBudgetBytes
         || (inFlightBytes < 4 * maxBudgetBytes && connectionBytes < windowBytes)
@@ -88,7 +88,7 @@ public final class CommitBudget {
   }
 
   /** Adapts the budget to the commits since the last call, and shares it anew. */
-  public void adjust(long nowNanos, int nodeCount, int activeConnectionCount) {
+  public void updateBudget(long nowNanos, int nodeCount, int activeConnectionCount) {
     long sampleNanos = Math.max(1, nowNanos - sampleStartNanos);
     peakBytesPerNano =
         Math.max(

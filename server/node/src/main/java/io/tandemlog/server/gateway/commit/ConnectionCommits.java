@@ -104,9 +104,9 @@ public final class ConnectionCommits {
         return;
       }
       inFlight.put(sequence, new InFlight(sequence, chargedBytes, partitions, nowNanos));
-      charge(chargedBytes);
+      addInFlightBytes(chargedBytes);
       highestSequence = Math.max(highestSequence, sequence);
-      scatter(frame, partitions);
+      sendPrepares(frame, partitions);
     } catch (InvalidRequestException e) {
       context.counters().increment("commit.refused_by_gateway." + e.getError().code());
       e.getError().write(beginResult(sequence).writeByte(CommitStatus.REFUSED));
@@ -119,7 +119,7 @@ public final class ConnectionCommits {
     long sequence = Wire.readVarint(body);
     InFlight transaction = inFlight.remove(sequence);
     if (transaction != null) {
-      charge(-transaction.chargedBytes);
+      addInFlightBytes(-transaction.chargedBytes);
       int status = body.getByte(body.readerIndex());
       if (status == CommitStatus.ABORTED) {
         ErrorDetail reason = ErrorDetail.read(body.skipBytes(1));
@@ -210,7 +210,7 @@ public final class ConnectionCommits {
   }
 
   public void close() {
-    charge(-inFlightBytes);
+    addInFlightBytes(-inFlightBytes);
     inFlight.clear();
     forwardFinish();
   }
@@ -233,7 +233,7 @@ public final class ConnectionCommits {
         return diskError;
       }
     }
-    if (!budget.admits(inFlightBytes, chargedBytes)) {
+    if (!budget.canAdmitTransaction(inFlightBytes, chargedBytes)) {
       String message = "node " + cluster.getLocalNodeId() + " has too many transactions in flight";
       return new ErrorDetail(ErrorCode.OVERLOADED, message, "", "", -1);
     }
@@ -269,7 +269,7 @@ public final class ConnectionCommits {
     return nodeId != ClusterView.NO_NODE && !context.cluster().isPeerSuspect(nodeId);
   }
 
-  private void scatter(CommitFrame frame, int[] partitions) {
+  private void sendPrepares(CommitFrame frame, int[] partitions) {
     Messenger messenger = context.messenger();
     for (int partitionId : partitions) {
       int nodeId = context.cluster().getLeader(partitionId);
@@ -308,12 +308,12 @@ public final class ConnectionCommits {
   private void requestResend(InFlight transaction, String counterName) {
     context.counters().increment(counterName);
     inFlight.remove(transaction.sequence);
-    charge(-transaction.chargedBytes);
+    addInFlightBytes(-transaction.chargedBytes);
     beginResult(transaction.sequence).writeByte(CommitStatus.RESEND);
     output.endFrame();
   }
 
-  private void charge(long bytes) {
+  private void addInFlightBytes(long bytes) {
     inFlightBytes += bytes;
     budget.add(bytes);
   }

@@ -170,12 +170,14 @@ final class ClientConnection implements ConnectionHandler {
   }
 
   /** Returns whether the client counts when gateways are balanced. */
-  boolean isLoad() {
+  boolean isCountedForBalancing() {
     return commits != null && (usesStreams || commits.hasCommitted());
   }
 
   boolean isMovable() {
-    return acceptsMove && isLoad() && gateway.loop.getNanos() - startNanos >= MIN_MOVABLE_AGE_NANOS;
+    return acceptsMove
+        && isCountedForBalancing()
+        && gateway.loop.getNanos() - startNanos >= MIN_MOVABLE_AGE_NANOS;
   }
 
   void sendWelcome() {

@@ -6,8 +6,8 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.BalancerMessages;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.Messenger;
-import io.tandemlog.server.kernel.Targets;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -42,7 +42,7 @@ final class ClientMover {
     long load = 0;
     long lightestWeight = Long.MAX_VALUE;
     for (ClientConnection client : clients) {
-      load += client.isLoad() ? getWeight(client) : 0;
+      load += client.isCountedForBalancing() ? getWeight(client) : 0;
       if (client.isMovable()) {
         lightestWeight = Math.min(lightestWeight, getWeight(client));
       }
@@ -53,7 +53,7 @@ final class ClientMover {
       Messenger messenger = context.messenger();
       int nodeId = context.cluster().getLocalNodeId();
       messenger
-          .begin(nodeId, Lane.CONTROL, BalancerMessages.CLIENT_LOAD, Targets.CONTROL_LOOP)
+          .begin(nodeId, Lane.CONTROL, BalancerMessages.CLIENT_LOAD, MessageTargets.CONTROL_LOOP)
           .writeByte(context.loop().getIndex())
           .writeLong(load)
           .writeLong(lightestWeight);

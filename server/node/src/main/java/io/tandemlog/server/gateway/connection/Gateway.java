@@ -101,7 +101,7 @@ public final class Gateway {
 
               @Override
               public void onWritesRefused() {
-                dismissClients(CUT_OFF_REASON);
+                sendGoAwayToAll(CUT_OFF_REASON);
               }
             });
     mover = new ClientMover(context, clients.values());
@@ -140,7 +140,7 @@ public final class Gateway {
     scheduleTick();
   }
 
-  public void dismissClients(String reason) {
+  public void sendGoAwayToAll(String reason) {
     clients.values().forEach(client -> client.sendGoAway(reason, getGatewayAddresses()));
   }
 
@@ -204,7 +204,7 @@ public final class Gateway {
     isTickScheduled = false;
     long nowNanos = loop.getNanos();
     List<ClientConnection> current = List.copyOf(clients.values());
-    budget.adjust(
+    budget.updateBudget(
         nowNanos,
         services == null ? 1 : services.context().cluster().getNodeCount(),
         (int)

@@ -33,7 +33,7 @@ final class CatchUpQueue {
 
   boolean canFetch() {
     return !getNextFollows().isEmpty()
-        && outstandingBytes < Math.min(CONNECTION_BUDGET_BYTES, owner.getCatchUpRoomBytes());
+        && outstandingBytes < Math.min(CONNECTION_BUDGET_BYTES, owner.getAvailableCatchUpBytes());
   }
 
   boolean isUrgentTurn() {

@@ -51,7 +51,7 @@ final class CatchUpScheduler {
   private int outstandingBytes;
   private boolean isStartScheduled;
   private boolean isTimerSet;
-  private boolean areReadersFirst;
+  private boolean prefersActiveConsumers;
 
   CatchUpScheduler(LoopContext context, OutputBudget outputBudget) {
     // With at most half, a queue blocks only while the output budget is being polled.
@@ -78,7 +78,7 @@ final class CatchUpScheduler {
     }
   }
 
-  /** Gives the queue turns again, if it has follows and room. */
+  /** Gives the queue turns again, if it has follows and capacity. */
   void activate(CatchUpQueue queue) {
     if (!queue.isActive && queue.canFetch()) {
       queue.isActive = true;
@@ -98,11 +98,12 @@ final class CatchUpScheduler {
     List<CatchUpQueue> queues = new ArrayList<>(blockedQueues);
     blockedQueues.clear();
     queues.sort(
-        Comparator.comparing(queue -> queue.owner.output.isKnownToRead() != areReadersFirst));
+        Comparator.comparing(
+            queue -> queue.owner.output.hasConsumedOutput() != prefersActiveConsumers));
     queues.reversed().forEach(activeQueues::addFirst);
     startFetches();
     if (!queues.isEmpty() && !queues.getFirst().equals(blockedQueues.peek())) {
-      areReadersFirst = !areReadersFirst;
+      prefersActiveConsumers = !prefersActiveConsumers;
     }
   }
 
@@ -114,13 +115,13 @@ final class CatchUpScheduler {
       if (!queue.isActive) {
         continue;
       }
-      int roomBytes = queue.owner.output.getBudgetRoomBytes(outstandingBytes);
-      if (roomBytes < Math.max(MIN_FETCH_BYTES, queue.peekFollow().getLargeRecordBytes())) {
+      int availableBytes = queue.owner.output.getAvailableBudgetBytes(outstandingBytes);
+      if (availableBytes < Math.max(MIN_FETCH_BYTES, queue.peekFollow().getLargeRecordBytes())) {
         // The connection's next follow may have smaller records.
         queue.skipFollow();
         blockedQueues.add(queue);
       } else {
-        startFetch(queue, roomBytes);
+        startFetch(queue, availableBytes);
         activeQueues.add(queue);
       }
     }
@@ -130,7 +131,7 @@ final class CatchUpScheduler {
     }
   }
 
-  private void startFetch(CatchUpQueue queue, int roomBytes) {
+  private void startFetch(CatchUpQueue queue, int availableBytes) {
     boolean isUrgent = queue.isUrgentTurn();
     Follow follow = queue.takeFollow();
     Subscription subscription = follow.subscription;
@@ -141,10 +142,10 @@ final class CatchUpScheduler {
     // Without a leader the follow stays idle. The subscription's renewal advances it.
     follow.setPhase(Follow.Phase.IDLE);
     if (follow.nextOffset >= subscription.tailOffset) {
-      follow.owner.advance(follow);
+      follow.owner.advanceFollow(follow);
     } else if (follow.hasCredit()
         && context.cluster().getLeader(subscription.partitionId) != ClusterView.NO_NODE) {
-      Fetch fetch = new Fetch(follow, subscription, roomBytes, isUrgent);
+      Fetch fetch = new Fetch(follow, subscription, availableBytes, isUrgent);
       follow.setPhase(Follow.Phase.FETCHING);
       countedFetches.add(fetch);
       outstandingBytes += fetch.maxBytes;
@@ -183,7 +184,7 @@ final class CatchUpScheduler {
     final boolean isUrgent;
     final long startNanos = context.loop().getNanos();
 
-    Fetch(Follow follow, Subscription subscription, int roomBytes, boolean isUrgent) {
+    Fetch(Follow follow, Subscription subscription, int availableBytes, boolean isUrgent) {
       super(subscription.partitionId, DataMessages.FETCH);
       this.follow = follow;
       this.subscription = subscription;
@@ -207,7 +208,7 @@ final class CatchUpScheduler {
           Math.clamp(
               Math.min(limit, estimatedBytes),
               Math.max(MIN_FETCH_BYTES, follow.getLargeRecordBytes()),
-              roomBytes);
+              availableBytes);
     }
 
     @Override
@@ -240,14 +241,14 @@ final class CatchUpScheduler {
         if (follow.nextOffset < subscription.tailOffset && isNextTurnUrgent()) {
           enqueue(follow, /* isUrgent= */ true);
         } else {
-          owner.advance(follow);
+          owner.advanceFollow(follow);
         }
       }
     }
 
     /**
      * A follow that lacks only the records of the last round trip is about to go live, and one of a
-     * busy stream loses ground while it waits. Behind all others, neither would ever catch up.
+     * busy stream accumulates lag while it waits. Behind all others, neither would ever catch up.
      */
     private boolean isNextTurnUrgent() {
       return follow.nextOffset >= knownTailOffset

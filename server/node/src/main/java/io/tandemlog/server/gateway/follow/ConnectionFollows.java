@@ -72,7 +72,7 @@ public final class ConnectionFollows {
     this.access = access;
     this.service = service;
     this.output = output;
-    output.setRoomListener(() -> service.catchUp.activate(catchUpQueue));
+    output.setCapacityListener(() -> service.catchUp.activate(catchUpQueue));
   }
 
   public void onOpen(ByteBuf body) {
@@ -123,7 +123,7 @@ public final class ConnectionFollows {
     long bytes = Wire.readVarint(body);
     if (follow != null) {
       follow.addCredit(records, bytes);
-      advance(follow);
+      advanceFollow(follow);
     }
   }
 
@@ -176,12 +176,12 @@ public final class ConnectionFollows {
   }
 
   /** Returns how many record bytes may be fetched for the connection now. */
-  int getCatchUpRoomBytes() {
-    return output.hasRoomForCatchUp() ? Math.max(deliveryCredit, 0) : 0;
+  int getAvailableCatchUpBytes() {
+    return output.hasCatchUpCapacity() ? Math.max(deliveryCredit, 0) : 0;
   }
 
   boolean canDeliver(Follow follow) {
-    return follow.hasCredit() && deliveryCredit > 0 && output.hasRoom();
+    return follow.hasCredit() && deliveryCredit > 0 && output.hasCapacity();
   }
 
   /** Delivers the stored record at {@code source}'s reader index, if the follow can take it now. */
@@ -194,7 +194,7 @@ public final class ConnectionFollows {
     int index = source.readerIndex();
     int sentLength =
         length - (follow.isHeadersOnly ? StoredRecord.getDataLength(source, index) : 0);
-    if (sentLength > output.getBudgetRoomBytes(0)) {
+    if (sentLength > output.getAvailableBudgetBytes(0)) {
       return;
     }
     ByteBuf frame = Wire.reserveBytes(output.beginFrame(FrameType.RECORD), sentLength);
@@ -214,7 +214,7 @@ public final class ConnectionFollows {
   }
 
   /** Takes the next step that the follow's position, credit and stream call for. */
-  void advance(Follow follow) {
+  void advanceFollow(Follow follow) {
     Subscription subscription = follow.subscription;
     if (subscription == null
         || isClosed
@@ -337,7 +337,7 @@ public final class ConnectionFollows {
       if (follow.nextOffset == Follow.UNRESOLVED) {
         resolveStart(follow, opening.startKind, opening.startValue, opening.cursorName);
       } else {
-        advance(follow);
+        advanceFollow(follow);
       }
     }
     return !openings.isEmpty();
@@ -368,7 +368,7 @@ public final class ConnectionFollows {
             }
             follow.nextOffset = offset;
             subscription.updateTail(state.nextOffset(), state.isDeleted());
-            advance(follow);
+            advanceFollow(follow);
           }
         });
   }

@@ -10,9 +10,9 @@ import io.tandemlog.server.kernel.CacheWarmer;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.ReplayThrottle;
-import io.tandemlog.server.kernel.Targets;
 import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.messages.DataMessages;
 import io.tandemlog.server.messages.StreamName;
@@ -56,7 +56,7 @@ public final class FollowService {
     if (subscriptions != null) {
       subscriptions.discardHistoryIfRecovered();
       context.counters().increment("follow.resubscribed");
-      subscriptions.renew();
+      subscriptions.resubscribeStreams();
     }
   }
 
@@ -157,7 +157,7 @@ public final class FollowService {
         lowestOffset = Math.min(lowestOffset, follow.nextOffset);
       }
     }
-    int target = Targets.ofLoop(body.readByte());
+    int target = MessageTargets.ofLoop(body.readByte());
     Messenger messenger = context.messenger();
     ByteBuf output =
         messenger.begin(sourceNodeId, Lane.DELIVERY, DataMessages.FOLLOW_LAG_REPORT, target);

@@ -91,7 +91,7 @@ final class PartitionSubscriptions {
   }
 
   /** Sends every subscription again. */
-  void renew() {
+  void resubscribeStreams() {
     cancelRequests();
     subscriptions.forEach(unsent::enqueue);
     deferSend();

@@ -77,7 +77,7 @@ final class Subscription extends StreamName implements CacheWarmer.Source {
     Follow follow = firstFollow;
     while (follow != null) {
       Follow next = follow.next; // A follow that ends unlinks itself.
-      follow.owner.advance(follow);
+      follow.owner.advanceFollow(follow);
       follow = next;
     }
   }

@@ -38,7 +38,7 @@ public final class ClientOutput {
   private final ArrayDeque<UnsentBuffer> unsentBuffers = new ArrayDeque<>(1);
   final TransferProgress progress = new TransferProgress();
   private final Runnable endHoldTask = this::endHold;
-  private Runnable roomListener = () -> {};
+  private Runnable capacityListener = () -> {};
   private @Nullable ByteBuf buffer;
   private int frameStartIndex;
   private int sizeHint;
@@ -48,7 +48,7 @@ public final class ClientOutput {
   private long heldBytes;
 
   private int chargedBufferBytes;
-  private boolean isKnownToRead;
+  private boolean hasConsumedOutput;
   private boolean isInputPaused;
   private boolean isClosed;
   private long unwritableBytes;
@@ -73,24 +73,24 @@ public final class ClientOutput {
     this.connection = connection;
   }
 
-  /** Sets what runs when {@link #hasRoomForCatchUp} may have become true again. */
-  public void setRoomListener(Runnable roomListener) {
-    this.roomListener = roomListener;
+  /** Sets what runs when {@link #hasCatchUpCapacity} may have become true again. */
+  public void setCapacityListener(Runnable capacityListener) {
+    this.capacityListener = capacityListener;
   }
 
   /** Returns whether records may be added. Other frames are small or bounded, and always may. */
-  public boolean hasRoom() {
+  public boolean hasCapacity() {
     return (buffer == null || buffer.readableBytes() < MAX_BATCH_BYTES) && !isFull();
   }
 
-  /** Returns whether more records may be fetched. The rest of the room is for live records. */
-  public boolean hasRoomForCatchUp() {
-    return hasRoom() && connection.isWritable();
+  /** Returns whether more records may be fetched. The rest of the capacity is for live records. */
+  public boolean hasCatchUpCapacity() {
+    return hasCapacity() && connection.isWritable();
   }
 
   /** Returns the largest payload that the loop's budget admits, beside {@code reservedBytes}. */
-  public int getBudgetRoomBytes(long reservedBytes) {
-    return budget.getRoomBytes(this, reservedBytes);
+  public int getAvailableBudgetBytes(long reservedBytes) {
+    return budget.getAvailableBytes(this, reservedBytes);
   }
 
   /** Returns whether the connection must close instead of causing more output. */
@@ -99,8 +99,8 @@ public final class ClientOutput {
   }
 
   /** Returns whether the client has taken more output than a stalled one would. */
-  public boolean isKnownToRead() {
-    return isKnownToRead;
+  public boolean hasConsumedOutput() {
+    return hasConsumedOutput;
   }
 
   /** Stops or resumes reading for a reason other than unsent output. */
@@ -142,7 +142,7 @@ public final class ClientOutput {
       isReadingSuspended = false;
       updateReading();
     }
-    roomListener.run();
+    capacityListener.run();
   }
 
   public void flush() {
@@ -171,7 +171,7 @@ public final class ClientOutput {
     coalescer.recordWrite();
     connection.write(output);
     if (size >= MAX_BATCH_BYTES) {
-      loop.execute(roomListener);
+      loop.execute(capacityListener);
     }
   }
 
@@ -198,7 +198,7 @@ public final class ClientOutput {
     long sentPosition = writtenBytes - connection.getUnsentBytes();
     while (!unsentBuffers.isEmpty() && unsentBuffers.element().endPosition <= sentPosition) {
       UnsentBuffer sent = unsentBuffers.remove();
-      isKnownToRead = sent.endPosition >= KERNEL_BUFFER_BYTES;
+      hasConsumedOutput = sent.endPosition >= KERNEL_BUFFER_BYTES;
       addHeldBytes(-sent.capacity);
     }
     if (unsentBuffers.isEmpty()) {

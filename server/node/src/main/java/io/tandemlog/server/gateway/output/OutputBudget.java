@@ -16,7 +16,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class OutputBudget {
   /** What a connection may hold while the budget is exhausted, so that small records still flow. */
-  private static final int LIGHT_CONNECTION_BYTES = 64 << 10;
+  private static final int MIN_RESERVED_CONNECTION_BYTES = 64 << 10;
 
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
@@ -49,13 +49,13 @@ public final class OutputBudget {
   }
 
   /** Returns the size of the largest frame that {@code output} may add. */
-  int getRoomBytes(ClientOutput output, long reservedBytes) {
+  int getAvailableBytes(ClientOutput output, long reservedBytes) {
     if (usedBytes + reservedBytes < budgetBytes) {
       return Integer.MAX_VALUE;
     }
     output.releaseSentBuffers();
     return usedBytes < budgetBytes + budgetBytes / 2 + Limits.MAX_RECORD_DATA_BYTES
-        ? (int) Math.max(0, LIGHT_CONNECTION_BYTES - output.getHeldBytes())
+        ? (int) Math.max(0, MIN_RESERVED_CONNECTION_BYTES - output.getHeldBytes())
         : 0;
   }
 

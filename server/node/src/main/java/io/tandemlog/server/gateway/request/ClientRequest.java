@@ -30,7 +30,7 @@ final class ClientRequest {
   }
 
   /** Sends a request to a partition. Its error fails this request, and its result may end it. */
-  void ask(
+  void sendPartitionRequest(
       int partitionId, int messageType, Consumer<ByteBuf> bodyWriter, Consumer<ByteBuf> handler) {
     UpstreamRequests upstream = owner.getServices().upstream();
     UpstreamRequest request =

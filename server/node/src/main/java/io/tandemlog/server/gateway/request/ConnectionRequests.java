@@ -81,7 +81,7 @@ public final class ConnectionRequests {
           || streamCount > MAX_STREAMS_IN_REQUESTS) {
         String message = "the connection has too many unanswered requests";
         request.fail(ErrorDetail.of(ErrorCode.OVERLOADED, message));
-      } else if (budget.isExhausted() && !isLightRequest(frameType, body)) {
+      } else if (budget.isExhausted() && !isExemptFromBudget(frameType, body)) {
         request.fail(ClientRequest.MEMORY_EXHAUSTED);
       } else if (frameType == FrameType.ADMIN) {
         executeAdmin(request, Wire.readString(body), Wire.readString(body));
@@ -140,7 +140,7 @@ public final class ConnectionRequests {
   void sendResponse(long requestId, boolean isError, Consumer<ByteBuf> writer) {
     ByteBuf body = Unpooled.buffer();
     writer.accept(body.writeBoolean(isError));
-    if (body.readableBytes() > Math.max(SMALL_FRAME_BYTES, output.getBudgetRoomBytes(0))) {
+    if (body.readableBytes() > Math.max(SMALL_FRAME_BYTES, output.getAvailableBudgetBytes(0))) {
       ClientRequest.MEMORY_EXHAUSTED.write(body.clear().writeBoolean(true));
     }
     ByteBuf frame = output.beginFrame(FrameType.RESPONSE);
@@ -149,7 +149,7 @@ public final class ConnectionRequests {
     output.endFrame();
   }
 
-  private boolean isLightRequest(int frameType, ByteBuf body) {
+  private boolean isExemptFromBudget(int frameType, ByteBuf body) {
     return requests.size() == 1
         && frameType != FrameType.LIST_STREAMS
         && body.readableBytes() <= SMALL_FRAME_BYTES;
@@ -182,7 +182,7 @@ public final class ConnectionRequests {
               name.writeName(message);
               Wire.writeVarint(message, offset);
             };
-        request.ask(
+        request.sendPartitionRequest(
             services.getPartition(name),
             DataMessages.TRIM,
             bodyWriter,
@@ -198,7 +198,7 @@ public final class ConnectionRequests {
    */
   private void deleteStream(ClientRequest request, StreamName name) {
     int partitionId = getServices().getPartition(name);
-    request.ask(
+    request.sendPartitionRequest(
         partitionId,
         DataMessages.STAT,
         name::writeName,
@@ -207,7 +207,7 @@ public final class ConnectionRequests {
           if (state.nextOffset() == 0 && state.cursors().isEmpty() && !state.isDeleted()) {
             request.fail(ErrorDetail.ofNotFound(name.toString()));
           } else {
-            request.ask(
+            request.sendPartitionRequest(
                 partitionId,
                 DataMessages.DELETE,
                 name::writeName,

@@ -5,8 +5,8 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.Messenger;
-import io.tandemlog.server.kernel.Targets;
 import io.tandemlog.server.messages.DataMessages;
 import io.tandemlog.server.messages.StreamName;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -54,7 +54,7 @@ public final class ExplainRequests {
       request.succeedWithJson(json.toString());
       return;
     }
-    request.ask(
+    request.sendPartitionRequest(
         partitionId,
         DataMessages.EXPLAIN,
         name::writeName,
@@ -73,7 +73,7 @@ public final class ExplainRequests {
       int nodeId = Wire.readVarintAsInt(subscribers);
       int loopMask = Wire.readVarintAsInt(subscribers);
       collector.missingCount += Integer.bitCount(loopMask);
-      int target = Targets.ofLoopMask(loopMask);
+      int target = MessageTargets.ofLoopMask(loopMask);
       ByteBuf output =
           messenger.begin(nodeId, Lane.DELIVERY, DataMessages.FOLLOW_LAG_QUERY, target);
       Wire.writeVarint(output, partitionId);

@@ -58,7 +58,8 @@ final class ListRequest {
 
   void start() {
     while (nextPartition < Math.min(partitionCount, answerCount + MAX_OUTSTANDING_PARTITIONS)) {
-      request.ask(nextPartition++, DataMessages.LIST, this::writeRange, this::mergeEntries);
+      request.sendPartitionRequest(
+          nextPartition++, DataMessages.LIST, this::writeRange, this::mergeEntries);
     }
   }
 

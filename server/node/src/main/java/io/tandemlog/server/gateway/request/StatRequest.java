@@ -57,7 +57,7 @@ final class StatRequest {
     Runnable next = isSnapshot ? this::startSecondPhase : this::sendResult;
     for (int i = 0; i < names.length; i++) {
       int index = i;
-      request.ask(
+      request.sendPartitionRequest(
           services.getPartition(names[i]),
           DataMessages.STAT,
           output -> {
@@ -81,7 +81,7 @@ final class StatRequest {
       int index = i;
       long knownNextOffset =
           StreamState.read(Unpooled.wrappedBuffer(encodedStates[i])).nextOffset();
-      request.ask(
+      request.sendPartitionRequest(
           services.getPartition(names[i]),
           DataMessages.STAT_AT,
           output -> {

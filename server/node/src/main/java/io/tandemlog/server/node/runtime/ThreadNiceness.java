@@ -45,7 +45,7 @@ public final class ThreadNiceness {
   }
 
   /** Adds {@code increment} to the calling thread's nice value, which Linux keeps per thread. */
-  static void raise(int increment) {
+  static void lowerThreadPriority(int increment) {
     try {
       findFunction("nice", ValueLayout.JAVA_INT).invokeExact(increment);
     } catch (Throwable e) {

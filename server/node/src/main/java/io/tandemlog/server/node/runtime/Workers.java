@@ -82,7 +82,7 @@ final class Workers {
         : task ->
             factory.newThread(
                 () -> {
-                  ThreadNiceness.raise(BACKGROUND_NICENESS);
+                  ThreadNiceness.lowerThreadPriority(BACKGROUND_NICENESS);
                   task.run();
                 });
   }

@@ -45,7 +45,7 @@ final class Admission {
   /**
    * By hash of the key. A collision only causes a retryable refusal while the holder is unfinished.
    */
-  private final Long2ObjectOpenHashMap<Attempt> claims = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectOpenHashMap<CommitAttempt> claims = new Long2ObjectOpenHashMap<>();
 
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private List<Waiter> nextLookup = new ArrayList<>();
@@ -55,7 +55,7 @@ final class Admission {
   private boolean isClosed;
 
   private static final class Waiter {
-    final Attempt attempt;
+    final CommitAttempt attempt;
     final Prepare prepare;
     final long seenTimestamp;
     final long keyHash;
@@ -68,7 +68,7 @@ final class Admission {
     boolean isKeyClaimed;
     @Nullable KeyResult storedResult;
 
-    Waiter(Attempt attempt, Prepare prepare, long seenTimestamp, ByteBuf payload) {
+    Waiter(CommitAttempt attempt, Prepare prepare, long seenTimestamp, ByteBuf payload) {
       this.attempt = attempt;
       this.prepare = prepare;
       this.seenTimestamp = seenTimestamp;
@@ -92,7 +92,7 @@ final class Admission {
   }
 
   /** Logs a PREPARE or a FENCE for the transaction, now or after its key's lookup. */
-  void admit(Attempt attempt, Prepare prepare, long seenTimestamp, ByteBuf payload) {
+  void admit(CommitAttempt attempt, Prepare prepare, long seenTimestamp, ByteBuf payload) {
     attempt.localRefusal = findRefusal(seenTimestamp);
     if (attempt.localRefusal != null) {
       context.counters().increment("commit.refused_by_leader." + attempt.localRefusal.code());
@@ -107,17 +107,17 @@ final class Admission {
     }
   }
 
-  void claimKey(Attempt attempt, IdempotencyKey key) {
+  void claimKey(CommitAttempt attempt, IdempotencyKey key) {
     claimKey(attempt, KeyTable.hashKey(key.scopedName()));
   }
 
-  private void claimKey(Attempt attempt, long keyHash) {
+  private void claimKey(CommitAttempt attempt, long keyHash) {
     attempt.hasClaimedKey = true;
     attempt.claimedKeyHash = keyHash;
     claims.put(keyHash, attempt);
   }
 
-  void releaseKey(Attempt attempt) {
+  void releaseKey(CommitAttempt attempt) {
     if (attempt.hasClaimedKey) {
       claims.remove(attempt.claimedKeyHash);
     }
@@ -242,7 +242,7 @@ final class Admission {
 
   /** Claims the key or records why that fails. Returns false if only the store can tell. */
   private boolean tryCheckKey(Waiter waiter, IdempotencyKey key) {
-    Attempt holder = claims.get(waiter.keyHash);
+    CommitAttempt holder = claims.get(waiter.keyHash);
     if (holder != null) {
       refuseKey(waiter.attempt, key, null);
       return true;
@@ -270,7 +270,7 @@ final class Admission {
     return true;
   }
 
-  private void refuseKey(Attempt attempt, IdempotencyKey key, @Nullable KeyResult original) {
+  private void refuseKey(CommitAttempt attempt, IdempotencyKey key, @Nullable KeyResult original) {
     if (original != null) {
       context.counters().increment("commit.duplicate_key");
       attempt.original = original;

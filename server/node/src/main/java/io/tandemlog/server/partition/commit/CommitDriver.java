@@ -41,9 +41,10 @@ public final class CommitDriver {
   private final EntryWriter entries;
   private final CommitMessages messages;
   private final Admission admission;
-  private final Recovery recovery;
+  private final InDoubtResolver inDoubtResolver;
   private final ExpiryDriver expiry;
-  private final WarmableSet<Attempt> attempts = new WarmableSet<>(64, Hash.VERY_FAST_LOAD_FACTOR);
+  private final WarmableSet<CommitAttempt> attempts =
+      new WarmableSet<>(64, Hash.VERY_FAST_LOAD_FACTOR);
 
   public CommitDriver(
       LoopContext context,
@@ -58,7 +59,7 @@ public final class CommitDriver {
     this.entries = entries;
     messages = new CommitMessages(context, state.getPartitionId());
     admission = new Admission(context, replica, state, entries, settings);
-    recovery = new Recovery(context, attempts, entries, messages);
+    inDoubtResolver = new InDoubtResolver(context, attempts, entries, messages);
     expiry = new ExpiryDriver(context, replica, state, entries, settings);
   }
 
@@ -66,23 +67,23 @@ public final class CommitDriver {
   public void start() {
     for (Transaction transaction : transactions.getUnfinished()) {
       context.counters().increment("commit.inherited");
-      Attempt attempt = getOrCreateAttempt(transaction);
+      CommitAttempt attempt = getOrCreateAttempt(transaction);
       Prepare prepare = transaction.getPrepare();
       attempt.isAdmitted = true;
       if (prepare.key() != null) {
         admission.claimKey(attempt, prepare.key());
       }
       attempt.attach(transaction);
-      advance(attempt, transaction);
-      recovery.queryPeers(attempt);
+      advanceTransaction(attempt, transaction);
+      inDoubtResolver.queryPeers(attempt);
     }
     expiry.start();
   }
 
   public void close() {
-    attempts.forEach(Attempt::detach);
+    attempts.forEach(CommitAttempt::detach);
     admission.close();
-    recovery.close();
+    inDoubtResolver.close();
     expiry.close();
   }
 
@@ -90,8 +91,8 @@ public final class CommitDriver {
     return admission.isAnyDiskFull();
   }
 
-  public Recovery getRecovery() {
-    return recovery;
+  public InDoubtResolver getInDoubtResolver() {
+    return inDoubtResolver;
   }
 
   public void warmPrepare(ByteBuf body, CacheWarmer warmer) {
@@ -108,13 +109,13 @@ public final class CommitDriver {
     int gatewayLoopIndex = body.readByte();
     long seenTimestamp = body.readLong();
     Prepare prepare = Prepare.read(body, 0);
-    Attempt attempt = getOrCreateAttempt(prepare.id());
+    CommitAttempt attempt = getOrCreateAttempt(prepare.id());
     attempt.gatewayNodeId = gatewayNodeId;
     attempt.gatewayLoopIndex = gatewayLoopIndex;
     if (attempt.transaction != null) {
       context.counters().increment("commit.prepare_repeated");
       attempt.isVoteSent = false;
-      advance(attempt, attempt.transaction);
+      advanceTransaction(attempt, attempt.transaction);
       return;
     }
     attempt.peers = prepare.peers();
@@ -122,7 +123,7 @@ public final class CommitDriver {
     if (!attempt.isAdmitted
         && !finishIfKnown(attempt, prepare.submitMicros(), prepare.contentDigest())) {
       attempt.isAdmitted = true;
-      recovery.startTimer(attempt, body.readableBytes());
+      inDoubtResolver.startTimer(attempt, body.readableBytes());
       admission.admit(attempt, prepare, seenTimestamp, body);
     }
   }
@@ -132,7 +133,7 @@ public final class CommitDriver {
     int peer = Wire.readVarintAsInt(body);
     long vote = body.readLong();
     ErrorDetail refusal = vote == Operation.ABORT ? ErrorDetail.read(body) : null;
-    Attempt attempt = attempts.get(id);
+    CommitAttempt attempt = attempts.get(id);
     if (attempt == null) {
       Transaction finished = transactions.find(id);
       if (finished != null) {
@@ -153,7 +154,7 @@ public final class CommitDriver {
       attempt.addNoVote(peer, refusal);
     }
     if (attempt.transaction != null) {
-      advance(attempt, attempt.transaction);
+      advanceTransaction(attempt, attempt.transaction);
     }
   }
 
@@ -167,9 +168,9 @@ public final class CommitDriver {
       messages.sendNoVote(peer, id, RECOVERY_ABORT);
       return;
     }
-    Attempt attempt = getOrCreateAttempt(id);
+    CommitAttempt attempt = getOrCreateAttempt(id);
     if (attempt.transaction != null) {
-      recovery.repeatAnswer(attempt, attempt.transaction, peer);
+      inDoubtResolver.repeatAnswer(attempt, attempt.transaction, peer);
       return;
     }
     attempt.addPeer(peer);
@@ -184,7 +185,7 @@ public final class CommitDriver {
     TransactionId id = TransactionId.read(body);
     int peer = Wire.readVarintAsInt(body);
     long submitMicros = body.readLong();
-    Attempt attempt = attempts.get(id);
+    CommitAttempt attempt = attempts.get(id);
     if (attempt == null || attempt.transaction == null) {
       // A participant publishes only after this partition's PREPARE, so an obsolete id has settled.
       if (transactions.find(id) != null || transactions.isObsolete(id, submitMicros)) {
@@ -211,11 +212,11 @@ public final class CommitDriver {
     }
     attempt.publishers = attempt.publishers != null ? attempt.publishers : new PartitionSet();
     attempt.publishers.add(peer);
-    advance(attempt, attempt.transaction);
+    advanceTransaction(attempt, attempt.transaction);
   }
 
   public void onSettled(ByteBuf body) {
-    Attempt attempt = attempts.get(TransactionId.read(body));
+    CommitAttempt attempt = attempts.get(TransactionId.read(body));
     if (attempt != null
         && attempt.transaction != null
         && attempt.transaction.isPublished()
@@ -233,12 +234,12 @@ public final class CommitDriver {
 
   /** Handles a PREPARE or FENCE that had no effect, because its id became obsolete meanwhile. */
   public void onIgnored(TransactionId id) {
-    finishBarred(requireNonNull(attempts.get(id)));
+    finishObsoleteAttempt(requireNonNull(attempts.get(id)));
   }
 
   public void onProgress(Transaction transaction) {
-    Attempt attempt =
-        transaction.getLeaderState() instanceof Attempt attached
+    CommitAttempt attempt =
+        transaction.getLeaderState() instanceof CommitAttempt attached
             ? attached
             : requireNonNull(attempts.get(transaction));
     if (transaction.isFinished()) {
@@ -248,12 +249,12 @@ public final class CommitDriver {
     if (attempt.transaction == null) {
       attempt.attach(transaction);
     }
-    advance(attempt, transaction);
+    advanceTransaction(attempt, transaction);
   }
 
   /** Returns the partitions whose vote an undecided transaction still needs. */
   public int[] findMissingVoters(Transaction transaction) {
-    Attempt attempt = requireNonNull(attempts.get(transaction));
+    CommitAttempt attempt = requireNonNull(attempts.get(transaction));
     return Arrays.stream(attempt.peers).filter(peer -> !attempt.voters.contains(peer)).toArray();
   }
 
@@ -263,7 +264,7 @@ public final class CommitDriver {
    * would wait for ever, or the asking leader is deposed and can log nothing.
    */
   private boolean isOtherTransaction(TransactionId id, int peer, boolean isPeerCoordinator) {
-    Attempt attempt = attempts.get(id);
+    CommitAttempt attempt = attempts.get(id);
     if (attempt != null && attempt.transaction != null) {
       return attempt.isForeignPartition(peer) || attempt.isCoordinator == isPeerCoordinator;
     }
@@ -271,18 +272,18 @@ public final class CommitDriver {
     return isPeerCoordinator && finished != null && !finished.isAborted();
   }
 
-  private Attempt getOrCreateAttempt(TransactionId id) {
-    Attempt attempt = attempts.get(id);
+  private CommitAttempt getOrCreateAttempt(TransactionId id) {
+    CommitAttempt attempt = attempts.get(id);
     if (attempt == null) {
-      attempt = new Attempt(id, context.loop().getNanos());
+      attempt = new CommitAttempt(id, context.loop().getNanos());
       attempts.add(attempt);
-      recovery.startTimer(attempt, 0);
+      inDoubtResolver.startTimer(attempt, 0);
     }
     return attempt;
   }
 
   /** Takes every step that the transaction's state and the received messages allow. */
-  private void advance(Attempt attempt, Transaction transaction) {
+  private void advanceTransaction(CommitAttempt attempt, Transaction transaction) {
     if (attempt.peers.length == 0) {
       return;
     }
@@ -300,7 +301,7 @@ public final class CommitDriver {
     }
   }
 
-  private void logDecisionIfKnown(Attempt attempt, Transaction transaction) {
+  private void logDecisionIfKnown(CommitAttempt attempt, Transaction transaction) {
     long remoteVote = attempt.getRemoteVote();
     if (remoteVote == Transaction.UNDECIDED) {
       return;
@@ -313,7 +314,7 @@ public final class CommitDriver {
     }
   }
 
-  private void reportPublication(Attempt attempt, Transaction transaction) {
+  private void reportPublication(CommitAttempt attempt, Transaction transaction) {
     if (!attempt.isCoordinator) {
       if (!attempt.isPublicationReported) {
         attempt.isPublicationReported = true;
@@ -333,7 +334,7 @@ public final class CommitDriver {
     }
   }
 
-  private boolean involvesRecoveredPartition(Attempt attempt) {
+  private boolean involvesRecoveredPartition(CommitAttempt attempt) {
     return isRecovered(replica.getGroupId())
         || Arrays.stream(attempt.peers).anyMatch(this::isRecovered);
   }
@@ -351,7 +352,7 @@ public final class CommitDriver {
         && context.loop().getNanos() - startNanos > RESEND_GRACE_NANOS) {
       replica.confirmLeadership(
           () -> {
-            Attempt attempt = attempts.get(id);
+            CommitAttempt attempt = attempts.get(id);
             if (transactions.find(id) == null && (attempt == null || !attempt.isAdmitted)) {
               context.counters().increment("commit.coordinator_lost");
               messages.sendSettled(peer, id);
@@ -360,15 +361,15 @@ public final class CommitDriver {
     }
   }
 
-  private void logSettle(Attempt attempt, Transaction transaction, long[] offsets) {
+  private void logSettle(CommitAttempt attempt, Transaction transaction, long[] offsets) {
     if (!attempt.isSettleLogged) {
       attempt.isSettleLogged = true;
       entries.appendLazily(new Operation.Settle(transaction.getOrdinal(), offsets));
     }
   }
 
-  /** Answers for an id that has finished or is barred, and returns whether it is either. */
-  private boolean finishIfKnown(Attempt attempt, long submitMicros, int contentDigest) {
+  /** Answers for an id that has finished or is obsolete, and returns whether it is either. */
+  private boolean finishIfKnown(CommitAttempt attempt, long submitMicros, int contentDigest) {
     Transaction finished = transactions.find(attempt);
     if (finished != null) {
       context.counters().increment("commit.answer_repeated");
@@ -379,7 +380,7 @@ public final class CommitDriver {
       return true;
     }
     if (transactions.isObsolete(attempt, submitMicros)) {
-      finishBarred(attempt);
+      finishObsoleteAttempt(attempt);
       return true;
     }
     return false;
@@ -390,7 +391,7 @@ public final class CommitDriver {
    * vote has other content under the id, or a deposed leader. The exception is a participant that
    * lost its part in a recovery, and now has it again from the client.
    */
-  private void voteOnSettled(Attempt attempt, Transaction settled, int contentDigest) {
+  private void voteOnSettled(CommitAttempt attempt, Transaction settled, int contentDigest) {
     for (int peer : attempt.peers) {
       if (isRecovered(peer)) {
         messages.sendYesVote(peer, settled, settled.getOutcome(), contentDigest);
@@ -400,7 +401,7 @@ public final class CommitDriver {
     }
   }
 
-  private void finish(Attempt attempt, Transaction transaction) {
+  private void finish(CommitAttempt attempt, Transaction transaction) {
     removeAttempt(attempt);
     if (!transaction.isAborted()) {
       long[] offsets = transaction.getSettledOffsets();
@@ -427,8 +428,10 @@ public final class CommitDriver {
     }
   }
 
-  /** A barred id can never be prepared here again, but it may have committed and been forgotten. */
-  private void finishBarred(Attempt attempt) {
+  /**
+   * An obsolete id can never be prepared here again, but it may have committed and been forgotten.
+   */
+  private void finishObsoleteAttempt(CommitAttempt attempt) {
     context.counters().increment("commit.obsolete_id");
     removeAttempt(attempt);
     for (int peer : attempt.peers) {
@@ -437,7 +440,7 @@ public final class CommitDriver {
     messages.sendExpired(attempt);
   }
 
-  private void removeAttempt(Attempt attempt) {
+  private void removeAttempt(CommitAttempt attempt) {
     attempts.remove(attempt);
     attempt.detach();
     admission.releaseKey(attempt);

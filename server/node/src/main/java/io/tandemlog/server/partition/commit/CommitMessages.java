@@ -8,8 +8,8 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.Messenger;
-import io.tandemlog.server.kernel.Targets;
 import io.tandemlog.server.messages.DataMessages;
 import io.tandemlog.server.messages.operation.Operation;
 import io.tandemlog.server.messages.operation.TransactionId;
@@ -110,7 +110,7 @@ final class CommitMessages {
   }
 
   /** A coordinator has no {@code offsets} if a recovery with data loss has made them unknown. */
-  void sendOffsets(Attempt attempt, int status, long timestamp, long[] offsets) {
+  void sendOffsets(CommitAttempt attempt, int status, long timestamp, long[] offsets) {
     if (offsets.length == 0) {
       sendAborted(attempt, PARTLY_LOST);
       return;
@@ -122,7 +122,7 @@ final class CommitMessages {
     }
   }
 
-  void sendAborted(Attempt attempt, ErrorDetail reason) {
+  void sendAborted(CommitAttempt attempt, ErrorDetail reason) {
     ByteBuf output = beginResult(attempt, CommitStatus.ABORTED);
     if (output != null) {
       reason.write(output);
@@ -130,7 +130,7 @@ final class CommitMessages {
     }
   }
 
-  void sendExpired(Attempt attempt) {
+  void sendExpired(CommitAttempt attempt) {
     if (beginResult(attempt, CommitStatus.EXPIRED) != null) {
       messenger.end();
     }
@@ -148,7 +148,7 @@ final class CommitMessages {
     long nowNanos = context.loop().getNanos();
     while (recentNoVotes.size() >= MAX_RECENT_NO_VOTES
         || (!recentNoVotes.isEmpty()
-            && nowNanos - recentNoVotes.element().sentNanos > Recovery.TIMEOUT_NANOS)) {
+            && nowNanos - recentNoVotes.element().sentNanos > InDoubtResolver.TIMEOUT_NANOS)) {
       recentNoVotes.remove();
     }
   }
@@ -166,11 +166,11 @@ final class CommitMessages {
   }
 
   /** Returns null unless this is the coordinator and a gateway waits for the result. */
-  private @Nullable ByteBuf beginResult(Attempt attempt, int status) {
+  private @Nullable ByteBuf beginResult(CommitAttempt attempt, int status) {
     if (!attempt.isCoordinator || attempt.gatewayNodeId == ClusterView.NO_NODE) {
       return null;
     }
-    int target = Targets.ofLoop(attempt.gatewayLoopIndex);
+    int target = MessageTargets.ofLoop(attempt.gatewayLoopIndex);
     ByteBuf output =
         messenger.begin(attempt.gatewayNodeId, Lane.COMMIT, DataMessages.RESULT, target);
     attempt.writeId(output);

@@ -5,7 +5,7 @@ package io.tandemlog.server.partition.commit;
  *
  * @param targetEntryBytes the size at which an entry is sealed before its iteration ends
  * @param maxQueuedBytes the backlog above which a leader refuses transactions
- * @param deliveryBudgetBytes one loop's budget for records on their way to gateways
+ * @param deliveryBudgetBytes one loop's budget for records that are not yet delivered to gateways
  */
 public record LeaderSettings(
     long retryWindowMicros,

@@ -19,7 +19,7 @@ public final class StoredKeys {
   private static final int MIN_CAPACITY = 2048;
   private static final int MAX_CAPACITY = 1 << 26;
 
-  /** A generation has room for at least this many checkpoints like its first. */
+  /** A generation has capacity for at least this many checkpoints like its first. */
   private static final int MIN_GENERATION_CHECKPOINTS = 4;
 
   private final int partitionId;
@@ -111,7 +111,7 @@ public final class StoredKeys {
       }
     }
     if (keys.getKeyCount() > 0) {
-      ensureRoom(changed, keys.getKeyCount(), policy);
+      ensureCapacity(changed, keys.getKeyCount(), policy);
       changed.add(changed.removeLast().append(keys, batch));
     }
     foldFilters(changed, policy);
@@ -130,7 +130,7 @@ public final class StoredKeys {
   }
 
   /** Starts a generation unless the last one can take {@code keyCount} more keys. */
-  private void ensureRoom(List<KeyGeneration> list, int keyCount, KeyPolicy policy) {
+  private void ensureCapacity(List<KeyGeneration> list, int keyCount, KeyPolicy policy) {
     long capacity = Math.max(MIN_CAPACITY, (long) MIN_GENERATION_CHECKPOINTS * keyCount);
     if (!list.isEmpty()) {
       KeyGeneration last = list.getLast();

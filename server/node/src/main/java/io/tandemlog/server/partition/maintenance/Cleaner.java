@@ -2,8 +2,8 @@ package io.tandemlog.server.partition.maintenance;
 
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.Messenger;
-import io.tandemlog.server.kernel.Targets;
 import io.tandemlog.server.messages.DataMessages;
 
 /**
@@ -23,7 +23,7 @@ public final class Cleaner {
   /** Space below this position may be free. Runs repeat until recovery no longer needs it. */
   private long garbageEndPosition;
 
-  private long surveyedPosition;
+  private long scannedPosition;
   private boolean hasNewGarbage;
 
   /** The user of the log's recent part. */
@@ -67,7 +67,7 @@ public final class Cleaner {
         context.cluster().getLocalNodeId(),
         Lane.BULK,
         DataMessages.GARBAGE_NOTICE,
-        Targets.CONTROL_LOOP);
+        MessageTargets.CONTROL_LOOP);
     messenger.end();
   }
 
@@ -84,8 +84,8 @@ public final class Cleaner {
     if (context.log().isNearlyFull()) {
       logOwner.checkpointNode(this::run);
     } else if (hasNewGarbage
-        || (surveyedPosition < garbageEndPosition
-            && logOwner.getLowestNeededPosition() > surveyedPosition)) {
+        || (scannedPosition < garbageEndPosition
+            && logOwner.getLowestNeededPosition() > scannedPosition)) {
       run();
     } else {
       scheduleCheck(0);
@@ -94,12 +94,12 @@ public final class Cleaner {
 
   private void run() {
     hasNewGarbage = false;
-    surveyedPosition = logOwner.getLowestNeededPosition();
+    scannedPosition = logOwner.getLowestNeededPosition();
     CleanerRun.Listener listener =
         (chunkCount, hasMoreToFree) -> {
           hasNewGarbage |= hasMoreToFree;
           scheduleCheck(hasMoreToFree ? 0 : chunkCount * PAUSE_NANOS_PER_CHUNK);
         };
-    new CleanerRun(context, releaser, surveyedPosition, maxCopyBytes, listener).start();
+    new CleanerRun(context, releaser, scannedPosition, maxCopyBytes, listener).start();
   }
 }

@@ -15,8 +15,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * One run of the cleaner: surveys every partition's index and drops its trimmed chunks, moves the
- * few untrimmed records out of the log's oldest part, and releases that part.
+ * One run of the cleaner: scans every partition's index and drops its trimmed chunks, moves the few
+ * untrimmed records out of the log's oldest part, and releases that part.
  */
 final class CleanerRun {
   /** A byte is moved only if that frees this many, so that copying adds little to the writes. */
@@ -57,10 +57,10 @@ final class CleanerRun {
   }
 
   void start() {
-    surveyPartition(0);
+    scanPartition(0);
   }
 
-  private void surveyPartition(int partitionId) {
+  private void scanPartition(int partitionId) {
     if (partitionId == context.cluster().getPartitionCount()) {
       chooseRelease();
       return;
@@ -69,9 +69,9 @@ final class CleanerRun {
         new IndexWalk(
             context.store(),
             partitionId,
-            (name, chunk, live) -> surveyChunk(partitionId, name, chunk, live));
+            (name, chunk, live) -> scanChunk(partitionId, name, chunk, live));
     // Payloads come first: one that is published meanwhile then shows up in the walk.
-    runJob(() -> pinPayloads(partitionId), _ -> surveyPages(partitionId, walk));
+    runJob(() -> pinPayloads(partitionId), _ -> scanPages(partitionId, walk));
   }
 
   private boolean pinPayloads(int partitionId) {
@@ -83,7 +83,7 @@ final class CleanerRun {
     return true;
   }
 
-  private void surveyPages(int partitionId, IndexWalk walk) {
+  private void scanPages(int partitionId, IndexWalk walk) {
     runJob(
         () -> {
           boolean hasMore = walk.visitPage();
@@ -95,14 +95,14 @@ final class CleanerRun {
         },
         hasMore -> {
           if (hasMore) {
-            surveyPages(partitionId, walk);
+            scanPages(partitionId, walk);
           } else {
-            surveyPartition(partitionId + 1);
+            scanPartition(partitionId + 1);
           }
         });
   }
 
-  private boolean surveyChunk(int partitionId, StreamName name, IndexChunk chunk, long liveOffset) {
+  private boolean scanChunk(int partitionId, StreamName name, IndexChunk chunk, long liveOffset) {
     chunkCount++;
     if (liveOffset == chunk.getEndOffset()) {
       trimmedChunkKeys.add(PartitionKeys.getChunkKey(partitionId, name, chunk.getEndOffset()));

@@ -4,9 +4,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.NodeLoop;
-import io.tandemlog.server.kernel.Targets;
 import io.tandemlog.server.messages.DataMessages;
 import io.tandemlog.server.messages.StoredRecord;
 import io.tandemlog.server.messages.StreamName;
@@ -95,7 +95,7 @@ public final class RecordMover {
               context.cluster().getLocalNodeId(),
               Lane.BULK,
               DataMessages.DAMAGE_NOTICE,
-              Targets.CONTROL_LOOP)
+              MessageTargets.CONTROL_LOOP)
           .writeLong(startPosition)
           .writeLong(damageEndPosition);
       messenger.end();

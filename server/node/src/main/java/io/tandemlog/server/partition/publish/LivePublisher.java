@@ -5,10 +5,10 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.BulkWork;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.Messenger;
-import io.tandemlog.server.kernel.Targets;
 import io.tandemlog.server.messages.DataMessages;
-import io.tandemlog.server.messages.Responder;
+import io.tandemlog.server.messages.RequestResponder;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.Stream;
@@ -51,7 +51,7 @@ public final class LivePublisher {
     this.streams = state.getStreams();
   }
 
-  public void onSubscribe(Responder responder, ByteBuf body) {
+  public void onSubscribe(RequestResponder responder, ByteBuf body) {
     int nodeId = responder.nodeId();
     Sweep sweep = sweepsByNode.get(nodeId);
     if (sweep != null) {
@@ -83,7 +83,8 @@ public final class LivePublisher {
       }
       // A gateway cannot refuse a push, so it fetches a record that is large for the budget.
       if (length
-          > Math.min(budgetBytes / 8, messenger.getRoomBytes(nodeId, Lane.DELIVERY, budgetBytes))) {
+          > Math.min(
+              budgetBytes / 8, messenger.getAvailableBytes(nodeId, Lane.DELIVERY, budgetBytes))) {
         context.counters().increment("follow.live_record_over_budget");
         sendTail(stream, nodeId);
         continue;
@@ -182,7 +183,7 @@ public final class LivePublisher {
 
   private ByteBuf begin(int nodeId, int loopMask, int messageType, Stream stream) {
     ByteBuf output =
-        messenger.begin(nodeId, Lane.DELIVERY, messageType, Targets.ofLoopMask(loopMask));
+        messenger.begin(nodeId, Lane.DELIVERY, messageType, MessageTargets.ofLoopMask(loopMask));
     Wire.writeVarint(output, partitionId);
     stream.writeName(output);
     return output;
@@ -190,11 +191,11 @@ public final class LivePublisher {
 
   /** Answers a SUBSCRIBE once all its streams are loaded. It runs once more than it has streams. */
   private final class SubscribeReply implements Runnable {
-    private final Responder responder;
+    private final RequestResponder responder;
     private final List<Stream> pinnedStreams = new ArrayList<>();
     private int remainingRunCount = 1;
 
-    SubscribeReply(Responder responder) {
+    SubscribeReply(RequestResponder responder) {
       this.responder = responder;
     }
 

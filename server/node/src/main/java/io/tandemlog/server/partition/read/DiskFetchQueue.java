@@ -62,11 +62,11 @@ final class DiskFetchQueue {
 
   private void startJobs() {
     isStartScheduled = false;
-    while (hasJobRoom() && !urgentFetches.isEmpty()) {
+    while (hasJobCapacity() && !urgentFetches.isEmpty()) {
       new Job(urgentFetches, /* isThrottled= */ false).start();
     }
     boolean isThrottled = throttle.shouldYield();
-    while (hasJobRoom() && !otherFetches.isEmpty()) {
+    while (hasJobCapacity() && !otherFetches.isEmpty()) {
       if (isThrottled && throttledJobCount >= throttle.getMaxJobCount()) {
         context.counters().increment("follow.fetch_throttled");
         return;
@@ -75,7 +75,7 @@ final class DiskFetchQueue {
     }
   }
 
-  private boolean hasJobRoom() {
+  private boolean hasJobCapacity() {
     return jobCount < MAX_JOB_COUNT && jobBytes < budgetBytes;
   }
 

@@ -3,19 +3,19 @@ package io.tandemlog.server.partition.read;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.protocol.Wire;
-import io.tandemlog.server.messages.Responder;
+import io.tandemlog.server.messages.RequestResponder;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.index.IndexChunk;
 import java.util.Map;
 
 /** A catch-up read of one stream: the request, and the stream's state when it was served. */
 final class Fetch {
-  final Responder responder;
+  final RequestResponder responder;
   final StreamName name;
   final long offset;
   final int maxRecords;
 
-  /** Whether the follow loses ground while it waits. Such a fetch is not throttled. */
+  /** Whether the follow's lag grows while it waits. Such a fetch is not throttled. */
   final boolean isUrgent;
 
   /** Whether {@code offset} comes from a read that a recent trim may have followed. */
@@ -29,7 +29,7 @@ final class Fetch {
   StreamState state = new StreamState(0, 0, false, Map.of());
   IndexChunk recent = new IndexChunk(0, 0);
 
-  Fetch(Responder responder, ByteBuf request) {
+  Fetch(RequestResponder responder, ByteBuf request) {
     this.responder = responder;
     name = StreamName.read(request);
     offset = Wire.readVarint(request);

@@ -6,7 +6,7 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.Messenger;
-import io.tandemlog.server.messages.Responder;
+import io.tandemlog.server.messages.RequestResponder;
 import io.tandemlog.server.partition.index.DamageListener;
 import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.state.PartitionState;
@@ -39,7 +39,7 @@ public final class FetchServer {
   public void onFetch(
       PartitionState partition,
       @Nullable StreamHistory history,
-      Responder responder,
+      RequestResponder responder,
       ByteBuf body) {
     Fetch fetch = new Fetch(responder, body);
     StreamCache streams = partition.getStreams();
@@ -73,13 +73,13 @@ public final class FetchServer {
     if (fetch.offset >= stream.getNextOffset()) {
       fetch.responder.sendError(ErrorCode.UNAVAILABLE, "this replica has not applied that offset");
     } else if (!fetch.responder.refuseIfCongested(Lane.BULK)) {
-      int roomBytes = getRoomBytes(fetch, Lane.BULK);
-      if (roomBytes == 0 || diskFetches.isFull()) {
+      int availableBytes = getAvailableBytes(fetch, Lane.BULK);
+      if (availableBytes == 0 || diskFetches.isFull()) {
         refuseForMemory(fetch);
         return;
       }
-      fetch.isReduced = roomBytes < fetch.maxBytes;
-      fetch.maxBytes = Math.min(fetch.maxBytes, roomBytes);
+      fetch.isReduced = availableBytes < fetch.maxBytes;
+      fetch.maxBytes = Math.min(fetch.maxBytes, availableBytes);
       fetch.recent = partition.findRecent(stream, fetch.offset, fetch.getEndOffset());
       if (fetch.recent.getFirstOffset() > fetch.offset || !sendCached(fetch)) {
         diskFetches.add(fetch);
@@ -87,14 +87,14 @@ public final class FetchServer {
     }
   }
 
-  private int getRoomBytes(Fetch fetch, Lane lane) {
-    return context.messenger().getRoomBytes(fetch.responder.nodeId(), lane, budgetBytes);
+  private int getAvailableBytes(Fetch fetch, Lane lane) {
+    return context.messenger().getAvailableBytes(fetch.responder.nodeId(), lane, budgetBytes);
   }
 
   private void refuseForMemory(Fetch fetch) {
     context.counters().increment("follow.fetch_over_budget");
     fetch.responder.sendError(
-        ErrorCode.OVERLOADED, "too many records are on their way to gateways");
+        ErrorCode.OVERLOADED, "the node's undelivered records exceed its delivery budget");
   }
 
   /** Returns whether it has answered. */
@@ -116,7 +116,7 @@ public final class FetchServer {
     boolean joinsLiveRecords =
         endOffset == fetch.state.nextOffset()
             && !messenger.isCongested(fetch.responder.nodeId(), Lane.DELIVERY)
-            && bytes <= getRoomBytes(fetch, Lane.DELIVERY);
+            && bytes <= getAvailableBytes(fetch, Lane.DELIVERY);
     ByteBuf output = fetch.responder.beginResult(joinsLiveRecords ? Lane.DELIVERY : Lane.BULK);
     fetch.writeHeader(Wire.reserveBytes(output, bytes));
     for (long offset = fetch.offset; offset < endOffset; offset++) {
@@ -142,7 +142,8 @@ public final class FetchServer {
       damageListener.onDamagedRecord(fetch.responder.partitionId(), fetch.name, damagedOffset);
     }
     int recordBytes = result.getPlannedBytes();
-    if (recordBytes > getRoomBytes(fetch, Lane.BULK) || (fetch.isReduced && recordBytes == 0)) {
+    if (recordBytes > getAvailableBytes(fetch, Lane.BULK)
+        || (fetch.isReduced && recordBytes == 0)) {
       refuseForMemory(fetch);
     } else if (result.hasResult()) {
       fetch.responder.sendLargeResult(Lane.BULK, result::writeResult);

@@ -7,7 +7,7 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.NodeLoop;
-import io.tandemlog.server.messages.Responder;
+import io.tandemlog.server.messages.RequestResponder;
 import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.server.partition.state.StreamCache;
 import io.tandemlog.storage.KeyValueReader;
@@ -33,7 +33,7 @@ public final class StreamListing {
   }
 
   /** Answers from the streams that changed in memory, over those in the store. */
-  public void serve(LoopContext context, StreamCache streams, Responder responder) {
+  public void serve(LoopContext context, StreamCache streams, RequestResponder responder) {
     streams.forEachChanged(
         stream -> {
           if (Arrays.compareUnsigned(stream.getBytes(), startName) >= 0

@@ -7,7 +7,7 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.NodeLoop;
-import io.tandemlog.server.messages.Responder;
+import io.tandemlog.server.messages.RequestResponder;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.operation.Operation;
 import io.tandemlog.server.partition.commit.EntryWriter;
@@ -44,7 +44,7 @@ public final class StreamRequests {
     this.history = history;
   }
 
-  public void onStat(Responder responder, ByteBuf body) {
+  public void onStat(RequestResponder responder, ByteBuf body) {
     StreamName name = StreamName.read(body);
     boolean isSnapshot = body.isReadable() && body.readBoolean();
     readLinearizably(
@@ -61,7 +61,7 @@ public final class StreamRequests {
   }
 
   /** Serves the second phase of a snapshot. The first has confirmed leadership and waited once. */
-  public void onStatAt(Responder responder, ByteBuf body) {
+  public void onStatAt(RequestResponder responder, ByteBuf body) {
     StreamName name = StreamName.read(body);
     long timestamp = body.readLong();
     long knownNextOffset = Wire.readVarint(body);
@@ -79,7 +79,7 @@ public final class StreamRequests {
     }
   }
 
-  public void onTrim(Responder responder, ByteBuf body) {
+  public void onTrim(RequestResponder responder, ByteBuf body) {
     StreamName name = StreamName.read(body);
     long offset = Wire.readVarint(body);
     readLinearizably(
@@ -100,14 +100,15 @@ public final class StreamRequests {
         });
   }
 
-  public void onDelete(Responder responder, ByteBuf body) {
+  public void onDelete(RequestResponder responder, ByteBuf body) {
     StreamName name = StreamName.read(body);
 
     entries.append(new Operation.Delete(name));
     entries.whenApplied(() -> barriers.awaitPending(name, stream -> sendState(responder, stream)));
   }
 
-  private void readLinearizably(Responder responder, StreamName name, Consumer<Stream> reader) {
+  private void readLinearizably(
+      RequestResponder responder, StreamName name, Consumer<Stream> reader) {
     if (barriers.isFull()) {
       responder.sendError(ErrorCode.OVERLOADED, "too many reads wait for transactions in doubt");
     } else {
@@ -117,7 +118,7 @@ public final class StreamRequests {
 
   /** Records below {@code knownNextOffset} are at or below {@code timestamp}; later ones may be. */
   private void sendStateAt(
-      Responder responder, Stream stream, long timestamp, long knownNextOffset) {
+      RequestResponder responder, Stream stream, long timestamp, long knownNextOffset) {
     StreamState current = stream.getState();
     StreamState past = history.undoChangesAfter(stream, timestamp);
     if (past == null) {
@@ -145,7 +146,7 @@ public final class StreamRequests {
             });
   }
 
-  private void requestNewSnapshot(Responder responder) {
+  private void requestNewSnapshot(RequestResponder responder) {
     context.counters().increment("read.snapshot_too_old");
     responder.sendResult(Lane.DELIVERY, _ -> {});
   }
@@ -194,15 +195,16 @@ public final class StreamRequests {
     return new StreamState(past.firstOffset(), endOffset, isDeleted, past.cursors());
   }
 
-  private static void sendState(Responder responder, Stream stream) {
+  private static void sendState(RequestResponder responder, Stream stream) {
     sendState(responder, stream.getState());
   }
 
-  private static void sendState(Responder responder, StreamState state) {
+  private static void sendState(RequestResponder responder, StreamState state) {
     sendState(responder, state, state::write);
   }
 
-  private static void sendState(Responder responder, StreamState state, Consumer<ByteBuf> writer) {
+  private static void sendState(
+      RequestResponder responder, StreamState state, Consumer<ByteBuf> writer) {
     if (state.cursors().isEmpty()) {
       responder.sendResult(Lane.DELIVERY, writer);
     } else {

@@ -3,10 +3,10 @@ package io.tandemlog.server.partition.retention;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.kernel.RetentionRule;
-import io.tandemlog.server.kernel.Targets;
 import io.tandemlog.server.messages.DataMessages;
 import java.util.HashMap;
 import java.util.List;
@@ -67,7 +67,7 @@ final class RetentionMessages {
     void send(Messenger messenger, int nodeId) {
       ByteBuf output =
           messenger.begin(
-              nodeId, Lane.DELIVERY, DataMessages.RETENTION_REPORT, Targets.CONTROL_LOOP);
+              nodeId, Lane.DELIVERY, DataMessages.RETENTION_REPORT, MessageTargets.CONTROL_LOOP);
       Wire.writeVarint(output, sizes.size());
       sizes.forEach(
           (prefix, size) -> {

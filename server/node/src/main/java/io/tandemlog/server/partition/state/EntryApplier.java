@@ -41,7 +41,7 @@ public final class EntryApplier {
     this.resumeApply = resumeApply;
   }
 
-  public void announce(byte[] operations) {
+  public void prefetchEntry(byte[] operations) {
     upcomingEntries.add(operations);
   }
 

@@ -73,7 +73,7 @@ final class PendingWrites {
   void add(PendingWrite write) {
     if (heap.length == 0) {
       growHeap(4);
-      place(firstWrite, firstWrite.transaction.getOrderTimestamp(), 0);
+      setHeapEntry(firstWrite, firstWrite.transaction.getOrderTimestamp(), 0);
     } else if (size == heap.length) {
       growHeap(2 * size);
     }
@@ -118,19 +118,19 @@ final class PendingWrites {
       if (!isBefore(child, write, timestamp)) {
         break;
       }
-      place(heap[child], timestamps[child], index);
+      setHeapEntry(heap[child], timestamps[child], index);
       index = child;
     }
-    place(write, timestamp, index);
+    setHeapEntry(write, timestamp, index);
   }
 
   private void siftUp(PendingWrite write, long timestamp, int index) {
     while (index > 0 && !isBefore((index - 1) / 2, write, timestamp)) {
       int parent = (index - 1) / 2;
-      place(heap[parent], timestamps[parent], index);
+      setHeapEntry(heap[parent], timestamps[parent], index);
       index = parent;
     }
-    place(write, timestamp, index);
+    setHeapEntry(write, timestamp, index);
   }
 
   private boolean isBefore(int index, PendingWrite other, long otherTimestamp) {
@@ -139,7 +139,7 @@ final class PendingWrites {
         : heap[index].transaction.compareTo(other.transaction) < 0;
   }
 
-  private void place(PendingWrite write, long timestamp, int index) {
+  private void setHeapEntry(PendingWrite write, long timestamp, int index) {
     heap[index] = write;
     timestamps[index] = timestamp;
     write.heapIndex = index;

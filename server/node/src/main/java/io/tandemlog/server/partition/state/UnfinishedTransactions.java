@@ -26,7 +26,7 @@ final class UnfinishedTransactions {
         : displaced.get(ordinal);
   }
 
-  /** Returns the ring's occupant for {@code ordinal}, which is usually that transaction. */
+  /** Returns the ring's element for {@code ordinal}, which is usually that transaction. */
   @Nullable Transaction getSlot(long ordinal) {
     return ring[getIndex(ordinal)];
   }
@@ -35,9 +35,9 @@ final class UnfinishedTransactions {
     if (getSlot(transaction.ordinal) != null && ring.length < MAX_RING_SIZE) {
       growRing();
     }
-    Transaction occupant = getSlot(transaction.ordinal);
-    if (occupant != null) {
-      displaced.put(occupant.ordinal, occupant);
+    Transaction collidingTransaction = getSlot(transaction.ordinal);
+    if (collidingTransaction != null) {
+      displaced.put(collidingTransaction.ordinal, collidingTransaction);
     }
     ring[getIndex(transaction.ordinal)] = transaction;
   }

@@ -37,7 +37,7 @@ class MoveStepTest {
   void stepFollowsFromTheConfiguration(
       String description,
       String target,
-      String arriving,
+      String addingReplicas,
       String voters,
       String learners,
       String lost,
@@ -47,7 +47,8 @@ class MoveStepTest {
 
     MoveStep step =
         MoveStep.chooseStep(
-            new Placement(0, 1, parseIds(target), parseIds(arriving), IntList.of(), IntList.of()),
+            new Placement(
+                0, 1, parseIds(target), parseIds(addingReplicas), IntList.of(), IntList.of()),
             new Configuration(parseIds(voters), parseIds(learners)),
             new MoveStep.Members(
                 1, id -> !lostIds.contains(id), lostIds::contains, id -> !lostIds.contains(id)));

@@ -2,7 +2,7 @@ package io.tandemlog.server.control.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tandemlog.server.kernel.Targets;
+import io.tandemlog.server.kernel.MessageTargets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -21,7 +21,7 @@ class ProblemListTest {
 
   @Test
   void controllerWithoutLeaderOnlyDegradesTheCluster() {
-    problems.addForGroup(Targets.CONTROLLER_GROUP, NO_LEADER);
+    problems.addForGroup(MessageTargets.CONTROLLER_GROUP, NO_LEADER);
 
     JsonObject document = problems.writeTo(new JsonObject());
 

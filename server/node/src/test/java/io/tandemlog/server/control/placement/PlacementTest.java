@@ -9,7 +9,7 @@ import io.tandemlog.server.control.metadata.MetadataEditor;
 import io.tandemlog.server.control.metadata.NodeRecord;
 import io.tandemlog.server.control.metadata.NodeState;
 import io.tandemlog.server.control.metadata.Placement;
-import io.tandemlog.server.kernel.Targets;
+import io.tandemlog.server.kernel.MessageTargets;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -41,7 +41,7 @@ class PlacementTest {
     assertThat(getSpread(countReplicas())).isLessThanOrEqualTo(1);
     assertThat(getMaxPeerCount()).isLessThanOrEqualTo(4);
     assertEachPartitionSpansZones(3);
-    assertThat(countZones(metadata.getPlacement(Targets.CONTROLLER_GROUP))).isEqualTo(3);
+    assertThat(countZones(metadata.getPlacement(MessageTargets.CONTROLLER_GROUP))).isEqualTo(3);
   }
 
   @Property(tries = 60)
@@ -77,7 +77,7 @@ class PlacementTest {
     int[][] counts = new int[nodeCount][loopCount];
     for (Placement placement : getPartitions()) {
       counts[placement.target().getInt(0) - 1][
-          Targets.getLoopIndex(placement.groupId(), loopCount)]++;
+          MessageTargets.getLoopIndex(placement.groupId(), loopCount)]++;
     }
     // An incomplete last round is spaced for even replica counts, which can add one leader.
     int limit = Math.ceilDiv(48 / loopCount + 2, nodeCount) + (48 % nodeCount == 0 ? 0 : 1);
@@ -234,7 +234,7 @@ class PlacementTest {
 
     assertThat(metadata.nodes()).containsOnlyKeys(10, 11, 12);
     assertThat(countLeaders()).containsOnly(16);
-    assertThat(metadata.getPlacement(Targets.CONTROLLER_GROUP).target().toIntArray())
+    assertThat(metadata.getPlacement(MessageTargets.CONTROLLER_GROUP).target().toIntArray())
         .containsOnly(10, 11, 12);
   }
 
@@ -245,7 +245,7 @@ class PlacementTest {
         editor -> {
           addNode(editor, "host-4", "");
           editor.setNodeState(4, NodeState.REMOVING);
-          editor.setTarget(Targets.CONTROLLER_GROUP, IntList.of(6, 2, 3, 5));
+          editor.setTarget(MessageTargets.CONTROLLER_GROUP, IntList.of(6, 2, 3, 5));
         });
     settleCluster();
 
@@ -268,11 +268,11 @@ class PlacementTest {
 
   private void formCluster(
       int nodeCount, int partitionCount, int replicaCount, IntFunction<String> zones) {
-    List<NodeDescription> founders =
+    List<NodeDescription> initialVoters =
         IntStream.range(0, nodeCount)
             .mapToObj(i -> new NodeDescription(i, "host-" + i, zones.apply(i)))
             .toList();
-    metadata = InitialPlacement.createMetadata(1, founders, partitionCount, replicaCount);
+    metadata = InitialPlacement.createMetadata(1, initialVoters, partitionCount, replicaCount);
     moveCount = 0;
   }
 
@@ -311,16 +311,16 @@ class PlacementTest {
       version = metadata.version();
       assertThat(version).as("planning converges").isLessThan(firstVersion + 500);
       editMetadata(editor -> Rebalancer.planMoves(editor, health));
-      int[] arrivingCounts = countPerNode(placement -> placement.arriving().intStream());
-      assertThat(Arrays.stream(arrivingCounts).max().orElseThrow())
+      int[] addingReplicaCounts = countPerNode(placement -> placement.addingReplicas().intStream());
+      assertThat(Arrays.stream(addingReplicaCounts).max().orElseThrow())
           .isLessThanOrEqualTo(Rebalancer.MAX_ARRIVING_PER_NODE);
-      moveCount += Arrays.stream(arrivingCounts).sum();
+      moveCount += Arrays.stream(addingReplicaCounts).sum();
       editMetadata(
           editor -> {
             metadata
                 .placements()
                 .forEach(placement -> editor.finishMove(placement.groupId(), placement.version()));
-            editor.deleteVacatedNodes();
+            editor.deleteDrainedNodes();
           });
     }
   }

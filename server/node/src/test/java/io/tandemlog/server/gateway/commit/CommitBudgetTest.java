@@ -42,7 +42,7 @@ class CommitBudgetTest {
             COMMIT_BYTES, TimeUnit.MILLISECONDS.toNanos(index < fastCount ? 20 : 3000));
       }
       nowNanos += TimeUnit.MILLISECONDS.toNanos(100);
-      budget.adjust(nowNanos, nodeCount, 1);
+      budget.updateBudget(nowNanos, nodeCount, 1);
     }
   }
 }

@@ -5,17 +5,18 @@ import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.Messenger;
-import io.tandemlog.server.kernel.Targets;
 import java.util.function.Consumer;
 
 /** Answers one request from a gateway. */
-public record Responder(
+public record RequestResponder(
     Messenger messenger, int partitionId, int nodeId, int loopIndex, long token) {
   /** Reads the start of a request. */
-  public static Responder read(
+  public static RequestResponder read(
       Messenger messenger, int sourceNodeId, int partitionId, ByteBuf body) {
-    return new Responder(messenger, partitionId, sourceNodeId, body.readByte(), body.readLong());
+    return new RequestResponder(
+        messenger, partitionId, sourceNodeId, body.readByte(), body.readLong());
   }
 
   /** Starts the response, and returns the buffer for the result. The caller ends the message. */
@@ -51,7 +52,7 @@ public record Responder(
 
   private ByteBuf begin(Lane lane) {
     ByteBuf output =
-        messenger.begin(nodeId, lane, DataMessages.RESPONSE, Targets.ofLoop(loopIndex));
+        messenger.begin(nodeId, lane, DataMessages.RESPONSE, MessageTargets.ofLoop(loopIndex));
     Wire.writeVarint(output, partitionId);
     return output.writeLong(token);
   }

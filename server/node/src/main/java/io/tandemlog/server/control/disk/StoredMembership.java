@@ -9,7 +9,7 @@ import io.tandemlog.server.replication.Continuity;
  * @param recoveredPosition the end of the log after recovery, before any append
  * @param hasContinuityMemory whether {@code continuity} outlives the process
  */
-public record Membership(
+public record StoredMembership(
     DiskIdentity identity,
     ClusterMetadata metadata,
     long recoveredPosition,

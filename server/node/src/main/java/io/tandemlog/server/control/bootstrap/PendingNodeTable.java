@@ -12,7 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /** The nodes without a cluster that have registered here recently. */
-final class Roster {
+final class PendingNodeTable {
   static final int MAX_NODE_COUNT = 4096;
 
   private final NodeLoop loop;
@@ -22,7 +22,7 @@ final class Roster {
   private record Registration(
       NodeDescription node, List<String> memberAddresses, long expiryNanos) {}
 
-  Roster(NodeLoop loop, NodeDescription self) {
+  PendingNodeTable(NodeLoop loop, NodeDescription self) {
     this.loop = loop;
     this.self = self;
   }

@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
  * Finishes the transactions whose messages may have been lost, by asking the other partitions. Its
  * timeouts affect only how soon that happens, never the outcome's safety.
  */
-public final class Recovery {
+public final class InDoubtResolver {
   /** Lost sessions and elections start recovery at once. This covers a gateway that only hangs. */
   static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
 
@@ -23,7 +23,7 @@ public final class Recovery {
   private static final long SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final LoopContext context;
-  private final Set<Attempt> attempts;
+  private final Set<CommitAttempt> attempts;
   private final EntryWriter entries;
   private final CommitMessages messages;
 
@@ -32,8 +32,11 @@ public final class Recovery {
 
   private boolean isScanScheduled;
 
-  Recovery(
-      LoopContext context, Set<Attempt> attempts, EntryWriter entries, CommitMessages messages) {
+  InDoubtResolver(
+      LoopContext context,
+      Set<CommitAttempt> attempts,
+      EntryWriter entries,
+      CommitMessages messages) {
     this.context = context;
     this.attempts = attempts;
     this.entries = entries;
@@ -48,7 +51,7 @@ public final class Recovery {
   /** Recovers the transactions that involve a partition whose messages may have been lost. */
   public void onRouteReset(int partitionId) {
     messages.repeatNoVotes(partitionId);
-    for (Attempt attempt : attempts) {
+    for (CommitAttempt attempt : attempts) {
       if (attempt.hasPeer(partitionId)) {
         queryPeers(attempt);
       }
@@ -57,14 +60,14 @@ public final class Recovery {
 
   /** Recovers the transactions whose gateway may have died before it reached every partition. */
   public void onPeerReset(int nodeId) {
-    for (Attempt attempt : attempts) {
+    for (CommitAttempt attempt : attempts) {
       if (attempt.gatewayNodeId == nodeId) {
         queryPeers(attempt);
       }
     }
   }
 
-  void startTimer(Attempt attempt, int payloadBytes) {
+  void startTimer(CommitAttempt attempt, int payloadBytes) {
     attempt.recoveryNanos =
         context.loop().getNanos() + TIMEOUT_NANOS + TIMEOUT_NANOS_PER_BYTE * payloadBytes;
     if (!isScanScheduled) {
@@ -74,7 +77,7 @@ public final class Recovery {
   }
 
   /** Asks each peer for what is missing, and repeats what that peer may be missing. */
-  void queryPeers(Attempt attempt) {
+  void queryPeers(CommitAttempt attempt) {
     Transaction transaction = attempt.transaction;
     if (transaction == null) {
       // Its PREPARE is not applied yet. The next scan after that asks.
@@ -98,7 +101,7 @@ public final class Recovery {
   }
 
   /** Sends this partition's vote and offsets again, as far as they are known. */
-  void repeatAnswer(Attempt attempt, Transaction transaction, int peer) {
+  void repeatAnswer(CommitAttempt attempt, Transaction transaction, int peer) {
     long vote = attempt.getOutgoingVote(transaction);
     if (vote != Transaction.UNDECIDED) {
       messages.sendYesVote(peer, transaction, vote);
@@ -124,7 +127,7 @@ public final class Recovery {
     // An attempt that starts later is due after this.
     long minRemainingNanos = TIMEOUT_NANOS;
     attempts.removeIf(attempt -> !attempt.isAdmitted && nowNanos - attempt.recoveryNanos >= 0);
-    for (Attempt attempt : attempts) {
+    for (CommitAttempt attempt : attempts) {
       Transaction transaction = attempt.transaction;
       if (transaction != null && nowNanos - attempt.recoveryNanos >= 0) {
         long ageNanos = nowNanos - attempt.startNanos;

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * A leader's volatile state for one unfinished transaction. Recovery can rebuild all of it, from
  * the partition's state and by asking the other partitions.
  */
-final class Attempt extends TransactionId implements CacheWarmer.Source {
+final class CommitAttempt extends TransactionId implements CacheWarmer.Source {
   private static final int[] NO_PEERS = {};
   private static final ErrorDetail REUSED_ID =
       ErrorDetail.of(ErrorCode.ABORTED, "the client sent this sequence with different contents");
@@ -65,7 +65,7 @@ final class Attempt extends TransactionId implements CacheWarmer.Source {
   boolean hasClaimedKey;
   long claimedKeyHash;
 
-  Attempt(TransactionId id, long nowNanos) {
+  CommitAttempt(TransactionId id, long nowNanos) {
     super(id);
     startNanos = nowNanos;
   }

@@ -3,9 +3,9 @@ package io.tandemlog.server.control.liveness;
 import org.jspecify.annotations.Nullable;
 
 /** What this node knows of whether another node answers probes. */
-public final class Contact {
+public final class ProbeState {
 
-  private static final int UNTRIED_ROUND_COUNT = 8;
+  private static final int UNPROBED_ROUND_COUNT = 8;
 
   public final int nodeId;
 
@@ -33,7 +33,7 @@ public final class Contact {
   boolean isQueued;
   boolean isAnswerRequested;
 
-  Contact(int nodeId) {
+  ProbeState(int nodeId) {
     this.nodeId = nodeId;
   }
 
@@ -51,11 +51,11 @@ public final class Contact {
   }
 
   /** Counts the node as down, and schedules its first probe several retry rounds from now. */
-  void markUntried(long nowNanos, double jitter) {
+  void markUnprobed(long nowNanos, double jitter) {
     isDown = true;
     needsProbe = true;
     lastProbeNanos = nowNanos;
-    retryJitter = UNTRIED_ROUND_COUNT * jitter;
+    retryJitter = UNPROBED_ROUND_COUNT * jitter;
     awaitAnswer(nowNanos);
   }
 

@@ -1,14 +1,14 @@
 package io.tandemlog.server.kernel;
 
 /** Addresses inside a node: a Raft group (non-negative) or a set of loops (negative). */
-public final class Targets {
+public final class MessageTargets {
   /** The controller's group id. A partition's group id is its index. */
   public static final int CONTROLLER_GROUP = 1 << 20;
 
   /** Loop 0, which runs the control plane. */
   public static final int CONTROL_LOOP = ofLoop(0);
 
-  private Targets() {}
+  private MessageTargets() {}
 
   public static int ofLoop(int loopIndex) {
     return ofLoopMask(1 << loopIndex);

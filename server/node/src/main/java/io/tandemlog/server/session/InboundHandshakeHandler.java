@@ -9,14 +9,14 @@ import io.tandemlog.protocol.transport.ConnectionHandler;
 import org.jspecify.annotations.Nullable;
 
 /** Handles a peer's connection on the loop of its session, until the session takes it over. */
-final class PeerArrival implements ConnectionHandler {
+final class InboundHandshakeHandler implements ConnectionHandler {
   private final SessionShard shard;
   private final @Nullable PeerHandshake validatedHandshake;
   private @Nullable Connection connection;
   private boolean isAnswered;
 
   /** {@code validatedHandshake} is null for a tunnel, whose first packet is still to be read. */
-  PeerArrival(SessionShard shard, @Nullable PeerHandshake validatedHandshake) {
+  InboundHandshakeHandler(SessionShard shard, @Nullable PeerHandshake validatedHandshake) {
     this.shard = shard;
     this.validatedHandshake = validatedHandshake;
   }
