@@ -20,7 +20,7 @@ public record ScrubStatus(
 
   /** Only the first pass has the two verifying states. The ordinals are part of the wire format. */
   public enum State {
-    /** The node has not answered, or its build has no scrub. */
+    /** The node has not answered. */
     UNKNOWN,
     VERIFYING_STORE,
     VERIFYING_LOG,
@@ -32,11 +32,7 @@ public record ScrubStatus(
     }
   }
 
-  /** Reads the status from the end of a message, where an older build sends none. */
   public static ScrubStatus read(ByteBuf input) {
-    if (!input.isReadable()) {
-      return UNKNOWN;
-    }
     int ordinal = input.readUnsignedByte();
     State state = ordinal < State.values().length ? State.values()[ordinal] : State.UNKNOWN;
     return new ScrubStatus(state, input.readLong(), input.readLong(), input.readLong());

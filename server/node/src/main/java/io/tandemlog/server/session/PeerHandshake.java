@@ -61,7 +61,7 @@ public record PeerHandshake(
 
   /** The fields up to the message version are the same in every release. */
   private static Origin readOrigin(ByteBuf input) {
-    long messageVersion = input.isReadable() ? Wire.readVarint(input) : 1;
+    long messageVersion = Wire.readVarint(input);
     if (messageVersion != MESSAGE_VERSION) {
       throw new MalformedFrameException(
           "the peer has message version %d, expected %d;".formatted(messageVersion, MESSAGE_VERSION)

@@ -222,9 +222,6 @@ class SocketSessionTest {
     identity[identity.length - 1] = 2;
     Hello hello = Hello.ofPeer(CLUSTER_ID, SECRET, identity);
     assertRefused(sendHello(hello), ErrorCode.MALFORMED_FRAME, "message version 2, expected 3");
-
-    hello = Hello.ofPeer(CLUSTER_ID, SECRET, Arrays.copyOf(identity, identity.length - 1));
-    assertRefused(sendHello(hello), ErrorCode.MALFORMED_FRAME, "message version 1, expected 3");
   }
 
   /**

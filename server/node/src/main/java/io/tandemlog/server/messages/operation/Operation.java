@@ -197,7 +197,8 @@ public sealed interface Operation
 
   /**
    * Sets or removes a rule, unless the partition's rules have reached {@code version}. Version 0,
-   * from data format 1, always applies. Logs of formats 1 and 2 may hold it; none is written.
+   * which release 0.1.0 keeps in a log of format 1, always applies. Logs of formats 1 and 2 may
+   * hold it; none is written.
    */
   record SetRetention(long version, RetentionRule rule) implements Operation {
     @Override
