@@ -63,6 +63,15 @@ final class FileTrees {
   }
 
   /**
+   * Replaces the content of {@code path}, atomically and durably. A crash or a failure may leave
+   * {@code temporaryPath}, a sibling of {@code path}, behind.
+   */
+  static void replaceFile(Path path, Path temporaryPath, byte[] content) throws IOException {
+    syncPath(Files.write(temporaryPath, content));
+    renameDurably(temporaryPath, path.getFileName().toString());
+  }
+
+  /**
    * Returns the name of {@code path}, with a number if it is taken, for data that is set aside. An
    * earlier copy is never deleted, because it may hold the only replica of some records.
    */

@@ -28,10 +28,9 @@ final class FormatFile {
 
   static void writeVersion(Path directory, int version) throws IOException {
     Path temporary = directory.resolve(TEMPORARY_NAME);
+    byte[] content = formatLine(version).getBytes(StandardCharsets.US_ASCII);
     for (String name : List.of(NAME, COPY_NAME)) {
-      Files.writeString(temporary, formatLine(version));
-      FileTrees.syncPath(temporary);
-      FileTrees.renameDurably(temporary, name);
+      FileTrees.replaceFile(directory.resolve(name), temporary, content);
     }
   }
 

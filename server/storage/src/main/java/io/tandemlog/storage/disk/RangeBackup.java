@@ -60,8 +60,7 @@ record RangeBackup(Path path) {
   private void replaceFile(byte[] bytes) throws IOException {
     Path temporaryPath = path.resolveSibling(path.getFileName() + ".new");
     try {
-      FileTrees.syncPath(Files.write(temporaryPath, bytes));
-      FileTrees.renameDurably(temporaryPath, path.getFileName().toString());
+      FileTrees.replaceFile(path, temporaryPath, bytes);
     } catch (IOException e) {
       LOGGER.warn("Cannot write {}: {}", path, e.toString());
       Files.deleteIfExists(temporaryPath);

@@ -3,6 +3,7 @@ package io.tandemlog.storage.disk;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -101,8 +102,8 @@ final class StoreParity {
           List<String> names = listNames(MANIFEST_NAME);
           if (names.size() == 1 && !readManifestName().equals(names.getFirst())) {
             Path temporaryPath = directory.resolve(CURRENT + ".new");
-            FileTrees.syncPath(Files.writeString(temporaryPath, names.getFirst() + "\n"));
-            FileTrees.renameDurably(temporaryPath, CURRENT);
+            byte[] content = (names.getFirst() + "\n").getBytes(StandardCharsets.UTF_8);
+            FileTrees.replaceFile(directory.resolve(CURRENT), temporaryPath, content);
             LOGGER.warn("Rewrote the damaged file {}", directory.resolve(CURRENT));
           }
         });
