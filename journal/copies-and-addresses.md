@@ -41,6 +41,10 @@ kept another id. Waiting nodes now also call the waiting nodes that have called 
 A node at first took its own address from the metadata until it had moved once. One seed in 1,500 showed that a copy can change
 that record, after which the original took itself for the copy, and waited for ever. Each disk now stores its own address.
 
+At first every conflict counted. But one incarnation can accept a copy of a node and later its original, and its members then know different
+histories of that disk. In the failing seeds that we traced, the surviving disk was refused for ever. Within one incarnation, a conflict now counts only
+against a waiting copy that has never been accepted.
+
 ## Other paths from a copy to its original
 
 - Gateways offered clients the addresses in the metadata, which are the original's until the controller has changed them.

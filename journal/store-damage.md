@@ -48,8 +48,9 @@ A group with lost tables is replayed from its first entry if the log still has t
 it has no proof, and the log stays pinned until a leader has restored it.
 
 Its vote floor is the last entry that its checkpoint or its log shows. A floor at the last entry known to be committed was tried first, but two
-damaged replicas then elected a third that lacked the last acknowledged record. The higher floor has a price. After a power loss an election needs
-every vote, so a former leader's floor at an entry that no other replica has stops the partition until `partition recover` restarts it.
+damaged replicas then elected a third that lacked the last acknowledged record. The higher floor at first had a price. After a power loss an election needs
+every vote, so a former leader's floor at an entry that no other replica had stopped the partition, as in seed 61. Such a replica now grants
+its vote and says that the candidate is below its floor. The candidate wins only if those voters are no majority, because the entry then cannot have been committed without an intact voter.
 
 ## Results
 
@@ -77,4 +78,4 @@ Each ran once, on a busy machine.
 A partition stops if a majority of its replicas has damage beyond parity, their logs no longer have its first entry, and no other replica is
 up to date. The damaged stores and the logs are kept, but nothing merges their intact parts.
 
-A replica that has lost its checkpoint too, and has no entry left in its log, has no vote floor. Two such replicas can elect a third that is behind.
+A replica that has lost its checkpoint too, and has no entry left in its log, has no vote floor. It reports every candidate as below its floor, so two such replicas elect nobody.

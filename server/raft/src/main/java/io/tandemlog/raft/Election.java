@@ -157,7 +157,7 @@ final class Election {
     boolean isGranted =
         leaderId == Raft.NO_MEMBER
             && request.term() > state.getTerm()
-            && state.canVoteFor(request.lastEntry());
+            && state.canGrantVote(request.lastEntry());
     environment.send(senderId, createVoteResponse(request, isGranted));
     if (isGranted) {
       yieldTo(senderId, request);
@@ -177,7 +177,7 @@ final class Election {
    * asking again because it has forgotten that it led this term.
    */
   void onVoteRequest(int senderId, VoteRequest request) {
-    if (state.hardState.votedFor() != Raft.NO_MEMBER || !state.canVoteFor(request.lastEntry())) {
+    if (state.hardState.votedFor() != Raft.NO_MEMBER || !state.canGrantVote(request.lastEntry())) {
       environment.send(senderId, createVoteResponse(request, false));
       return;
     }
@@ -202,10 +202,10 @@ final class Election {
     }
     if (response.isPreVote()) {
       if (role == Role.PRE_CANDIDATE && response.term() == state.getTerm() + 1) {
-        countPreVote(senderId, response.claim());
+        countPreVote(senderId, response.claim(), response.isBelowFloor());
       }
     } else if (isAwaitingVotes() && response.term() == state.getTerm()) {
-      countVote(senderId, response.claim());
+      countVote(senderId, response.claim(), response.isBelowFloor());
     }
   }
 
@@ -234,6 +234,7 @@ final class Election {
         isGranted ? request.term() : state.getTerm(),
         request.isPreVote(),
         isGranted,
+        state.isBelowFloor(request.lastEntry()),
         request.startId(),
         environment.getProofClaim());
   }
@@ -249,11 +250,11 @@ final class Election {
     preVotes.clear();
     startTimeout(Timing.computeBackoffNanos(Timing.PRE_VOTE_TIMEOUT_NANOS, attemptCount++));
     requestVotes(state.getTerm() + 1, true);
-    countPreVote(state.id, environment.getProofClaim());
+    countPreVote(state.id, environment.getProofClaim(), false);
   }
 
-  private void countPreVote(int memberId, ProofClaim claim) {
-    if (preVotes.addGrant(memberId, claim)) {
+  private void countPreVote(int memberId, ProofClaim claim, boolean isBelowFloor) {
+    if (preVotes.addGrant(memberId, claim, isBelowFloor)) {
       startVote();
     }
   }
@@ -270,7 +271,7 @@ final class Election {
           if (role == Role.CANDIDATE) {
             startTimeout(Timing.computeBackoffNanos(Timing.VOTE_TIMEOUT_NANOS, attemptCount / 2));
             requestVotes(state.getTerm(), false);
-            countVote(state.id, claim);
+            countVote(state.id, claim, false);
           }
         });
   }
@@ -285,8 +286,8 @@ final class Election {
         term, isPreVote, state.log.getLastEntry(), environment.getProofClaim().startId());
   }
 
-  private void countVote(int memberId, ProofClaim claim) {
-    if (votes.addGrant(memberId, claim)) {
+  private void countVote(int memberId, ProofClaim claim, boolean isBelowFloor) {
+    if (votes.addGrant(memberId, claim, isBelowFloor)) {
       role = Role.LEADER;
       leaderId = state.id;
       attemptCount = 0;

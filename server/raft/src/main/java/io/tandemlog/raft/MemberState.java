@@ -53,6 +53,22 @@ final class MemberState {
     return getVoterState().canVoteFor(lastEntry);
   }
 
+  /**
+   * Returns whether this member grants its vote. Entries that it has lost may never have been
+   * committed, so it leaves them to the judgment of an intact majority; see {@link Tally}.
+   */
+  boolean canGrantVote(EntryId lastEntry) {
+    return canVoteFor(lastEntry)
+        || (environment.hasLostEntries()
+            && !environment.getProofClaim().hasProof()
+            && lastEntry.compareTo(log.getLastEntry()) >= 0);
+  }
+
+  /** A voter with neither a log nor a floor has lost both, so it may have held any entry. */
+  boolean isBelowFloor(EntryId lastEntry) {
+    return !canVoteFor(lastEntry) || canVoteFor(EntryId.NONE);
+  }
+
   VoterState getVoterState() {
     return new VoterState(
         Collections.max(List.of(log.getLastEntry(), hardState.voteFloor(), requiredEntry)),

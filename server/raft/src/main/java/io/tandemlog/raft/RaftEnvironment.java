@@ -39,6 +39,9 @@ public interface RaftEnvironment {
   /** Sets the proof in the claim. A restart may keep it only if no durable state was lost. */
   void saveProof(EntryId proof);
 
+  /** Returns whether this member's vote floor stands for entries that it has lost to damage. */
+  boolean hasLostEntries();
+
   /** Counts an event on a recovery path. */
   void countEvent(String name);
 }

@@ -11,11 +11,17 @@ public sealed interface RaftMessage {
   /**
    * A granted vote repeats the term of the request; a refusal has its sender's term.
    *
+   * @param isBelowFloor whether the candidate may lack entries that the sender has lost to damage
    * @param candidateStartId from the request. A later start of the candidate may have a shorter
    *     log.
    */
   record VoteResponse(
-      long term, boolean isPreVote, boolean isGranted, long candidateStartId, ProofClaim claim)
+      long term,
+      boolean isPreVote,
+      boolean isGranted,
+      boolean isBelowFloor,
+      long candidateStartId,
+      ProofClaim claim)
       implements RaftMessage {}
 
   /**

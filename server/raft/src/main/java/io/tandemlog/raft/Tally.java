@@ -1,7 +1,9 @@
 package io.tandemlog.raft;
 
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 
 /** The grants that a candidate has received in one pre-vote or one election. */
@@ -9,14 +11,21 @@ final class Tally {
   private final MemberState state;
   private final Map<Integer, ProofClaim> grants = new TreeMap<>();
 
+  /** The members that may have lost entries beyond the candidate's log. */
+  private final Set<Integer> belowFloorIds = new TreeSet<>();
+
   Tally(MemberState state) {
     this.state = state;
   }
 
   /** Adds a grant, and returns whether the candidate has won. */
-  boolean addGrant(int memberId, ProofClaim claim) {
+  boolean addGrant(int memberId, ProofClaim claim, boolean isBelowFloor) {
     grants.put(memberId, claim);
-    return state.log.getConfiguration().isElectedBy(getProofs());
+    if (isBelowFloor) {
+      belowFloorIds.add(memberId);
+    } // Those entries can have been committed only if a majority has held them.
+    return !state.log.getConfiguration().hasQuorum(belowFloorIds::contains)
+        && state.log.getConfiguration().isElectedBy(getProofs());
   }
 
   boolean isMajorityWithProof() {
@@ -39,5 +48,6 @@ final class Tally {
 
   void clear() {
     grants.clear();
+    belowFloorIds.clear();
   }
 }

@@ -61,12 +61,12 @@ class ElectionTest {
     third.sync();
     long term = third.raft.getTerm();
     third.raft.onMessage(
-        2, new VoteResponse(term, false, true, earlierStartId, second.getProofClaim()));
+        2, new VoteResponse(term, false, true, false, earlierStartId, second.getProofClaim()));
     assertThat(third.raft.isLeader()).isFalse();
     third.raft.onMessage(
         2,
         new VoteResponse(
-            term, false, true, third.getProofClaim().startId(), second.getProofClaim()));
+            term, false, true, false, third.getProofClaim().startId(), second.getProofClaim()));
     assertThat(third.raft.isLeader()).isTrue();
   }
 
@@ -131,6 +131,18 @@ class ElectionTest {
     first.restart();
     group.runMillis(500);
     assertThat(group.findLeader().raft.getTerm()).isGreaterThan(term);
+  }
+
+  @Test
+  void twoVotersThatLostEverythingElectNoLeader() {
+    group.partition(3);
+    first.propose(7);
+    group.runMillis(100);
+    first.reboot(new TestMember.Disk(HardState.INITIAL, List.of()));
+    second.reboot(first.disk);
+    group.heal();
+    group.runMillis(5000);
+    assertThat(group.findLeader()).isNull();
   }
 
   @Test

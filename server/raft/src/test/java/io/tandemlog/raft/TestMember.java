@@ -160,6 +160,11 @@ final class TestMember implements RaftEnvironment {
   }
 
   @Override
+  public boolean hasLostEntries() {
+    return false;
+  }
+
+  @Override
   public void countEvent(String name) {}
 
   private boolean storeEntry(long index, Entry entry) {

@@ -223,6 +223,11 @@ final class GroupMember implements RaftEnvironment {
   }
 
   @Override
+  public boolean hasLostEntries() {
+    return state.hasLostTables;
+  }
+
+  @Override
   public void countEvent(String name) {
     host.counters.increment(name);
   }

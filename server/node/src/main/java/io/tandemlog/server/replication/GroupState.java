@@ -52,6 +52,9 @@ final class GroupState {
   /** Whether the group's tables hold discarded state, which the next checkpoint deletes. */
   boolean hasStaleTables;
 
+  /** Whether damage has cost the replica its tables, and no leader has restored it yet. */
+  boolean hasLostTables;
+
   /**
    * Where the log data of the installed snapshot starts, as long as its tables are in {@link
    * StagedTables}, and otherwise {@link #NO_IMPORT}.

@@ -115,6 +115,7 @@ final class LostReplicas {
     if (replays.containsKey(group.state.groupId) && !group.state.isRemoved) {
       host.counters.increment("replication.tables_lost");
     }
+    group.state.hasLostTables = true;
     pollRestoration(host, group, host.importPins.pinPosition(host.log.getStartPosition()));
   }
 
@@ -136,6 +137,7 @@ final class LostReplicas {
     if (group.state.isRemoved
         || group.getGeneration() > 0
         || host.continuity.getClaim(groupId).hasProof()) {
+      group.state.hasLostTables = false;
       HostServices.runMaintenance(
           host.loop,
           () -> host.store.write(batch -> ReplicationTables.deleteLossMark(batch, groupId)),

@@ -91,6 +91,7 @@ final class RaftCodec {
                   .writeByte(VOTE_RESPONSE)
                   .writeBoolean(response.isPreVote())
                   .writeBoolean(response.isGranted())
+                  .writeBoolean(response.isBelowFloor())
                   .writeLong(response.candidateStartId()),
               response.claim());
       case TimeoutNow _ -> output.writeByte(TIMEOUT_NOW);
@@ -117,7 +118,12 @@ final class RaftCodec {
           new VoteRequest(term, input.readBoolean(), readEntryId(input), input.readLong());
       case VOTE_RESPONSE ->
           new VoteResponse(
-              term, input.readBoolean(), input.readBoolean(), input.readLong(), readClaim(input));
+              term,
+              input.readBoolean(),
+              input.readBoolean(),
+              input.readBoolean(),
+              input.readLong(),
+              readClaim(input));
       case TIMEOUT_NOW -> new TimeoutNow(term);
       case RESIGNATION -> new Resignation(term);
       case LEADER_QUERY -> new LeaderQuery(term);

@@ -133,7 +133,7 @@ class StoreDamageTest {
   }
 
   @Test
-  void recoverEndsTheWaitForAnUncommittedEntryOfALostReplica() {
+  void intactMajorityElectsALeaderDespiteAnUncommittedEntryOfALostReplica() {
     releaseLogs();
     appendRecords(5);
     SimulatedNode leader = cluster.findLeader(0);
@@ -147,11 +147,6 @@ class StoreDamageTest {
     scenario.network.heal();
     damageTable(leader, 0, PartitionKeys.STATE_TABLE);
     nodes.forEach(SimulatedNode::start);
-    scenario.runFor(20 * SECOND);
-    assertThat(cluster.findLeader(0)).isNull();
-
-    cluster.waitFor(client.admin("recover", "{\"accept_data_loss\":true}"));
-
     cluster.waitUntilReplicated();
     assertThat(scenario.readTexts(streams[0])).isEqualTo(texts);
   }

@@ -17,6 +17,7 @@ import java.util.Map;
  * What a member says of itself in the request and the answer of {@link JoinProtocol#SEARCH}.
  *
  * @param incarnationId {@link PeerRules#NO_INCARNATION} while it waits at a new address
+ * @param storedIncarnationId the incarnation whose data its disk holds
  * @param hasMajority whether it and the nodes that it has sessions with are over half the members
  * @param lostIds the nodes that a {@code recover} command named while it waited
  * @param disks what it knows of its own disk and of others, by node id
@@ -30,6 +31,7 @@ record Announcement(
     String address,
     List<String> joinAddresses,
     long incarnationId,
+    long storedIncarnationId,
     boolean hasMajority,
     List<Integer> lostIds,
     Map<Integer, KnownDisk> disks,
@@ -60,8 +62,13 @@ record Announcement(
 
   /**
    * Returns whether the two nodes are of different clusters, or know different copies of a disk.
+   * Copies that one incarnation has accepted are no conflict within it, because proof decides which
+   * of them counts.
    */
   boolean conflictsWith(Announcement other) {
+    if (clusterId == other.clusterId && storedIncarnationId == other.storedIncarnationId) {
+      return isNewCopyKnownTo(other) || other.isNewCopyKnownTo(this);
+    }
     return clusterId != other.clusterId
         || disks.entrySet().stream()
             .anyMatch(
@@ -69,6 +76,17 @@ record Announcement(
                   KnownDisk otherDisk = other.disks.get(entry.getKey());
                   return otherDisk != null && otherDisk.conflictsWith(entry.getValue());
                 });
+  }
+
+  /** Returns whether this node waits, and {@code witness} has seen its disk continue elsewhere. */
+  private boolean isNewCopyKnownTo(Announcement witness) {
+    KnownDisk own = disks.get(nodeId);
+    KnownDisk seen = witness.disks.get(nodeId);
+    return isWaiting()
+        && own != null
+        && seen != null
+        && own.conflictsWith(seen)
+        && !own.history.differsAt(own.history.changeIds().lastKey() - 1, seen.history);
   }
 
   /** Throws a {@link CommandException} if {@code object} is not a member's announcement. */
@@ -82,6 +100,7 @@ record Announcement(
           JoinProtocol.getAddress(object),
           object.getStrings(JOIN_ADDRESSES),
           input.readLong(),
+          input.readLong(),
           input.readBoolean(),
           NodeIds.read(input),
           NodeMaps.read(input, KnownDisk::read),
@@ -93,7 +112,7 @@ record Announcement(
 
   JsonObject encode() {
     ByteBuf output = Unpooled.buffer().writeLong(clusterId).writeInt(nodeId).writeLong(startId);
-    output.writeLong(incarnationId).writeBoolean(hasMajority);
+    output.writeLong(incarnationId).writeLong(storedIncarnationId).writeBoolean(hasMajority);
     NodeIds.write(output, lostIds);
     NodeMaps.write(output, disks, KnownDisk::write);
     NodeMaps.write(output, addresses, (text, buffer) -> Wire.writeString(buffer, text));

@@ -310,6 +310,7 @@ public final class MemberSearch {
         services.self().address(),
         services.joinAddresses(),
         admission.getIncarnationId(),
+        incarnation.getStoredId(),
         admission.hasMajority(),
         lostIds,
         incarnation.getKnownDisks(),
