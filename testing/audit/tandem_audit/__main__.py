@@ -35,7 +35,9 @@ UNSHARE = "unshare --map-root-user --net --pid --fork --kill-child --mount-proc"
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser("testing/audit/run", description="Checks a cluster's promises.")
+    parser = argparse.ArgumentParser(
+        "testing/audit/run", description="Checks a cluster's promises."
+    )
     add = parser.add_argument
     add("--seed", type=int, default=1, help="chooses the faults and the load (default 1)")
     add("--duration", type=float, default=160, help="minimum seconds of load (default 160)")
@@ -46,7 +48,13 @@ def parse_arguments() -> argparse.Namespace:
     add("--secret-file", type=Path, help="with --servers; the run creates two tokens")
     add("--tls-ca", help="with --servers")
     add("--fault-log", type=Path, help="the faults that were injected from outside")
-    add("--connection-logs", type=Path, nargs="+", default=[], help="from testing/audit/sample-connections")
+    add(
+        "--connection-logs",
+        type=Path,
+        nargs="+",
+        default=[],
+        help="from testing/audit/sample-connections",
+    )
     add("--keep-files", action="store_true", help="keeps the history and logs of a passed run")
     add("--check", type=Path, metavar="HISTORY", help="only checks an earlier history.json")
     add("--in-namespace", action="store_true", help=argparse.SUPPRESS)
@@ -80,7 +88,7 @@ async def record_workload(
         try:
             await workload.start()
             await run_faults(workload)
-            await workload.finish()
+            await workload.finish_load()
             addresses = await MembershipObserver(administrator, history).wait_until_healthy()
             endpoint = dataclasses.replace(endpoint, addresses=addresses)
             async with asyncio.timeout(PROGRESS_TIMEOUT_SECONDS):

@@ -103,7 +103,7 @@ class Connection:
         while True:
             self.address = random.choice(self._endpoint.addresses)
             try:
-                await self._serve()
+                await self._serve_session()
             except (OSError, EOFError):
                 pass
             except ServerError as error:
@@ -112,7 +112,7 @@ class Connection:
                     raise
             await asyncio.sleep(0.1)
 
-    async def _serve(self) -> None:
+    async def _serve_session(self) -> None:
         reader, writer, welcome = await open_session(self._endpoint, self.address, self.identity)
         ticker = asyncio.create_task(self._run_ticks())
         try:

@@ -32,7 +32,7 @@ class ContractCheck:
             await stop_task(task)
         return self._violations
 
-    def _expect(self, description: str, actual: object, expected: object) -> None:
+    def _expect_value(self, description: str, actual: object, expected: object) -> None:
         if actual != expected:
             self._violations.append(f"{description}: {actual!r}, expected {expected!r}")
 
@@ -65,33 +65,39 @@ class ContractCheck:
             submission = await self._commit(names, size)
             is_rejected = submission.error in ("INVALID_REQUEST", "LIMIT_EXCEEDED")
             outcome = (submission.status == COMMITTED, is_rejected)
-            self._expect(f"{description} ({submission.error})", outcome, (is_valid, not is_valid))
+            self._expect_value(
+                f"{description} ({submission.error})", outcome, (is_valid, not is_valid)
+            )
         streams = [self._prefix + name for name in ("large", "wide-0", "wide-4", "long")]
         stat = await self._client.stat_streams(streams, is_snapshot=True)
         next_offsets = [state.next_offset for state in stat.states]
-        self._expect("next offsets after the limit cases", next_offsets, [1, 2, 1, 10_000])
+        self._expect_value("next offsets after the limit cases", next_offsets, [1, 2, 1, 10_000])
 
     async def _check_deletion(self) -> None:
         names, stream = ["sender", "receiver"], self._prefix + "sender"
         original = await self._commit(names, key="key")
         await self._client.trim_stream(stream, 1)
         repeat = await self._commit(names, key="key")
-        self._expect("a key after a trim", get_result(repeat), (DUPLICATE, original.timestamp))
+        self._expect_value(
+            "a key after a trim", get_result(repeat), (DUPLICATE, original.timestamp)
+        )
         follow = Follow(stream, "tail", 0, 0)
         self._client.open_follow(follow)
         await wait_until("a follow opens", lambda: follow.start_offset is not None)
         await self._client.send_request(FrameType.DELETE, encode_bytes(stream))
         await wait_until("a delete ends a follow", lambda: bool(follow.end_error))
-        self._expect("a follow of a deleted stream", follow.end_error, "STREAM_DELETED")
+        self._expect_value("a follow of a deleted stream", follow.end_error, "STREAM_DELETED")
         for size, status in ((0, DUPLICATE), (1, KEY_MISMATCH)):
             repeat = await self._commit(names, size, key="key")
-            self._expect("a key after a delete", get_result(repeat), (status, original.timestamp))
+            self._expect_value(
+                "a key after a delete", get_result(repeat), (status, original.timestamp)
+            )
         for order in (names, names[::-1]):
             error = (await self._commit(order)).error
-            self._expect("an append to a deleted stream", error, "STREAM_DELETED")
+            self._expect_value("an append to a deleted stream", error, "STREAM_DELETED")
         stat = await self._client.stat_streams(original.streams, is_snapshot=False)
         offsets = [(state.first_offset, state.next_offset) for state in stat.states]
-        self._expect("offsets after a delete", offsets, [(1, 1), (0, 1)])
+        self._expect_value("offsets after a delete", offsets, [(1, 1), (0, 1)])
 
     async def _check_unused_name(self) -> None:
         stream = self._prefix + "unused"
@@ -100,8 +106,8 @@ class ContractCheck:
             error = ""
         except ServerError as failure:
             error = failure.name
-        self._expect("a delete of an unused name", error, "STREAM_NOT_FOUND")
-        self._expect(
+        self._expect_value("a delete of an unused name", error, "STREAM_NOT_FOUND")
+        self._expect_value(
             "an append after that delete", (await self._commit(["unused"])).status, COMMITTED
         )
         follow = Follow(stream, "earliest", 0, 0, record_limit=0)
@@ -109,7 +115,7 @@ class ContractCheck:
         await wait_until("a follow opens", lambda: follow.start_offset is not None)
         await self._client.send_request(FrameType.DELETE, encode_bytes(stream))
         await wait_until("a delete ends a follow", lambda: bool(follow.end_error))
-        self._expect("a follow that is behind a delete", follow.end_error, "OFFSET_TRIMMED")
+        self._expect_value("a follow that is behind a delete", follow.end_error, "OFFSET_TRIMMED")
 
 
 def get_result(submission: Submission) -> tuple[str, int]:

@@ -313,7 +313,7 @@ class Workload:
                 self._history.connection_samples.append(sample)
             await asyncio.sleep(0.5)
 
-    async def finish(self) -> None:
+    async def finish_load(self) -> None:
         """Ends the load and reads every stream, while the stalled follows stay stalled."""
         for generator in self._generators:
             await stop_task(generator)

@@ -240,10 +240,10 @@ def test_accepts_correct_history() -> None:
     assert check_history(create_history()) == []
 
 
-@pytest.mark.parametrize(("rule", "plant_fault"), PLANTED_FAULTS)
-def test_detects_planted_fault(rule: str, plant_fault: Callable[[History], object]) -> None:
+@pytest.mark.parametrize(("rule", "inject_fault"), PLANTED_FAULTS)
+def test_detects_planted_fault(rule: str, inject_fault: Callable[[History], object]) -> None:
     history = create_history()
-    plant_fault(history)
+    inject_fault(history)
     assert rule in {violated_rule for violated_rule, _ in check_history(history)}
 
 

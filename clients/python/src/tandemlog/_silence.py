@@ -4,9 +4,9 @@
 TICKS_PER_TIMEOUT = 10
 _TICKS_BEFORE_PING = 2
 # The limit for a gateway that has been punctual: it has not been silent for _LATE_TICKS.
-_PUNCTUAL_TICKS_PER_TIMEOUT = 6
+_MIN_TIMEOUT_TICKS = 6
 _LATE_TICKS = 4
-_LATE_MEMORY_SECONDS = 30
+_EXTENDED_TIMEOUT_PERIOD_SECONDS = 30
 
 
 class SilenceDetector:
@@ -14,20 +14,20 @@ class SilenceDetector:
 
     def __init__(self, tick_seconds: float) -> None:
         self.silent_tick_count = 0
-        self._late_memory_ticks = _LATE_MEMORY_SECONDS / tick_seconds
+        self._extended_timeout_period_ticks = _EXTENDED_TIMEOUT_PERIOD_SECONDS / tick_seconds
         # The number of ticks for which the full timeout still applies.
-        self._lenient_tick_count: float = 2 * TICKS_PER_TIMEOUT
+        self._extended_timeout_remaining_ticks: float = 2 * TICKS_PER_TIMEOUT
 
     def on_tick(self) -> None:
         self.silent_tick_count += 1
-        self._lenient_tick_count -= 1
+        self._extended_timeout_remaining_ticks -= 1
 
     def on_opened(self) -> None:
         self.silent_tick_count = 0
 
     def on_data(self) -> None:
         if self.silent_tick_count >= _LATE_TICKS:
-            self._lenient_tick_count = self._late_memory_ticks
+            self._extended_timeout_remaining_ticks = self._extended_timeout_period_ticks
         self.silent_tick_count = 0
 
     def on_writable(self) -> None:
@@ -39,7 +39,7 @@ class SilenceDetector:
 
     def get_tick_limit(self, timeout_count: int) -> int:
         """Returns the limit after `timeout_count` consecutive connections have timed out."""
-        if timeout_count == 0 and self._lenient_tick_count <= 0:
-            return _PUNCTUAL_TICKS_PER_TIMEOUT
+        if timeout_count == 0 and self._extended_timeout_remaining_ticks <= 0:
+            return _MIN_TIMEOUT_TICKS
         # When node after node times out, the cause is more likely a slow network or a slow client.
         return TICKS_PER_TIMEOUT << min(timeout_count // 2, 3)

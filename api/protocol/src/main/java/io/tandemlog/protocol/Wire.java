@@ -107,7 +107,9 @@ public final class Wire {
     return length;
   }
 
-  /** Makes room for a large payload. The default growth would take 8 MiB for just over 4 MiB. */
+  /**
+   * Reserves capacity for a large payload. The default growth would take 8 MiB for just over 4 MiB.
+   */
   public static ByteBuf reserveBytes(ByteBuf output, int payloadBytes) {
     int spareBytes = 1024;
     return payloadBytes >= 256 << 10

@@ -165,7 +165,7 @@ final class CommitPipeline {
   /** Abandons everything. No sequence is sent again, so a last FINISHED covers them all. */
   void close(ErrorDetail reason) {
     for (PendingCommit commit : getAllCommits()) {
-      finish(commit, commit.createAbandonError(reason));
+      finishCommit(commit, commit.createAbandonError(reason));
     }
     sequences.sendReport();
   }
@@ -249,10 +249,10 @@ final class CommitPipeline {
     SenderChain chain = requireNonNull(commit.chain);
     chain.growWindow();
     retries.onProgress(chain);
-    finish(commit, error);
+    finishCommit(commit, error);
   }
 
-  private void finish(PendingCommit commit, @Nullable TandemException error) {
+  private void finishCommit(PendingCommit commit, @Nullable TandemException error) {
     SenderChain chain = requireNonNull(commit.chain);
     chain.remove(commit);
     if (chain.getHead() == null) {
@@ -420,7 +420,7 @@ final class CommitPipeline {
     ErrorCode code = cause != null && cause.code().isRetryable() ? cause.code() : ErrorCode.TIMEOUT;
     TandemException error = commit.createAbandonError(ErrorDetail.of(code, message + suffix));
     if (error.isOutcomeKnown() && commit.waiters == null) {
-      finish(commit, error);
+      finishCommit(commit, error);
       queueToSend(chain);
     } else {
       error =

@@ -106,7 +106,7 @@ final class FollowTable {
     switch (frameType) {
       case FrameType.RECORD -> {
         follow.onRecord(Wire.readVarint(body), body, frameBytes);
-        watch(follow);
+        trackStalledFollow(follow);
       }
       case FrameType.FOLLOW_OPENED -> {
         follow.onOpened(Wire.readVarint(body), body.isReadable() ? body.readByte() : 0);
@@ -220,7 +220,7 @@ final class FollowTable {
     }
   }
 
-  private void watch(BufferedFollow follow) {
+  private void trackStalledFollow(BufferedFollow follow) {
     if (!follow.isWatched) {
       follow.isWatched = true;
       watched.add(follow);
@@ -242,7 +242,7 @@ final class FollowTable {
         context.statistics.increment(Counter.REWINDS);
         unsubscribe(follow);
       } else if (follow.hasRecords()) {
-        watch(follow);
+        trackStalledFollow(follow);
       }
     }
     deferSend();

@@ -32,7 +32,7 @@ final class GatewayAddresses {
   }
 
   /** Replaces the learned addresses, so that nodes that have left the cluster are forgotten. */
-  void learn(List<String> addresses) {
+  void updateAddresses(List<String> addresses) {
     if (!isPinned && !addresses.isEmpty()) {
       learned.clear();
       addresses.stream().limit(MAX_LEARNED_ADDRESSES).forEach(learned::add);
@@ -40,7 +40,7 @@ final class GatewayAddresses {
   }
 
   /** Returns a random address among those that have not failed since all of them had. */
-  String choose(RandomGenerator random) {
+  String selectAddress(RandomGenerator random) {
     List<String> candidates = getCandidates();
     if (candidates.isEmpty()) {
       failed.clear();
@@ -57,7 +57,7 @@ final class GatewayAddresses {
         && !failed.contains(welcome.addresses().get(0))) {
       return welcome.addresses().get(0);
     }
-    return hasMoreThanSeeds() ? choose(random) : null;
+    return hasMoreThanSeeds() ? selectAddress(random) : null;
   }
 
   boolean isPinned() {

@@ -30,10 +30,10 @@ final class GatewayConnection {
   private static final int SILENT_TICKS_BEFORE_PING = 2;
 
   /** The limit for a gateway that has been punctual: it has not been silent for LATE_TICKS. */
-  private static final int PUNCTUAL_TICKS_PER_TIMEOUT = 6;
+  private static final int MIN_TIMEOUT_TICKS = 6;
 
   private static final int LATE_TICKS = 4;
-  private static final long LATE_MEMORY_NANOS = 30_000_000_000L;
+  private static final long EXTENDED_TIMEOUT_PERIOD_NANOS = 30_000_000_000L;
 
   private static final long KEEPALIVE_NANOS = 5_000_000_000L;
   private static final long STABLE_NANOS = 5_000_000_000L;
@@ -83,7 +83,7 @@ final class GatewayConnection {
   private final ClusterClock clock;
   private final Runnable deferredFlushTask = this::runDeferredFlush;
 
-  private @Nullable Attempt attempt;
+  private @Nullable ConnectionAttempt attempt;
   private @Nullable ByteBuf output;
   private volatile @Nullable String gatewayAddress;
   private ErrorDetail lastError;
@@ -122,7 +122,7 @@ final class GatewayConnection {
   }
 
   void start() {
-    connect(addresses.choose(loop.getRandom()));
+    connect(addresses.selectAddress(loop.getRandom()));
     loop.schedule(tickNanos, this::onTick);
   }
 
@@ -248,14 +248,14 @@ final class GatewayConnection {
 
   private void connect(String address) {
     if (!isClosed) {
-      attempt = new Attempt(address);
+      attempt = new ConnectionAttempt(address);
       connector.accept(address, attempt);
     }
   }
 
   /** Leaves a node that is in no cluster. Returns false, and stays, if all others were tried. */
   boolean leaveForUntriedNode() {
-    Attempt current = requireNonNull(attempt);
+    ConnectionAttempt current = requireNonNull(attempt);
     addresses.markFailed(current.address);
     if (!addresses.hasCandidates()) {
       addresses.clearFailures();
@@ -267,7 +267,7 @@ final class GatewayConnection {
 
   private void connectAfterFailure() {
     int backoffLevel = ++failureCount - FAILURES_WITHOUT_BACKOFF;
-    Runnable task = () -> connect(addresses.choose(loop.getRandom()));
+    Runnable task = () -> connect(addresses.selectAddress(loop.getRandom()));
     if (backoffLevel <= 0) {
       task.run();
     } else {
@@ -285,16 +285,16 @@ final class GatewayConnection {
   }
 
   /** One transport connection. It ignores all events once it is no longer the current attempt. */
-  private final class Attempt implements ConnectionHandler {
+  private final class ConnectionAttempt implements ConnectionHandler {
     private final String address;
     private final long startNanos = loop.getNanos();
     private @Nullable Connection transport;
     private @Nullable Runnable afterClose;
     private long lastPingNanos = startNanos;
-    private long lenientUntilNanos = startNanos + 2 * TICKS_PER_TIMEOUT * tickNanos;
+    private long extendedTimeoutEndNanos = startNanos + 2 * TICKS_PER_TIMEOUT * tickNanos;
     private int silentTickCount;
 
-    Attempt(String address) {
+    ConnectionAttempt(String address) {
       this.address = address;
     }
 
@@ -318,14 +318,14 @@ final class GatewayConnection {
         return;
       }
       if (silentTickCount >= LATE_TICKS) {
-        lenientUntilNanos = loop.getNanos() + LATE_MEMORY_NANOS;
+        extendedTimeoutEndNanos = loop.getNanos() + EXTENDED_TIMEOUT_PERIOD_NANOS;
       }
       silentTickCount = 0;
       if (frameType == FrameType.CONNECTION_ERROR) {
         onConnectionError(ErrorDetail.read(body));
       } else if (frameType == FrameType.GOAWAY) {
         String reason = Wire.readString(body);
-        addresses.learn(Welcome.readAddresses(body));
+        addresses.updateAddresses(Welcome.readAddresses(body));
         fail(ErrorCode.UNAVAILABLE, reason);
       } else if ((frameType == FrameType.WELCOME) == isConnected()) {
         throw new MalformedFrameException("frame type " + frameType + " violates the handshake");
@@ -412,7 +412,7 @@ final class GatewayConnection {
       handshakeRefusal = null;
       boolean isFirstWelcome = clusterId == 0 && welcome.clusterId() != 0;
       clusterId = welcome.clusterId();
-      addresses.learn(welcome.addresses());
+      addresses.updateAddresses(welcome.addresses());
       // Clients that were all given the same address would otherwise share one gateway.
       if (isFirstWelcome) {
         String chosenAddress = addresses.chooseFirstGateway(welcome, loop.getRandom());
@@ -441,8 +441,8 @@ final class GatewayConnection {
       silentTickCount = isConnected() && !isReading ? 0 : silentTickCount + 1;
       // When node after node times out, the cause is more likely a slow network or a slow client.
       int tickLimit =
-          timeoutCount == 0 && now - lenientUntilNanos >= 0
-              ? PUNCTUAL_TICKS_PER_TIMEOUT
+          timeoutCount == 0 && now - extendedTimeoutEndNanos >= 0
+              ? MIN_TIMEOUT_TICKS
               : TICKS_PER_TIMEOUT << Math.min(timeoutCount / 2, 3);
       if (silentTickCount >= tickLimit) {
         timeoutCount++;

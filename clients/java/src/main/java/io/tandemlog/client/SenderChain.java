@@ -156,7 +156,7 @@ final class SenderChain {
 
   private void releaseSequence(PendingCommit commit) {
     if (commit.state != State.UNSENT) {
-      sequences.finish(commit);
+      sequences.finishCommit(commit);
       setState(commit, State.UNSENT);
     }
   }

@@ -48,7 +48,7 @@ final class SequenceTable {
     }
   }
 
-  void finish(PendingCommit commit) {
+  void finishCommit(PendingCommit commit) {
     unfinished.remove(commit.sequence);
     scheduleReport();
   }

@@ -23,9 +23,9 @@ final class BatchedOutput {
   private boolean isAborted;
 
   /** {@code messageFactory} wraps a batch for the channel's codec. */
-  BatchedOutput(Exchange exchange, Function<ByteBuf, Object> messageFactory) {
-    channel = exchange.channel;
-    quota = exchange.services.largeRecordBytes();
+  BatchedOutput(HttpCall call, Function<ByteBuf, Object> messageFactory) {
+    channel = call.channel;
+    quota = call.services.largeRecordBytes();
     this.messageFactory = messageFactory;
   }
 

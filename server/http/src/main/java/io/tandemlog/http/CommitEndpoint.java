@@ -63,32 +63,31 @@ final class CommitEndpoint {
 
   private record Line(int number, int startIndex, int endIndex) {}
 
-  private CommitEndpoint(Exchange exchange) {
+  private CommitEndpoint(HttpCall call) {
     timeout =
         Duration.ofMillis(
-            exchange
-                .getQuery()
+            call.getQuery()
                 .checkNames("timeout_ms")
                 .getLong("timeout_ms", DEFAULT_TIMEOUT_MILLIS, 1, MAX_TIMEOUT_MILLIS));
-    client = exchange.getClient();
-    body = exchange.getBody();
-    charge = new CommitCharge(exchange.services.commitBytes(), client);
+    client = call.getClient();
+    body = call.getBody();
+    charge = new CommitCharge(call.services.commitBytes(), client);
   }
 
-  static void commit(Exchange exchange) {
-    CommitEndpoint endpoint = new CommitEndpoint(exchange);
-    String key = findIdempotencyKey(exchange.request.headers());
-    RunningCommits running = exchange.services.runningCommits();
+  static void commit(HttpCall call) {
+    CommitEndpoint endpoint = new CommitEndpoint(call);
+    String key = findIdempotencyKey(call.request.headers());
+    RunningCommits running = call.services.runningCommits();
     running.beginRequest();
-    exchange.setEndListener(running::endRequest);
+    call.setEndListener(running::endRequest);
     try {
-      if (!hasJsonLines(exchange.request)) {
+      if (!hasJsonLines(call.request)) {
         endpoint.charge.acquire(endpoint.body.readableBytes(), 1);
-        exchange.respondWhenDone(
+        call.respondWhenDone(
             endpoint.submit(0, endpoint.body.writerIndex(), key),
-            outcome -> exchange.sendJson(outcome.status, outcome.fieldWriter));
+            outcome -> call.sendJson(outcome.status, outcome.fieldWriter));
       } else if (key == null) {
-        endpoint.commitLines(exchange);
+        endpoint.commitLines(call);
       } else {
         throw HttpError.ofInvalidRequest(
             "Idempotency-Key applies to one transaction; give each line an idempotency_key");
@@ -99,7 +98,7 @@ final class CommitEndpoint {
   }
 
   static boolean hasJsonLines(HttpRequest request) {
-    return Exchange.JSON_LINES.equalsIgnoreCase(String.valueOf(HttpUtil.getMimeType(request)));
+    return HttpCall.JSON_LINES.equalsIgnoreCase(String.valueOf(HttpUtil.getMimeType(request)));
   }
 
   private static @Nullable String findIdempotencyKey(HttpHeaders headers) {
@@ -117,16 +116,16 @@ final class CommitEndpoint {
     return key;
   }
 
-  private void commitLines(Exchange exchange) {
+  private void commitLines(HttpCall call) {
     List<Line> lines = splitLines();
-    exchange.reserveMemory((long) lines.size() * Limits.COMMIT_OVERHEAD_BYTES);
+    call.reserveMemory((long) lines.size() * Limits.COMMIT_OVERHEAD_BYTES);
     charge.acquire(body.readableBytes(), lines.size());
     List<CompletableFuture<Outcome>> outcomes =
         lines.stream().map(line -> submit(line.startIndex, line.endIndex, null)).toList();
-    exchange.respondWhenDone(
+    call.respondWhenDone(
         CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new)),
         _ -> {
-          ByteBuf results = exchange.channel.alloc().buffer();
+          ByteBuf results = call.channel.alloc().buffer();
           Iterator<CompletableFuture<Outcome>> remaining = outcomes.iterator();
           for (Line line : lines) {
             JsonOutput.writeLine(
@@ -138,7 +137,7 @@ final class CommitEndpoint {
                         .fieldWriter
                         .accept(json.writeNumberProperty("line", line.number)));
           }
-          exchange.sendBody(HttpResponseStatus.OK, Exchange.JSON_LINES, results);
+          call.sendBody(HttpResponseStatus.OK, HttpCall.JSON_LINES, results);
         });
   }
 

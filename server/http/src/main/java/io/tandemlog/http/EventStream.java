@@ -27,21 +27,21 @@ final class EventStream extends FollowEvents {
   private String idSuffix = "";
   private long lastOffset;
 
-  private EventStream(Exchange exchange) {
-    super(exchange);
-    output = new BatchedOutput(exchange, DefaultHttpContent::new);
+  private EventStream(HttpCall call) {
+    super(call);
+    output = new BatchedOutput(call, DefaultHttpContent::new);
   }
 
-  static void start(Exchange exchange) {
-    Parameters parameters = exchange.getQuery().checkNames("streams", "from", "headers_only");
-    String lastEventId = exchange.request.headers().get("last-event-id", "");
+  static void start(HttpCall call) {
+    Parameters parameters = call.getQuery().checkNames("streams", "from", "headers_only");
+    String lastEventId = call.request.headers().get("last-event-id", "");
     Position start = lastEventId.isEmpty() ? parameters.getStart() : parseEventId(lastEventId);
     String stream = parameters.getSingleStream();
     FollowOptions options = createOptions(start, parameters);
-    TandemClient client = exchange.getClient();
-    EventStream events = new EventStream(exchange);
+    TandemClient client = call.getClient();
+    EventStream events = new EventStream(call);
     events.startEvents();
-    // Releasing the exchange's client closes the follow.
+    // Releasing the call's client closes the follow.
     events.follow = client.follow(stream, options, events);
   }
 
@@ -61,7 +61,7 @@ final class EventStream extends FollowEvents {
     lastOffset = offset - 1;
     idSuffix = "@" + getFollow(stream).getHistory();
     if (!isStopped()) {
-      exchange.beginChunkedResponse("text/event-stream");
+      call.beginChunkedResponse("text/event-stream");
     }
     super.onOpened(stream, offset);
   }
@@ -75,7 +75,7 @@ final class EventStream extends FollowEvents {
   @Override
   public void onError(String stream, TandemException error) {
     if (!isStopped()) {
-      if (exchange.isResponseStarted()) {
+      if (call.isResponseStarted()) {
         super.onError(stream, error);
       }
       finishResponse(HttpError.fromClientFailure(error));
@@ -95,7 +95,7 @@ final class EventStream extends FollowEvents {
 
   @Override
   void writeKeepalive() {
-    if (exchange.isResponseStarted()) {
+    if (call.isResponseStarted()) {
       ByteBufUtil.writeAscii(output.getBuffer(), ":\n\n");
     } else {
       finishResponse(
@@ -105,7 +105,7 @@ final class EventStream extends FollowEvents {
 
   @Override
   void endResponse(HttpError reason) {
-    if (exchange.isResponseStarted()) {
+    if (call.isResponseStarted()) {
       writeEvent("closed", reason::writeFields);
     }
     finishResponse(reason);
@@ -113,11 +113,11 @@ final class EventStream extends FollowEvents {
 
   private void finishResponse(HttpError reason) {
     stopEvents();
-    if (exchange.isResponseStarted()) {
+    if (call.isResponseStarted()) {
       output.flush();
-      exchange.finishResponse(LastHttpContent.EMPTY_LAST_CONTENT);
+      call.finishResponse(LastHttpContent.EMPTY_LAST_CONTENT);
     } else {
-      exchange.sendError(reason);
+      call.sendError(reason);
     }
   }
 }

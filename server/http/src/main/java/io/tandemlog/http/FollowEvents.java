@@ -22,12 +22,12 @@ abstract class FollowEvents implements FollowHandler {
   /** The interval of the messages that keep proxies from closing a quiet connection. */
   private static final long KEEPALIVE_SECONDS = 15;
 
-  final Exchange exchange;
+  final HttpCall call;
   private @Nullable Future<?> keepalive;
   private boolean isStopped;
 
-  FollowEvents(Exchange exchange) {
-    this.exchange = exchange;
+  FollowEvents(HttpCall call) {
+    this.call = call;
   }
 
   abstract void writeEvent(String type, Consumer<JsonGenerator> fieldWriter);
@@ -80,7 +80,7 @@ abstract class FollowEvents implements FollowHandler {
   }
 
   final void startEvents() {
-    Channel channel = exchange.channel;
+    Channel channel = call.channel;
     keepalive =
         channel
             .eventLoop()
@@ -93,8 +93,7 @@ abstract class FollowEvents implements FollowHandler {
                 KEEPALIVE_SECONDS,
                 KEEPALIVE_SECONDS,
                 TimeUnit.SECONDS);
-    exchange
-        .getBridgedClient()
+    call.getBridgedClient()
         .whenClosed(
             reason -> {
               if (!isStopped && channel.isActive()) {

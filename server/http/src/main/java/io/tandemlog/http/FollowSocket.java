@@ -45,18 +45,18 @@ final class FollowSocket extends FollowEvents {
   private final BatchedOutput output;
   private final Map<String, Follow> follows = new HashMap<>();
 
-  private FollowSocket(Exchange exchange) {
-    super(exchange);
-    channel = exchange.channel;
-    client = exchange.getClient();
-    quota = exchange.services.follows();
-    output = new BatchedOutput(exchange, events -> new TextWebSocketFrame(events.writeByte(']')));
+  private FollowSocket(HttpCall call) {
+    super(call);
+    channel = call.channel;
+    client = call.getClient();
+    quota = call.services.follows();
+    output = new BatchedOutput(call, events -> new TextWebSocketFrame(events.writeByte(']')));
   }
 
-  static void start(Exchange exchange) {
-    exchange.getQuery().checkNames();
-    FollowSocket socket = new FollowSocket(exchange);
-    HttpRequest request = exchange.request;
+  static void start(HttpCall call) {
+    call.getQuery().checkNames();
+    FollowSocket socket = new FollowSocket(call);
+    HttpRequest request = call.request;
     if (!request.headers().contains(HttpHeaderNames.SEC_WEBSOCKET_VERSION, "13", false)) {
       throw HttpError.ofInvalidRequest("expected a WebSocket handshake of version 13");
     }
@@ -67,16 +67,15 @@ final class FollowSocket extends FollowEvents {
         WebSocketDecoderConfig.newBuilder().maxFramePayloadLength(MAX_MESSAGE_BYTES).build();
     try {
       new WebSocketServerHandshaker13("", SUBPROTOCOL, limits)
-          .handshake(exchange.channel, handshake)
+          .handshake(call.channel, handshake)
           .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     } catch (WebSocketHandshakeException e) {
       throw HttpError.ofInvalidRequest(String.valueOf(e.getMessage()));
     } finally {
       handshake.release();
     }
-    SocketInputMeter.install(exchange, socket::endResponse);
-    exchange
-        .channel
+    SocketInputMeter.install(call, socket::endResponse);
+    call.channel
         .pipeline()
         .addLast(new WebSocketFrameAggregator(MAX_MESSAGE_BYTES), socket.new FrameHandler());
     socket.startEvents();

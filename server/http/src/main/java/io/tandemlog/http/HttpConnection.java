@@ -41,7 +41,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   final ClientPool pool;
   private final Queue<HttpObject> input = new ArrayDeque<>();
   private final DecoderGate gate = new DecoderGate(input::isEmpty);
-  private @Nullable Exchange exchange;
+  private @Nullable HttpCall call;
   private @Nullable Future<?> timeout;
   private boolean isDraining;
 
@@ -75,8 +75,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
-    if (exchange != null) {
-      exchange.onWritabilityChanged();
+    if (call != null) {
+      call.onWritabilityChanged();
     }
     context.fireChannelWritabilityChanged();
   }
@@ -86,8 +86,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     cancelTimeout();
     input.forEach(ReferenceCountUtil::release);
     input.clear();
-    if (exchange != null) {
-      exchange.releaseResources();
+    if (call != null) {
+      call.releaseResources();
     }
     context.fireChannelInactive();
   }
@@ -129,8 +129,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     isDraining = true;
     try {
-      while (!input.isEmpty()
-          && (exchange == null || exchange.isComplete() || exchange.isReadingBody())) {
+      while (!input.isEmpty() && (call == null || call.isComplete() || call.isReadingBody())) {
         HttpObject part = input.remove();
         try {
           handlePart(part);
@@ -147,9 +146,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void handlePart(HttpObject part) {
     if (part instanceof HttpRequest request) {
-      exchange = new Exchange(this, request);
+      call = new HttpCall(this, request);
     }
-    Exchange current = requireNonNull(exchange);
+    HttpCall current = requireNonNull(call);
     Throwable failure = part.decoderResult().cause();
     if (failure != null) {
       current.rejectMalformedRequest(

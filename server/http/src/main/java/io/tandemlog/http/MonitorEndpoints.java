@@ -15,42 +15,40 @@ import java.util.function.Consumer;
 final class MonitorEndpoints {
   private MonitorEndpoints() {}
 
-  static void sendReady(Exchange exchange) {
-    exchange.respondWhenDone(
-        exchange
-            .services
+  static void sendReady(HttpCall call) {
+    call.respondWhenDone(
+        call.services
             .sampler()
             .checkReady()
-            .thenApply(isServing -> isServing && !exchange.services.runningCommits().isStopping()),
+            .thenApply(isServing -> isServing && !call.services.runningCommits().isStopping()),
         isReady ->
-            exchange.sendJson(
+            call.sendJson(
                 isReady ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE,
                 json -> json.writeBooleanProperty("ready", isReady)));
   }
 
-  static void sendStatus(Exchange exchange) {
-    exchange.sendJsonWhenDone(exchange.getBridgedClient().getClient().admin("status", "{}"));
+  static void sendStatus(HttpCall call) {
+    call.sendJsonWhenDone(call.getBridgedClient().getClient().admin("status", "{}"));
   }
 
-  static void sendNode(Exchange exchange) {
-    respondWithSample(
-        exchange, sample -> exchange.sendJson(HttpResponseStatus.OK, sample::writeFields));
+  static void sendNode(HttpCall call) {
+    respondWithSample(call, sample -> call.sendJson(HttpResponseStatus.OK, sample::writeFields));
   }
 
-  static void sendMetrics(Exchange exchange) {
+  static void sendMetrics(HttpCall call) {
     respondWithSample(
-        exchange,
+        call,
         sample -> {
           ByteBuf text = Unpooled.buffer(16 << 10);
-          PrometheusExport.writeMetrics(sample, exchange.services.listQuotas(), text);
-          exchange.sendDocument(PrometheusExport.CONTENT_TYPE, text);
+          PrometheusExport.writeMetrics(sample, call.services.listQuotas(), text);
+          call.sendDocument(PrometheusExport.CONTENT_TYPE, text);
         });
   }
 
   /** A sample does not pass through the gateway, so this checks the right that status needs. */
-  private static void respondWithSample(Exchange exchange, Consumer<NodeSample> responder) {
-    String credential = RequestChecks.findCredential(exchange.request.headers());
-    Authenticator authenticator = exchange.services.server().getNode().getAuthenticator();
+  private static void respondWithSample(HttpCall call, Consumer<NodeSample> responder) {
+    String credential = RequestChecks.findCredential(call.request.headers());
+    Authenticator authenticator = call.services.server().getNode().getAuthenticator();
     Access access = authenticator.authenticate(credential, false);
     if (access == null) {
       throw authenticator.isAwaitingTokens(credential)
@@ -61,6 +59,6 @@ final class MonitorEndpoints {
     if (error != null) {
       throw new HttpError(error);
     }
-    exchange.respondWhenDone(exchange.services.sampler().collectSample(), responder);
+    call.respondWhenDone(call.services.sampler().collectSample(), responder);
   }
 }

@@ -13,7 +13,7 @@ import tools.jackson.core.JsonGenerator;
 final class ResponseLines {
   private static final int PART_BYTES = 64 << 10;
 
-  private final Exchange exchange;
+  private final HttpCall call;
 
   // Unpooled heap memory needs no release when the request fails or its connection closes.
   private final List<byte[]> parts = new ArrayList<>();
@@ -21,8 +21,8 @@ final class ResponseLines {
   private long unusedReservedBytes;
 
   /** {@code reservedBytes} is what the request has already reserved for its response. */
-  ResponseLines(Exchange exchange, long reservedBytes) {
-    this.exchange = exchange;
+  ResponseLines(HttpCall call, long reservedBytes) {
+    this.call = call;
     unusedReservedBytes = reservedBytes;
   }
 
@@ -35,14 +35,14 @@ final class ResponseLines {
 
   void sendResponse() {
     finishPart();
-    exchange.sendBody(
+    call.sendBody(
         HttpResponseStatus.OK,
-        Exchange.JSON_LINES,
+        HttpCall.JSON_LINES,
         Unpooled.wrappedBuffer(parts.toArray(byte[][]::new)));
   }
 
   private void finishPart() {
-    exchange.reserveMemory(Math.max(0, currentPart.readableBytes() - unusedReservedBytes));
+    call.reserveMemory(Math.max(0, currentPart.readableBytes() - unusedReservedBytes));
     unusedReservedBytes = Math.max(0, unusedReservedBytes - currentPart.readableBytes());
     parts.add(ByteBufUtil.getBytes(currentPart));
     currentPart.clear();

@@ -15,7 +15,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /** An endpoint, with the methods that it accepts and the client that it needs. */
-record Route(List<HttpMethod> methods, ClientUse clientUse, Consumer<Exchange> handler) {
+record Route(List<HttpMethod> methods, ClientUse clientUse, Consumer<HttpCall> handler) {
   enum ClientUse {
     NONE,
     SHARED,
@@ -69,9 +69,9 @@ record Route(List<HttpMethod> methods, ClientUse clientUse, Consumer<Exchange> h
     return new Route(
         GET_OR_HEAD,
         ClientUse.NONE,
-        exchange -> {
+        call -> {
           try (InputStream input = requireNonNull(Route.class.getResourceAsStream(fileName))) {
-            exchange.sendBody(
+            call.sendBody(
                 HttpResponseStatus.OK, contentType, Unpooled.wrappedBuffer(input.readAllBytes()));
           } catch (IOException e) {
             throw new UncheckedIOException(e);

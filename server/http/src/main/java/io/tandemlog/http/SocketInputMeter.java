@@ -28,10 +28,9 @@ final class SocketInputMeter extends ChannelInboundHandlerAdapter {
   }
 
   /** Called before the aggregator is added. {@code overloadHandler} closes the connection. */
-  static void install(Exchange exchange, Consumer<HttpError> overloadHandler) {
-    SocketInputMeter meter =
-        new SocketInputMeter(exchange.services.requestBytes(), overloadHandler);
-    ChannelPipeline pipeline = exchange.channel.pipeline();
+  static void install(HttpCall call, Consumer<HttpError> overloadHandler) {
+    SocketInputMeter meter = new SocketInputMeter(call.services.requestBytes(), overloadHandler);
+    ChannelPipeline pipeline = call.channel.pipeline();
     pipeline.addAfter(pipeline.context(DecoderGate.class).name(), null, meter);
     pipeline.addLast(meter.new FrameObserver());
   }

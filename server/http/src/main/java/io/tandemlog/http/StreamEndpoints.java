@@ -25,33 +25,31 @@ final class StreamEndpoints {
 
   private StreamEndpoints() {}
 
-  static void readStreams(Exchange exchange) {
-    Parameters parameters = exchange.getParameters().checkNames("streams", "from", "limit");
-    BatchedOutput output = new BatchedOutput(exchange, DefaultHttpContent::new);
+  static void readStreams(HttpCall call) {
+    Parameters parameters = call.getParameters().checkNames("streams", "from", "limit");
+    BatchedOutput output = new BatchedOutput(call, DefaultHttpContent::new);
     // The response starts with the first record, so that an early error gets its own status.
     Supplier<ByteBuf> bufferSource =
         () -> {
-          if (!exchange.isResponseStarted()) {
-            exchange.beginChunkedResponse(Exchange.JSON_LINES);
+          if (!call.isResponseStarted()) {
+            call.beginChunkedResponse(HttpCall.JSON_LINES);
           }
           return output.getBuffer();
         };
     CompletableFuture<@Nullable HttpError> end = new CompletableFuture<>();
-    List<String> streams = reserveStreams(exchange, parameters);
+    List<String> streams = reserveStreams(call, parameters);
     // The read holds its streams' cursors until it ends.
-    exchange
-        .getBridgedClient()
+    call.getBridgedClient()
         .setResponseListener(
             stateBytes -> {
               try {
-                exchange.reserveMemory(Math.max(0, stateBytes - streams.size() * BYTES_PER_STREAM));
+                call.reserveMemory(Math.max(0, stateBytes - streams.size() * BYTES_PER_STREAM));
               } catch (HttpError e) {
                 end.complete(e);
               }
             });
     var _ =
-        exchange
-            .getClient()
+        call.getClient()
             .read(
                 streams,
                 parameters.getStart(),
@@ -65,61 +63,59 @@ final class StreamEndpoints {
             .whenComplete(
                 (_, failure) ->
                     end.complete(failure == null ? null : HttpError.fromClientFailure(failure)));
-    exchange.getBridgedClient().whenClosed(reason -> end.complete(new HttpError(reason)));
-    exchange.respondWhenDone(
+    call.getBridgedClient().whenClosed(reason -> end.complete(new HttpError(reason)));
+    call.respondWhenDone(
         end,
         error -> {
           if (error != null) {
-            if (exchange.isResponseStarted()) {
+            if (call.isResponseStarted()) {
               JsonOutput.writeLine(output.getBuffer(), error::writeFields);
               output.flush();
             }
             throw error;
-          } else if (exchange.isResponseStarted()) {
+          } else if (call.isResponseStarted()) {
             output.flush();
-            exchange.finishResponse(LastHttpContent.EMPTY_LAST_CONTENT);
+            call.finishResponse(LastHttpContent.EMPTY_LAST_CONTENT);
           } else {
-            exchange.sendBody(HttpResponseStatus.OK, Exchange.JSON_LINES, Unpooled.EMPTY_BUFFER);
+            call.sendBody(HttpResponseStatus.OK, HttpCall.JSON_LINES, Unpooled.EMPTY_BUFFER);
           }
         });
   }
 
-  static void statStreams(Exchange exchange) {
-    List<String> streams = reserveStreams(exchange, exchange.getParameters().checkNames("streams"));
-    statRemainingStreams(
-        exchange, streams, new ResponseLines(exchange, streams.size() * BYTES_PER_STREAM));
+  static void statStreams(HttpCall call) {
+    List<String> streams = reserveStreams(call, call.getParameters().checkNames("streams"));
+    statRemainingStreams(call, streams, new ResponseLines(call, streams.size() * BYTES_PER_STREAM));
   }
 
   /** Requests one page at a time, so that each is charged before the next can arrive. */
   private static void statRemainingStreams(
-      Exchange exchange, List<String> streams, ResponseLines lines) {
+      HttpCall call, List<String> streams, ResponseLines lines) {
     if (streams.isEmpty()) {
       lines.sendResponse();
       return;
     }
     int pageSize = Math.min(streams.size(), STAT_PAGE_STREAMS);
-    exchange.respondWhenDone(
-        exchange.getClient().stat(streams.subList(0, pageSize)),
+    call.respondWhenDone(
+        call.getClient().stat(streams.subList(0, pageSize)),
         states -> {
           Iterator<String> names = streams.iterator();
           states.forEach(
               state -> lines.addLine(json -> StreamFormat.writeState(json, names.next(), state)));
-          statRemainingStreams(exchange, streams.subList(pageSize, streams.size()), lines);
+          statRemainingStreams(call, streams.subList(pageSize, streams.size()), lines);
         });
   }
 
-  static void listStreams(Exchange exchange) {
-    Parameters parameters = exchange.getQuery().checkNames("prefix", "after", "limit");
+  static void listStreams(HttpCall call) {
+    Parameters parameters = call.getQuery().checkNames("prefix", "after", "limit");
     int limit =
         (int) parameters.getLong("limit", DEFAULT_PAGE_STREAMS, 1, Limits.MAX_LIST_PAGE_STREAMS);
-    exchange.reserveMemory(limit * BYTES_PER_STREAM);
-    exchange.respondWhenDone(
-        exchange
-            .getClient()
+    call.reserveMemory(limit * BYTES_PER_STREAM);
+    call.respondWhenDone(
+        call.getClient()
             .listStreams(
                 parameters.getString("prefix", ""), parameters.getString("after", ""), limit),
         page -> {
-          ResponseLines lines = new ResponseLines(exchange, limit * BYTES_PER_STREAM);
+          ResponseLines lines = new ResponseLines(call, limit * BYTES_PER_STREAM);
           for (StreamSummary stream : page) {
             lines.addLine(
                 json ->
@@ -130,14 +126,14 @@ final class StreamEndpoints {
         });
   }
 
-  static void explainStream(Exchange exchange) {
-    exchange.sendJsonWhenDone(
-        exchange.getClient().explain(exchange.getQuery().checkNames("streams").getSingleStream()));
+  static void explainStream(HttpCall call) {
+    call.sendJsonWhenDone(
+        call.getClient().explain(call.getQuery().checkNames("streams").getSingleStream()));
   }
 
-  private static List<String> reserveStreams(Exchange exchange, Parameters parameters) {
+  private static List<String> reserveStreams(HttpCall call, Parameters parameters) {
     List<String> streams = parameters.getStreams();
-    exchange.reserveMemory(streams.size() * BYTES_PER_STREAM);
+    call.reserveMemory(streams.size() * BYTES_PER_STREAM);
     return streams;
   }
 }

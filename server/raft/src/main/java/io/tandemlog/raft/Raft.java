@@ -184,7 +184,7 @@ public final class Raft {
     election.onLivenessChanged(memberId);
   }
 
-  /** Storage, which had refused an entry, may have room again. */
+  /** Storage, which had refused an entry, may have capacity again. */
   public void onStorageReady() {
     if (state.logFollower != null) {
       state.logFollower.onStorageReady();

@@ -95,7 +95,7 @@ public interface SharedLog {
   long getHeadroomBytes();
 
   /**
-   * Returns the space that the log can still take, including its reserve and the room that it
+   * Returns the space that the log can still take, including its reserve and the bytes that it
    * otherwise leaves to the store.
    */
   long getFreeBytes();

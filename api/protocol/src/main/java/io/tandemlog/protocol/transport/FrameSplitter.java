@@ -102,7 +102,8 @@ public final class FrameSplitter {
       return;
     }
     if (partialFrame == null && lengthField > HANDSHAKE_FRAME_BYTES) {
-      // The handler may stop reading here, so the first piece of a large frame gets no spare room.
+      // The handler may stop reading here, so the first piece of a large frame gets no spare
+      // capacity.
       partialFrame = allocator.buffer(input.readableBytes());
     }
     ByteBuf frame = Reassembly.append(allocator, partialFrame, input, lengthField);

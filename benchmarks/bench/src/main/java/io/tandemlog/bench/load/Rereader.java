@@ -113,7 +113,7 @@ final class Rereader {
         if (keepsResult) {
           keptResults.put(stream, check.getFollowCheck());
         }
-        finish();
+        finishRead();
       }
     }
 
@@ -128,10 +128,10 @@ final class Rereader {
                 .formatted(
                     stream, check.getFollowCheck().getNextOffset(), range.nextOffset(), message));
       }
-      finish();
+      finishRead();
     }
 
-    private void finish() {
+    private void finishRead() {
       isFinished = true;
       if (handle != null) {
         handle.close();

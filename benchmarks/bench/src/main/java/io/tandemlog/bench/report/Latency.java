@@ -8,6 +8,6 @@ public enum Latency {
   DELIVERY,
   /** Until a healthy observer's follow has a record. */
   OBSERVER_DELIVERY,
-  /** Until the generator passed it to a client that had room. */
+  /** Until the generator passed it to a client that had capacity. */
   GENERATOR_LAG
 }

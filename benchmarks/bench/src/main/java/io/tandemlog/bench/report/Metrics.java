@@ -42,7 +42,7 @@ public final class Metrics {
     return requireNonNull(counters.get(counter)).sum();
   }
 
-  /** Counts an exchange. {@code isRefused} means that it waited for room in its client. */
+  /** Counts an exchange. {@code isRefused} means that it waited for capacity in its client. */
   public void recordOffered(long intendedMicros, boolean isRefused) {
     add(Counter.OFFERED, 1);
     Window window = findWindow(intendedMicros);

@@ -35,7 +35,7 @@ public record PartialReport(
       Map<String, Long> violationCounts, List<String> examples, int bucketCount, String digest) {}
 
   /**
-   * The figures of the load process itself.
+   * The metrics of the load process itself.
    *
    * @param startEpochMillis this machine's wall clock at the start of the first phase
    * @param clockErrorMillis the bound of the error of this machine's clock against shard 0's

@@ -58,7 +58,7 @@ public final class Report {
     RunDigest digest = verifyDigests();
     List<ResourceLog> logs = new ArrayList<>(serverLogs);
     parts.stream().map(PartialReport::servers).filter(Objects::nonNull).forEach(logs::add);
-    ServerFigures servers = new ServerFigures(logs, first.generator().startEpochMillis());
+    ServerMetrics servers = new ServerMetrics(logs, first.generator().startEpochMillis());
 
     putSummary();
     putWindows(json.putArray("windows"), false, servers);
@@ -126,7 +126,7 @@ public final class Report {
         .put("count", histogram.getTotalCount());
   }
 
-  private void putWindows(ArrayNode array, boolean isWarmup, ServerFigures servers) {
+  private void putWindows(ArrayNode array, boolean isWarmup, ServerMetrics servers) {
     for (Window window : windows.stream().filter(each -> each.isWarmup == isWarmup).toList()) {
       ObjectNode row = array.addObject();
       if (window.startMicros % Workload.MICROS_PER_SECOND == 0) {
@@ -171,7 +171,7 @@ public final class Report {
     for (PartialReport part : parts) {
       PartialReport.Generator generator = part.generator();
       cpuSeconds +=
-          new ServerFigures(List.of(generator.resources()), generator.startEpochMillis())
+          new ServerMetrics(List.of(generator.resources()), generator.startEpochMillis())
               .getCpuSeconds(getScoredWindows());
     }
     ObjectNode generator =

@@ -3,7 +3,7 @@ package io.tandemlog.bench.report;
 import java.util.Map;
 
 /**
- * One machine's figures for the exchanges that were due in one interval.
+ * One machine's metrics for the exchanges that were due in one interval.
  *
  * @param committedCount how many of them were acknowledged, at any time
  * @param acknowledgementCount how many acknowledgements of any exchange arrived in the interval

@@ -119,7 +119,7 @@ public final class Benchmark {
         });
   }
 
-  /** Returns a monitor if every node runs on this machine. Figures for a part would mislead. */
+  /** Returns a monitor if every node runs on this machine. Metrics for a part would mislead. */
   private @Nullable ServerMonitor createLocalMonitor(ClusterAdmin admin)
       throws IOException, InterruptedException {
     List<InetSocketAddress> addresses;
@@ -127,7 +127,7 @@ public final class Benchmark {
       addresses =
           admin.getNodeAddresses(ADMIN_TIMEOUT).stream().map(Addresses::parseAddress).toList();
     } catch (IOException e) {
-      progress.accept("the report will have no server figures: " + e.getMessage());
+      progress.accept("the report will have no server metrics: " + e.getMessage());
       return null;
     }
     for (InetSocketAddress address : addresses) {

@@ -7,7 +7,7 @@ import java.util.Locale;
 import java.util.Objects;
 import tools.jackson.databind.JsonNode;
 
-/** The figures of one run, as a line of tab-separated values. A dash marks a missing one. */
+/** The metrics of one run, as a line of tab-separated values. A dash marks a missing one. */
 record Row(List<String> cells) {
   static final Row HEADER =
       new Row(

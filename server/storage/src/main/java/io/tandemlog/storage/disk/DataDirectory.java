@@ -238,7 +238,7 @@ public final class DataDirectory implements NodeStorage {
         new RocksStore(root.resolve(STORE), settings.storeMemoryBytes(), RocksStore.Mode.OPEN);
     try {
       LocalDirectory logDirectory = new LocalDirectory(root.resolve(LOG), true);
-      // A full compaction needs room for a second copy of the store.
+      // A full compaction needs space for a second copy of the store.
       LongSupplier sampleStore = () -> storeBytes = store.getFileBytes();
       opened =
           new Contents(

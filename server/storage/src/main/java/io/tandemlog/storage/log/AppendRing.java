@@ -82,7 +82,7 @@ final class AppendRing {
 
   /**
    * Closes the open batch and returns its end. An empty batch may be sealed only while everything
-   * is synced, because no appender has made room for its seal.
+   * is synced, because no appender has reserved capacity for its seal.
    */
   long sealBatch(long mark) {
     long reserved;

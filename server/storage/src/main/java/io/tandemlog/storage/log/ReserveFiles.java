@@ -22,7 +22,7 @@ public final class ReserveFiles {
   private final BlockDirectory directory;
   private final long fileBytes;
 
-  /** Room for the log's next segment, and as much for the store. */
+  /** Space for the log's next segment, and as much for the store. */
   private final long minFreeBytes;
 
   private final long refillFreeBytes;
@@ -57,7 +57,7 @@ public final class ReserveFiles {
     releaseFiles(START_FILE_COUNT);
   }
 
-  /** Allocates the missing files, if the disk has room. */
+  /** Allocates the missing files, if the disk has free space. */
   void refill() {
     while (fileCount < MAX_FILE_COUNT
         && fileBytes > 0

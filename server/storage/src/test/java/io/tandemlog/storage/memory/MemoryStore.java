@@ -32,7 +32,7 @@ public final class MemoryStore implements KeyValueStore {
   private NavigableMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
 
   /** The open snapshots that refer to {@link #entries}. A write clones the map if there are any. */
-  private int sharerCount;
+  private int referenceCount;
 
   private final List<List<Undo>> unflushedWrites = new ArrayList<>();
   private final List<Damage> damages = new CopyOnWriteArrayList<>();
@@ -110,7 +110,7 @@ public final class MemoryStore implements KeyValueStore {
 
   @Override
   public synchronized Snapshot openSnapshot() {
-    sharerCount++;
+    referenceCount++;
     return new MemorySnapshot(entries);
   }
 
@@ -148,9 +148,9 @@ public final class MemoryStore implements KeyValueStore {
   }
 
   private byte @Nullable [] setValue(byte[] key, byte @Nullable [] value) {
-    if (sharerCount > 0) {
+    if (referenceCount > 0) {
       entries = new TreeMap<>(entries);
-      sharerCount = 0;
+      referenceCount = 0;
     }
     return value == null ? entries.remove(key) : entries.put(key, value);
   }
@@ -245,7 +245,7 @@ public final class MemoryStore implements KeyValueStore {
     public void close() {
       synchronized (MemoryStore.this) {
         if (!isClosed && view == entries) {
-          sharerCount--;
+          referenceCount--;
         }
         isClosed = true;
       }

@@ -43,7 +43,7 @@ public final class FollowLog {
   public void addRecord(SeenRecord record) {
     records.add(record);
     isDemandExceeded |= records.size() > demand;
-    history.addSighting(clientId, record);
+    history.addObservation(clientId, record);
   }
 
   public void addDemand(long recordCount) {

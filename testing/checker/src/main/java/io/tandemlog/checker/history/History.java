@@ -13,7 +13,7 @@ public final class History {
   final List<Submission> submissions = new ArrayList<>();
   final List<Request> requests = new ArrayList<>();
   final List<FollowLog> follows = new ArrayList<>();
-  final List<Sighting> sightings = new ArrayList<>();
+  final List<Observation> observations = new ArrayList<>();
   final List<Truncation> truncations = new ArrayList<>();
   final List<MinorityPeriod> minorityPeriods = new ArrayList<>();
   final List<ConnectionCount> connectionCounts = new ArrayList<>();
@@ -77,11 +77,11 @@ public final class History {
     return ++time;
   }
 
-  void addSighting(long readerClientId, SeenRecord record) {
-    sightings.add(new Sighting(readerClientId, advanceTime(), record));
+  void addObservation(long readerClientId, SeenRecord record) {
+    observations.add(new Observation(readerClientId, advanceTime(), record));
   }
 
-  record Sighting(long readerClientId, long time, SeenRecord record) {}
+  record Observation(long readerClientId, long time, SeenRecord record) {}
 
   record Truncation(Request request, String stream, long offset, boolean isDelete) {}
 

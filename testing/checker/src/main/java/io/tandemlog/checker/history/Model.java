@@ -30,7 +30,7 @@ final class Model {
           .computeIfAbsent(submission.content.id(), _ -> new ArrayList<>())
           .add(submission);
     }
-    history.sightings.forEach(this::addSighting);
+    history.observations.forEach(this::addObservation);
     history.submissions.forEach(this::addResult);
     history.truncations.forEach(entry -> getStream(entry.stream()).truncations.add(entry));
     history.requests.forEach(this::addStates);
@@ -66,8 +66,8 @@ final class Model {
     return first.isAfter(second) ? 1 : second.isAfter(first) ? -1 : 0;
   }
 
-  private void addSighting(History.Sighting sighting) {
-    SeenRecord record = sighting.record();
+  private void addObservation(History.Observation observation) {
+    SeenRecord record = observation.record();
     List<Submission> submissions = submissionsByContent.get(record.contentId());
     if (submissions == null || !isIntact(record, submissions.getFirst().content)) {
       report(Kind.CORRUPTED, "%s matches nothing that was submitted", record);
@@ -83,7 +83,7 @@ final class Model {
       return;
     }
     commit.seenRecord = record;
-    commit.knownTime = Math.min(commit.knownTime, sighting.time());
+    commit.knownTime = Math.min(commit.knownTime, observation.time());
     if (commit.timestamp != record.timestamp()) {
       report(Kind.TIMESTAMP_MISMATCH, "%s belongs to %s", record, commit);
     }

@@ -74,12 +74,12 @@ final class OrderChecks {
     TreeMap<Long, Runnable> steps = new TreeMap<>();
     Map<Long, Commit> highestSeen = new HashMap<>();
     Map<ClientSender, Commit> highestSent = new HashMap<>();
-    for (History.Sighting sighting : model.history.sightings) {
-      Commit commit = model.commits.get(sighting.record().contentId());
+    for (History.Observation observation : model.history.observations) {
+      Commit commit = model.commits.get(observation.record().contentId());
       if (commit != null) {
         steps.put(
-            sighting.time(),
-            () -> highestSeen.merge(sighting.readerClientId(), commit, OrderChecks::pickLater));
+            observation.time(),
+            () -> highestSeen.merge(observation.readerClientId(), commit, OrderChecks::pickLater));
       }
     }
     for (Commit commit : model.commits.values()) {

@@ -24,7 +24,7 @@ public final class Request {
 
   public void addRecord(SeenRecord record) {
     records.add(record);
-    history.addSighting(clientId, record);
+    history.addObservation(clientId, record);
   }
 
   /** Finishes a stat, trim or delete. */

@@ -64,15 +64,14 @@ public final class CommitCommand implements Callable<Integer> {
                     }
                   },
                   loop);
-      CommitPipeline pipeline =
-          new CommitPipeline(client, clientOptions.getTimeout(), loop, writer);
+      LineCommitter pipeline = new LineCommitter(client, clientOptions.getTimeout(), loop, writer);
       try (var _ = new InterruptHook(console, client, pipeline::stopInput)) {
         return commitLines(pipeline, input, writer);
       }
     }
   }
 
-  private int commitLines(CommitPipeline pipeline, InputStream input, ResultWriter writer)
+  private int commitLines(LineCommitter pipeline, InputStream input, ResultWriter writer)
       throws InterruptedException {
     try {
       pipeline.commitLines(input);

@@ -39,11 +39,11 @@ import tools.jackson.core.JsonGenerator;
 
 /** One request and its response. Owned by the connection's thread. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
-final class Exchange {
+final class HttpCall {
   static final String JSON = "application/json";
   static final String JSON_LINES = "application/x-ndjson";
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(Exchange.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(HttpCall.class);
   private static final String CONTENT_SECURITY_POLICY =
       "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
 
@@ -66,7 +66,7 @@ final class Exchange {
   private boolean isResponseStarted;
   private boolean isResponseSent;
 
-  Exchange(HttpConnection connection, HttpRequest request) {
+  HttpCall(HttpConnection connection, HttpRequest request) {
     this.connection = connection;
     this.request = request;
     channel = connection.channel;

@@ -14,13 +14,13 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Evaluates the resource logs of all server machines over the windows of a run. */
-final class ServerFigures {
+final class ServerMetrics {
   private static final long MINUTE_MICROS = 60 * Workload.MICROS_PER_SECOND;
 
   private final List<ResourceLog> logs;
   private final long startEpochMillis;
 
-  ServerFigures(List<ResourceLog> logs, long startEpochMillis) {
+  ServerMetrics(List<ResourceLog> logs, long startEpochMillis) {
     this.logs = logs.stream().filter(log -> !log.samples().isEmpty()).toList();
     this.startEpochMillis = startEpochMillis;
   }
@@ -64,7 +64,7 @@ final class ServerFigures {
           .put("server_rss_bytes_max", getMax(windows, ProcessUsage::rssBytes))
           .put("server_descriptors_max", getMax(windows, ProcessUsage::descriptorCount))
           .put("server_data_bytes_max", getMax(windows, ProcessUsage::dataBytes));
-      putMachineFigures(row, window);
+      putMachineMetrics(row, window);
     }
   }
 
@@ -107,7 +107,7 @@ final class ServerFigures {
         .toList();
   }
 
-  private void putMachineFigures(ObjectNode row, Window window) {
+  private void putMachineMetrics(ObjectNode row, Window window) {
     ToDoubleFunction<ToDoubleFunction<MachineTotals>> increase =
         total -> getIncrease(List.of(window), sample -> total.applyAsDouble(sample.machine()));
     double seconds = window.getDurationSeconds();

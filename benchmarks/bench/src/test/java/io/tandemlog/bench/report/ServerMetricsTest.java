@@ -9,7 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.node.ObjectNode;
 
-class ServerFiguresTest {
+class ServerMetricsTest {
   private static final long START_MILLIS = 1_000_000;
 
   @Test
@@ -24,7 +24,7 @@ class ServerFiguresTest {
   @Test
   void sumsDiskRatesAndAveragesDiskTimes() {
     ObjectNode row = Json.MAPPER.createObjectNode();
-    new ServerFigures(List.of(createLog(0, List.of()), createLog(-400, List.of())), START_MILLIS)
+    new ServerMetrics(List.of(createLog(0, List.of()), createLog(-400, List.of())), START_MILLIS)
         .putWindow(row, new Window(2_000_000, 7_000_000, false));
     assertThat(row.get("disk_write_mb_per_s").asLong()).isEqualTo(14);
     assertThat(row.get("disk_writes_per_s").asLong()).isEqualTo(200);
@@ -47,7 +47,7 @@ class ServerFiguresTest {
               START_MILLIS + second * 1000, 0, 0, 0, processes, MachineTotals.ZERO));
     }
     ObjectNode json = Json.MAPPER.createObjectNode();
-    new ServerFigures(List.of(new ResourceLog(true, samples, List.of())), START_MILLIS)
+    new ServerMetrics(List.of(new ResourceLog(true, samples, List.of())), START_MILLIS)
         .putNodesByMinute(json, List.of(new Window(5_000_000, 130_000_000, false)));
     assertThat(json.get("nodes_by_minute").toString().replace('"', '\''))
         .isEqualTo(
@@ -67,7 +67,7 @@ class ServerFiguresTest {
 
   private static ObjectNode evaluateLogs(ResourceLog... logs) {
     ObjectNode json = Json.MAPPER.createObjectNode();
-    new ServerFigures(List.of(logs), START_MILLIS)
+    new ServerMetrics(List.of(logs), START_MILLIS)
         .putTotals(json, List.of(new Window(2_000_000, 7_000_000, false)), 100);
     return json;
   }

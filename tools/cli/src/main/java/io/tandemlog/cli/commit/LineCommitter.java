@@ -29,7 +29,7 @@ import tools.jackson.core.JsonGenerator;
  *
  * <p>Memory is bounded by the client's submission buffer and by the number of unprinted results.
  */
-final class CommitPipeline {
+final class LineCommitter {
   /** Allows an escape sequence of six bytes for each byte of the largest transaction. */
   static final int MAX_LINE_BYTES = 100 << 20;
 
@@ -62,7 +62,7 @@ final class CommitPipeline {
   private long resultCount;
   private long errorCount;
 
-  CommitPipeline(TandemClient client, Duration timeout, OutputLoop loop, ResultWriter writer) {
+  LineCommitter(TandemClient client, Duration timeout, OutputLoop loop, ResultWriter writer) {
     this.client = client;
     this.timeout = timeout;
     this.loop = loop;
