@@ -1,10 +1,12 @@
 # shellcheck shell=bash
 # Sourced by bin/tandem. A build is the immutable directory .build/HASH, named after the content of
 # its sources, so a copy of the project stays fresh and running processes keep their jars.
+source "$(dirname "${BASH_SOURCE[0]}")/aot-cache.sh"
 
 # Prints the build's input files, relative to the current directory and separated by NUL.
 list_sources() {
-  find pom.xml examples/pom.xml ./*/*/pom.xml ./*/*/src/main .mvn bin/build.sh -type f -print0 | LC_ALL=C sort -z
+  find pom.xml examples/pom.xml ./*/*/pom.xml ./*/*/src/main .mvn bin/build.sh bin/aot-cache.sh \
+    -type f -print0 | LC_ALL=C sort -z
 }
 
 # Prints a hash of the names and contents of the sources in the project directory $1.
@@ -24,24 +26,6 @@ delete_unused_builds() {
     fi
   done
 }
-
-# Records the classes that client commands load, for the build in $1. A failure only costs speed.
-create_aot_cache() {
-  LC_ALL=C.UTF-8 "$JAVA_HOME/bin/java" "@$1/client-jvm.options" -XX:+UseSerialGC -Xmx1g \
-    "-XX:AOTCacheOutput=$1/client.aot" -cp "$1/lib/*" io.tandemlog.cli.AotTraining \
-    </dev/null >/dev/null 2>&1 || echo "tandem: cannot create the AOT cache; commands start slowly" >&2
-}
-
-# Creates the AOT cache of the unpacked archive in $1, once. The cache is specific to the JDK, so the
-# archive cannot contain it. Runs in a subshell.
-create_archive_aot_cache() (
-  exec 9<"$1/lib"
-  if flock --nonblock 9 && [ ! -e "$1/client.aot" ]; then
-    echo "tandem: creating the AOT cache, once" >&2
-    create_aot_cache "$1"
-    touch "$1/client.aot"
-  fi
-)
 
 # Builds the project in directory $1, and prints the build's directory. Runs in a subshell.
 build_project() (

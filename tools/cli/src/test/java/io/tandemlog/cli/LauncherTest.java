@@ -36,6 +36,7 @@ class LauncherTest {
         List.of(
             "bin/tandem",
             "bin/build.sh",
+            "bin/aot-cache.sh",
             "bin/find-jdk.sh",
             ".mvn/jvm.config",
             "pom.xml",

@@ -1,0 +1,20 @@
+# shellcheck shell=bash
+# Creates the AOT cache, with which client commands start faster.
+
+# Records the classes that client commands load, for the build in $1. A failure only costs speed.
+create_aot_cache() {
+  LC_ALL=C.UTF-8 "$JAVA_HOME/bin/java" "@$1/client-jvm.options" -XX:+UseSerialGC -Xmx1g \
+    "-XX:AOTCacheOutput=$1/client.aot" -cp "$1/lib/*" io.tandemlog.cli.AotTraining \
+    </dev/null >/dev/null 2>&1 || echo "tandem: cannot create the AOT cache; commands start slowly" >&2
+}
+
+# Creates the AOT cache of the unpacked archive in $1, once. The cache is specific to the JDK, so the
+# archive cannot contain it. Runs in a subshell.
+create_archive_aot_cache() (
+  exec 9<"$1/lib"
+  if flock --nonblock 9 && [ ! -e "$1/client.aot" ]; then
+    echo "tandem: creating the AOT cache, once" >&2
+    create_aot_cache "$1"
+    touch "$1/client.aot"
+  fi
+)
