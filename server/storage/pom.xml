@@ -50,7 +50,7 @@
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <executions>
-          <!-- Storage in memory, with fault injection. Dependents resolve it even with maven.test.skip. -->
+          <!-- The fixtures, such as storage in memory. Dependents resolve it even with maven.test.skip. -->
           <execution>
             <goals>
               <goal>test-jar</goal>
@@ -59,6 +59,7 @@
               <skip>false</skip>
               <includes>
                 <include>**/memory/*</include>
+                <include>**/ContinuityFileCleanup*</include>
               </includes>
               <excludes>
                 <exclude>**/*Test*</exclude>

@@ -6,6 +6,7 @@ import random
 import signal
 import socket
 import subprocess
+import tempfile
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Self
@@ -15,10 +16,12 @@ TANDEM_COMMAND = os.environ.get("TANDEM_COMMAND", str(Path(__file__).parents[3] 
 _HTTP_PORT_DISTANCE = 1000
 
 
-def run_tandem(*arguments: object) -> str:
-    """Returns the command's standard output."""
+def run_tandem(*arguments: object, **environment: str) -> str:
+    """Returns the command's standard output. `environment` adds to this process's variables."""
     command = [TANDEM_COMMAND, *map(str, arguments)]
-    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+    return subprocess.run(
+        command, check=True, stdout=subprocess.PIPE, text=True, env=os.environ | environment
+    ).stdout
 
 
 def find_base_port(node_count: int) -> int:
@@ -38,6 +41,7 @@ class LocalCluster:
         self.directory = directory
         self.addresses = [f"127.0.0.1:{base_port + index}" for index in range(node_count)]
         self._options = ["--nodes", node_count, "--base-port", base_port, *options]
+        self._continuity_directory = tempfile.TemporaryDirectory(prefix="tandem-", dir="/dev/shm")
 
     def __enter__(self) -> Self:
         self.start_nodes()
@@ -45,10 +49,12 @@ class LocalCluster:
 
     def __exit__(self, *exception_info: object) -> None:
         run_tandem("cluster", "stop", "--dir", self.directory)
+        self._continuity_directory.cleanup()
 
     def start_nodes(self) -> None:
         """Starts the nodes that are not running, and returns when they accept writes."""
-        run_tandem("cluster", "start", "--dir", self.directory, *self._options)
+        arguments = ["cluster", "start", "--dir", self.directory, *self._options]
+        run_tandem(*arguments, TANDEM_CONTINUITY_DIR=self._continuity_directory.name)
 
     def send_signal(self, address: str, signal_number: signal.Signals) -> None:
         pid_file = self.directory / f"node-{self.addresses.index(address)}" / "pid"

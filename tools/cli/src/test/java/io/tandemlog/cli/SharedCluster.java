@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tandemlog.localcluster.LocalCluster;
 import io.tandemlog.localcluster.LocalClusterOptions;
+import io.tandemlog.storage.disk.ContinuityFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -64,6 +65,7 @@ public final class SharedCluster implements AutoCloseable {
   @Override
   public void close() throws IOException {
     cluster.close();
+    ContinuityFile.deleteFilesOfTree(directory);
     LocalCluster.deleteRecursively(directory);
   }
 

@@ -167,10 +167,14 @@ public final class LocalCluster implements AutoCloseable {
     nodes.get(index).sendSignal("CONT");
   }
 
-  /** Kills the node and deletes its data. {@link #restartNode} starts it with an empty disk. */
+  /**
+   * Kills the node and empties its data directory. {@link #restartNode} starts it with an empty
+   * disk.
+   */
   public void wipeNode(int index) throws IOException, InterruptedException {
     killNode(index);
     deleteRecursively(getDataDirectory(index));
+    Files.createDirectories(getDataDirectory(index));
   }
 
   public int getNodeCount() {

@@ -27,6 +27,10 @@ public final class EmbeddedCluster implements AutoCloseable {
   private final Path directory;
   private final List<String> addresses;
   private final Map<Integer, Server> runningNodes = new HashMap<>();
+
+  /** Each node's first instance. A later one may be killed before it opens the continuity file. */
+  private final Map<Integer, Server> killedNodes = new HashMap<>();
+
   private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
 
   private EmbeddedCluster(Path directory, List<String> addresses) {
@@ -55,7 +59,7 @@ public final class EmbeddedCluster implements AutoCloseable {
       cluster.waitUntilHealthy();
       return cluster;
     } catch (IOException | InterruptedException | RuntimeException e) {
-      cluster.killAllNodes();
+      cluster.discardAllNodes();
       throw e;
     }
   }
@@ -75,6 +79,7 @@ public final class EmbeddedCluster implements AutoCloseable {
     Server node = runningNodes.remove(Objects.checkIndex(index, addresses.size()));
     if (node != null) {
       node.kill();
+      killedNodes.putIfAbsent(index, node);
     }
   }
 
@@ -103,19 +108,20 @@ public final class EmbeddedCluster implements AutoCloseable {
   }
 
   /**
-   * Stops all nodes.
+   * Stops all nodes, and deletes their continuity files in {@code /dev/shm}.
    *
    * @throws IllegalStateException if a node has failed by itself
    */
   @Override
   public void close() {
-    killAllNodes();
+    discardAllNodes();
     checkNoFailure();
   }
 
-  private synchronized void killAllNodes() {
-    runningNodes.values().forEach(Server::kill);
-    runningNodes.clear();
+  private synchronized void discardAllNodes() {
+    List.copyOf(runningNodes.keySet()).forEach(this::killNode);
+    killedNodes.values().forEach(Server::deleteContinuityFile);
+    killedNodes.clear();
   }
 
   private void initialize() throws InterruptedException {

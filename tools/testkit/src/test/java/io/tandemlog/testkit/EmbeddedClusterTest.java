@@ -7,8 +7,13 @@ import io.tandemlog.client.Position;
 import io.tandemlog.client.StreamRecord;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,8 +43,32 @@ class EmbeddedClusterTest {
   }
 
   @Test
+  void continuityFilesOutliveKilledNodesUntilClose() throws Exception {
+    try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 3)) {
+      cluster.killNode(0);
+      cluster.killNode(1);
+      for (int index = 0; index < 3; index++) {
+        assertThat(findContinuityFiles(index)).hasSize(1);
+      }
+      cluster.startNode(1);
+    }
+    for (int index = 0; index < 3; index++) {
+      assertThat(findContinuityFiles(index)).isEmpty();
+    }
+  }
+
+  @Test
   void rejectsAnInvalidNodeCount() {
     assertThatThrownBy(() -> EmbeddedCluster.start(directory, 0))
         .hasMessage("nodeCount is 0, expected 1 to 16");
+  }
+
+  private List<Path> findContinuityFiles(int nodeIndex) throws IOException {
+    String dataDirectory = directory.resolve("node-" + nodeIndex).toRealPath().toString();
+    String pathHash =
+        UUID.nameUUIDFromBytes(dataDirectory.getBytes(StandardCharsets.UTF_8)).toString();
+    try (Stream<Path> files = Files.list(Path.of("/dev/shm"))) {
+      return files.filter(file -> file.toString().endsWith(pathHash)).toList();
+    }
   }
 }

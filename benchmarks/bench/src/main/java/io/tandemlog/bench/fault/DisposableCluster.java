@@ -11,6 +11,7 @@ import io.tandemlog.cli.tls.LocalCertificateIssuer;
 import io.tandemlog.localcluster.CpuList;
 import io.tandemlog.localcluster.LocalCluster;
 import io.tandemlog.localcluster.LocalClusterOptions;
+import io.tandemlog.storage.disk.ContinuityFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -156,6 +157,7 @@ public final class DisposableCluster implements AutoCloseable {
       if (settings.keepsFiles()) {
         progress.accept("the cluster's files are in " + directory);
       } else {
+        ContinuityFile.deleteFilesOfTree(directory);
         LocalCluster.deleteRecursively(directory);
       }
     } catch (IOException e) {

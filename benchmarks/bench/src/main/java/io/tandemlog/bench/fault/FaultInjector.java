@@ -10,6 +10,7 @@ import io.tandemlog.localcluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -200,7 +201,10 @@ public final class FaultInjector implements AutoCloseable {
       case ROLLBACK -> {
         monitor.recordFinalTotals();
         nodes.wipeNode(node);
-        Files.move(getCopyDirectory(node), nodes.getDataDirectory(node));
+        Files.move(
+            getCopyDirectory(node),
+            nodes.getDataDirectory(node),
+            StandardCopyOption.REPLACE_EXISTING);
         nodes.restartNode(node);
       }
       case CRASH_CLIENT -> throw new IllegalStateException(action + " has no target node");

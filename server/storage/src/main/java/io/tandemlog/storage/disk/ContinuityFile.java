@@ -10,11 +10,14 @@ import io.tandemlog.storage.ContinuityMemory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,7 +52,7 @@ public final class ContinuityFile implements ContinuityMemory, AutoCloseable {
       throw new IOException(
           directory + " is on a file system of type " + type + ", expected tmpfs");
     }
-    UUID pathHash = UUID.nameUUIDFromBytes(dataDirectory.toRealPath().toString().getBytes(UTF_8));
+    String pathHash = hashPath(dataDirectory.toRealPath());
     FileChannel file = openFile(directory.resolve("tandem-%016x-%s".formatted(diskId, pathHash)));
     ByteBuffer blank =
         ByteBuffer.allocate(BOOT_ID_BYTES + byteCount).put(0, Files.readAllBytes(BOOT_ID_FILE));
@@ -87,6 +90,33 @@ public final class ContinuityFile implements ContinuityMemory, AutoCloseable {
     } catch (IOException e) {
       LOGGER.warn("Cannot close the continuity file {}", path, e);
     }
+  }
+
+  /**
+   * Deletes the files in {@link #DEFAULT_DIRECTORY} of the data directories at or under {@code
+   * temporaryDirectory}, which the caller deletes next. Files are matched by the hash of the data
+   * directory's path, so that path must be unique among all containers that share {@link
+   * #DEFAULT_DIRECTORY}.
+   */
+  public static void deleteFilesOfTree(Path temporaryDirectory) throws IOException {
+    if (!Files.isDirectory(temporaryDirectory) || !Files.isWritable(DEFAULT_DIRECTORY)) {
+      return;
+    }
+    List<String> pathHashes;
+    try (Stream<Path> paths = Files.walk(temporaryDirectory.toRealPath())) {
+      pathHashes = paths.filter(Files::isDirectory).map(ContinuityFile::hashPath).toList();
+    }
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(DEFAULT_DIRECTORY, "tandem-*")) {
+      for (Path file : files) {
+        if (pathHashes.stream().anyMatch(file.toString()::endsWith)) {
+          Files.deleteIfExists(file);
+        }
+      }
+    }
+  }
+
+  private static String hashPath(Path realPath) {
+    return UUID.nameUUIDFromBytes(realPath.toString().getBytes(UTF_8)).toString();
   }
 
   private FileChannel openFile(Path filePath) throws IOException {

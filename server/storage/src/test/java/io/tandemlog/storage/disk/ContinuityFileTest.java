@@ -51,8 +51,31 @@ class ContinuityFileTest {
         .hasMessageContaining("expected tmpfs");
   }
 
+  @Test
+  void deletesOnlyTheFilesOfOneTree(@TempDir Path tree) throws IOException {
+    Path sharedDirectory = ContinuityFile.DEFAULT_DIRECTORY;
+    Path nestedData = Files.createDirectories(tree.resolve("node-0/data"));
+    try {
+      exchangeValue(sharedDirectory, nestedData, 1, 7);
+      exchangeValue(sharedDirectory, nestedData, 2, 8);
+      exchangeValue(sharedDirectory, dataDirectory, 1, 9);
+      ContinuityFile.deleteFilesOfTree(tree);
+      assertThat(exchangeValue(sharedDirectory, nestedData, 1, 0)).isZero();
+      assertThat(exchangeValue(sharedDirectory, nestedData, 2, 0)).isZero();
+      assertThat(exchangeValue(sharedDirectory, dataDirectory, 1, 0)).isEqualTo(9);
+    } finally {
+      ContinuityFile.deleteFilesOfTree(tree);
+      ContinuityFile.deleteFilesOfTree(dataDirectory);
+    }
+  }
+
   private long exchangeValue(Path data, long diskId, long value) throws IOException {
-    try (ContinuityFile file = new ContinuityFile(directory, data)) {
+    return exchangeValue(directory, data, diskId, value);
+  }
+
+  private static long exchangeValue(Path continuityDirectory, Path data, long diskId, long value)
+      throws IOException {
+    try (ContinuityFile file = new ContinuityFile(continuityDirectory, data)) {
       ByteBuffer bytes = file.mapBytes(diskId, Long.BYTES);
       long previous = bytes.getLong(0);
       bytes.putLong(0, value);

@@ -131,6 +131,11 @@ public final class Server implements AutoCloseable {
     }
   }
 
+  /** Deletes the continuity file of this stopped node, whose data will not be used again. */
+  public void deleteContinuityFile() {
+    continuityFile.deleteFile();
+  }
+
   /** Polls, because file events miss a replaced symbolic link and a network file system. */
   private void startTlsReloads() {
     if (tls != null) {
