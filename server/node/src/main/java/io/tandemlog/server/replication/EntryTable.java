@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 final class EntryTable {
   final EntryLocations locations;
 
-  /** Parallel to {@link #locations}. Null once applied, or if the budget had no room. */
+  /** Parallel to {@link #locations}. Null once applied, or if the budget was exhausted. */
   private final List<@Nullable Operations> operations = new ArrayList<>();
 
   private final Operations.Budget budget;
@@ -21,7 +21,7 @@ final class EntryTable {
     }
   }
 
-  boolean hasRoomForOperations() {
+  boolean hasCapacityForOperations() {
     return budget.availableBytes > 0;
   }
 

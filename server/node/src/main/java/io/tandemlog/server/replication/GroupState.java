@@ -130,7 +130,7 @@ final class GroupState {
         entry.index(),
         position,
         length,
-        entries.hasRoomForOperations() ? entry.copyOperations() : null);
+        entries.hasCapacityForOperations() ? entry.copyOperations() : null);
   }
 
   /** Returns the highest entry that this replica may have acknowledged, even if it now lacks it. */
