@@ -1,5 +1,8 @@
 package io.tandemlog.raft;
 
+import java.util.Collections;
+import java.util.List;
+
 /**
  * What a member must remember besides its log.
  *
@@ -9,6 +12,15 @@ package io.tandemlog.raft;
  */
 public record HardState(long term, int votedFor, EntryId voteFloor) {
   public static final HardState INITIAL = new HardState(0, 0, EntryId.NONE);
+
+  /**
+   * Returns the highest entry that the member may have acknowledged, even if it now lacks it.
+   *
+   * @param requiredEntry the last entry of its log before damage shortened it
+   */
+  public EntryId getLastKnownEntry(RaftLog log, EntryId requiredEntry) {
+    return Collections.max(List.of(log.getLastEntry(), requiredEntry, voteFloor));
+  }
 
   /** Returns the state to persist before a log that ends at {@code lastEntry} is discarded. */
   public HardState withDiscardedLog(EntryId lastEntry) {

@@ -1,6 +1,5 @@
 package io.tandemlog.raft;
 
-import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -71,8 +70,7 @@ final class MemberState {
 
   VoterState getVoterState() {
     return new VoterState(
-        Collections.max(List.of(log.getLastEntry(), hardState.voteFloor(), requiredEntry)),
-        environment.getProofClaim().proof());
+        hardState.getLastKnownEntry(log, requiredEntry), environment.getProofClaim().proof());
   }
 
   boolean acceptsProof(int memberId, ProofClaim claim) {

@@ -6,8 +6,6 @@ import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.HardState;
 import io.tandemlog.raft.Raft;
 import io.tandemlog.raft.RaftLog;
-import java.util.Collections;
-import java.util.List;
 
 /** A group's persistent state, as its last checkpoint and its later log records define it. */
 final class GroupState {
@@ -135,8 +133,7 @@ final class GroupState {
 
   /** Returns the highest entry that this replica may have acknowledged, even if it now lacks it. */
   EntryId getLastKnownEntry() {
-    return Collections.max(
-        List.of(raftLog.getLastEntry(), detached.getRequiredEntry(), hardState.voteFloor()));
+    return hardState.getLastKnownEntry(raftLog, detached.getRequiredEntry());
   }
 
   RaftLog.ConfigurationEntry getLatestConfiguration() {

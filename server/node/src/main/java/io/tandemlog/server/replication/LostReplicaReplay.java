@@ -22,8 +22,9 @@ final class LostReplicaReplay {
     state = emptyState;
     state.isRemoved = checkpoint.isRemoved();
     state.hardState = checkpoint.hardState();
-    lastKnownEntry = new RaftLog(checkpoint.logImage()).getLastEntry();
-    raiseLastKnownEntry(checkpoint.detached().requiredEntry());
+    lastKnownEntry =
+        state.hardState.getLastKnownEntry(
+            new RaftLog(checkpoint.logImage()), checkpoint.detached().requiredEntry());
   }
 
   /** Returns whether the record is an entry that was added to the log. */
