@@ -30,7 +30,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Encodes Raft's messages and values for the wire and the disk. */
-final class RaftCodec {
+public final class RaftCodec {
   private static final int APPEND = 0;
   private static final int APPEND_ACCEPTED = 1;
   private static final int APPEND_REJECTED = 2;
@@ -139,12 +139,12 @@ final class RaftCodec {
     }
   }
 
-  static void writeEntryId(ByteBuf output, EntryId id) {
+  public static void writeEntryId(ByteBuf output, EntryId id) {
     Wire.writeVarint(output, id.term());
     Wire.writeVarint(output, id.index());
   }
 
-  static EntryId readEntryId(ByteBuf input) {
+  public static EntryId readEntryId(ByteBuf input) {
     return new EntryId(readVarint(input), readVarint(input));
   }
 
@@ -158,7 +158,7 @@ final class RaftCodec {
     return new HardState(readVarint(input), Wire.readVarintAsInt(input), readEntryId(input));
   }
 
-  static void writeConfiguration(ByteBuf output, Configuration configuration) {
+  public static void writeConfiguration(ByteBuf output, Configuration configuration) {
     if (!configuration.proofFloors().isEmpty()) {
       writeList(
           output.writeByte(HAS_PROOF_FLOORS),
@@ -172,7 +172,7 @@ final class RaftCodec {
     writeList(output, configuration.learners(), id -> Wire.writeVarint(output, id));
   }
 
-  static Configuration readConfiguration(ByteBuf input) {
+  public static Configuration readConfiguration(ByteBuf input) {
     Map<Integer, EntryId> floors = new TreeMap<>();
     if (input.getByte(input.readerIndex()) == HAS_PROOF_FLOORS) {
       for (int count = Wire.readLength(input.skipBytes(1)); count > 0; count--) {

@@ -5,7 +5,7 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.raft.Configuration;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.VoterState;
-import io.tandemlog.server.control.metadata.NodeIds;
+import io.tandemlog.server.replication.RaftCodec;
 import io.tandemlog.server.replication.ReplicaStatus;
 import java.util.List;
 
@@ -63,17 +63,13 @@ public record ReplicaReport(
         input.readBoolean(),
         input.readBoolean(),
         Wire.readVarint(input),
-        new Configuration(NodeIds.read(input), NodeIds.read(input)),
+        RaftCodec.readConfiguration(input),
         Wire.readVarint(input),
         Wire.readVarintAsInt(input),
         Wire.readVarint(input),
-        readEntryId(input),
-        new VoterState(readEntryId(input), readEntryId(input)),
+        RaftCodec.readEntryId(input),
+        new VoterState(RaftCodec.readEntryId(input), RaftCodec.readEntryId(input)),
         Wire.readVarint(input));
-  }
-
-  private static EntryId readEntryId(ByteBuf input) {
-    return new EntryId(Wire.readVarint(input), Wire.readVarint(input));
   }
 
   void write(ByteBuf output) {
@@ -81,14 +77,12 @@ public record ReplicaReport(
     output.writeBoolean(isLeader).writeBoolean(isCaughtUp).writeBoolean(hasProof);
     output.writeBoolean(lacksEntries);
     Wire.writeVarint(output, term);
-    NodeIds.write(output, configuration.voters());
-    NodeIds.write(output, configuration.learners());
+    RaftCodec.writeConfiguration(output, configuration);
     Wire.writeVarint(output, lag);
     Wire.writeVarint(output, inDoubtCount);
     Wire.writeVarint(output, publishedCount);
     for (EntryId entry : List.of(lastEntry, voterState.minCandidateEntry(), voterState.proof())) {
-      Wire.writeVarint(output, entry.term());
-      Wire.writeVarint(output, entry.index());
+      RaftCodec.writeEntryId(output, entry);
     }
     Wire.writeVarint(output, clockMicros);
   }

@@ -1,0 +1,29 @@
+package io.tandemlog.server.control.status;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tandemlog.raft.Configuration;
+import io.tandemlog.raft.EntryId;
+import io.tandemlog.raft.VoterState;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ReplicaReportTest {
+  @Test
+  void encodingKeepsProofFloors() {
+    Configuration configuration =
+        new Configuration(List.of(1, 2, 3), List.of(4), Map.of(2, new EntryId(3, 70)));
+    VoterState voter = new VoterState(new EntryId(3, 90), new EntryId(2, 10));
+    ReplicaReport report =
+        new ReplicaReport(
+            7, false, true, false, true, 3, configuration, 4, 5, 6, new EntryId(3, 80), voter, 8);
+    ByteBuf encoded = Unpooled.buffer();
+
+    report.write(encoded);
+
+    assertThat(ReplicaReport.read(encoded)).isEqualTo(report);
+  }
+}
