@@ -2,8 +2,6 @@ package io.tandemlog.server.control.admin;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tandemlog.raft.Configuration;
-import io.tandemlog.raft.EntryId;
 import io.tandemlog.server.control.balancing.LocalReplicas;
 import io.tandemlog.server.control.command.CommandException;
 import io.tandemlog.server.control.command.JsonObject;
@@ -17,6 +15,7 @@ import io.tandemlog.server.control.metadata.NodeState;
 import io.tandemlog.server.control.metadata.Placement;
 import io.tandemlog.server.control.routing.RouteTable;
 import io.tandemlog.server.control.status.ClusterStatus;
+import io.tandemlog.server.control.status.Electability;
 import io.tandemlog.server.control.status.NodeReport;
 import io.tandemlog.server.control.status.ReplicaReport;
 import io.tandemlog.server.kernel.ClusterView;
@@ -24,9 +23,7 @@ import io.tandemlog.server.kernel.HistoryEpochs;
 import io.tandemlog.server.kernel.MessageTargets;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -91,7 +88,7 @@ public final class GroupRecovery {
           continue;
         }
         checkNodesAnswer(status, placement.streamHosts(), isLost);
-        if (canElectLeader(status.getReplicas(groupId))
+        if (Electability.canElectLeader(status.getReplicas(groupId))
             || isOpeningReplica(status, placement, best.survivor(), isLost)) {
           electingIds.add(groupId);
           continue;
@@ -162,28 +159,6 @@ public final class GroupRecovery {
           NodeIds.write(body.writeInt(group.groupId()), lostMemberIds);
           body.writeLong(group.survivor().term()).writeInt(minEpoch);
         });
-  }
-
-  /**
-   * Returns whether some replica would win an election among {@code replicas}. A majority may
-   * survive and elect no one, because a replica lacks proof, or has discarded a longer log.
-   */
-  private static boolean canElectLeader(Map<Integer, ReplicaReport> replicas) {
-    for (Map.Entry<Integer, ReplicaReport> candidate : replicas.entrySet()) {
-      Configuration configuration = candidate.getValue().configuration();
-      Map<Integer, EntryId> proofs = new HashMap<>();
-      replicas.forEach(
-          (nodeId, replica) -> {
-            if (configuration.isMember(nodeId)
-                && replica.voterState().canVoteFor(candidate.getValue().lastEntry())) {
-              proofs.put(nodeId, replica.voterState().proof());
-            }
-          });
-      if (proofs.containsKey(candidate.getKey()) && configuration.isElectedBy(proofs)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** A member's replica that is not open is missing from its node's report. */

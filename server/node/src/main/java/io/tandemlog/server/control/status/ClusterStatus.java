@@ -1,6 +1,5 @@
 package io.tandemlog.server.control.status;
 
-import io.tandemlog.raft.Configuration;
 import io.tandemlog.server.control.command.ProblemList;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.Placement;
@@ -8,7 +7,6 @@ import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.ScrubStatus;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,26 +61,11 @@ public final class ClusterStatus {
         .orElse(ClusterView.NO_NODE);
   }
 
-  /**
-   * Returns the members that a group waits for, or nothing. It waits if a majority of its voters is
-   * up, but too few of them have proof, and members are missing for a unanimous election.
-   */
+  /** Returns the missing members that a group needs because too few of the others have proof. */
   public List<Integer> findAwaitedNodes(int groupId) {
-    Map<Integer, ReplicaReport> replicas = getReplicas(groupId);
-    Configuration configuration =
-        replicas.values().stream()
-            .max(Comparator.comparing(ReplicaReport::lastEntry))
-            .map(ReplicaReport::configuration)
-            .orElse(Configuration.EMPTY);
-    boolean isWaiting =
-        getLeader(groupId) == ClusterView.NO_NODE
-            && configuration.hasQuorum(replicas::containsKey)
-            && !configuration.hasQuorum(
-                id -> replicas.containsKey(id) && replicas.get(id).hasProof());
-    return configuration.getElectorate().stream()
-        .filter(id -> isWaiting && !replicas.containsKey(id))
-        .sorted()
-        .toList();
+    return getLeader(groupId) == ClusterView.NO_NODE
+        ? Electability.findAwaitedNodes(getReplicas(groupId))
+        : List.of();
   }
 
   /** Returns the number of partitions that each node leads, indexed by node id. */
