@@ -21,12 +21,35 @@ public interface NodeLoop extends EventLoop {
   }
 
   /**
-   * Runs {@code work} on a worker thread, then {@code completion} on this loop. Jobs may finish in
-   * any order. Each caller bounds the number of jobs that it has outstanding.
+   * Runs {@code work} on a disk worker, then {@code completion} on this loop. Jobs start as {@link
+   * WorkQueue} decides, and may finish in any order. Each caller bounds the number of jobs that it
+   * has outstanding, here and in the methods below.
    */
-  <T> void runBlocking(WorkClass workClass, Supplier<T> work, Consumer<T> completion);
+  <T> void runBlocking(Priority priority, Supplier<T> work, Consumer<T> completion);
 
-  /** Each class has its own workers, so that a slower class never delays a faster one. */
+  /** Maps the classes of the callers that name no priority yet. */
+  default <T> void runBlocking(WorkClass workClass, Supplier<T> work, Consumer<T> completion) {
+    switch (workClass) {
+      case LOOKUP -> runBlocking(Priority.COMMIT, work, completion);
+      case READ -> runBlocking(Priority.CATCH_UP, work, completion);
+      case SCRUB -> runBlocking(Priority.MAINTENANCE, work, completion);
+      case MAINTENANCE -> runInStoreOrder(work, completion);
+    }
+  }
+
+  /**
+   * Runs {@code work} on the node's one store worker, in submission order, then {@code completion}
+   * on this loop. Checkpoints, imports, loads and the cleaner are correct only in that order, so
+   * these jobs have no priority.
+   */
+  <T> void runInStoreOrder(Supplier<T> work, Consumer<T> completion);
+
+  /**
+   * Runs {@code work} on a worker that a hung disk cannot occupy, then {@code completion} on this
+   * loop. {@code work} must not block, and must read only data that no other thread changes.
+   */
+  <T> void runComputation(Supplier<T> work, Consumer<T> completion);
+
   enum WorkClass {
     /** Point lookups that a commit waits for. */
     LOOKUP,

@@ -372,8 +372,7 @@ public final class Node {
   }
 
   private <T> void runStartStep(Supplier<T> work, Consumer<T> nextStep) {
-    controlLoop.runBlocking(
-        NodeLoop.WorkClass.MAINTENANCE,
+    controlLoop.runInStoreOrder(
         work,
         result -> {
           if (!isStopping) {

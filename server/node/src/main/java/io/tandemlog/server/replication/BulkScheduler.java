@@ -2,6 +2,7 @@ package io.tandemlog.server.replication;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.Priority;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -27,7 +28,6 @@ final class BulkScheduler {
   private final double bytesPerNano;
   private final double burstBytes;
   private final ArrayDeque<Runnable> queue = new ArrayDeque<>();
-  private final ArrayDeque<Runnable> urgentQueue = new ArrayDeque<>();
   private double availableBytes;
 
   /** What is left of the half of the rate that new writes use first. */
@@ -47,24 +47,33 @@ final class BulkScheduler {
     this.idleFromNanos = refillNanos;
   }
 
+  /** Returns the priority of the reads for a follower that is catching up. */
+  static Priority getPriority(boolean isNeededForQuorum) {
+    return isNeededForQuorum ? Priority.COMMIT : Priority.CATCH_UP;
+  }
+
   /**
    * Runs {@code work} on a worker, then {@code completion} on the loop with the bytes it read.
    *
-   * @param isUrgent whether commits wait for the job, which then goes first and at any rate
+   * @param priority {@link Priority#COMMIT} if commits wait for the job, which exempts it from the
+   *     limits
    */
-  void submit(boolean isUrgent, Supplier<ByteBuf> work, Consumer<ByteBuf> completion) {
-    (isUrgent ? urgentQueue : queue)
-        .add(
-            () ->
-                loop.runBlocking(
-                    NodeLoop.WorkClass.READ,
-                    work,
-                    bytes -> {
-                      runningCount--;
-                      availableBytes -= isUrgent ? 0 : bytes.readableBytes();
-                      completion.accept(bytes);
-                      startJobs();
-                    }));
+  void submit(Priority priority, Supplier<ByteBuf> work, Consumer<ByteBuf> completion) {
+    if (priority == Priority.COMMIT) {
+      loop.runBlocking(priority, work, completion);
+      return;
+    }
+    queue.add(
+        () ->
+            loop.runBlocking(
+                priority,
+                work,
+                bytes -> {
+                  runningCount--;
+                  availableBytes -= bytes.readableBytes();
+                  completion.accept(bytes);
+                  startJobs();
+                }));
     startJobs();
   }
 
@@ -86,11 +95,11 @@ final class BulkScheduler {
     rampStartNanos = nowNanos - idleFromNanos >= 0 ? nowNanos : rampStartNanos;
     idleFromNanos = nowNanos + IDLE_NANOS;
     long rampCount = 1 + (nowNanos - rampStartNanos) / RAMP_INTERVAL_NANOS;
-    while (runningCount < MAX_RUNNING_COUNT
-        && (!urgentQueue.isEmpty()
-            || (!queue.isEmpty() && availableBytes >= 0 && runningCount < rampCount))) {
+    while (!queue.isEmpty()
+        && availableBytes >= 0
+        && runningCount < Math.min(MAX_RUNNING_COUNT, rampCount)) {
       runningCount++;
-      (urgentQueue.isEmpty() ? queue : urgentQueue).removeFirst().run();
+      queue.removeFirst().run();
     }
     if (!queue.isEmpty() && availableBytes < 0 && !isTimerScheduled) {
       isTimerScheduled = true;

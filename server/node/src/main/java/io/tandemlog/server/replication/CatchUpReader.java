@@ -2,7 +2,7 @@ package io.tandemlog.server.replication;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.Priority;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +62,8 @@ final class CatchUpReader {
     return batch;
   }
 
-  void readAhead(boolean isUrgent) {
+  void readAhead(boolean isNeededForQuorum) {
+    Priority priority = BulkScheduler.getPriority(isNeededForQuorum);
     int chunkBytes = host.settings.chunkBytes();
     while (batches.size() < READ_AHEAD_CHUNK_COUNT
         && pendingBytes < (long) READ_AHEAD_CHUNK_COUNT * chunkBytes
@@ -72,7 +73,7 @@ final class CatchUpReader {
               ? state.entries.locations
               : storedLocations;
       if (known == null || nextIndex >= known.getEndIndex()) {
-        lookUpLocations();
+        lookUpLocations(priority);
         return;
       }
       Batch batch =
@@ -81,7 +82,7 @@ final class CatchUpReader {
       nextIndex = batch.locations.getEndIndex();
       pendingBytes += batch.locations.sumLengths();
       host.bulkScheduler.submit(
-          isUrgent,
+          priority,
           () ->
               isClosed
                   ? Unpooled.EMPTY_BUFFER
@@ -98,14 +99,14 @@ final class CatchUpReader {
     isClosed = true;
   }
 
-  private void lookUpLocations() {
+  private void lookUpLocations(Priority priority) {
     if (isLookingUp || isLocationMissing) {
       return;
     }
     isLookingUp = true;
     long index = nextIndex;
     host.loop.runBlocking(
-        NodeLoop.WorkClass.READ,
+        priority,
         () -> ReplicationTables.readLocations(host.store, state.groupId, index),
         locations -> {
           isLookingUp = false;

@@ -6,7 +6,7 @@ import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.Raft;
-import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.storage.SharedLog;
 import java.util.ArrayDeque;
 import java.util.function.Function;
@@ -375,7 +375,7 @@ final class LocalReplica implements Replica {
             all.findBatchEnd(startIndex, (long) RELOAD_CHUNK_COUNT * host.settings.chunkBytes()));
     EntryLocations locations = all.copyRange(startIndex, endIndex);
     host.loop.runBlocking(
-        NodeLoop.WorkClass.READ,
+        Priority.COMMIT,
         () -> EntryReader.readEntries(host.log, state.groupId, locations),
         entries -> {
           if (!member.isClosed()) {

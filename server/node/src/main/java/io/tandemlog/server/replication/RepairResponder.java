@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.Raft;
 import io.tandemlog.server.kernel.Lane;
-import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.Priority;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -29,7 +29,7 @@ final class RepairResponder {
     }
     Supplier<EntryLocations> locations = locateEntries(request);
     host.loop.runBlocking(
-        NodeLoop.WorkClass.READ,
+        Priority.COMMIT,
         () -> EntryReader.readEntries(host.log, state.groupId, locations.get()),
         entries -> {
           pendingNodeIds.remove(nodeId);

@@ -7,7 +7,6 @@ import io.netty.buffer.Unpooled;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.RaftMessage;
 import io.tandemlog.raft.RaftMessage.LeaderQuery;
-import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.storage.SharedLog;
 import java.util.List;
 import java.util.Optional;
@@ -192,18 +191,16 @@ final class ReplicaGroup {
       unpin.run();
       loadStateMachine(target);
     } else {
-      host.loop.runBlocking(
-          NodeLoop.WorkClass.MAINTENANCE,
+      host.loop.runInStoreOrder(
           () -> Optional.ofNullable(StagedTables.installPage(host.store, state.groupId, startKey)),
           nextKey -> installTables(target, nextKey.orElse(null), unpin));
     }
   }
 
-  /** Loads on the maintenance worker, so that no deletion or import can overlap the reads. */
+  /** Loads on the store worker, so that no deletion or import can overlap the reads. */
   private void loadStateMachine(GroupMember target) {
     StateMachine.Factory factory = host.factories.apply(state.groupId);
-    host.loop.runBlocking(
-        NodeLoop.WorkClass.MAINTENANCE,
+    host.loop.runInStoreOrder(
         () -> {
           StagedTables.discardImport(host.store, state.groupId);
           return factory.load(state.groupId, host.store);

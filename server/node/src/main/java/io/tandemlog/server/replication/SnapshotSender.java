@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tandemlog.raft.Progress;
 import io.tandemlog.raft.Raft;
 import io.tandemlog.server.kernel.Lane;
-import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.Priority;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,8 +94,7 @@ final class SnapshotSender {
         && reading.size() + unacknowledged.size() < WINDOW_CHUNK_COUNT) {
       canLayOut = false;
       runningJobCount++;
-      host.loop.runBlocking(
-          NodeLoop.WorkClass.READ, source::layOutPart, part -> onPartLaidOut(source, part));
+      host.loop.runBlocking(getPriority(), source::layOutPart, part -> onPartLaidOut(source, part));
     }
   }
 
@@ -185,8 +184,11 @@ final class SnapshotSender {
     canLayOut = !part.isLast;
     reading.add(part);
     runningJobCount++;
-    host.bulkScheduler.submit(
-        member.isNeededForQuorum(follower), () -> source.fillPart(part), _ -> onPartFilled(part));
+    host.bulkScheduler.submit(getPriority(), () -> source.fillPart(part), _ -> onPartFilled(part));
+  }
+
+  private Priority getPriority() {
+    return BulkScheduler.getPriority(member.isNeededForQuorum(follower));
   }
 
   private void onPartFilled(SnapshotExport.PendingPart part) {

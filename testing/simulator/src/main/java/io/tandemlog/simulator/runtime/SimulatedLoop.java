@@ -3,6 +3,7 @@ package io.tandemlog.simulator.runtime;
 import io.netty.buffer.ByteBufAllocator;
 import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.Priority;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -83,8 +84,18 @@ final class SimulatedLoop implements NodeLoop {
   }
 
   @Override
-  public <T> void runBlocking(WorkClass workClass, Supplier<T> work, Consumer<T> completion) {
-    process.runBlocking(this, workClass, work, completion);
+  public <T> void runBlocking(Priority priority, Supplier<T> work, Consumer<T> completion) {
+    process.runBlocking(this, priority, work, completion);
+  }
+
+  @Override
+  public <T> void runInStoreOrder(Supplier<T> work, Consumer<T> completion) {
+    process.runInStoreOrder(this, work, completion);
+  }
+
+  @Override
+  public <T> void runComputation(Supplier<T> work, Consumer<T> completion) {
+    process.runComputation(this, work, completion);
   }
 
   private void enqueue(ArrayDeque<Runnable> queue, Runnable task) {

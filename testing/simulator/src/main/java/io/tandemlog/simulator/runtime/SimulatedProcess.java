@@ -2,6 +2,8 @@ package io.tandemlog.simulator.runtime;
 
 import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.Priority;
+import io.tandemlog.server.kernel.WorkQueue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,19 +22,22 @@ public final class SimulatedProcess {
 
   private final List<SimulatedLoop> loops = new ArrayList<>();
   private final TrackingAllocator allocator = new TrackingAllocator();
-  private final ArrayDeque<Runnable> maintenanceJobs = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> storeJobs = new ArrayDeque<>();
+  private final WorkQueue<Runnable> workQueue;
   private List<Runnable> pausedTasks = new ArrayList<>();
   private List<Runnable> blockedJobs = new ArrayList<>();
   private Predicate<RuntimeException> failureHandler = _ -> false;
   private Runnable taskListener = () -> {};
   private long workDelayNanos = 300 * Scheduler.MICROSECOND;
   private long wakeDelayNanos = 50 * Scheduler.MICROSECOND;
+  private long computationNanos;
   private boolean isAlive = true;
   private boolean isPaused;
   private boolean areWorkersBlocked;
 
   SimulatedProcess(SimulatedHost host, int loopCount) {
     this.host = host;
+    workQueue = new WorkQueue<>(loopCount);
     scheduler = host.network.scheduler;
     monotonicOffsetNanos = scheduler.getRandom().nextLong(1L << 50) - scheduler.getNanos();
     for (int i = 0; i < loopCount; i++) {
@@ -95,7 +100,7 @@ public final class SimulatedProcess {
     tasks.forEach(task -> schedule(drawWakeDelay(), task));
   }
 
-  /** Sets the typical delay before a {@code runBlocking} job runs, and before it completes. */
+  /** Sets the typical delay before a worker's job runs, and before it completes. */
   public void setWorkDelayNanos(long workDelayNanos) {
     this.workDelayNanos = workDelayNanos;
   }
@@ -107,7 +112,12 @@ public final class SimulatedProcess {
     this.wakeDelayNanos = wakeDelayNanos;
   }
 
-  /** Stops or resumes {@code runBlocking} jobs, as a hung disk does. */
+  /** Sets the time that each {@code runComputation} job takes, besides the delays of any job. */
+  public void setComputationNanos(long computationNanos) {
+    this.computationNanos = computationNanos;
+  }
+
+  /** Stops or resumes the disk workers and the store worker, as a hung disk does. */
   public void setWorkersBlocked(boolean areWorkersBlocked) {
     this.areWorkersBlocked = areWorkersBlocked;
     List<Runnable> jobs = blockedJobs;
@@ -142,34 +152,50 @@ public final class SimulatedProcess {
   }
 
   <T> void runBlocking(
-      SimulatedLoop loop, NodeLoop.WorkClass workClass, Supplier<T> work, Consumer<T> completion) {
-    if (workClass != NodeLoop.WorkClass.MAINTENANCE) {
-      scheduleJob(
-          () -> {
-            T result = work.get();
-            scheduler.schedule(
-                scheduler.drawDelay(workDelayNanos),
-                () -> loop.execute(() -> completion.accept(result)));
-          });
-      return;
-    }
-    maintenanceJobs.add(
-        () -> {
-          T result = work.get();
-          schedule(
-              scheduler.drawDelay(workDelayNanos),
-              () -> finishMaintenanceJob(loop, () -> completion.accept(result)));
-        });
-    if (maintenanceJobs.size() == 1) {
-      scheduleJob(maintenanceJobs.getFirst());
+      SimulatedLoop loop, Priority priority, Supplier<T> work, Consumer<T> completion) {
+    Runnable job = createJob(loop, work, completion, () -> finishDiskJob(priority));
+    if (workQueue.submitJob(priority, job)) {
+      scheduleJob(job);
     }
   }
 
-  private void finishMaintenanceJob(SimulatedLoop loop, Runnable completion) {
-    loop.execute(completion);
-    maintenanceJobs.removeFirst();
-    if (!maintenanceJobs.isEmpty()) {
-      scheduleJob(maintenanceJobs.getFirst());
+  <T> void runInStoreOrder(SimulatedLoop loop, Supplier<T> work, Consumer<T> completion) {
+    storeJobs.add(createJob(loop, work, completion, this::finishStoreJob));
+    if (storeJobs.size() == 1) {
+      scheduleJob(storeJobs.getFirst());
+    }
+  }
+
+  <T> void runComputation(SimulatedLoop loop, Supplier<T> work, Consumer<T> completion) {
+    schedule(
+        computationNanos + scheduler.drawDelay(workDelayNanos),
+        createJob(loop, work, completion, () -> {}));
+  }
+
+  private <T> Runnable createJob(
+      SimulatedLoop loop, Supplier<T> work, Consumer<T> completion, Runnable onFinished) {
+    return () -> {
+      T result = work.get();
+      schedule(
+          scheduler.drawDelay(workDelayNanos),
+          () -> {
+            loop.execute(() -> completion.accept(result));
+            onFinished.run();
+          });
+    };
+  }
+
+  private void finishDiskJob(Priority priority) {
+    Runnable nextJob = workQueue.finishJob(priority);
+    if (nextJob != null) {
+      scheduleJob(nextJob);
+    }
+  }
+
+  private void finishStoreJob() {
+    storeJobs.removeFirst();
+    if (!storeJobs.isEmpty()) {
+      scheduleJob(storeJobs.getFirst());
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.Priority;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -44,17 +45,17 @@ class SimulatedLoopTest {
   }
 
   @Test
-  void onlyMaintenanceJobsKeepSubmissionOrder() {
-    List<Integer> maintenanceOrder = new ArrayList<>();
+  void onlyStoreJobsKeepSubmissionOrder() {
+    List<Integer> storeOrder = new ArrayList<>();
     List<Integer> lookupOrder = new ArrayList<>();
     for (int i = 0; i < 50; i++) {
       int index = i;
-      loop.runBlocking(NodeLoop.WorkClass.MAINTENANCE, () -> index, maintenanceOrder::add);
-      loop.runBlocking(NodeLoop.WorkClass.LOOKUP, () -> index, lookupOrder::add);
+      loop.runInStoreOrder(() -> index, storeOrder::add);
+      loop.runBlocking(Priority.COMMIT, () -> index, lookupOrder::add);
     }
     scheduler.runFor(SECOND);
-    assertThat(maintenanceOrder).hasSize(50).isSorted();
-    assertThat(lookupOrder).hasSize(50).isNotEqualTo(maintenanceOrder);
+    assertThat(storeOrder).hasSize(50).isSorted();
+    assertThat(lookupOrder).hasSize(50).isNotEqualTo(storeOrder);
   }
 
   @Test

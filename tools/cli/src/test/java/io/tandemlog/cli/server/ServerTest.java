@@ -7,6 +7,7 @@ import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.server.control.disk.DiskNotNeededException;
 import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.node.Node;
 import io.tandemlog.server.node.runtime.Server;
 import io.tandemlog.server.node.runtime.ServerSettings;
@@ -113,7 +114,7 @@ class ServerTest {
         () -> {
           throw failure;
         };
-    loop.execute(() -> loop.runBlocking(NodeLoop.WorkClass.READ, work, _ -> {}));
+    loop.execute(() -> loop.runBlocking(Priority.CATCH_UP, work, _ -> {}));
   }
 
   private static void initializeCluster(TandemClient client) {

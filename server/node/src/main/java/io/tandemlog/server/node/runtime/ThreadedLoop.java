@@ -4,8 +4,10 @@ import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.protocol.transport.netty.NettyEventLoop;
 import io.tandemlog.protocol.transport.netty.TlsContexts;
 import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.Priority;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class ThreadedLoop extends NettyEventLoop implements NodeLoop {
   private final int index;
   private final Workers workers;
+  private final Executor executor = this::execute;
   private final @Nullable TlsContexts tls;
 
   ThreadedLoop(
@@ -46,12 +49,24 @@ final class ThreadedLoop extends NettyEventLoop implements NodeLoop {
   }
 
   @Override
-  public <T> void runBlocking(WorkClass workClass, Supplier<T> work, Consumer<T> completion) {
-    workers.submit(
-        workClass,
-        () -> {
-          T result = work.get();
-          execute(() -> completion.accept(result));
-        });
+  public <T> void runBlocking(Priority priority, Supplier<T> work, Consumer<T> completion) {
+    workers.submit(priority, createTask(work, completion), executor);
+  }
+
+  @Override
+  public <T> void runInStoreOrder(Supplier<T> work, Consumer<T> completion) {
+    workers.submitOrdered(createTask(work, completion));
+  }
+
+  @Override
+  public <T> void runComputation(Supplier<T> work, Consumer<T> completion) {
+    workers.submitComputation(createTask(work, completion));
+  }
+
+  private <T> Runnable createTask(Supplier<T> work, Consumer<T> completion) {
+    return () -> {
+      T result = work.get();
+      execute(() -> completion.accept(result));
+    };
   }
 }

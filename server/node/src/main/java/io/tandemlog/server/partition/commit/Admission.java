@@ -9,7 +9,7 @@ import io.tandemlog.protocol.Limits;
 import io.tandemlog.server.kernel.ClusterTime;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.LoopContext;
-import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.messages.operation.IdempotencyKey;
 import io.tandemlog.server.messages.operation.Operation;
 import io.tandemlog.server.messages.operation.Prepare;
@@ -193,9 +193,7 @@ final class Admission {
   private void startLookup() {
     List<Waiter> batch = nextLookup;
     nextLookup = new ArrayList<>();
-    context
-        .loop()
-        .runBlocking(NodeLoop.WorkClass.LOOKUP, () -> readKeys(batch), this::finishLookup);
+    context.loop().runBlocking(Priority.COMMIT, () -> readKeys(batch), this::finishLookup);
   }
 
   private List<Waiter> readKeys(List<Waiter> batch) {

@@ -3,7 +3,6 @@ package io.tandemlog.server.partition.maintenance;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.server.kernel.LoopContext;
-import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.IndexWalk;
@@ -191,6 +190,6 @@ final class CleanerRun {
   }
 
   private void runJob(Supplier<Boolean> work, Consumer<Boolean> completion) {
-    context.loop().runBlocking(NodeLoop.WorkClass.MAINTENANCE, work, completion);
+    context.loop().runInStoreOrder(work, completion);
   }
 }

@@ -1,7 +1,6 @@
 package io.tandemlog.server.partition.maintenance;
 
 import io.tandemlog.server.kernel.LoopContext;
-import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.storage.SharedLog;
 
 /**
@@ -48,8 +47,7 @@ final class LogReleaser {
     long startPosition = log.getStartPosition();
     context
         .loop()
-        .runBlocking(
-            NodeLoop.WorkClass.MAINTENANCE,
+        .runInStoreOrder(
             () -> {
               log.releaseBefore(position);
               return log.getStartPosition();

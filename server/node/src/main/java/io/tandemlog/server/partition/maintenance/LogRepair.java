@@ -2,7 +2,7 @@ package io.tandemlog.server.partition.maintenance;
 
 import io.netty.buffer.Unpooled;
 import io.tandemlog.server.kernel.LoopContext;
-import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.Priority;
 import java.util.Iterator;
 import java.util.concurrent.TimeUnit;
 
@@ -116,8 +116,7 @@ final class LogRepair {
     private void flushAndFinish() {
       context
           .loop()
-          .runBlocking(
-              NodeLoop.WorkClass.MAINTENANCE,
+          .runInStoreOrder(
               () -> {
                 context.store().flush();
                 return true;
@@ -129,7 +128,7 @@ final class LogRepair {
       context
           .loop()
           .runBlocking(
-              NodeLoop.WorkClass.SCRUB,
+              Priority.MAINTENANCE,
               search::searchPage,
               page -> {
                 foundCount += page.records().size() + page.damagedPayloadCount();

@@ -6,7 +6,6 @@ import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.Messenger;
-import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.messages.DataMessages;
 import io.tandemlog.server.messages.StoredRecord;
 import io.tandemlog.server.messages.StreamName;
@@ -73,8 +72,7 @@ public final class RecordMover {
       // This worker also writes checkpoints, so nothing changes a chunk between its read and write.
       context
           .loop()
-          .runBlocking(
-              NodeLoop.WorkClass.MAINTENANCE,
+          .runInStoreOrder(
               this::updateIndex,
               _ -> {
                 reportDamage(startPosition);

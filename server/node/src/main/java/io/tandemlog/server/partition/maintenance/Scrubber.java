@@ -2,6 +2,7 @@ package io.tandemlog.server.partition.maintenance;
 
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.kernel.ScrubStatus;
 import io.tandemlog.server.kernel.ScrubStatus.State;
 import io.tandemlog.server.messages.DataMessages;
@@ -115,7 +116,7 @@ public final class Scrubber {
     NodeLoop loop = context.loop();
     long startNanos = loop.getNanos();
     loop.runBlocking(
-        NodeLoop.WorkClass.SCRUB,
+        Priority.MAINTENANCE,
         () -> runStep(source),
         step -> {
           remainingBytes = step.remainingBytes;

@@ -1,7 +1,7 @@
 package io.tandemlog.server.partition.read;
 
 import io.tandemlog.server.kernel.LoopContext;
-import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.kernel.ReplayThrottle;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -63,7 +63,7 @@ final class DiskFetchQueue {
   private void startJobs() {
     isStartScheduled = false;
     while (hasJobCapacity() && !urgentFetches.isEmpty()) {
-      new Job(urgentFetches, /* isThrottled= */ false).start();
+      new Job(urgentFetches, Priority.DELIVERY, /* isThrottled= */ false).start();
     }
     boolean isThrottled = throttle.shouldYield();
     while (hasJobCapacity() && !otherFetches.isEmpty()) {
@@ -71,7 +71,7 @@ final class DiskFetchQueue {
         context.counters().increment("follow.fetch_throttled");
         return;
       }
-      new Job(otherFetches, isThrottled).start();
+      new Job(otherFetches, Priority.CATCH_UP, isThrottled).start();
     }
   }
 
@@ -82,11 +82,13 @@ final class DiskFetchQueue {
   /** A batch of small fetches, of which the last may be large. */
   private final class Job {
     private final List<DiskFetch> fetches = new ArrayList<>();
+    private final Priority priority;
     private final boolean isThrottled;
     private int maxBytes;
     private int unreadPartCount;
 
-    Job(ArrayDeque<Fetch> queue, boolean isThrottled) {
+    Job(ArrayDeque<Fetch> queue, Priority priority, boolean isThrottled) {
+      this.priority = priority;
       this.isThrottled = isThrottled;
       long recordCount = 0;
       while (maxBytes < MAX_JOB_BYTES && recordCount < TARGET_JOB_RECORDS && !queue.isEmpty()) {
@@ -101,7 +103,7 @@ final class DiskFetchQueue {
       jobBytes += maxBytes;
       jobCount++;
       throttledJobCount += isThrottled ? 1 : 0;
-      context.loop().runBlocking(NodeLoop.WorkClass.READ, this::readSerially, this::readInParallel);
+      context.loop().runBlocking(priority, this::readSerially, this::readInParallel);
     }
 
     /** Returns the parts that it left for other workers. Blocks. */
@@ -126,7 +128,7 @@ final class DiskFetchQueue {
         context
             .loop()
             .runBlocking(
-                NodeLoop.WorkClass.READ,
+                priority,
                 () -> part.readRecords(context.log()),
                 _ -> {
                   unreadPartCount--;

@@ -6,7 +6,7 @@ import io.tandemlog.protocol.StreamState;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
-import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.messages.RequestResponder;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.operation.Operation;
@@ -135,7 +135,7 @@ public final class StreamRequests {
     context
         .loop()
         .runBlocking(
-            NodeLoop.WorkClass.READ,
+            Priority.DELIVERY,
             () -> findStoredEndOffset(stream, knownNextOffset, endOffset, timestamp),
             storedEndOffset -> {
               if (storedEndOffset == UNKNOWN_OFFSET) {

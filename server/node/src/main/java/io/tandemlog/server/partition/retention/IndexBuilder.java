@@ -1,7 +1,6 @@
 package io.tandemlog.server.partition.retention;
 
 import io.tandemlog.server.kernel.LoopContext;
-import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.RetentionPolicy;
 import java.util.List;
 import java.util.function.Supplier;
@@ -32,8 +31,7 @@ public final class IndexBuilder {
       if (!index.isBuiltFor(policy)) {
         context
             .loop()
-            .runBlocking(
-                NodeLoop.WorkClass.MAINTENANCE,
+            .runInStoreOrder(
                 () ->
                     IndexBuildStep.advanceIndex(
                         context.store(), index.partitionId, NameRange.listRanges(policy).keySet()),

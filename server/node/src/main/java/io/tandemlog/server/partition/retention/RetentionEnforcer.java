@@ -2,7 +2,7 @@ package io.tandemlog.server.partition.retention;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.server.kernel.LoopContext;
-import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.kernel.RetentionRule;
 import io.tandemlog.server.messages.StreamName;
@@ -180,7 +180,7 @@ public final class RetentionEnforcer {
       context
           .loop()
           .runBlocking(
-              NodeLoop.WorkClass.READ,
+              Priority.MAINTENANCE,
               () -> {
                 try (KeyValueStore.Snapshot snapshot = context.store().openSnapshot()) {
                   return reader.apply(new IndexTable(snapshot, index.partitionId));
