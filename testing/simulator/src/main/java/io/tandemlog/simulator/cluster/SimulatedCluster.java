@@ -176,20 +176,20 @@ public final class SimulatedCluster {
 
   /** Runs until every group has a leader and a full set of caught-up voters. */
   public void waitUntilReplicated() {
-    waitUntilNoProblem(() -> new ReplicaCensus(this).findReplicationProblem());
+    waitUntilNoProblem(() -> new ReplicaStatuses(this).findReplicationProblem());
   }
 
   /** Runs until every transaction has finished, and checks that replicas have equal states. */
   public void waitUntilQuiescent() {
     for (int i = 0; i < settings.partitionCount(); i++) {
       int partitionId = i;
-      waitUntilNoProblem(() -> new ReplicaCensus(this).findQuiescenceProblem(partitionId));
+      waitUntilNoProblem(() -> new ReplicaStatuses(this).findQuiescenceProblem(partitionId));
     }
   }
 
   /** Returns the node with the active leader of {@code groupId} in the highest term, or null. */
   public @Nullable SimulatedNode findLeader(int groupId) {
-    return new ReplicaCensus(this).findLeader(groupId);
+    return new ReplicaStatuses(this).findLeader(groupId);
   }
 
   /** Silently cuts {@code side} off from the other nodes. Clients still reach both sides. */

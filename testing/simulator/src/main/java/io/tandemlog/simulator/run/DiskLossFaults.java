@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.server.kernel.ScrubStatus;
 import io.tandemlog.server.kernel.StoreKeys;
-import io.tandemlog.simulator.cluster.ReplicaCensus;
+import io.tandemlog.simulator.cluster.ReplicaStatuses;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.simulator.runtime.Scheduler;
@@ -58,7 +58,7 @@ final class DiskLossFaults {
     isRebuildPending |=
         cluster.getSettings().control().rebuildDelay().toNanos() < SimulatedCluster.TIMEOUT_NANOS;
     isRebuildPending =
-        isRebuildPending && new ReplicaCensus(cluster).findReplicationProblem() != null;
+        isRebuildPending && new ReplicaStatuses(cluster).findReplicationProblem() != null;
     return !isRebuildPending && damagedNodes.isEmpty();
   }
 

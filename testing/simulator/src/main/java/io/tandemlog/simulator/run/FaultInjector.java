@@ -130,7 +130,7 @@ final class FaultInjector {
       case GRACEFUL_STOP -> transientFaults.stopGracefully(node);
       case PAUSE -> transientFaults.pause(node.getProcess());
       case CLIENT_PAUSE -> transientFaults.pause(pickClient().getProcess());
-      case STALE_LEADER -> reviveStaleLeader();
+      case STALE_LEADER -> resumeStaleLeader();
       case CONNECTION_RESET -> {
         scheduler.trace(() -> "FAULT connection resets");
         for (int i = 1 << random.nextInt(4); i > 0; i--) {
@@ -262,7 +262,7 @@ final class FaultInjector {
    * that have restarted and so forgotten the newer term. Its own followers stay silent, so for a
    * while it believes that it leads, and the other nodes believe it too.
    */
-  private void reviveStaleLeader() {
+  private void resumeStaleLeader() {
     transientFaults.repairAll();
     cluster.waitUntilReplicated();
     runIntoBurst();

@@ -3,7 +3,7 @@ package io.tandemlog.simulator.run;
 import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 
-import io.tandemlog.simulator.cluster.ReplicaCensus;
+import io.tandemlog.simulator.cluster.ReplicaStatuses;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.simulator.runtime.Scheduler;
@@ -44,13 +44,13 @@ final class MajorityLoss {
   /** Returns false, without any fault, if the chosen nodes are more than a recovery can replace. */
   boolean run() {
     cluster.waitUntilReplicated();
-    ReplicaCensus census = new ReplicaCensus(cluster);
+    ReplicaStatuses replicaStatuses = new ReplicaStatuses(cluster);
     List<SimulatedNode> voters =
         new ArrayList<>(
-            census.getVoterNodes(random.nextInt(cluster.getSettings().partitionCount())));
+            replicaStatuses.getVoterNodes(random.nextInt(cluster.getSettings().partitionCount())));
     Collections.shuffle(voters, random);
     List<SimulatedNode> lostNodes = voters.subList(0, voters.size() / 2 + 1);
-    if (census.hasGroupOnlyOn(lostNodes) || !cluster.hasJoinNodeOutside(lostNodes)) {
+    if (replicaStatuses.hasGroupOnlyOn(lostNodes) || !cluster.hasJoinNodeOutside(lostNodes)) {
       return false;
     }
     String arguments =

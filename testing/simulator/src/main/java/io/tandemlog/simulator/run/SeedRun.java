@@ -9,7 +9,7 @@ import io.tandemlog.checker.history.SeenState;
 import io.tandemlog.checker.history.Violation;
 import io.tandemlog.server.replication.ReplicationSettings;
 import io.tandemlog.simulator.cluster.ClusterSettings;
-import io.tandemlog.simulator.cluster.ReplicaCensus;
+import io.tandemlog.simulator.cluster.ReplicaStatuses;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.simulator.runtime.Scheduler;
@@ -73,7 +73,7 @@ public final class SeedRun {
       run.runPhases(allowedFaults);
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
       failure = e;
-      scheduler.trace(() -> "replicas at the failure:" + new ReplicaCensus(run.cluster));
+      scheduler.trace(() -> "replicas at the failure:" + new ReplicaStatuses(run.cluster));
     }
     run.counts.putAll(run.cluster.getCounts());
     return new SeedResult(

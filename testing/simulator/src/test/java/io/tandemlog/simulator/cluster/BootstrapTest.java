@@ -200,13 +200,13 @@ class BootstrapTest {
   @Test
   void diskOfAnotherClusterNeverActsAsAMember() {
     formCluster("012 012 012");
-    SimulatedNode stranger = startNode("stranger", "stranger:7400", List.of());
+    SimulatedNode foreignNode = startNode("foreign", "foreign:7400", List.of());
     fixture.runFor(SECOND);
-    fixture.runCommand(stranger, "init", "{\"partitions\":6}");
+    fixture.runCommand(foreignNode, "init", "{\"partitions\":6}");
     fixture.runFor(SECOND);
-    stranger.kill();
+    foreignNode.kill();
     nodes.get(0).kill();
-    nodes.get(0).getDisk().getStorage().restore(stranger.getDisk().getStorage().copy());
+    nodes.get(0).getDisk().getStorage().restore(foreignNode.getDisk().getStorage().copy());
     nodes.get(0).start();
     fixture.runFor(5 * SECOND);
 

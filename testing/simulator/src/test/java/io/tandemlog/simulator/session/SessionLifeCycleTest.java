@@ -118,12 +118,12 @@ class SessionLifeCycleTest {
   void unknownNodeIsDialedAtItsAdvertisedAddress() {
     SessionCluster cluster = new SessionCluster(5, 2);
     TestNode member = cluster.startNode(1, 2);
-    TestNode newcomer = cluster.startNode(cluster.hosts.get(1), SessionCluster.CLUSTER_ID, 40, 1);
-    newcomer.send(1, CONTROL, 10);
+    TestNode newNode = cluster.startNode(cluster.hosts.get(1), SessionCluster.CLUSTER_ID, 40, 1);
+    newNode.send(1, CONTROL, 10);
     cluster.waitUntil(() -> !member.messages.isEmpty(), 50);
     assertThat(member.linkEvents).containsExactly("40 at host2:7400");
 
-    newcomer.process.crash();
+    newNode.process.crash();
     TestNode restarted = cluster.startNode(cluster.hosts.get(1), SessionCluster.CLUSTER_ID, 40, 1);
     cluster.waitUntil(() -> restarted.sessions.isConnected(1), 100);
   }

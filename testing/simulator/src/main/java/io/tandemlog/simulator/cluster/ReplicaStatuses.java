@@ -13,11 +13,11 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The replicas of all serving nodes at one instant, read directly and not through the network. */
-public final class ReplicaCensus {
+public final class ReplicaStatuses {
   private final ClusterSettings settings;
   private final Map<Integer, List<Member>> membersByGroup = new TreeMap<>();
 
-  public ReplicaCensus(SimulatedCluster cluster) {
+  public ReplicaStatuses(SimulatedCluster cluster) {
     settings = cluster.getSettings();
     membersByGroup.put(MessageTargets.CONTROLLER_GROUP, new ArrayList<>());
     for (int i = 0; i < settings.partitionCount(); i++) {
