@@ -3,14 +3,13 @@ package io.tandemlog.server.partition;
 import java.time.Duration;
 
 /**
- * The settings of partitions and gateways. Byte and count budgets are for the whole node.
+ * The settings of partitions and gateways. Budgets are for the whole node.
  *
  * @param retryWindow how long a transaction id can be sent again
  * @param keyWindow how long an idempotency key is remembered
  * @param admissionBytes the budget for transactions that the node's gateway has in flight
  * @param clientBufferBytes the budget for each kind of buffer that clients make the node hold
- * @param cachedStreamCount how many streams without follows or changes stay in memory
- * @param recentRecordCount how many index entries stay in memory before a checkpoint is requested
+ * @param memory the budgets for cached streams and for changes that are not in the store
  * @param keyFilterBytes the budget for the filters of stored idempotency keys
  * @param maintenanceInterval how often retention and the cleaner check for work
  */
@@ -19,8 +18,7 @@ public record DataSettings(
     Duration keyWindow,
     long admissionBytes,
     long clientBufferBytes,
-    int cachedStreamCount,
-    int recentRecordCount,
+    MemorySettings memory,
     long keyFilterBytes,
     Duration maintenanceInterval) {
 
@@ -31,8 +29,7 @@ public record DataSettings(
         Duration.ofHours(24),
         Math.min(heapBytes / 16, 32 << 20),
         heapBytes / 8,
-        (int) Math.min(heapBytes / 1024, 4_000_000),
-        (int) Math.min(heapBytes / 256, 8_000_000),
+        MemorySettings.createDefault(heapBytes),
         heapBytes / 8,
         Duration.ofSeconds(2));
   }

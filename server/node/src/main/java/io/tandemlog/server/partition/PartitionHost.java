@@ -132,8 +132,19 @@ public final class PartitionHost
   /**
    * A partition may use twice its share, since load is uneven and they take turns to checkpoint.
    */
-  long getUnstoredEntryLimit() {
-    return 2 * getShare(settings.recentRecordCount());
+  long getCheckpointThresholdBytes() {
+    return 2 * getShare(settings.memory().unstoredBytes());
+  }
+
+  /**
+   * Returns whether this loop's partitions together exceed its part of {@code maxUnstoredBytes}.
+   */
+  boolean isUnstoredLimitExceeded() {
+    long unstoredBytes = 0;
+    for (PartitionMachine machine : machines.values()) {
+      unstoredBytes += machine.state.getUnstoredBytes();
+    }
+    return unstoredBytes > settings.memory().maxUnstoredBytes() / loopCount;
   }
 
   KeyPolicy getKeyPolicy(Replica replica) {
@@ -151,13 +162,15 @@ public final class PartitionHost
             groupId,
             context.loop(),
             context.store(),
-            () -> (int) getShare(settings.cachedStreamCount()));
+            () -> getShare(settings.memory().streamCacheBytes()));
     PartitionState state = new PartitionState(groupId, streams, blocks);
     streams.inspectStore(store);
     StateCodec.restore(state, store);
     return replica -> {
       PartitionMachine machine = new PartitionMachine(this, replica, state);
       machines.put(groupId, machine);
+      // The shares of the other partitions have become smaller.
+      machines.values().forEach(PartitionMachine::releaseExcessMemory);
       machine.loadKeyFilters();
       return machine;
     };
@@ -255,7 +268,9 @@ public final class PartitionHost
       RequestResponder responder =
           RequestResponder.read(context.messenger(), sourceNodeId, partitionId, body);
       StreamHistory history = machine.leader == null ? null : machine.leader.getHistory();
-      fetches.onFetch(machine.state, history, responder, body);
+      if (!LoadAdmission.refuseIfFull(context, machine.state.getStreams(), responder)) {
+        fetches.onFetch(machine.state, history, responder, body);
+      }
     } else {
       context.cluster().reportMisrouted(sourceNodeId, partitionId);
     }

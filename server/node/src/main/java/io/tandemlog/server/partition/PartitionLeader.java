@@ -14,6 +14,7 @@ import io.tandemlog.server.partition.commit.EntryWriter;
 import io.tandemlog.server.partition.commit.LeaderSettings;
 import io.tandemlog.server.partition.publish.LivePublisher;
 import io.tandemlog.server.partition.read.Explanation;
+import io.tandemlog.server.partition.read.ListingQueue;
 import io.tandemlog.server.partition.read.StreamBarriers;
 import io.tandemlog.server.partition.read.StreamHistory;
 import io.tandemlog.server.partition.read.StreamListing;
@@ -30,7 +31,6 @@ import java.util.List;
 /** Everything that a replica does only while it leads. One instance lives for one term. */
 public final class PartitionLeader implements PartitionObserver {
   private final LoopContext context;
-  private final Replica replica;
   private final PartitionState state;
   private final EntryWriter entries;
   private final CommitDriver commits;
@@ -38,6 +38,7 @@ public final class PartitionLeader implements PartitionObserver {
   private final StreamBarriers barriers;
   private final StreamHistory history;
   private final StreamRequests requests;
+  private final ListingQueue listings;
   private final RetentionEnforcer retention;
 
   public PartitionLeader(
@@ -47,7 +48,6 @@ public final class PartitionLeader implements PartitionObserver {
       LeaderSettings settings,
       UndoQueue undoQueue) {
     this.context = context;
-    this.replica = replica;
     this.state = state;
     entries = new EntryWriter(context, replica, settings.targetEntryBytes());
     commits = new CommitDriver(context, replica, state, entries, settings);
@@ -55,6 +55,7 @@ public final class PartitionLeader implements PartitionObserver {
     barriers = new StreamBarriers(state, context.counters());
     history = new StreamHistory(context.loop(), undoQueue, state.getClock());
     requests = new StreamRequests(context, replica, state, entries, barriers, history);
+    listings = new ListingQueue(context, replica, state.getStreams());
     retention =
         new RetentionEnforcer(
             context, state.getRetentionIndex(), new RetentionAdapter(replica, state, entries));
@@ -71,6 +72,7 @@ public final class PartitionLeader implements PartitionObserver {
     entries.close();
     publisher.close();
     barriers.close();
+    listings.close();
     retention.close();
   }
 
@@ -168,16 +170,17 @@ public final class PartitionLeader implements PartitionObserver {
   }
 
   private void onRequest(int messageType, RequestResponder responder, ByteBuf body) {
+    if (LoadAdmission.refuseIfFull(context, state.getStreams(), responder)) {
+      return;
+    }
     switch (messageType) {
       case DataMessages.SUBSCRIBE -> publisher.onSubscribe(responder, body);
       case DataMessages.STAT -> requests.onStat(responder, body);
       case DataMessages.STAT_AT -> requests.onStatAt(responder, body);
       case DataMessages.TRIM -> requests.onTrim(responder, body);
       case DataMessages.DELETE -> requests.onDelete(responder, body);
-      case DataMessages.LIST -> {
-        StreamListing listing = new StreamListing(state.getPartitionId(), body);
-        replica.confirmLeadership(() -> listing.serve(context, state.getStreams(), responder));
-      }
+      case DataMessages.LIST ->
+          listings.submit(new StreamListing(state.getPartitionId(), body), responder);
       case DataMessages.EXPLAIN ->
           barriers.whenLoaded(
               StreamName.read(body),

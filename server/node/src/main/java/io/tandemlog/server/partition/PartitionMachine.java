@@ -18,7 +18,11 @@ public final class PartitionMachine implements StateMachine {
   @Nullable PartitionLeader leader;
   private final PartitionHost host;
   private final EntryApplier applier;
-  private boolean isCheckpointRequested;
+
+  /** Whether a checkpoint is requested or running. */
+  private boolean isCheckpointPending;
+
+  private boolean isWaitingForCheckpoint;
   private boolean isLoadingFilter;
   private boolean isClosed;
 
@@ -60,6 +64,12 @@ public final class PartitionMachine implements StateMachine {
 
   @Override
   public boolean apply(long index, byte[] operations, long payloadPosition) {
+    // Entries can arrive faster than checkpoints release memory, above all in a replay.
+    if (isCheckpointPending && isCheckpointDue() && host.isUnstoredLimitExceeded()) {
+      host.context.counters().increment("partition.apply_waited_for_checkpoint");
+      isWaitingForCheckpoint = true;
+      return false;
+    }
     if (!applier.apply(operations, payloadPosition)) {
       host.context.counters().increment("partition.apply_waited_for_streams");
       return false;
@@ -67,10 +77,7 @@ public final class PartitionMachine implements StateMachine {
     if (leader != null) {
       leader.getEntries().onEntryApplied();
     }
-    if (!isCheckpointRequested && state.getUnstoredEntryCount() > host.getUnstoredEntryLimit()) {
-      isCheckpointRequested = true;
-      replica.requestCheckpoint();
-    }
+    requestCheckpointIfDue();
     return true;
   }
 
@@ -97,13 +104,14 @@ public final class PartitionMachine implements StateMachine {
 
   @Override
   public Checkpoint startCheckpoint() {
-    isCheckpointRequested = false;
+    isCheckpointPending = true;
     loadKeyFilters();
     return new PartitionCheckpoint(
         state,
         host.context.store(),
         host.getKeyPolicy(replica),
-        () -> Cleaner.reportGarbage(host.context));
+        () -> Cleaner.reportGarbage(host.context),
+        this::onCheckpointWritten);
   }
 
   @Override
@@ -112,5 +120,31 @@ public final class PartitionMachine implements StateMachine {
     onLeaderStop();
     state.getStreams().close();
     host.remove(this);
+  }
+
+  /** Starts to release the memory that exceeds this partition's shares of the budgets. */
+  void releaseExcessMemory() {
+    requestCheckpointIfDue();
+    state.getStreams().scheduleEviction(host.context.bulkWork());
+  }
+
+  private void onCheckpointWritten() {
+    isCheckpointPending = false;
+    releaseExcessMemory();
+    if (isWaitingForCheckpoint) {
+      isWaitingForCheckpoint = false;
+      replica.resumeApply();
+    }
+  }
+
+  private void requestCheckpointIfDue() {
+    if (!isCheckpointPending && isCheckpointDue()) {
+      isCheckpointPending = true;
+      replica.requestCheckpoint();
+    }
+  }
+
+  private boolean isCheckpointDue() {
+    return state.getUnstoredBytes() > host.getCheckpointThresholdBytes();
   }
 }

@@ -6,6 +6,7 @@ import io.tandemlog.server.control.context.ControlSettings;
 import io.tandemlog.server.kernel.security.SharedSecret;
 import io.tandemlog.server.node.NodeSettings;
 import io.tandemlog.server.partition.DataSettings;
+import io.tandemlog.server.partition.MemorySettings;
 import io.tandemlog.server.partition.maintenance.ScrubSettings;
 import io.tandemlog.server.replication.ReplicationSettings;
 import io.tandemlog.server.session.SessionSettings;
@@ -172,6 +173,15 @@ public record ClusterSettings(
         : settings;
   }
 
+  private static MemorySettings createRandomMemorySettings(
+      RandomGenerator random, MemorySettings defaults) {
+    // With a maxUnstoredBytes of 0 as the base, a low record count also makes applying pause.
+    return new MemorySettings(0, 0, 0)
+        .withCounts(
+            random.nextBoolean() ? random.nextInt(1, 8) : defaults.getCachedStreamCount(),
+            random.nextBoolean() ? 8 << random.nextInt(5) : defaults.getRecentRecordCount());
+  }
+
   private static DataSettings createRandomDataSettings(RandomGenerator random) {
     DataSettings defaults = DataSettings.createDefault(HEAP_BYTES);
     boolean isRetryWindowShort = random.nextInt(3) == 0;
@@ -180,8 +190,7 @@ public record ClusterSettings(
         isRetryWindowShort && random.nextBoolean() ? Duration.ofSeconds(6) : defaults.keyWindow(),
         random.nextInt(4) == 0 ? 32 << 10 << random.nextInt(4) : defaults.admissionBytes(),
         isRetryWindowShort ? 16 << 10 : defaults.clientBufferBytes(),
-        random.nextBoolean() ? random.nextInt(1, 8) : defaults.cachedStreamCount(),
-        random.nextBoolean() ? 8 << random.nextInt(5) : defaults.recentRecordCount(),
+        createRandomMemorySettings(random, defaults.memory()),
         isRetryWindowShort ? 8 << 10 : defaults.keyFilterBytes(),
         random.nextInt(4) == 0 ? defaults.maintenanceInterval() : Duration.ofMillis(200));
   }

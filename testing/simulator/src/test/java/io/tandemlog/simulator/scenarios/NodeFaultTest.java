@@ -50,8 +50,7 @@ class NodeFaultTest {
             data.keyWindow(),
             data.admissionBytes(),
             data.clientBufferBytes(),
-            data.cachedStreamCount(),
-            data.recentRecordCount(),
+            data.memory(),
             data.keyFilterBytes(),
             data.maintenanceInterval()));
   }

@@ -65,8 +65,7 @@ class SlowFollowerTest {
             data.keyWindow(),
             data.admissionBytes(),
             data.clientBufferBytes(),
-            2,
-            16,
+            data.memory().withCounts(2, 16),
             data.keyFilterBytes(),
             data.maintenanceInterval()));
   }

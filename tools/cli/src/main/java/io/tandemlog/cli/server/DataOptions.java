@@ -6,6 +6,7 @@ import io.tandemlog.cli.admin.ByteSizes;
 import io.tandemlog.cli.io.BadInputException;
 import io.tandemlog.cli.io.DurationConverter;
 import io.tandemlog.server.partition.DataSettings;
+import io.tandemlog.server.partition.MemorySettings;
 import io.tandemlog.storage.StorageSettings;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -47,13 +48,19 @@ final class DataOptions {
   @Option(
       names = "--cached-streams",
       paramLabel = "N",
-      description = "How many inactive streams stay in memory.")
+      description =
+          "The heap for inactive streams and their cursors, in units of "
+              + MemorySettings.STREAM_BYTES
+              + " bytes.")
   @Nullable Long cachedStreamCount;
 
   @Option(
       names = "--recent-records",
       paramLabel = "N",
-      description = "How many index entries stay in memory before a checkpoint.")
+      description =
+          "The heap for changes before a checkpoint, in units of "
+              + MemorySettings.RECORD_BYTES
+              + " bytes.")
   @Nullable Long recentRecordCount;
 
   @Option(
@@ -117,8 +124,19 @@ final class DataOptions {
             defaults.clientBufferBytes(),
             1 << 20,
             heapBytes),
-        Ranges.selectInt("--cached-streams", cachedStreamCount, defaults.cachedStreamCount(), 1),
-        Ranges.selectInt("--recent-records", recentRecordCount, defaults.recentRecordCount(), 1),
+        defaults
+            .memory()
+            .withCounts(
+                Ranges.selectInt(
+                    "--cached-streams",
+                    cachedStreamCount,
+                    defaults.memory().getCachedStreamCount(),
+                    1),
+                Ranges.selectInt(
+                    "--recent-records",
+                    recentRecordCount,
+                    defaults.memory().getRecentRecordCount(),
+                    1)),
         Ranges.selectLong(
             "--key-filters", keyFilterBytes, defaults.keyFilterBytes(), 0, heapBytes / 2),
         defaults.maintenanceInterval());

@@ -18,12 +18,12 @@ public final class RecentIndex {
   public static final long NO_ENTRY = -1;
 
   public static final int SKIP_INTERVAL = 256;
+  public static final int ENTRY_BYTES = 4 * Long.BYTES;
 
   private static final int POSITION = 0;
   private static final int TIMESTAMP = 1;
   private static final int SLOT_AND_LENGTH = 2;
   private static final int LINKS = 3;
-  private static final int ENTRY_BYTES = 4 * Long.BYTES;
   private static final int BLOCK_ENTRIES = BlockPool.BLOCK_BYTES / ENTRY_BYTES;
 
   private final BlockPool pool;

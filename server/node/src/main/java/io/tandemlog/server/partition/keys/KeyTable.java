@@ -45,8 +45,9 @@ public final class KeyTable {
     return storeVersion;
   }
 
-  public int getRecentCount() {
-    return recent.getKeyCount();
+  /** Returns an estimate of the heap of the keys in memory. */
+  public long getHeapBytes() {
+    return recent.getHeapBytes() + (storing == null ? 0 : storing.getHeapBytes());
   }
 
   public void add(byte[] scopedName, KeyResult result) {

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class RecentKeys {
   private static final int MIN_SLOT_COUNT = 16;
 
+  /** A key's address and its slots in the hash index. */
+  private static final int INDEX_BYTES = 32;
+
   private final BlockPool pool;
 
   /** Each key is its hash and then its {@link KeyEntries entry}, within one block. */
@@ -26,6 +29,7 @@ final class RecentKeys {
   private final IntArrayList addresses = new IntArrayList();
 
   private int blockEnd;
+  private long heapBytes;
   private long lastTimestamp = Long.MIN_VALUE;
 
   /** Open addressing. A slot has the upper half of a hash and 1 plus a key's index, or is 0. */
@@ -39,6 +43,7 @@ final class RecentKeys {
 
   void add(byte[] scopedName, long hash, KeyResult result) {
     int bytes = Long.BYTES + KeyEntries.getMaxBytes(scopedName, result);
+    heapBytes += bytes + INDEX_BYTES;
     if (blocks.isEmpty() || blockEnd + bytes > BlockPool.BLOCK_BYTES) {
       blocks.add(
           bytes <= BlockPool.BLOCK_BYTES
@@ -55,6 +60,10 @@ final class RecentKeys {
 
   int getKeyCount() {
     return addresses.size();
+  }
+
+  long getHeapBytes() {
+    return heapBytes;
   }
 
   long getLastTimestamp() {

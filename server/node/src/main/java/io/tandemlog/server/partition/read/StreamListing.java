@@ -4,12 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.protocol.Wire;
-import io.tandemlog.server.kernel.Lane;
-import io.tandemlog.server.kernel.LoopContext;
-import io.tandemlog.server.kernel.NodeLoop;
-import io.tandemlog.server.messages.RequestResponder;
+import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.partition.index.PartitionKeys;
-import io.tandemlog.server.partition.state.StreamCache;
+import io.tandemlog.server.partition.state.ChangedStreamView;
+import io.tandemlog.server.partition.state.Stream;
 import io.tandemlog.storage.KeyValueReader;
 import java.util.Arrays;
 import java.util.List;
@@ -21,42 +19,49 @@ import java.util.TreeMap;
 public final class StreamListing {
   private final int partitionId;
   private final byte[] startName;
-  private final byte[] endName;
   private final int limit;
   private final NavigableMap<byte[], StreamState> page = new TreeMap<>(Arrays::compareUnsigned);
+
+  /** Exclusive. It is lowered once the changed streams alone fill the page. */
+  private byte[] endName;
+
+  private byte[] nextChangedName;
+  private int listedChangedCount;
 
   public StreamListing(int partitionId, ByteBuf request) {
     this.partitionId = partitionId;
     startName = Wire.readBytes(request);
     endName = Wire.readBytes(request);
     limit = Wire.readVarintAsInt(request);
+    nextChangedName = startName;
   }
 
-  /** Answers from the streams that changed in memory, over those in the store. */
-  public void serve(LoopContext context, StreamCache streams, RequestResponder responder) {
-    streams.forEachChanged(
-        stream -> {
-          if (Arrays.compareUnsigned(stream.getBytes(), startName) >= 0
-              && Arrays.compareUnsigned(stream.getBytes(), endName) < 0) {
-            page.put(stream.getBytes(), stream.getState());
-          }
-        });
-    context
-        .loop()
-        .runBlocking(
-            NodeLoop.WorkClass.READ,
-            () -> mergeStored(context.store()),
-            entries ->
-                responder.sendLargeResult(Lane.BULK, output -> writeEntries(output, entries)));
+  /** Adds up to {@code maxCount} changed streams, and returns whether the page needs no more. */
+  boolean addChanged(ChangedStreamView changed, int maxCount) {
+    for (int i = 0; i < maxCount; i++) {
+      Stream stream = changed.findCeiling(nextChangedName);
+      if (stream == null || Arrays.compareUnsigned(stream.getBytes(), endName) >= 0) {
+        return true;
+      }
+      StreamState state = removeCursors(stream.getState());
+      page.put(stream.getBytes(), state);
+      nextChangedName = StoreKeys.getSuccessor(stream.getBytes());
+      if (isListed(state) && ++listedChangedCount == limit) {
+        endName = nextChangedName;
+        return true;
+      }
+    }
+    return false;
   }
 
-  private List<Map.Entry<byte[], StreamState>> mergeStored(KeyValueReader store) {
+  /** Returns the page: the changed streams, over those in the store. Blocks. */
+  List<Map.Entry<byte[], StreamState>> mergeStored(KeyValueReader store) {
     int[] storedCount = {0};
     store.scan(
         PartitionKeys.getKey(partitionId, PartitionKeys.STREAM_TABLE, startName),
         PartitionKeys.getKey(partitionId, PartitionKeys.STREAM_TABLE, endName),
         (key, value) -> {
-          StreamState state = StreamState.read(Unpooled.wrappedBuffer(value));
+          StreamState state = removeCursors(StreamState.readCompact(Unpooled.wrappedBuffer(value)));
           if (isListed(state) && page.putIfAbsent(PartitionKeys.getSuffix(key), state) == null) {
             storedCount[0]++;
           }
@@ -68,11 +73,15 @@ public final class StreamListing {
         .toList();
   }
 
+  private static StreamState removeCursors(StreamState state) {
+    return new StreamState(state.firstOffset(), state.nextOffset(), state.isDeleted(), Map.of());
+  }
+
   private static boolean isListed(StreamState state) {
     return state.nextOffset() > 0 && !state.isDeleted();
   }
 
-  private static void writeEntries(ByteBuf output, List<Map.Entry<byte[], StreamState>> entries) {
+  static void writeEntries(ByteBuf output, List<Map.Entry<byte[], StreamState>> entries) {
     Wire.writeVarint(output, entries.size());
     for (Map.Entry<byte[], StreamState> entry : entries) {
       Wire.writeBytes(output, entry.getKey());

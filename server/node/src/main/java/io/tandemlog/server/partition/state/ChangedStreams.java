@@ -7,6 +7,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The streams of a partition that changed between two checkpoints. A stream's state is copied here
@@ -18,12 +21,22 @@ final class ChangedStreams {
   private static final int IS_SEALED = 2;
   private static final int FIELD_COUNT = 3;
 
+  /** A stream's elements in the lists, with their spare capacity. */
+  private static final int SLOT_BYTES = 40;
+
+  private static final int INDEX_ENTRY_BYTES = 32;
+
   /** The {@link Stream#changeNumber} of slot 0. Numbers continue from one list to the next. */
   private final long firstNumber;
 
   private final List<Stream> streams = new ArrayList<>();
   private final List<Map<String, Long>> cursors = new ArrayList<>();
   private final LongArrayList fields = new LongArrayList();
+
+  /** The first streams of the list. Only listings extend it, so commits do not pay for it. */
+  private final NavigableMap<byte[], Stream> nameIndex = new TreeMap<>(Arrays::compareUnsigned);
+
+  private long heapBytes;
 
   ChangedStreams(long firstNumber) {
     this.firstNumber = firstNumber;
@@ -42,11 +55,17 @@ final class ChangedStreams {
     return streams;
   }
 
+  /** Returns an estimate of the heap of this list and its streams. */
+  long getHeapBytes() {
+    return heapBytes + (long) INDEX_ENTRY_BYTES * nameIndex.size();
+  }
+
   /** Adds the stream unless it is here, and returns its slot. Must precede an append to it. */
   int addStream(Stream stream) {
     if (stream.changeNumber < firstNumber) {
       stream.changeNumber = firstNumber + streams.size();
       streams.add(stream);
+      heapBytes += SLOT_BYTES + stream.getHeapBytes();
       cursors.add(stream.getCursors());
       fields.add(stream.firstOffset);
       fields.add(stream.nextOffset);
@@ -58,7 +77,10 @@ final class ChangedStreams {
   /** Records a change of the stream's first offset, seal or cursors. */
   void updateStream(Stream stream) {
     int slot = addStream(stream);
-    cursors.set(slot, stream.getCursors());
+    if (cursors.set(slot, stream.getCursors()) instanceof CursorMap previous) {
+      heapBytes -= previous.getHeapBytes();
+    }
+    heapBytes += stream.getCursorBytes();
     fields.set(FIELD_COUNT * slot + FIRST_OFFSET, stream.firstOffset);
     fields.set(FIELD_COUNT * slot + IS_SEALED, stream.isSealed ? 1 : 0);
   }
@@ -70,6 +92,24 @@ final class ChangedStreams {
         fields.getLong(FIELD_COUNT * slot + START_OFFSET) + recordCount,
         fields.getLong(FIELD_COUNT * slot + IS_SEALED) != 0,
         cursors.get(slot));
+  }
+
+  /**
+   * Adds up to {@code maxCount} streams to the index of names, and returns whether it has all the
+   * slots below {@code endSlot}.
+   */
+  boolean indexNames(int endSlot, int maxCount) {
+    for (int i = 0; i < maxCount && nameIndex.size() < endSlot; i++) {
+      Stream stream = streams.get(nameIndex.size());
+      nameIndex.put(stream.getBytes(), stream);
+    }
+    return nameIndex.size() >= endSlot;
+  }
+
+  /** Returns the indexed stream with the lowest name at or above {@code name}. */
+  @Nullable Stream findCeiling(byte[] name) {
+    Map.Entry<byte[], Stream> entry = nameIndex.ceilingEntry(name);
+    return entry == null ? null : entry.getValue();
   }
 
   /** Returns the slots in order of name, in which the store inserts several times faster. */

@@ -15,7 +15,8 @@ import java.util.Set;
 
 /**
  * Applies entries once their streams are in memory. No disk read happens on the loop: an entry with
- * a cold stream waits, while one batch loads the cold streams of all the entries that are queued.
+ * a cold stream waits, while one batch loads the cold streams of the entries that are queued, up to
+ * the cache's limit of pending loads.
  */
 public final class EntryApplier {
   private final PartitionState state;
@@ -26,12 +27,8 @@ public final class EntryApplier {
   private final List<Stream> resolved = new ArrayList<>();
   private final Set<StreamName> loadingNames = new HashSet<>();
 
-  /**
-   * The entries that apply before anything is evicted, because their streams were loaded for them.
-   */
+  /** The number of queued entries whose streams have been loaded for them. */
   private int preloadedEntryCount;
-
-  private int evictionSteps;
 
   public EntryApplier(
       PartitionState state, ByteBufAllocator allocator, CacheWarmer warmer, Runnable resumeApply) {
@@ -53,27 +50,29 @@ public final class EntryApplier {
     dropAnnouncements(operations);
     Entry entry = Entry.decode(operations, allocator);
     EntryWarmer.warmEntry(entry, state, warmer);
-    resolveStreams(entry);
+    resolveStreams(entry, false);
     if (!loadingNames.isEmpty()) {
-      // A stream that is evicted before its entry applies would cost a disk read for each entry.
-      if (preloadedEntryCount == 0) {
-        preloadedEntryCount = 1 + upcomingEntries.size();
-      }
-      while (!upcomingEntries.isEmpty()) {
-        resolveStreams(Entry.decode(upcomingEntries.remove(), allocator));
-      }
+      preloadStreams();
       resolved.clear();
       return false;
     }
     state.apply(entry, resolved.iterator(), payloadPosition);
-    evictionSteps += 2 * resolved.size();
     preloadedEntryCount = Math.max(0, preloadedEntryCount - 1);
-    if (preloadedEntryCount == 0) {
-      state.streams.evictExcess(evictionSteps);
-      evictionSteps = 0;
-    }
+    state.streams.setHasPreloadedStreams(preloadedEntryCount > 0);
+    state.streams.evictExcess(2 * resolved.size());
     resolved.clear();
     return true;
+  }
+
+  private void preloadStreams() {
+    long maxLoadCount = state.streams.getMaxLoadCount();
+    preloadedEntryCount = Math.max(1, preloadedEntryCount);
+    while (!upcomingEntries.isEmpty() && loadingNames.size() < maxLoadCount) {
+      resolveStreams(Entry.decode(upcomingEntries.remove(), allocator), true);
+      preloadedEntryCount++;
+    }
+    // A stream that is evicted before its entry applies would cost a disk read for each entry.
+    state.streams.setHasPreloadedStreams(true);
   }
 
   /** Drops the announcement of this entry, and those of earlier entries that were overwritten. */
@@ -87,27 +86,28 @@ public final class EntryApplier {
     }
   }
 
-  private void resolveStreams(Entry entry) {
+  private void resolveStreams(Entry entry, boolean isPreload) {
     for (Operation operation : entry.operations()) {
       if (operation instanceof Prepare prepare) {
         for (StreamWrite write : prepare.writes()) {
-          resolveStream(write.name());
+          resolveStream(write.name(), isPreload);
         }
       } else if (operation instanceof Operation.Trim trim) {
-        resolveStream(trim.name());
+        resolveStream(trim.name(), isPreload);
       } else if (operation instanceof Operation.Delete delete) {
-        resolveStream(delete.name());
+        resolveStream(delete.name(), isPreload);
       }
     }
   }
 
-  private void resolveStream(StreamName name) {
+  private void resolveStream(StreamName name, boolean isPreload) {
     Stream stream = state.streams.findForWrite(name);
     if (stream != null) {
       resolved.add(stream);
     } else if (loadingNames.add(name)) {
       state.streams.loadForWrite(
           name,
+          isPreload,
           () -> {
             loadingNames.remove(name);
             if (loadingNames.isEmpty()) {

@@ -27,6 +27,7 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
   private final Consumer<KeyValueStore.Batch> keyWriter;
   private final Function<KeyValueStore.Batch, IndexUpdate> retentionUpdater;
   private final Runnable onStored;
+  private final Runnable onReleased;
   private final List<PayloadLocation> payloads = new ArrayList<>();
   private final ChangedStreams changes;
 
@@ -34,9 +35,15 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
    * Captures the state on the loop, in time proportional to the transactions in progress.
    *
    * @param onTrimsStored runs once the checkpoint is written, if it has trims
+   * @param onReleased runs once the checkpoint is written and has released its memory
    */
   public PartitionCheckpoint(
-      PartitionState state, KeyValueReader store, KeyPolicy keyPolicy, Runnable onTrimsStored) {
+      PartitionState state,
+      KeyValueReader store,
+      KeyPolicy keyPolicy,
+      Runnable onTrimsStored,
+      Runnable onReleased) {
+    this.onReleased = onReleased;
     onStored = state.hasUnstoredTrims ? onTrimsStored : () -> {};
     state.hasUnstoredTrims = false;
     this.state = state;
@@ -69,6 +76,7 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
     state.streams.finishCheckpoint();
     state.retentionIndex.finishCheckpoint();
     onStored.run();
+    onReleased.run();
   }
 
   private void storeStreams(KeyValueStore.Batch batch, int partitionId) {

@@ -100,9 +100,11 @@ public final class PartitionState {
     return keys;
   }
 
-  /** Returns the memory that a checkpoint would release, in units of one index entry. */
-  public long getUnstoredEntryCount() {
-    return recentIndex.getEntryCount() + 3L * keys.getRecentCount() + 3L * streams.getDirtyCount();
+  /** Returns the heap that only checkpoints release, including the running one. */
+  public long getUnstoredBytes() {
+    return recentIndex.getEntryCount() * RecentIndex.ENTRY_BYTES
+        + keys.getHeapBytes()
+        + streams.getChangedBytes();
   }
 
   /** Returns the upper part of the range that is not in the store yet. */
@@ -358,8 +360,7 @@ public final class PartitionState {
     }
     if (write.write.hasConditionsOrCursors()) {
       observer.beforeCursorChanges(stream, transaction.outcome, write.write.cursors());
-      stream.setCursors(write.write.cursors());
-      streams.markDirty(stream);
+      streams.setCursors(stream, write.write.cursors());
     }
     dequeueWrite(write);
     if (transaction.isPublished()) {

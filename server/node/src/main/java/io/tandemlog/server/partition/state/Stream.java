@@ -9,12 +9,14 @@ import io.tandemlog.server.partition.index.RecentIndex;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A stream's state while it is in memory. */
 public final class Stream extends StreamName implements CacheWarmer.Source {
   private static final long[] NO_SUBSCRIBERS = {};
+
+  /** This object, the header of its name's array, and its slots in the cache's tables. */
+  static final int OVERHEAD_BYTES = 112;
 
   long firstOffset;
   long nextOffset;
@@ -22,7 +24,7 @@ public final class Stream extends StreamName implements CacheWarmer.Source {
   @Nullable PendingWrites pending;
 
   /** Immutable, so that a checkpoint can share it. Null if there is no cursor. */
-  private @Nullable Map<String, Long> cursors;
+  private @Nullable CursorMap cursors;
 
   private long lastEntry = RecentIndex.NO_ENTRY;
 
@@ -73,12 +75,23 @@ public final class Stream extends StreamName implements CacheWarmer.Source {
     return cursors == null ? Map.of() : cursors;
   }
 
+  int getCursorBytes() {
+    return cursors == null ? 0 : cursors.getHeapBytes();
+  }
+
+  /** Returns an estimate of the heap that evicting this stream releases. */
+  int getHeapBytes() {
+    return OVERHEAD_BYTES + getBytes().length + getCursorBytes();
+  }
+
   void setCursors(List<CursorChange> changes) {
-    Map<String, Long> changed = null;
+    CursorMap changed = null;
     for (CursorChange change : changes) {
       if (change.isSet()) {
-        changed = changed != null ? changed : new TreeMap<>(getCursors());
-        changed.put(change.name(), change.newValue());
+        if (changed == null) {
+          changed = cursors == null ? new CursorMap() : new CursorMap(cursors);
+        }
+        changed.setCursor(change.name(), change.newValue());
       }
     }
     cursors = changed != null ? changed : cursors;
@@ -92,12 +105,21 @@ public final class Stream extends StreamName implements CacheWarmer.Source {
   void load(byte @Nullable [] stored) {
     isLoaded = true;
     if (stored != null) {
-      StreamState state = StreamState.read(Unpooled.wrappedBuffer(stored));
+      StreamState state = StreamState.readCompact(Unpooled.wrappedBuffer(stored));
       firstOffset = state.firstOffset();
       nextOffset = state.nextOffset();
       isSealed = state.isDeleted();
-      cursors = state.cursors().isEmpty() ? null : state.cursors();
+      if (!state.cursors().isEmpty()) {
+        cursors = new CursorMap();
+        state.cursors().forEach(cursors::setCursor);
+      }
     }
+  }
+
+  /** Drops the cursors, which must be in the store, until the next load. The offsets stay valid. */
+  void unloadCursors() {
+    isLoaded = false;
+    cursors = null;
   }
 
   void appendRecord(RecentIndex index, int slot, long position, int length, long timestamp) {

@@ -1,10 +1,12 @@
 package io.tandemlog.server.partition.state;
 
+import io.tandemlog.server.kernel.BulkWork;
 import io.tandemlog.server.kernel.CacheWarmer;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.kernel.WarmableSet;
 import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.server.messages.operation.CursorChange;
 import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
@@ -12,26 +14,35 @@ import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.objects.ObjectArrayFIFOQueue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The streams of a partition that are in memory. The store holds the others.
  *
  * <p>A stream stays while it is pinned, subscribed, pending or changed since the last checkpoint.
- * Of the rest, a bounded number of written streams stay, and streams that were only read do not.
- * Which streams are here differs between replicas, and never affects the replicated state.
+ * Of the rest, written streams stay up to a capacity in bytes, and streams that were only read do
+ * not. Which streams are here differs between replicas, and never affects the replicated state.
  */
 public final class StreamCache {
   private static final int MAX_LOAD_BATCH = 512;
   private static final int MAX_LOAD_JOBS = 2;
 
+  /** A load job ends once it has read this many bytes, since cursors can make a state large. */
+  private static final int MAX_LOAD_BATCH_BYTES = 64 << 10;
+
+  /** The heap of a pending load: its stream, its queue entry and its callback. */
+  private static final int LOAD_BYTES = 256;
+
+  /** The cursors that a stream keeps while only its subscribers keep it in memory. */
+  private static final int MAX_SUBSCRIBED_CURSOR_BYTES = 512;
+
   private final int partitionId;
   private final NodeLoop loop;
   private final KeyValueStore store;
-  private final IntSupplier capacity;
+  private final LongSupplier capacityBytes;
   private final WarmableSet<Stream> streams = new WarmableSet<>(4, Hash.FAST_LOAD_FACTOR);
   private final ArrayDeque<Stream> evictionOrder = new ArrayDeque<>();
   private final ObjectArrayFIFOQueue<Load> writeLoads = new ObjectArrayFIFOQueue<>();
@@ -40,6 +51,15 @@ public final class StreamCache {
 
   /** The changes of the running checkpoint, or else {@code changes}. */
   private ChangedStreams oldestChanges = changes;
+
+  /** The heap of the streams in {@code evictionOrder}. */
+  private long cachedBytes;
+
+  /** Further steps for the next eviction, so that it keeps up with the loads of large streams. */
+  private int extraEvictionSteps;
+
+  /** Whether streams have been loaded for queued entries. They may exceed the capacity. */
+  private boolean hasPreloadedStreams;
 
   private int loadJobCount;
   private boolean isLoadScheduled;
@@ -50,14 +70,16 @@ public final class StreamCache {
    */
   private boolean hasAllStreams;
 
-  private record Load(Stream stream, Runnable callback) {}
+  /** The callback of an optional load may run while its stream is still not loaded. */
+  private record Load(Stream stream, boolean isOptional, Runnable callback) {}
 
-  /** {@code capacity} gives the number of written streams to keep after they become clean. */
-  public StreamCache(int partitionId, NodeLoop loop, KeyValueStore store, IntSupplier capacity) {
+  /** {@code capacityBytes} gives the heap of written streams above which clean ones are evicted. */
+  public StreamCache(
+      int partitionId, NodeLoop loop, KeyValueStore store, LongSupplier capacityBytes) {
     this.partitionId = partitionId;
     this.loop = loop;
     this.store = store;
-    this.capacity = capacity;
+    this.capacityBytes = capacityBytes;
   }
 
   /** Checks whether the store has streams, before the loop uses this cache. Blocks. */
@@ -88,12 +110,22 @@ public final class StreamCache {
     evictIfUnused(stream);
   }
 
+  /** Returns whether requests must be refused, because too many of them wait for a load. */
+  public boolean isReadQueueFull() {
+    return readLoads.size() >= getMaxLoadCount();
+  }
+
+  /** Returns the limit of pending loads, for reads and for queued entries each. */
+  long getMaxLoadCount() {
+    return Math.max(MAX_LOAD_BATCH, capacityBytes.getAsLong() / 2 / LOAD_BYTES);
+  }
+
   /** Runs {@code callback} once the pinned stream is loaded, at once if it is already. */
   public void whenLoaded(Stream stream, Runnable callback) {
     if (stream.isLoaded) {
       callback.run();
     } else {
-      enqueueLoad(readLoads, new Load(stream, callback));
+      enqueueLoad(readLoads, new Load(stream, false, callback));
     }
   }
 
@@ -102,46 +134,75 @@ public final class StreamCache {
     Stream stream = getOrCreate(name);
     if (!stream.isCached) {
       stream.isCached = true;
+      cachedBytes += stream.getHeapBytes();
       evictionOrder.add(stream);
     }
     return stream.isLoaded ? stream : null;
   }
 
-  /** Loads a stream that {@link #findForWrite} did not return, ahead of the loads for reads. */
-  void loadForWrite(StreamName name, Runnable callback) {
+  /**
+   * Loads a stream that {@link #findForWrite} did not return, ahead of the loads for reads. With
+   * {@code isOptional} it is skipped if the earlier states of its batch are large.
+   */
+  void loadForWrite(StreamName name, boolean isOptional, Runnable callback) {
     Stream stream = pin(name);
     Runnable completion =
         () -> {
           unpin(stream);
           callback.run();
         };
-    enqueueLoad(writeLoads, new Load(stream, completion));
+    enqueueLoad(writeLoads, new Load(stream, isOptional, completion));
   }
 
   /** Loads a stream on the calling worker, before the loop uses this cache. */
   Stream loadBlocking(StreamName name, KeyValueReader reader) {
     if (findForWrite(name) == null) {
-      getOrCreate(name).load(reader.get(PartitionKeys.getStreamKey(partitionId, name)));
+      loadStream(getOrCreate(name), reader.get(PartitionKeys.getStreamKey(partitionId, name)));
     }
     return getOrCreate(name);
   }
 
   public void evictIfUnused(Stream stream) {
-    if (!stream.isCached && stream.pinCount == 0 && stream.getSubscriberCount() == 0) {
+    if (stream.isCached || stream.pinCount > 0) {
+      return;
+    }
+    if (stream.getSubscriberCount() == 0) {
       streams.remove(stream);
       hasAllStreams &= stream.changeNumber < 0;
+    } else if (stream.getCursorBytes() > MAX_SUBSCRIBED_CURSOR_BYTES) {
+      stream.unloadCursors();
     }
   }
 
-  /** Examines up to {@code maxSteps} of the oldest streams while the cache is over capacity. */
-  void evictExcess(int maxSteps) {
-    int limit = capacity.getAsInt();
-    for (int step = 0; step < maxSteps && evictionOrder.size() > limit; step++) {
+  /** Evicts the clean streams above the capacity, in slices, even if no entry is applied. */
+  public void scheduleEviction(BulkWork bulkWork) {
+    if (cachedBytes > getLimitBytes()) {
+      int[] remainingSteps = {evictionOrder.size()};
+      bulkWork.submit(
+          () -> {
+            evictExcess(BulkWork.ITEMS_PER_STEP);
+            remainingSteps[0] -= BulkWork.ITEMS_PER_STEP;
+            return !isClosed && remainingSteps[0] > 0 && cachedBytes > getLimitBytes();
+          });
+    }
+  }
+
+  void setHasPreloadedStreams(boolean hasPreloadedStreams) {
+    this.hasPreloadedStreams = hasPreloadedStreams;
+  }
+
+  /** Examines about {@code stepCount} of the oldest streams while the cache is over capacity. */
+  void evictExcess(int stepCount) {
+    long limitBytes = getLimitBytes();
+    int maxSteps = Math.min(stepCount + extraEvictionSteps, evictionOrder.size());
+    extraEvictionSteps = 0;
+    for (int step = 0; step < maxSteps && cachedBytes > limitBytes; step++) {
       Stream stream = evictionOrder.remove();
       if (stream.changeNumber >= oldestChanges.getFirstNumber() || stream.pending != null) {
         evictionOrder.add(stream);
       } else {
         stream.isCached = false;
+        cachedBytes -= stream.getHeapBytes();
         evictIfUnused(stream);
       }
     }
@@ -157,8 +218,18 @@ public final class StreamCache {
     changes.updateStream(stream);
   }
 
-  int getDirtyCount() {
-    return changes.getStreams().size();
+  /** Changes the cursors of a stream that has a pending write. */
+  void setCursors(Stream stream, List<CursorChange> cursorChanges) {
+    cachedBytes -= stream.getCursorBytes();
+    stream.setCursors(cursorChanges);
+    cachedBytes += stream.getCursorBytes();
+    markDirty(stream);
+  }
+
+  /** Returns the heap of the streams that cannot be evicted before a checkpoint is written. */
+  long getChangedBytes() {
+    boolean hasOlderChanges = oldestChanges.getFirstNumber() < changes.getFirstNumber();
+    return changes.getHeapBytes() + (hasOlderChanges ? oldestChanges.getHeapBytes() : 0);
   }
 
   /** Returns the changed streams, and keeps them in memory until {@link #finishCheckpoint}. */
@@ -172,12 +243,9 @@ public final class StreamCache {
     oldestChanges = changes;
   }
 
-  /** Passes each stream whose state in the store may be out of date, possibly twice. */
-  public void forEachChanged(Consumer<Stream> visitor) {
-    if (oldestChanges.getFirstNumber() < changes.getFirstNumber()) {
-      oldestChanges.getStreams().forEach(visitor);
-    }
-    changes.getStreams().forEach(visitor);
+  /** Returns the streams whose state in the store may be out of date, in constant time. */
+  public ChangedStreamView createChangedView() {
+    return new ChangedStreamView(oldestChanges, changes);
   }
 
   /** Returns all streams in memory. It reads none of them, so it is fast. */
@@ -192,6 +260,18 @@ public final class StreamCache {
 
   public void close() {
     isClosed = true;
+  }
+
+  private long getLimitBytes() {
+    return capacityBytes.getAsLong() + (hasPreloadedStreams ? getMaxLoadCount() * LOAD_BYTES : 0);
+  }
+
+  private void loadStream(Stream stream, byte @Nullable [] stored) {
+    stream.load(stored);
+    if (stream.isCached) {
+      cachedBytes += stream.getCursorBytes();
+      extraEvictionSteps += 2 * stream.getCursorBytes() / Stream.OVERHEAD_BYTES;
+    }
   }
 
   private Stream getOrCreate(StreamName name) {
@@ -225,30 +305,47 @@ public final class StreamCache {
       }
       loadJobCount++;
       loop.runBlocking(
-          NodeLoop.WorkClass.LOOKUP, () -> readStates(batch), states -> finishLoads(batch, states));
+          NodeLoop.WorkClass.LOOKUP,
+          () -> readStates(batch),
+          states -> finishLoads(queue, batch, states));
     }
   }
 
+  /** Returns the states of a prefix of {@code batch}. */
   private byte[] @Nullable [] readStates(List<Load> batch) {
     byte[] @Nullable [] states = new byte[batch.size()][];
-    for (int i = 0; i < states.length; i++) {
-      states[i] = store.get(PartitionKeys.getStreamKey(partitionId, batch.get(i).stream));
+    int readCount = 0;
+    for (int readBytes = 0;
+        readCount < states.length && readBytes < MAX_LOAD_BATCH_BYTES;
+        readCount++) {
+      byte[] state =
+          store.get(PartitionKeys.getStreamKey(partitionId, batch.get(readCount).stream));
+      states[readCount] = state;
+      readBytes += state == null ? 0 : state.length;
     }
-    return states;
+    return Arrays.copyOf(states, readCount);
   }
 
-  private void finishLoads(List<Load> batch, byte[] @Nullable [] states) {
+  private void finishLoads(
+      ObjectArrayFIFOQueue<Load> queue, List<Load> batch, byte[] @Nullable [] states) {
     loadJobCount--;
     if (isClosed) {
       return;
     }
-    for (int i = 0; i < states.length; i++) {
+    for (Load load : batch.subList(states.length, batch.size()).reversed()) {
+      if (!load.isOptional) {
+        queue.enqueueFirst(load);
+      }
+    }
+    for (int i = 0; i < batch.size(); i++) {
       Load load = batch.get(i);
       // An earlier load of the same stream wins: the stream may have changed since.
-      if (!load.stream.isLoaded) {
-        load.stream.load(states[i]);
+      if (i < states.length && !load.stream.isLoaded) {
+        loadStream(load.stream, states[i]);
       }
-      load.callback.run();
+      if (i < states.length || load.isOptional) {
+        load.callback.run();
+      }
     }
     startLoads();
   }

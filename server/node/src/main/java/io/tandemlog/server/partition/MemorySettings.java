@@ -1,0 +1,46 @@
+package io.tandemlog.server.partition;
+
+import io.tandemlog.server.partition.index.RecentIndex;
+
+/**
+ * The heap budgets of a node's partition replicas.
+ *
+ * @param streamCacheBytes the budget for written streams, with their names and cursors
+ * @param unstoredBytes the target for the changes that only a checkpoint releases: index entries,
+ *     idempotency keys and changed streams
+ * @param maxUnstoredBytes above this, partitions that exceed their share of {@code unstoredBytes}
+ *     apply no entry until their checkpoint is written
+ */
+public record MemorySettings(long streamCacheBytes, long unstoredBytes, long maxUnstoredBytes) {
+  /** The unit of the setting {@code cached-streams}: a stream with a name of 48 bytes. */
+  public static final int STREAM_BYTES = 160;
+
+  /** The unit of the setting {@code recent-records}. */
+  public static final int RECORD_BYTES = RecentIndex.ENTRY_BYTES;
+
+  /** Above 2, because a partition requests its checkpoint at twice its share. */
+  private static final int MAX_UNSTORED_FACTOR = 3;
+
+  /** Returns the defaults for a node whose maximum heap size is {@code heapBytes}. */
+  public static MemorySettings createDefault(long heapBytes) {
+    return new MemorySettings(0, 0, MAX_UNSTORED_FACTOR * (heapBytes / 8))
+        .withCounts(Math.min(heapBytes / 1024, 4_000_000), Math.min(heapBytes / 256, 8_000_000));
+  }
+
+  /** Returns budgets in the units of the settings. It never lowers {@code maxUnstoredBytes}. */
+  public MemorySettings withCounts(long cachedStreamCount, long recentRecordCount) {
+    long recordBytes = recentRecordCount * RECORD_BYTES;
+    return new MemorySettings(
+        cachedStreamCount * STREAM_BYTES,
+        recordBytes,
+        Math.max(maxUnstoredBytes, MAX_UNSTORED_FACTOR * recordBytes));
+  }
+
+  public int getCachedStreamCount() {
+    return Math.toIntExact(streamCacheBytes / STREAM_BYTES);
+  }
+
+  public int getRecentRecordCount() {
+    return Math.toIntExact(unstoredBytes / RECORD_BYTES);
+  }
+}

@@ -1,0 +1,87 @@
+package io.tandemlog.server.partition.read;
+
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.server.kernel.BulkWork;
+import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.messages.RequestResponder;
+import io.tandemlog.server.partition.state.ChangedStreamView;
+import io.tandemlog.server.partition.state.StreamCache;
+import io.tandemlog.server.replication.Replica;
+import java.util.ArrayDeque;
+
+/** Runs a leader's listings, a few at a time, in slices between the loop's other work. */
+public final class ListingQueue {
+  private static final int MAX_RUNNING_COUNT = 2;
+  private static final int MAX_UNANSWERED_COUNT = 1024;
+
+  private final LoopContext context;
+  private final Replica replica;
+  private final StreamCache streams;
+  private final ArrayDeque<Request> confirmedRequests = new ArrayDeque<>();
+  private int runningCount;
+  private int unansweredCount;
+  private boolean isClosed;
+
+  private record Request(StreamListing listing, RequestResponder responder) {}
+
+  public ListingQueue(LoopContext context, Replica replica, StreamCache streams) {
+    this.context = context;
+    this.replica = replica;
+    this.streams = streams;
+  }
+
+  public void submit(StreamListing listing, RequestResponder responder) {
+    if (unansweredCount >= MAX_UNANSWERED_COUNT) {
+      responder.sendError(
+          ErrorCode.OVERLOADED, "the partition has " + unansweredCount + " unanswered listings");
+      return;
+    }
+    unansweredCount++;
+    replica.confirmLeadership(
+        () -> {
+          confirmedRequests.add(new Request(listing, responder));
+          startListings();
+        });
+  }
+
+  /** Drops the unanswered listings. Their gateways send them to the next leader. */
+  public void close() {
+    isClosed = true;
+    confirmedRequests.clear();
+  }
+
+  private void startListings() {
+    while (runningCount < MAX_RUNNING_COUNT && !confirmedRequests.isEmpty()) {
+      runningCount++;
+      Request request = confirmedRequests.remove();
+      ChangedStreamView changed = streams.createChangedView();
+      context.bulkWork().submit(() -> !isClosed && runStep(request, changed));
+    }
+  }
+
+  /** Returns whether steps remain. The last one passes the listing to a worker. */
+  private boolean runStep(Request request, ChangedStreamView changed) {
+    context.counters().increment("read.listing_step");
+    if (!changed.indexStreams(BulkWork.ITEMS_PER_STEP)
+        || !request.listing.addChanged(changed, BulkWork.ITEMS_PER_STEP)) {
+      return true;
+    }
+    context
+        .loop()
+        .runBlocking(
+            NodeLoop.WorkClass.READ,
+            () -> request.listing.mergeStored(context.store()),
+            entries -> {
+              runningCount--;
+              unansweredCount--;
+              if (!isClosed) {
+                request.responder.sendLargeResult(
+                    Lane.BULK, output -> StreamListing.writeEntries(output, entries));
+                startListings();
+              }
+            });
+    return false;
+  }
+}

@@ -1,0 +1,170 @@
+package io.tandemlog.simulator.scenarios;
+
+import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tandemlog.client.Position;
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.Transaction;
+import io.tandemlog.server.partition.DataSettings;
+import io.tandemlog.server.partition.MemorySettings;
+import io.tandemlog.server.replication.ReplicationSettings;
+import io.tandemlog.simulator.cluster.ClusterSettings;
+import io.tandemlog.simulator.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** One partition, whose only checkpoints are those that its memory budget triggers. */
+class PartitionMemoryTest {
+  private static final int CACHE_BYTES = 256 << 10;
+  private static final int UNSTORED_BYTES = 256 << 10;
+  private static final int MAX_UNSTORED_BYTES = 3 * UNSTORED_BYTES;
+  private static final int CURSOR_COUNT = 100;
+  private static final int CURSOR_NAME_BYTES = 200;
+
+  /** A lower bound for the heap of a stream with cursors. */
+  private static final int STREAM_BYTES = CURSOR_COUNT * CURSOR_NAME_BYTES;
+
+  private static final int STREAM_COUNT = 200;
+
+  private final Scenario scenario = new Scenario(1, createSettings());
+  private final SimulatedNode leader = scenario.cluster.findLeader(0);
+  private final SimulatedNode follower = scenario.listOtherNodes(leader).getFirst();
+  private final TandemClient client = scenario.connectClient(leader);
+
+  @Test
+  void fewStreamsWithManyCursorsAreCheckpointedAndEvicted() {
+    writeStreamsWithCursors();
+
+    assertThat(scenario.getCount("replication.checkpoint_written"))
+        .isGreaterThan(3L * STREAM_COUNT * STREAM_BYTES / MAX_UNSTORED_BYTES);
+    assertAppendLoadsStream("stream-0");
+  }
+
+  @Test
+  void followDoesNotKeepCursorsInMemory() {
+    FollowEvents events = FollowEvents.followStream(client, "stream-0", Position.earliest());
+    writeStreamsWithCursors();
+
+    assertAppendLoadsStream("stream-0");
+    events.awaitTexts(scenario, List.of("first", "second"));
+  }
+
+  @Test
+  void replayWaitsForCheckpointsAtTheLimit() {
+    writeStreamsWithCursors();
+    scenario.cluster.waitUntilReplicated();
+    // No flush of the store has made a checkpoint durable.
+    follower.powerOff();
+    follower.start();
+    follower.getProcess().setWorkDelayNanos(200 * MILLISECOND);
+    scenario.cluster.waitUntil(
+        "the start of the replay", () -> follower.isServing() && getPublishedCount(follower) > 0);
+    follower.getProcess().setWorkersBlocked(true);
+    scenario.runFor(SECOND);
+
+    assertThat(getPublishedCount(follower)).isLessThan(MAX_UNSTORED_BYTES / STREAM_BYTES);
+    assertThat(scenario.getCount("partition.apply_waited_for_checkpoint")).isPositive();
+    follower.getProcess().setWorkDelayNanos(0);
+    follower.getProcess().setWorkersBlocked(false);
+    scenario.cluster.waitUntilQuiescent();
+    assertThat(follower.getDataPlane(0).computeStateHash(0))
+        .isEqualTo(leader.getDataPlane(0).computeStateHash(0));
+  }
+
+  @Test
+  void concurrentAppendsToLargeColdStreamsKeepOffsetsAndCursors() {
+    writeStreamsWithCursors();
+    List<String> streams = createNames("stream-", STREAM_COUNT);
+
+    streams.stream()
+        .map(stream -> client.commit(appendToAll("second", stream).build()))
+        .toList()
+        .forEach(scenario.cluster::waitFor);
+
+    assertThat(scenario.cluster.waitFor(client.stat(streams)))
+        .hasSize(STREAM_COUNT)
+        .allMatch(state -> state.nextOffset() == 2 && state.cursors().size() == CURSOR_COUNT);
+  }
+
+  @Test
+  void readsAboveTheLimitOfPendingLoadsAreRefusedAndRepeated() {
+    writeStreamsWithCursors();
+    leader.getProcess().setWorkersBlocked(true);
+    var results =
+        IntStream.range(0, 8)
+            .mapToObj(index -> scenario.connectClient().stat(createNames(index + "/", 500)))
+            .toList();
+    scenario.runFor(Scenario.STEP_NANOS);
+
+    assertThat(scenario.getCount("read.load_queue_full")).isPositive();
+    leader.getProcess().setWorkersBlocked(false);
+    results.forEach(result -> assertThat(scenario.cluster.waitFor(result)).hasSize(500));
+  }
+
+  private void assertAppendLoadsStream(String stream) {
+    scenario.cluster.waitUntilQuiescent();
+    long waitCount = scenario.getCount("partition.apply_waited_for_streams");
+    scenario.commit(client, appendToAll("second", stream));
+    scenario.cluster.waitUntilQuiescent();
+
+    assertThat(scenario.getCount("partition.apply_waited_for_streams") - waitCount)
+        .as("the replicas that loaded %s", stream)
+        .isEqualTo(3);
+    var state = scenario.cluster.waitFor(client.stat(stream));
+    assertThat(state.nextOffset()).isEqualTo(2);
+    assertThat(state.cursors()).hasSize(CURSOR_COUNT);
+  }
+
+  private void writeStreamsWithCursors() {
+    for (String stream : createNames("stream-", STREAM_COUNT)) {
+      Transaction.Builder builder = appendToAll("first", stream);
+      for (int i = 0; i < CURSOR_COUNT; i++) {
+        builder.setCursor(stream, "c".repeat(CURSOR_NAME_BYTES) + i, i);
+      }
+      scenario.commit(client, builder);
+    }
+  }
+
+  private static List<String> createNames(String prefix, int count) {
+    return IntStream.range(0, count).mapToObj(index -> prefix + index).toList();
+  }
+
+  private static long getPublishedCount(SimulatedNode node) {
+    return node.getDataPlane(0).getPublishedCount(0);
+  }
+
+  private static ClusterSettings createSettings() {
+    ClusterSettings settings = ClusterSettings.createDefault(3, 1);
+    DataSettings data = settings.data();
+    ReplicationSettings replication = settings.replication();
+    long loopCount = settings.loopCount();
+    return settings
+        .withData(
+            new DataSettings(
+                data.retryWindow(),
+                data.keyWindow(),
+                data.admissionBytes(),
+                data.clientBufferBytes(),
+                new MemorySettings(
+                    loopCount * CACHE_BYTES,
+                    loopCount * UNSTORED_BYTES,
+                    loopCount * MAX_UNSTORED_BYTES),
+                data.keyFilterBytes(),
+                data.maintenanceInterval()))
+        .withReplication(
+            new ReplicationSettings(
+                1L << 40,
+                Duration.ofDays(1),
+                replication.unappliedBytes(),
+                replication.followerWindowBytes(),
+                replication.operationsBytes(),
+                replication.catchUpBytesPerSecond(),
+                replication.chunkBytes(),
+                replication.recentEntryCount()));
+  }
+}
