@@ -11,7 +11,7 @@ class RecoveryCountersTest {
     Set<String> names = RecoveryCounters.findNames();
     for (long seed = 1; seed <= 3; seed++) {
       assertThat(SeedRun.runSeed(seed).counts().keySet())
-          .filteredOn(name -> !name.matches("(client|fault|node)\\..*"))
+          .filteredOn(name -> !name.matches("(client|fault|node|workload)\\..*"))
           .isNotEmpty()
           .isSubsetOf(names);
     }
