@@ -1,6 +1,7 @@
 package io.tandemlog.server.kernel;
 
 import io.netty.buffer.ByteBuf;
+import java.util.Objects;
 
 /**
  * Sends and receives the messages of one loop. Node ids are positive; this node is a valid
@@ -18,10 +19,23 @@ public interface Messenger {
    * Starts a message, and returns the buffer to append its body to. The caller calls {@link #end}
    * or {@link #cancel} before it starts another. Messages leave when the loop flushes.
    *
-   * @param messageType 0 to 255: replication 0-31, cluster 32-63, partitions and gateways 64-127
    * @param target see {@link MessageTargets}
    */
-  ByteBuf begin(int nodeId, Lane lane, int messageType, int target);
+  ByteBuf begin(int nodeId, Lane lane, MessageId id, int target);
+
+  default ByteBuf begin(int nodeId, int target, MessageType<?> type) {
+    return begin(nodeId, type.getLane(), type.getId(), target);
+  }
+
+  /** Starts a message that has no {@link MessageType} yet. */
+  default ByteBuf begin(int nodeId, Lane lane, int code, int target) {
+    return begin(nodeId, lane, Objects.requireNonNull(MessageId.findByCode(code)), target);
+  }
+
+  default <M> void send(int nodeId, int target, MessageType<M> type, M message) {
+    type.encode(message, begin(nodeId, target, type));
+    end();
+  }
 
   void end();
 
@@ -43,7 +57,15 @@ public interface Messenger {
     return Integer.MAX_VALUE;
   }
 
-  void register(int messageType, Handler handler);
+  /** Sets this loop's handler, which gets only messages that {@code type} has decoded whole. */
+  <M> void register(MessageType<M> type, Handler<M> handler);
+
+  /** Sets the handler of a message that has no {@link MessageType} yet. */
+  default void register(int code, Handler<ByteBuf> handler) {
+    MessageId id = Objects.requireNonNull(MessageId.findByCode(code));
+    register(
+        MessageType.<ByteBuf>ofView(id, Lane.CONTROL, () -> body -> body, (_, _) -> {}), handler);
+  }
 
   /** Sets what prepares the cache for a batch's messages of this type, before any is handled. */
   default void registerWarmer(int messageType, Warmer warmer) {}
@@ -59,9 +81,11 @@ public interface Messenger {
   }
 
   /** Handles one type of message. */
-  interface Handler {
-    /** {@code body} is valid until this returns, and its reader index need not be 0. */
-    void onMessage(int sourceNodeId, int target, ByteBuf body);
+  interface Handler<M> {
+    /**
+     * A buffer in {@code message} is valid until this returns, and its reader index need not be 0.
+     */
+    void onMessage(int sourceNodeId, int target, M message);
   }
 
   /** Receives session events. */

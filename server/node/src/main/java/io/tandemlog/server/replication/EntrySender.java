@@ -245,11 +245,8 @@ final class EntrySender {
 
   /** Has the follower ask the other replicas, because a snapshot may need the damaged bytes too. */
   private void sendRepairHint(long index) {
-    ByteBuf output =
-        host.messenger.begin(
-            follower.getMemberId(), Lane.BULK, HostServices.REPAIR_HINT_MESSAGE, state.groupId);
-    RaftCodec.writeEntryId(output, new EntryId(state.raftLog.getTerm(index), index));
-    host.messenger.end();
+    EntryId id = new EntryId(state.raftLog.getTerm(index), index);
+    host.messenger.send(follower.getMemberId(), state.groupId, RepairRequest.HINT, id);
   }
 
   private void closeReader() {
@@ -265,11 +262,12 @@ final class EntrySender {
   }
 
   private ByteBuf beginAppend() {
-    ByteBuf output =
-        host.messenger.begin(
-            follower.getMemberId(), lane, HostServices.RAFT_MESSAGE, state.groupId);
-    RaftCodec.writeMessage(output, member.raft.createAppend(follower));
-    return output;
+    return RaftEnvelope.begin(
+        host.messenger,
+        follower.getMemberId(),
+        lane,
+        state.groupId,
+        member.raft.createAppend(follower));
   }
 
   private void endAppend(int entryCount, long byteCount, long position) {

@@ -3,13 +3,8 @@ package io.tandemlog.server.replication;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.raft.RaftMessage;
-import io.tandemlog.raft.RaftMessage.Append;
-import io.tandemlog.raft.RaftMessage.AppendAccepted;
-import io.tandemlog.raft.RaftMessage.AppendRejected;
-import io.tandemlog.raft.RaftMessage.Heartbeat;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Counters;
-import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.NodeLoop;
@@ -21,14 +16,6 @@ import java.util.function.IntFunction;
 
 /** What the replicas of one loop share. */
 final class HostServices {
-  static final int RAFT_MESSAGE = 0;
-  static final int SNAPSHOT_CHUNK_MESSAGE = 1;
-  static final int SNAPSHOT_REPLY_MESSAGE = 2;
-  static final int REPAIR_REQUEST_MESSAGE = 3;
-  static final int REPAIR_REPLY_MESSAGE = 4;
-
-  /** The id of a committed entry that its leader cannot read. */
-  static final int REPAIR_HINT_MESSAGE = 5;
 
   final NodeLoop loop;
   final Messenger messenger;
@@ -88,14 +75,7 @@ final class HostServices {
   }
 
   void send(int nodeId, int groupId, RaftMessage message) {
-    Lane lane =
-        switch (message) {
-          case Append _, AppendAccepted _, AppendRejected _ -> Lane.COMMIT;
-          case Heartbeat heartbeat when heartbeat.round() == 0 -> Lane.COMMIT;
-          default -> Lane.CONTROL;
-        };
-    RaftCodec.writeMessage(messenger.begin(nodeId, lane, RAFT_MESSAGE, groupId), message);
-    messenger.end();
+    RaftEnvelope.send(messenger, nodeId, groupId, message);
   }
 
   /** Runs {@code work} on the maintenance worker, then {@code completion} on the loop. */

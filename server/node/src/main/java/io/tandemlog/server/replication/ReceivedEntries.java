@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.raft.Configuration;
 import io.tandemlog.raft.EntryBatch;
@@ -39,12 +38,6 @@ final class ReceivedEntries implements EntryBatch {
     index++;
     record = input.readSlice(Wire.readLength(input));
     entry = EntryRecord.parse(record);
-    if (!RecordType.isEntry(entry.type())
-        || entry.groupId() != group.state.groupId
-        || entry.index() != index) {
-      throw new MalformedFrameException(
-          "expected entry " + index + " of group " + group.state.groupId + ", but got " + entry);
-    }
     return true;
   }
 

@@ -7,6 +7,8 @@ import io.tandemlog.raft.Configuration;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.RaftLog.ConfigurationEntry;
 import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.MessageId;
+import io.tandemlog.server.kernel.MessageType;
 
 /**
  * The answer to a {@link RepairRequest}.
@@ -21,6 +23,10 @@ record RepairReply(
     boolean hasLeader,
     ConfigurationEntry configuration,
     ByteBuf entries) {
+  static final MessageType<RepairReply> TYPE =
+      MessageType.ofView(
+          MessageId.REPAIR_REPLY, Lane.BULK, () -> RepairReply::read, RepairReply::write);
+
   /** Returns the reply of a node that has no replica of the group. */
   static RepairReply ofNoReplica(EntryId missingEntry) {
     return new RepairReply(
@@ -32,23 +38,32 @@ record RepairReply(
   }
 
   /** The result's {@code entries} is the rest of {@code input}. */
-  static RepairReply read(ByteBuf input) {
+  private static RepairReply read(ByteBuf input) {
     return new RepairReply(
         RaftCodec.readEntryId(input),
         RaftCodec.readEntryId(input),
         input.readBoolean(),
         new ConfigurationEntry(Wire.readVarint(input), RaftCodec.readConfiguration(input)),
-        input);
+        checkEntries(input));
+  }
+
+  private static ByteBuf checkEntries(ByteBuf input) {
+    int startIndex = input.readerIndex();
+    while (input.isReadable()) {
+      RaftEnvelope.readEntry(input);
+    }
+    return input.readerIndex(startIndex);
   }
 
   void send(HostServices host, int nodeId, int groupId) {
-    ByteBuf output =
-        host.messenger.begin(nodeId, Lane.BULK, HostServices.REPAIR_REPLY_MESSAGE, groupId);
+    host.messenger.send(nodeId, groupId, TYPE, this);
+  }
+
+  private void write(ByteBuf output) {
     RaftCodec.writeEntryId(output, missingEntry);
     RaftCodec.writeEntryId(output, lastKnownEntry);
     Wire.writeVarint(output.writeBoolean(hasLeader), configuration.index());
     RaftCodec.writeConfiguration(output, configuration.configuration());
     output.writeBytes(entries);
-    host.messenger.end();
   }
 }

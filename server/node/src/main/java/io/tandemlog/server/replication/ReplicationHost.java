@@ -45,12 +45,12 @@ public final class ReplicationHost {
     this.host = host;
     this.rounds = rounds;
     this.budget = budget;
-    host.messenger.register(HostServices.RAFT_MESSAGE, this::onRaftMessage);
-    host.messenger.register(HostServices.SNAPSHOT_CHUNK_MESSAGE, this::onSnapshotChunk);
-    host.messenger.register(HostServices.SNAPSHOT_REPLY_MESSAGE, this::onSnapshotReply);
-    host.messenger.register(HostServices.REPAIR_REQUEST_MESSAGE, this::onRepairRequest);
-    host.messenger.register(HostServices.REPAIR_REPLY_MESSAGE, this::onRepairReply);
-    host.messenger.register(HostServices.REPAIR_HINT_MESSAGE, this::onRepairHint);
+    host.messenger.register(RaftEnvelope.TYPE, this::onRaftMessage);
+    host.messenger.register(SnapshotChunk.TYPE, this::onSnapshotChunk);
+    host.messenger.register(SnapshotReply.TYPE, this::onSnapshotReply);
+    host.messenger.register(RepairRequest.TYPE, this::onRepairRequest);
+    host.messenger.register(RepairReply.TYPE, this::onRepairReply);
+    host.messenger.register(RepairRequest.HINT, this::onRepairHint);
     PeerListener listener = new PeerListener();
     host.messenger.addListener(listener);
     host.cluster.addListener(listener);
@@ -202,34 +202,34 @@ public final class ReplicationHost {
     return change.apply(member.raft);
   }
 
-  private void onRaftMessage(int sourceNodeId, int groupId, ByteBuf body) {
+  private void onRaftMessage(int sourceNodeId, int groupId, RaftEnvelope envelope) {
+    envelope.checkGroup(groupId);
     if (host.cluster.isRetired(sourceNodeId)) {
       // Nodes that were declared lost could otherwise elect a leader of the old history.
       return;
     }
-    RaftMessage message = RaftCodec.readMessage(body);
+    RaftMessage message = envelope.message();
     if (findMember(groupId) != null) {
-      groupsById.get(groupId).onMessage(sourceNodeId, message, body);
+      groupsById.get(groupId).onMessage(sourceNodeId, message, envelope.entries());
     } else if (message instanceof LeaderQuery) {
       host.send(sourceNodeId, groupId, new Resignation(message.term()));
     }
   }
 
-  private void onSnapshotChunk(int sourceNodeId, int groupId, ByteBuf body) {
+  private void onSnapshotChunk(int sourceNodeId, int groupId, SnapshotChunk chunk) {
     if (findMember(groupId) != null && !host.cluster.isRetired(sourceNodeId)) {
-      groupsById.get(groupId).onSnapshotChunk(sourceNodeId, SnapshotChunk.read(body));
+      groupsById.get(groupId).onSnapshotChunk(sourceNodeId, chunk);
     }
   }
 
-  private void onSnapshotReply(int sourceNodeId, int groupId, ByteBuf body) {
+  private void onSnapshotReply(int sourceNodeId, int groupId, SnapshotReply reply) {
     GroupMember member = findMember(groupId);
     if (member != null) {
-      member.onSnapshotReply(sourceNodeId, SnapshotReply.read(body));
+      member.onSnapshotReply(sourceNodeId, reply);
     }
   }
 
-  private void onRepairRequest(int sourceNodeId, int groupId, ByteBuf body) {
-    RepairRequest request = RepairRequest.read(body);
+  private void onRepairRequest(int sourceNodeId, int groupId, RepairRequest request) {
     if (findMember(groupId) != null) {
       groupsById.get(groupId).repairResponder.onRequest(sourceNodeId, request);
     } else {
@@ -237,15 +237,15 @@ public final class ReplicationHost {
     }
   }
 
-  private void onRepairReply(int sourceNodeId, int groupId, ByteBuf body) {
+  private void onRepairReply(int sourceNodeId, int groupId, RepairReply reply) {
     if (findMember(groupId) != null && !host.cluster.isRetired(sourceNodeId)) {
-      groupsById.get(groupId).repair.onReply(sourceNodeId, RepairReply.read(body));
+      groupsById.get(groupId).repair.onReply(sourceNodeId, reply);
     }
   }
 
-  private void onRepairHint(int sourceNodeId, int groupId, ByteBuf body) {
+  private void onRepairHint(int sourceNodeId, int groupId, EntryId unreadableEntry) {
     if (findMember(groupId) != null && !host.cluster.isRetired(sourceNodeId)) {
-      groupsById.get(groupId).repair.onHint(sourceNodeId, RaftCodec.readEntryId(body));
+      groupsById.get(groupId).repair.onHint(sourceNodeId, unreadableEntry);
     }
   }
 

@@ -4,6 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.MessageId;
+import io.tandemlog.server.kernel.MessageType;
 
 /**
  * One message of a snapshot transfer.
@@ -19,12 +21,15 @@ record SnapshotChunk(
     boolean isNeededForQuorum,
     SnapshotHeader header,
     Fragment fragment) {
+  static final MessageType<SnapshotChunk> TYPE =
+      MessageType.of(
+          MessageId.SNAPSHOT_CHUNK, Lane.BULK, SnapshotChunk::read, SnapshotChunk::write);
 
   /** A bounded range of the bytes of one {@link SnapshotPart}. */
   record Fragment(boolean endsPart, boolean endsSnapshot, ByteBuf data) {}
 
   /** Reads a chunk, with a copy of its data. */
-  static SnapshotChunk read(ByteBuf input) {
+  private static SnapshotChunk read(ByteBuf input) {
     return new SnapshotChunk(
         input.readLong(),
         input.readLong(),
@@ -34,16 +39,17 @@ record SnapshotChunk(
         new Fragment(
             input.readBoolean(),
             input.readBoolean(),
-            Unpooled.wrappedBuffer(ByteBufUtil.getBytes(input))));
+            Unpooled.wrappedBuffer(ByteBufUtil.getBytes(input.readSlice(input.readableBytes())))));
   }
 
   void send(HostServices host, int nodeId, int groupId) {
-    ByteBuf output =
-        host.messenger.begin(nodeId, Lane.BULK, HostServices.SNAPSHOT_CHUNK_MESSAGE, groupId);
+    host.messenger.send(nodeId, groupId, TYPE, this);
+  }
+
+  private void write(ByteBuf output) {
     output.writeLong(term).writeLong(transferId).writeInt(sequence).writeBoolean(isNeededForQuorum);
     header.write(output);
     output.writeBoolean(fragment.endsPart).writeBoolean(fragment.endsSnapshot);
     output.writeBytes(fragment.data, fragment.data.readerIndex(), fragment.data.readableBytes());
-    host.messenger.end();
   }
 }

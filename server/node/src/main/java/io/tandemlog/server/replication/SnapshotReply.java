@@ -2,6 +2,8 @@ package io.tandemlog.server.replication;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.MessageId;
+import io.tandemlog.server.kernel.MessageType;
 
 /**
  * The receiver's answer to the chunks of a snapshot.
@@ -10,20 +12,23 @@ import io.tandemlog.server.kernel.Lane;
  *     has lost the earlier chunks. The leader's next probe shows which.
  */
 record SnapshotReply(long transferId, int importedCount, boolean isEnd) {
+  static final MessageType<SnapshotReply> TYPE =
+      MessageType.of(
+          MessageId.SNAPSHOT_REPLY, Lane.COMMIT, SnapshotReply::read, SnapshotReply::write);
+
   static SnapshotReply ofEnd(long transferId) {
     return new SnapshotReply(transferId, 0, true);
   }
 
-  static SnapshotReply read(ByteBuf input) {
+  private static SnapshotReply read(ByteBuf input) {
     return new SnapshotReply(input.readLong(), input.readInt(), input.readBoolean());
   }
 
   void send(HostServices host, int nodeId, int groupId) {
-    host.messenger
-        .begin(nodeId, Lane.COMMIT, HostServices.SNAPSHOT_REPLY_MESSAGE, groupId)
-        .writeLong(transferId)
-        .writeInt(importedCount)
-        .writeBoolean(isEnd);
-    host.messenger.end();
+    host.messenger.send(nodeId, groupId, TYPE, this);
+  }
+
+  private void write(ByteBuf output) {
+    output.writeLong(transferId).writeInt(importedCount).writeBoolean(isEnd);
   }
 }

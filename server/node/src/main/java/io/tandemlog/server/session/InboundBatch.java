@@ -2,7 +2,6 @@ package io.tandemlog.server.session;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.server.kernel.CacheWarmer;
-import io.tandemlog.server.kernel.Messenger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -68,10 +67,7 @@ final class InboundBatch implements Runnable {
       }
     }
     for (int i = 0; i < fieldCount; i += FIELD_COUNT) {
-      Messenger.Warmer messageWarmer = handlers.findWarmer(fields[i + TYPE]);
-      if (messageWarmer != null) {
-        messageWarmer.warmMessage(fields[i + TARGET], getBody(i), warmer);
-      }
+      handlers.warmMessage(fields[i + TYPE], fields[i + TARGET], getBody(i));
     }
     warmer.loadObjects();
   }

@@ -3,6 +3,8 @@ package io.tandemlog.server.session;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.MessageId;
+import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.session.Outbox.Batch;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -45,11 +47,11 @@ final class LoopMessenger implements Messenger {
   }
 
   @Override
-  public ByteBuf begin(int nodeId, Lane lane, int messageType, int target) {
+  public ByteBuf begin(int nodeId, Lane lane, MessageId id, int target) {
     if (startedOutbox != null || nodeId <= 0) {
       throw new IllegalStateException(
           "cannot begin a message of type "
-              + messageType
+              + id
               + " to node "
               + nodeId
               + (nodeId <= 0 ? "" : ": the previous message has not ended"));
@@ -61,17 +63,17 @@ final class LoopMessenger implements Messenger {
       shard.loop.deferFlush(flushTask);
     }
     if (nodeId == localNodeId) {
-      startedBuffer = localMessages.beginMessage(messageType, target);
+      startedBuffer = localMessages.beginMessage(id.getCode(), target);
       startedIndex = startedBuffer.writerIndex();
       return startedBuffer;
     }
     Batch batch = prepareBatch(outbox);
     batch.urgency =
         batch.urgency.selectMoreUrgent(
-            Urgency.classifyMessage(lane, messageType, deferrableTypes.get(messageType)));
+            Urgency.classifyMessage(lane, id, deferrableTypes.get(id.getCode())));
     startedBuffer = batch.messages;
     startedIndex = startedBuffer.writerIndex();
-    return startedBuffer.writeInt(0).writeByte(messageType).writeInt(target);
+    return startedBuffer.writeInt(0).writeByte(id.getCode()).writeInt(target);
   }
 
   @Override
@@ -120,8 +122,8 @@ final class LoopMessenger implements Messenger {
   }
 
   @Override
-  public void register(int messageType, Handler handler) {
-    shard.handlers.register(messageType, handler);
+  public <M> void register(MessageType<M> type, Handler<M> handler) {
+    shard.handlers.register(type, handler);
   }
 
   @Override
@@ -140,6 +142,7 @@ final class LoopMessenger implements Messenger {
   }
 
   void notifyReset(int nodeId) {
+    shard.handlers.onPeerReset(nodeId);
     for (int i = 0; i < listeners.size(); i++) {
       listeners.get(i).onPeerReset(nodeId);
     }

@@ -5,6 +5,9 @@ import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.MalformedMessageException;
+import io.tandemlog.server.kernel.MessageId;
+import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.session.LinkListener.Cause;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -16,20 +19,30 @@ import java.util.List;
  * each loop.
  */
 final class Relay implements Messenger.Listener {
-  /** A packet from an endpoint to the relay node: {@code destination_id:u32 packet}. */
-  private static final int FORWARD = 240;
-
-  /** A packet from the relay node to an endpoint: {@code origin_id:u32 packet}. */
-  private static final int DELIVER = 241;
-
-  private static final int PACKET_HEADER_BYTES = Integer.BYTES + 2 * Long.BYTES;
-
   static final Lane LANE = Lane.COMMIT;
+
+  /** From an endpoint to the relay node. The other end is the destination. */
+  private static final MessageType<Packet> FORWARD =
+      MessageType.ofView(MessageId.RELAY_FORWARD, LANE, () -> Packet::read, Packet::write);
+
+  /** From the relay node to an endpoint. The other end is the origin. */
+  private static final MessageType<Packet> DELIVER =
+      MessageType.ofView(MessageId.RELAY_DELIVER, LANE, () -> Packet::read, Packet::write);
 
   private final SessionShard shard;
   private final Messenger messenger;
   private final Long2ObjectLinkedOpenHashMap<Tunnel> tunnelsById =
       new Long2ObjectLinkedOpenHashMap<>();
+
+  private record Packet(int otherEndNodeId, long tunnelId, long sequence, ByteBuf bytes) {
+    static Packet read(ByteBuf input) {
+      return new Packet(input.readInt(), input.readLong(), input.readLong(), input);
+    }
+
+    void write(ByteBuf output) {
+      output.writeInt(otherEndNodeId).writeLong(tunnelId).writeLong(sequence).writeBytes(bytes);
+    }
+  }
 
   Relay(SessionShard shard, Messenger messenger) {
     this.shard = shard;
@@ -51,12 +64,12 @@ final class Relay implements Messenger.Listener {
         });
   }
 
-  /** Sends {@code tunnel_id:i64 sequence:i64 bytes} to the tunnel's other end. */
+  /** Sends a packet to the tunnel's other end. */
   void send(Tunnel.Route route, long sequence, ByteBuf bytes) {
-    beginPacket(route.relayNodeId(), FORWARD, route.peerNodeId(), route.tunnelId())
-        .writeLong(sequence)
-        .writeBytes(bytes);
-    messenger.end();
+    sendPacket(
+        route.relayNodeId(),
+        FORWARD,
+        new Packet(route.peerNodeId(), route.tunnelId(), sequence, bytes));
   }
 
   void remove(Tunnel.Route route) {
@@ -76,20 +89,19 @@ final class Relay implements Messenger.Listener {
   }
 
   /** {@code handler} gets the id of the tunnel's other end in place of the target. */
-  private void registerPacketHandler(int messageType, Messenger.Handler handler) {
+  private void registerPacketHandler(MessageType<Packet> type, Messenger.Handler<Packet> handler) {
     messenger.register(
-        messageType,
-        (sourceNodeId, target, body) -> {
-          int otherEndNodeId = body.isReadable(PACKET_HEADER_BYTES) ? body.readInt() : 0;
-          if (otherEndNodeId > 0
-              && otherEndNodeId != shard.layer.identity.nodeId()
-              && otherEndNodeId != sourceNodeId
-              && target == SessionLayer.getSessionTarget(otherEndNodeId)) {
-            handler.onMessage(sourceNodeId, otherEndNodeId, body);
-          } else {
-            shard.counters.increment("session.malformed_frame");
-            shard.layer.closeSession(sourceNodeId, "it sent a malformed relay packet");
+        type,
+        (sourceNodeId, target, packet) -> {
+          int otherEndNodeId = packet.otherEndNodeId;
+          if (otherEndNodeId <= 0
+              || otherEndNodeId == shard.layer.identity.nodeId()
+              || otherEndNodeId == sourceNodeId
+              || target != SessionLayer.getSessionTarget(otherEndNodeId)) {
+            throw new MalformedMessageException(
+                "relay packet for target " + target + " names node " + otherEndNodeId);
           }
+          handler.onMessage(sourceNodeId, otherEndNodeId, packet);
         });
   }
 
@@ -117,46 +129,46 @@ final class Relay implements Messenger.Listener {
     return tunnel;
   }
 
-  private ByteBuf beginPacket(int nodeId, int messageType, int otherEndNodeId, long tunnelId) {
-    int target = SessionLayer.getSessionTarget(otherEndNodeId);
-    return messenger
-        .begin(nodeId, LANE, messageType, target)
-        .writeInt(otherEndNodeId)
-        .writeLong(tunnelId);
+  private void sendPacket(int nodeId, MessageType<Packet> type, Packet packet) {
+    messenger.send(nodeId, SessionLayer.getSessionTarget(packet.otherEndNodeId), type, packet);
   }
 
   /** Runs on the relay node, on the loop of its session with the destination. */
-  private void forward(int originNodeId, int destinationNodeId, ByteBuf packet) {
-    long tunnelId = packet.readLong();
+  private void forward(int originNodeId, int destinationNodeId, Packet packet) {
+    long tunnelId = packet.tunnelId;
     PeerSession session = shard.findSession(destinationNodeId);
     boolean isReachable =
         session == null
             ? shard.findAddress(destinationNodeId) != null
             : session.isDirectlyReachable();
     if (isReachable && shard.layer.settings.isRelayEnabled()) {
-      beginPacket(destinationNodeId, DELIVER, originNodeId, tunnelId).writeBytes(packet);
-      messenger.end();
-    } else if (packet.readLong() != Tunnel.CLOSE) {
-      beginPacket(originNodeId, DELIVER, destinationNodeId, tunnelId).writeLong(Tunnel.CLOSE);
-      messenger.end();
+      sendPacket(
+          destinationNodeId,
+          DELIVER,
+          new Packet(originNodeId, tunnelId, packet.sequence, packet.bytes));
+    } else if (packet.sequence != Tunnel.CLOSE) {
+      sendPacket(
+          originNodeId,
+          DELIVER,
+          new Packet(destinationNodeId, tunnelId, Tunnel.CLOSE, Unpooled.EMPTY_BUFFER));
     }
   }
 
   /** Runs on an endpoint, on the loop of its session with the origin. */
-  private void deliver(int relayNodeId, int originNodeId, ByteBuf packet) {
-    Tunnel.Route route = new Tunnel.Route(relayNodeId, originNodeId, packet.readLong());
-    long sequence = packet.readLong();
+  private void deliver(int relayNodeId, int originNodeId, Packet packet) {
+    Tunnel.Route route = new Tunnel.Route(relayNodeId, originNodeId, packet.tunnelId);
+    long sequence = packet.sequence;
     Tunnel tunnel = tunnelsById.get(route.tunnelId());
     if (tunnel == null && sequence == Tunnel.OPEN) {
       InboundHandshakeHandler arrival = new InboundHandshakeHandler(shard, null);
       tunnel = openTunnel(route, false, arrival);
-      tunnel.receive(sequence, packet);
+      tunnel.receive(sequence, packet.bytes);
       // The first packet holds the whole HELLO, so a tunnel needs no handshake timeout.
       if (!arrival.isAnswered()) {
         tunnel.close();
       }
     } else if (tunnel != null && tunnel.route.equals(route)) {
-      tunnel.receive(sequence, packet);
+      tunnel.receive(sequence, packet.bytes);
     } else if (sequence != Tunnel.CLOSE) {
       send(route, Tunnel.CLOSE, Unpooled.EMPTY_BUFFER);
     }

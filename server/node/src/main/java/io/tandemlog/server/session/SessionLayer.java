@@ -3,13 +3,16 @@ package io.tandemlog.server.session;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.server.kernel.ClusterTime;
 import io.tandemlog.server.kernel.Counters;
+import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageTargets;
+import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.security.Authenticator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The node-pair sessions of one node. Each session belongs to one loop, chosen by the peer's id.
@@ -48,6 +51,18 @@ public final class SessionLayer {
 
   public Messenger getMessenger(int loopIndex) {
     return getShard(loopIndex).messenger;
+  }
+
+  /**
+   * Throws unless the loop has a handler for every message that it can get. Called on that loop.
+   */
+  public void completeRegistration(int loopIndex) {
+    getShard(loopIndex).handlers.completeRegistration();
+  }
+
+  /** Returns the definition of a message that has a handler. Called on loop 0. */
+  public @Nullable MessageType<?> findMessageType(MessageId id) {
+    return getShard(0).handlers.findType(id);
   }
 
   /** Ends the sessions that {@code newRules} refuse. Called on loop 0. */

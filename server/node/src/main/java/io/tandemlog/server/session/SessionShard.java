@@ -36,7 +36,7 @@ final class SessionShard {
     this.mailboxes = new Mailboxes(loops, loopIndex);
     this.holdPolicy =
         new HoldPolicy(loop, loopCount, layer.settings, this::estimateNodeSessionCount);
-    this.handlers = new MessageHandlers(counters);
+    this.handlers = new MessageHandlers(this);
     this.sorter = new InboundSorter(this);
     this.messenger = new LoopMessenger(this);
     this.relay = new Relay(this, messenger);

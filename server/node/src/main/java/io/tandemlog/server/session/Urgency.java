@@ -1,6 +1,7 @@
 package io.tandemlog.server.session;
 
 import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.MessageId;
 
 /** How long a message may wait for others to share its packet, in ascending order of that time. */
 enum Urgency {
@@ -15,13 +16,11 @@ enum Urgency {
   /** No client waits for it. */
   DEFERRABLE;
 
-  private static final int LAST_REPLICATION_TYPE = 31;
-
-  static Urgency classifyMessage(Lane lane, int messageType, boolean isDeferrable) {
+  static Urgency classifyMessage(Lane lane, MessageId id, boolean isDeferrable) {
     if (lane == Lane.CONTROL) {
       return IMMEDIATE;
     }
-    if (messageType <= LAST_REPLICATION_TYPE) {
+    if (id.isReplication()) {
       return REPLICATION;
     }
     return isDeferrable ? DEFERRABLE : NORMAL;

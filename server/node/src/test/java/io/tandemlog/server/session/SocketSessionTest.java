@@ -15,7 +15,9 @@ import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.Hello;
 import io.tandemlog.server.kernel.Counters;
 import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageTargets;
+import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.security.SharedSecret;
@@ -40,6 +42,13 @@ import org.junit.jupiter.api.Test;
 
 /** The acceptor and the session layer on real threads and loopback sockets. */
 class SocketSessionTest {
+  private static final MessageType<ByteBuf> MESSAGE_TYPE =
+      MessageType.ofView(
+          MessageId.RAFT,
+          Lane.COMMIT,
+          () -> input -> input,
+          (body, output) -> output.writeBytes(body));
+
   private static final long CLUSTER_ID = 5;
   private static final String SECRET = "correct secret";
   private static final byte[] IDENTITY = new byte[ClientIds.IDENTITY_BYTES];
@@ -304,7 +313,7 @@ class SocketSessionTest {
               secret);
       sessions
           .getMessenger(2)
-          .register(0, (_, _, body) -> messages.add(ByteBufUtil.getBytes(body)));
+          .register(MESSAGE_TYPE, (_, _, body) -> messages.add(ByteBufUtil.getBytes(body)));
       sessions
           .getMessenger(2)
           .addListener(
@@ -333,7 +342,7 @@ class SocketSessionTest {
 
     void sendOnLoop(int nodeId, byte[] payload) {
       Messenger messenger = sessions.getMessenger(1);
-      messenger.begin(nodeId, Lane.COMMIT, 0, MessageTargets.ofLoop(2)).writeBytes(payload);
+      messenger.begin(nodeId, MessageTargets.ofLoop(2), MESSAGE_TYPE).writeBytes(payload);
       messenger.end();
     }
   }

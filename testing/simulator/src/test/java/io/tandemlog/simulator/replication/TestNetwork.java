@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tandemlog.server.kernel.Decoder;
 import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.MessageId;
+import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.simulator.runtime.Scheduler;
 import java.util.ArrayList;
@@ -123,7 +126,7 @@ final class TestNetwork {
   /** One loop's end of the network. */
   final class Endpoint implements Messenger {
     final List<Listener> listeners = new ArrayList<>();
-    private final Map<Integer, Handler> handlers = new HashMap<>();
+    private final Map<MessageId, Handler<ByteBuf>> handlers = new HashMap<>();
     private final TestNode node;
     private Runnable send;
 
@@ -132,7 +135,7 @@ final class TestNetwork {
     }
 
     @Override
-    public ByteBuf begin(int nodeId, Lane lane, int messageType, int target) {
+    public ByteBuf begin(int nodeId, Lane lane, MessageId id, int target) {
       assertThat(send).as("unfinished message").isNull();
       TestNode destination = nodes.get(nodeId - 1);
       // The leading byte makes the reader index differ from 0.
@@ -147,11 +150,7 @@ final class TestNetwork {
                   () -> {
                     TestNode.Loop loop = destination.getLoop(target);
                     loop.eventLoop.execute(
-                        () ->
-                            loop.endpoint
-                                .handlers
-                                .get(messageType)
-                                .onMessage(node.id, target, body));
+                        () -> loop.endpoint.handlers.get(id).onMessage(node.id, target, body));
                   });
       return body;
     }
@@ -174,8 +173,11 @@ final class TestNetwork {
     }
 
     @Override
-    public void register(int messageType, Handler handler) {
-      handlers.put(messageType, handler);
+    public <M> void register(MessageType<M> type, Handler<M> handler) {
+      Decoder<M> decoder = type.createDecoder();
+      handlers.put(
+          type.getId(),
+          (sourceId, target, body) -> handler.onMessage(sourceId, target, decoder.decode(body)));
     }
 
     @Override

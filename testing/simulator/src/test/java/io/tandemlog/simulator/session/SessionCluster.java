@@ -7,7 +7,9 @@ import io.netty.buffer.ByteBufUtil;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.Counters;
 import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageTargets;
+import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.security.SharedSecret;
@@ -33,7 +35,12 @@ import java.util.function.Consumer;
 /** Simulated nodes that run only the session layer, and record what it delivers. */
 final class SessionCluster {
   static final long CLUSTER_ID = 77;
-  static final int MESSAGE_TYPE = 100;
+  static final MessageType<ByteBuf> MESSAGE_TYPE =
+      MessageType.ofView(
+          MessageId.PREPARE,
+          Lane.COMMIT,
+          () -> input -> input,
+          (body, output) -> output.writeBytes(body));
 
   final Scheduler scheduler;
   final SimulatedNetwork network;
@@ -173,7 +180,7 @@ final class SessionCluster {
     long sendOnLoop(int loopIndex, int destinationId, Lane lane, int target, int payloadBytes) {
       long sendIndex = nextEventIndex();
       Messenger messenger = sessions.getMessenger(loopIndex);
-      ByteBuf body = messenger.begin(destinationId, lane, MESSAGE_TYPE, target);
+      ByteBuf body = messenger.begin(destinationId, lane, MESSAGE_TYPE.getId(), target);
       body.writeLong(sendIndex).writeLong(scheduler.getNanos());
       Wire.writeString(body, lane.name());
       body.writeBytes(createPayload(sendIndex, payloadBytes));
