@@ -19,7 +19,6 @@ import io.tandemlog.server.control.clock.ClusterClock;
 import io.tandemlog.server.control.command.CommandHandler;
 import io.tandemlog.server.control.context.ControlContext;
 import io.tandemlog.server.control.context.ControlSettings;
-import io.tandemlog.server.control.context.MessageTypes;
 import io.tandemlog.server.control.context.NodeServices;
 import io.tandemlog.server.control.controller.ControllerService;
 import io.tandemlog.server.control.controller.ControllerStorage;
@@ -202,10 +201,7 @@ public final class ControlPlane {
     SessionEvents events = new SessionEvents();
     context.messenger().addListener(events);
     sessions.addLinkListener(events);
-    context
-        .messenger()
-        .register(
-            MessageTypes.MOVE_PERMIT, (_, _, body) -> replicas.onMovePermit(MovePermit.read(body)));
+    context.messenger().register(MovePermit.TYPE, (_, _, permit) -> replicas.onMovePermit(permit));
     metadata.addListener(this::onMetadataChanged);
     context.runPeriodically(PeerMonitor.INTERVAL_NANOS, this::onTick);
     new GatewayBalancer(

@@ -6,13 +6,16 @@ import io.tandemlog.server.control.command.CommandException;
 import io.tandemlog.server.control.command.JsonObject;
 import io.tandemlog.server.control.command.ProblemList;
 import io.tandemlog.server.control.context.ControlContext;
-import io.tandemlog.server.control.context.MessageTypes;
 import io.tandemlog.server.control.metadata.Placement;
 import io.tandemlog.server.control.status.ClusterStatus;
 import io.tandemlog.server.control.status.NodeReport;
 import io.tandemlog.server.control.status.ReplicaReport;
 import io.tandemlog.server.kernel.AdminService;
 import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.Decoder;
+import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.MessageId;
+import io.tandemlog.server.kernel.MessageType;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -32,13 +35,25 @@ public final class DiskTrust {
   private final LocalReplicas replicas;
 
   /** The groups in which one start of a node needs proof. */
-  private record Request(long startId, List<Integer> groupIds) {}
+  private record Request(long startId, List<Integer> groupIds) {
+    static final MessageType<Request> TYPE =
+        MessageType.of(MessageId.TRUST_DISK, Lane.CONTROL, Request::read, Request::write);
+
+    private static Request read(ByteBuf input) {
+      return new Request(input.readLong(), Decoder.readRemaining(input, ByteBuf::readInt));
+    }
+
+    private void write(ByteBuf output) {
+      output.writeLong(startId);
+      groupIds.forEach(output::writeInt);
+    }
+  }
 
   public DiskTrust(ControlContext context, long startId, LocalReplicas replicas) {
     this.context = context;
     this.startId = startId;
     this.replicas = replicas;
-    context.messenger().register(MessageTypes.TRUST_DISK, (_, _, body) -> onRequest(body));
+    context.messenger().register(Request.TYPE, (_, _, request) -> onRequest(request));
   }
 
   /** Takes one step. The caller repeats the command until no replica is left to trust. */
@@ -90,15 +105,7 @@ public final class DiskTrust {
     } else if (!arguments.getStrings("starts").containsAll(starts)) {
       throw CommandException.ofInvalid("a node has restarted during trust-disk; run it again");
     }
-    requests.forEach(
-        (nodeId, request) ->
-            context.sendMessage(
-                nodeId,
-                MessageTypes.TRUST_DISK,
-                body -> {
-                  body.writeLong(request.startId());
-                  request.groupIds().forEach(body::writeInt);
-                }));
+    requests.forEach((nodeId, request) -> context.sendMessage(nodeId, Request.TYPE, request));
     throw CommandException.ofUnavailable("the replicas have not confirmed their proof yet");
   }
 
@@ -121,13 +128,10 @@ public final class DiskTrust {
         .allMatch(id -> status.getReport(id) != null || status.getMetadata().isRetired(id));
   }
 
-  private void onRequest(ByteBuf body) {
-    if (body.readLong() == startId) {
-      LOGGER.warn(
-          "An operator vouches for this disk in {} groups", body.readableBytes() / Integer.BYTES);
-      while (body.isReadable()) {
-        replicas.trustDisk(body.readInt());
-      }
+  private void onRequest(Request request) {
+    if (request.startId == startId) {
+      LOGGER.warn("An operator vouches for this disk in {} groups", request.groupIds.size());
+      request.groupIds.forEach(replicas::trustDisk);
     }
   }
 }

@@ -1,10 +1,8 @@
 package io.tandemlog.server.control.balancing;
 
 import io.netty.buffer.ByteBuf;
-import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.control.bootstrap.PeerAdmission;
 import io.tandemlog.server.control.context.ControlContext;
-import io.tandemlog.server.control.context.MessageTypes;
 import io.tandemlog.server.control.liveness.PeerMonitor;
 import io.tandemlog.server.control.liveness.ProbeService;
 import io.tandemlog.server.control.liveness.ProbeState;
@@ -13,7 +11,9 @@ import io.tandemlog.server.control.metadata.NodeState;
 import io.tandemlog.server.control.routing.LoopView;
 import io.tandemlog.server.kernel.BalancerMessages;
 import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageTargets;
+import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Messenger;
 import java.util.Arrays;
 import java.util.List;
@@ -27,6 +27,10 @@ import java.util.concurrent.TimeUnit;
  * journal/gateway-balance.md}.
  */
 public final class GatewayBalancer {
+  /** Offers clients, and states the sender's load. */
+  private static final MessageType<Long> CLIENT_OFFER =
+      MessageType.ofLong(MessageId.CLIENT_OFFER, Lane.CONTROL);
+
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** A node that has just started runs uncompiled code, and one that just woke may pause again. */
@@ -82,6 +86,21 @@ public final class GatewayBalancer {
     }
   }
 
+  /** Accepts an offer. */
+  private record ClientRequest(long maxWeight, boolean isImbalanceSustained) {
+    static final MessageType<ClientRequest> TYPE =
+        MessageType.of(
+            MessageId.CLIENT_REQUEST, Lane.CONTROL, ClientRequest::read, ClientRequest::write);
+
+    private static ClientRequest read(ByteBuf input) {
+      return new ClientRequest(input.readLong(), input.readBoolean());
+    }
+
+    private void write(ByteBuf output) {
+      output.writeLong(maxWeight).writeBoolean(isImbalanceSustained);
+    }
+  }
+
   public GatewayBalancer(
       ControlContext context,
       int loopCount,
@@ -105,19 +124,17 @@ public final class GatewayBalancer {
     nextAcceptNanos = lastTickNanos + STABLE_NANOS;
     rebalancingEndNanos = lastTickNanos;
     Messenger messenger = context.messenger();
-    messenger.register(BalancerMessages.CLIENT_LOAD, (_, _, body) -> onLoad(body));
+    messenger.register(BalancerMessages.ClientLoad.TYPE, (_, _, report) -> onLoad(report));
+    messenger.register(CLIENT_OFFER, (source, _, load) -> onOffer(source, load));
     messenger.register(
-        MessageTypes.CLIENT_OFFER, (source, _, body) -> onOffer(source, body.readLong()));
-    messenger.register(
-        MessageTypes.CLIENT_REQUEST,
-        (source, _, body) -> onRequest(source, body.readLong(), body.readBoolean()));
+        ClientRequest.TYPE,
+        (source, _, request) -> onRequest(source, request.maxWeight, request.isImbalanceSustained));
     context.runPeriodically(INTERVAL_NANOS, this::onTick);
   }
 
-  private void onLoad(ByteBuf body) {
-    int loopIndex = body.readByte();
-    loads[loopIndex] = body.readLong();
-    lightestMovableWeights[loopIndex] = body.readLong();
+  private void onLoad(BalancerMessages.ClientLoad report) {
+    loads[report.loopIndex()] = report.load();
+    lightestMovableWeights[report.loopIndex()] = report.lightestMovableWeight();
   }
 
   private void onTick() {
@@ -135,8 +152,7 @@ public final class GatewayBalancer {
       ProbeState probeState =
           probeStates.get(context.loop().getRandom().nextInt(probeStates.size()));
       if (!probeState.isDown()) {
-        context.sendMessage(
-            probeState.nodeId, MessageTypes.CLIENT_OFFER, body -> body.writeLong(load));
+        context.sendMessage(probeState.nodeId, CLIENT_OFFER, load);
       }
     }
   }
@@ -168,9 +184,7 @@ public final class GatewayBalancer {
               .allMatch(replica -> replica.isLeader() || replica.isCaughtUp())) {
             long maxWeight = (long) (MAX_WEIGHT_SHARE * difference);
             context.sendMessage(
-                sourceId,
-                MessageTypes.CLIENT_REQUEST,
-                body -> body.writeLong(maxWeight).writeBoolean(isImbalanceSustained));
+                sourceId, ClientRequest.TYPE, new ClientRequest(maxWeight, isImbalanceSustained));
           }
         });
   }
@@ -189,16 +203,13 @@ public final class GatewayBalancer {
     NodeRecord destination = view.getMetadata().nodes().get(destinationId);
     int loopIndex = findBusiestLoop(maxWeight);
     if (destination != null && loopIndex >= 0) {
-      Messenger messenger = context.messenger();
-      ByteBuf body =
-          messenger.begin(
+      context
+          .messenger()
+          .send(
               context.nodeId(),
-              Lane.CONTROL,
-              BalancerMessages.MOVE_CLIENTS,
-              MessageTargets.ofLoop(loopIndex));
-      Wire.writeString(body, admission.getAddress(destination));
-      body.writeLong(maxWeight);
-      messenger.end();
+              MessageTargets.ofLoop(loopIndex),
+              BalancerMessages.MoveClients.TYPE,
+              new BalancerMessages.MoveClients(admission.getAddress(destination), maxWeight));
     }
   }
 

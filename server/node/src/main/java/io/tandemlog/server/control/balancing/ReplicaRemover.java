@@ -1,12 +1,12 @@
 package io.tandemlog.server.control.balancing;
 
-import io.netty.buffer.ByteBuf;
 import io.tandemlog.raft.EntryId;
-import io.tandemlog.server.control.context.MessageTypes;
 import io.tandemlog.server.control.routing.LoopView;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Counters;
 import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.MessageId;
+import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.replication.ReplicaStatus;
 import io.tandemlog.server.replication.ReplicationHost;
@@ -21,6 +21,15 @@ import io.tandemlog.server.replication.ReplicationHost;
  * only if it has no later entry.
  */
 final class ReplicaRemover {
+  private static final MessageType<MessageType.Empty> REMOVAL_QUERY =
+      MessageType.ofEmpty(MessageId.REMOVAL_QUERY, Lane.CONTROL);
+  private static final MessageType<EntryId> REMOVAL_CONFIRMATION =
+      MessageType.of(
+          MessageId.REMOVAL_CONFIRMATION,
+          Lane.CONTROL,
+          input -> new EntryId(input.readLong(), input.readLong()),
+          (entry, output) -> output.writeLong(entry.term()).writeLong(entry.index()));
+
   private final LoopView view;
   private final ReplicationHost host;
   private final Messenger messenger;
@@ -31,20 +40,19 @@ final class ReplicaRemover {
     this.host = host;
     this.messenger = messenger;
     this.counters = counters;
-    messenger.register(MessageTypes.REMOVAL_QUERY, this::onQuery);
-    messenger.register(MessageTypes.REMOVAL_CONFIRMATION, this::onConfirmation);
+    messenger.register(REMOVAL_QUERY, (sourceId, groupId, _) -> onQuery(sourceId, groupId));
+    messenger.register(REMOVAL_CONFIRMATION, this::onConfirmation);
   }
 
   /** Asks the group's leader to confirm the removal, if the placement does not name this node. */
   void checkReplica(int groupId) {
     int leaderId = view.getLeader(groupId);
     if (!isHosted(groupId, view.getLocalNodeId()) && leaderId != ClusterView.NO_NODE) {
-      messenger.begin(leaderId, Lane.CONTROL, MessageTypes.REMOVAL_QUERY, groupId);
-      messenger.end();
+      messenger.send(leaderId, groupId, REMOVAL_QUERY, MessageType.Empty.BODY);
     }
   }
 
-  private void onQuery(int sourceId, int groupId, ByteBuf body) {
+  private void onQuery(int sourceId, int groupId) {
     host.confirmLeadership(groupId, () -> confirmRemoval(sourceId, groupId));
   }
 
@@ -55,16 +63,12 @@ final class ReplicaRemover {
         && !status.configuration().isMember(nodeId)
         && !isHosted(groupId, nodeId)) {
       // An active leader's last committed entry has its own term.
-      messenger
-          .begin(nodeId, Lane.CONTROL, MessageTypes.REMOVAL_CONFIRMATION, groupId)
-          .writeLong(status.term())
-          .writeLong(status.commitIndex());
-      messenger.end();
+      messenger.send(
+          nodeId, groupId, REMOVAL_CONFIRMATION, new EntryId(status.term(), status.commitIndex()));
     }
   }
 
-  private void onConfirmation(int sourceId, int groupId, ByteBuf body) {
-    EntryId confirmedEntry = new EntryId(body.readLong(), body.readLong());
+  private void onConfirmation(int sourceId, int groupId, EntryId confirmedEntry) {
     ReplicaStatus status = host.getStatus(groupId);
     if (status != null
         && !view.isRetired(sourceId)

@@ -2,7 +2,6 @@ package io.tandemlog.server.control.bootstrap;
 
 import io.tandemlog.server.control.bootstrap.Announcement.KnownDisk;
 import io.tandemlog.server.control.context.ControlContext;
-import io.tandemlog.server.control.context.MessageTypes;
 import io.tandemlog.server.control.context.NodeServices;
 import io.tandemlog.server.control.disk.DiskWitness;
 import io.tandemlog.server.control.disk.StoredMembership;
@@ -69,9 +68,9 @@ public final class IncarnationService implements LinkListener {
     context
         .messenger()
         .register(
-            MessageTypes.ADDRESS_HISTORY,
-            (sourceId, _, body) -> {
-              setHistory(sourceId, AddressHistory.read(body));
+            AddressHistory.TYPE,
+            (sourceId, _, peerHistory) -> {
+              setHistory(sourceId, peerHistory);
               saveLatest();
             });
   }
@@ -120,7 +119,7 @@ public final class IncarnationService implements LinkListener {
 
   @Override
   public void onConnected(int nodeId, String advertisedAddress) {
-    context.sendMessage(nodeId, MessageTypes.ADDRESS_HISTORY, ownHistory::write);
+    context.sendMessage(nodeId, AddressHistory.TYPE, ownHistory);
   }
 
   private void setHistory(int nodeId, AddressHistory history) {

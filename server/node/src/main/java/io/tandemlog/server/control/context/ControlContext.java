@@ -5,6 +5,7 @@ import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Counters;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageTargets;
+import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.NodeLoop;
 import java.util.function.Consumer;
@@ -17,12 +18,16 @@ public record ControlContext(int nodeId, NodeLoop loop, Messenger messenger, Cou
   }
 
   /** Sends a message to the control plane of {@code destinationId}, unless that is no node. */
-  public void sendMessage(int destinationId, int messageType, Consumer<ByteBuf> writer) {
+  public <M> void sendMessage(int destinationId, MessageType<M> type, M message) {
     if (destinationId != ClusterView.NO_NODE) {
-      writer.accept(
-          messenger.begin(destinationId, Lane.CONTROL, messageType, MessageTargets.CONTROL_LOOP));
-      messenger.end();
+      messenger.send(destinationId, MessageTargets.CONTROL_LOOP, type, message);
     }
+  }
+
+  /** Sends a message that has no {@link MessageType} yet. */
+  public void sendMessage(int destinationId, int code, Consumer<ByteBuf> writer) {
+    writer.accept(messenger.begin(destinationId, Lane.CONTROL, code, MessageTargets.CONTROL_LOOP));
+    messenger.end();
   }
 
   /** Runs a small write on a worker that a long checkpoint does not occupy. */

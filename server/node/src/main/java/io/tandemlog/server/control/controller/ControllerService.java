@@ -1,26 +1,26 @@
 package io.tandemlog.server.control.controller;
 
-import io.netty.buffer.ByteBuf;
-import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.control.bootstrap.AdminCall;
 import io.tandemlog.server.control.bootstrap.JoinProtocol;
 import io.tandemlog.server.control.command.JsonObject;
 import io.tandemlog.server.control.context.ControlContext;
 import io.tandemlog.server.control.context.ControlSettings;
-import io.tandemlog.server.control.context.MessageTypes;
 import io.tandemlog.server.control.context.NodeDescription;
 import io.tandemlog.server.control.context.NodeServices;
+import io.tandemlog.server.control.controller.ControllerRequests.MoveProgress;
+import io.tandemlog.server.control.controller.ControllerRequests.RaiseFormatLevel;
+import io.tandemlog.server.control.controller.ControllerRequests.SetNodeState;
 import io.tandemlog.server.control.liveness.PeerMonitor;
 import io.tandemlog.server.control.liveness.ProbeService;
 import io.tandemlog.server.control.liveness.ProbeState;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.MetadataService;
-import io.tandemlog.server.control.metadata.NodeIds;
 import io.tandemlog.server.control.metadata.NodeRecord;
 import io.tandemlog.server.control.metadata.NodeState;
 import io.tandemlog.server.control.routing.RouteTable;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.MessageTargets;
+import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.security.TokenRecord;
 import java.util.HashSet;
 import java.util.List;
@@ -66,24 +66,20 @@ public final class ControllerService implements Controller.Environment {
     nextChangeNanos = context.getNanos();
     nextConfirmNanos = context.getNanos();
     registerRequest(
-        MessageTypes.ADD_NODE,
-        (leader, _, body) -> verifyNode(NodeDescription.read(body), false, leader::addNode));
+        ControllerRequests.ADD_NODE, (leader, _, node) -> verifyNode(node, false, leader::addNode));
+    registerRequest(ControllerRequests.CONFIRM_NODE, this::confirmNode);
     registerRequest(
-        MessageTypes.CONFIRM_NODE,
-        (leader, sourceId, body) -> confirmNode(leader, sourceId, NodeDescription.read(body)));
+        SetNodeState.TYPE,
+        (leader, _, change) ->
+            leader.setNodeState(change.nodeId(), change.nodeVersion(), change.state()));
+    registerRequest(MoveProgress.TYPE, this::onMoveProgress);
     registerRequest(
-        MessageTypes.SET_NODE_STATE,
-        (leader, _, body) ->
-            leader.setNodeState(
-                Wire.readVarintAsInt(body), Wire.readVarint(body), NodeState.read(body)));
-    registerRequest(MessageTypes.MOVE_PROGRESS, this::onMoveProgress);
+        ControllerRequests.DECLARE_LOST, (leader, _, nodeIds) -> leader.declareLost(nodeIds));
     registerRequest(
-        MessageTypes.DECLARE_LOST, (leader, _, body) -> leader.declareLost(NodeIds.read(body)));
+        RaiseFormatLevel.TYPE,
+        (leader, _, change) -> leader.raiseFormatLevel(change.formatLevel(), change.nextNodeId()));
     registerRequest(
-        MessageTypes.RAISE_FORMAT_LEVEL,
-        (leader, _, body) -> leader.raiseFormatLevel(body.readInt(), body.readInt()));
-    registerRequest(
-        MessageTypes.CHANGE_TOKEN, (leader, _, body) -> leader.changeToken(TokenRecord.read(body)));
+        ControllerRequests.CHANGE_TOKEN, (leader, _, token) -> leader.changeToken(token));
     metadata.addListener(this::trackJoiningNodes);
   }
 
@@ -93,21 +89,15 @@ public final class ControllerService implements Controller.Environment {
   }
 
   public void requestAdmission(NodeDescription node) {
-    sendRequest(MessageTypes.ADD_NODE, node::write);
+    sendRequest(ControllerRequests.ADD_NODE, node);
   }
 
   public void requestNodeState(NodeRecord node, NodeState state) {
-    sendRequest(
-        MessageTypes.SET_NODE_STATE,
-        body -> {
-          Wire.writeVarint(body, node.id());
-          Wire.writeVarint(body, node.version());
-          state.write(body);
-        });
+    sendRequest(SetNodeState.TYPE, new SetNodeState(node.id(), node.version(), state));
   }
 
   public void requestDeclareLost(List<Integer> nodeIds) {
-    sendRequest(MessageTypes.DECLARE_LOST, body -> NodeIds.write(body, nodeIds));
+    sendRequest(ControllerRequests.DECLARE_LOST, nodeIds);
   }
 
   /** Spreads a version that no controller has committed. The next one continues from it. */
@@ -117,16 +107,15 @@ public final class ControllerService implements Controller.Environment {
   }
 
   public void requestFormatLevel(int formatLevel, int nextNodeId) {
-    sendRequest(
-        MessageTypes.RAISE_FORMAT_LEVEL, body -> body.writeInt(formatLevel).writeInt(nextNodeId));
+    sendRequest(RaiseFormatLevel.TYPE, new RaiseFormatLevel(formatLevel, nextNodeId));
   }
 
   public void requestTokenChange(TokenRecord change) {
-    sendRequest(MessageTypes.CHANGE_TOKEN, change::write);
+    sendRequest(ControllerRequests.CHANGE_TOKEN, change);
   }
 
   public void reportMove(MovePermit permit, boolean isFinished) {
-    sendRequest(MessageTypes.MOVE_PROGRESS, body -> permit.write(body.writeBoolean(isFinished)));
+    sendRequest(MoveProgress.TYPE, new MoveProgress(isFinished, permit));
   }
 
   /** Called periodically while this node serves. */
@@ -139,7 +128,7 @@ public final class ControllerService implements Controller.Environment {
             || !record.description().equals(services.self()))
         && nowNanos - nextConfirmNanos >= 0) {
       nextConfirmNanos = nowNanos + 2 * PeerMonitor.INTERVAL_NANOS;
-      sendRequest(MessageTypes.CONFIRM_NODE, services.self()::write);
+      sendRequest(ControllerRequests.CONFIRM_NODE, services.self());
     }
     if (controller != null && nowNanos - nextChangeNanos >= 0) {
       controller.proposeChanges();
@@ -198,18 +187,18 @@ public final class ControllerService implements Controller.Environment {
     }
   }
 
-  private void sendRequest(int messageType, Consumer<ByteBuf> writer) {
-    context.sendMessage(routes.getLeader(MessageTargets.CONTROLLER_GROUP), messageType, writer);
+  private <M> void sendRequest(MessageType<M> type, M request) {
+    context.sendMessage(routes.getLeader(MessageTargets.CONTROLLER_GROUP), type, request);
   }
 
-  private void registerRequest(int messageType, RequestHandler handler) {
+  private <M> void registerRequest(MessageType<M> type, RequestHandler<M> handler) {
     context
         .messenger()
         .register(
-            messageType,
-            (sourceId, _, body) -> {
+            type,
+            (sourceId, _, request) -> {
               if (controller != null && controller.isActive()) {
-                handler.handleRequest(controller, sourceId, body);
+                handler.handleRequest(controller, sourceId, request);
               } else {
                 probes.sendClaims(sourceId);
               }
@@ -260,22 +249,21 @@ public final class ControllerService implements Controller.Environment {
   }
 
   /** A leader changes its group only with a permit, so stale metadata cannot undo a later move. */
-  private void onMoveProgress(Controller leader, int sourceId, ByteBuf body) {
-    boolean isFinished = body.readBoolean();
-    MovePermit permit = MovePermit.read(body);
+  private void onMoveProgress(Controller leader, int sourceId, MoveProgress progress) {
+    MovePermit permit = progress.permit();
     leader.readMetadata(
         current -> {
           if (current.getPlacement(permit.groupId()).version() != permit.placementVersion()) {
             probes.sendClaims(sourceId);
-          } else if (isFinished) {
+          } else if (progress.isFinished()) {
             leader.finishMove(permit.groupId(), permit.placementVersion());
           } else {
-            context.sendMessage(sourceId, MessageTypes.MOVE_PERMIT, permit::write);
+            context.sendMessage(sourceId, MovePermit.TYPE, permit);
           }
         });
   }
 
-  private interface RequestHandler {
-    void handleRequest(Controller leader, int sourceId, ByteBuf body);
+  private interface RequestHandler<M> {
+    void handleRequest(Controller leader, int sourceId, M request);
   }
 }

@@ -3,9 +3,11 @@ package io.tandemlog.server.control.controller;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.control.context.ControlContext;
-import io.tandemlog.server.control.context.MessageTypes;
 import io.tandemlog.server.control.routing.RouteTable;
+import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageTargets;
+import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.PolicyStore;
 import io.tandemlog.server.kernel.RetentionPolicy;
@@ -18,6 +20,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Lets any node read and change the retention policy at the controller's leader. */
 public final class RetentionService implements PolicyStore {
+  /** Asks for the policy. The body is a token, which the answer repeats. */
+  private static final MessageType<Long> READ_RETENTION =
+      MessageType.ofLong(MessageId.READ_RETENTION, Lane.CONTROL);
+
   private static final long RESEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final ControlContext context;
@@ -25,17 +31,50 @@ public final class RetentionService implements PolicyStore {
   private final ControllerService controller;
   private final Map<Long, Consumer<@Nullable RetentionPolicy>> readers = new HashMap<>();
 
+  private record PolicyAnswer(long token, RetentionPolicy policy) {
+    static final MessageType<PolicyAnswer> TYPE =
+        MessageType.of(
+            MessageId.RETENTION_POLICY, Lane.CONTROL, PolicyAnswer::read, PolicyAnswer::write);
+
+    private static PolicyAnswer read(ByteBuf input) {
+      return new PolicyAnswer(input.readLong(), RetentionPolicy.read(input));
+    }
+
+    private void write(ByteBuf output) {
+      policy.write(output.writeLong(token));
+    }
+  }
+
+  private record Change(
+      long baseVersion, long changeId, String prefix, @Nullable RetentionRule rule) {
+    static final MessageType<Change> TYPE =
+        MessageType.of(MessageId.CHANGE_RETENTION, Lane.CONTROL, Change::read, Change::write);
+
+    private static Change read(ByteBuf input) {
+      return new Change(
+          input.readLong(),
+          input.readLong(),
+          Wire.readString(input),
+          input.isReadable() ? RetentionRule.read(input) : null);
+    }
+
+    private void write(ByteBuf output) {
+      Wire.writeString(output.writeLong(baseVersion).writeLong(changeId), prefix);
+      if (rule != null) {
+        rule.write(output);
+      }
+    }
+  }
+
   public RetentionService(ControlContext context, RouteTable routes, ControllerService controller) {
     this.context = context;
     this.routes = routes;
     this.controller = controller;
     Messenger messenger = context.messenger();
+    messenger.register(READ_RETENTION, (sourceId, _, token) -> onRead(sourceId, token));
     messenger.register(
-        MessageTypes.READ_RETENTION, (sourceId, _, body) -> onRead(sourceId, body.readLong()));
-    messenger.register(
-        MessageTypes.RETENTION_POLICY,
-        (_, _, body) -> finishRead(body.readLong(), RetentionPolicy.read(body)));
-    messenger.register(MessageTypes.CHANGE_RETENTION, (_, _, body) -> onChange(body));
+        PolicyAnswer.TYPE, (_, _, answer) -> finishRead(answer.token, answer.policy));
+    messenger.register(Change.TYPE, (_, _, change) -> onChange(change));
   }
 
   /**
@@ -53,13 +92,8 @@ public final class RetentionService implements PolicyStore {
       long baseVersion, long changeId, String prefix, @Nullable RetentionRule rule) {
     context.sendMessage(
         routes.getLeader(MessageTargets.CONTROLLER_GROUP),
-        MessageTypes.CHANGE_RETENTION,
-        body -> {
-          Wire.writeString(body.writeLong(baseVersion).writeLong(changeId), prefix);
-          if (rule != null) {
-            rule.write(body);
-          }
-        });
+        Change.TYPE,
+        new Change(baseVersion, changeId, prefix, rule));
   }
 
   @Override
@@ -85,10 +119,7 @@ public final class RetentionService implements PolicyStore {
   }
 
   private void sendRead(long token, long deadlineNanos) {
-    context.sendMessage(
-        routes.getLeader(MessageTargets.CONTROLLER_GROUP),
-        MessageTypes.READ_RETENTION,
-        body -> body.writeLong(token));
+    context.sendMessage(routes.getLeader(MessageTargets.CONTROLLER_GROUP), READ_RETENTION, token);
     context
         .loop()
         .schedule(
@@ -112,19 +143,14 @@ public final class RetentionService implements PolicyStore {
   private void onRead(int sourceId, long token) {
     readPolicy(
         policy ->
-            context.sendMessage(
-                sourceId,
-                MessageTypes.RETENTION_POLICY,
-                body -> policy.write(body.writeLong(token))));
+            context.sendMessage(sourceId, PolicyAnswer.TYPE, new PolicyAnswer(token, policy)));
   }
 
-  private void onChange(ByteBuf body) {
+  private void onChange(Change change) {
     RetentionPolicy policy = getLeaderPolicy();
-    if (policy != null && policy.isMigrated() && policy.version() == body.readLong()) {
-      long changeId = body.readLong();
-      String prefix = Wire.readString(body);
-      RetentionRule rule = body.isReadable() ? RetentionRule.read(body) : null;
-      replacePolicy(policy, policy.withRule(prefix, rule).withChangeId(changeId));
+    if (policy != null && policy.isMigrated() && policy.version() == change.baseVersion) {
+      replacePolicy(
+          policy, policy.withRule(change.prefix, change.rule).withChangeId(change.changeId));
     }
   }
 }

@@ -1,8 +1,10 @@
 package io.tandemlog.server.control.liveness;
 
 import io.tandemlog.server.control.context.ControlContext;
-import io.tandemlog.server.control.context.MessageTypes;
 import io.tandemlog.server.control.routing.LoopViews;
+import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.MessageId;
+import io.tandemlog.server.kernel.MessageType;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
@@ -13,6 +15,10 @@ import java.util.function.IntPredicate;
  * a full link, or a host that withholds the CPU. See {@code journal/slow-nodes.md}.
  */
 public final class DelayMonitor {
+  /** The sender's mean round trip in nanoseconds. */
+  private static final MessageType<Long> DELAY_REPORT =
+      MessageType.ofLong(MessageId.DELAY_REPORT, Lane.CONTROL);
+
   private static final int TICKS_PER_REPORT = 10;
 
   /** The mean covers about this many probes, which take 4 s. */
@@ -31,8 +37,7 @@ public final class DelayMonitor {
     this.views = views;
     context
         .messenger()
-        .register(
-            MessageTypes.DELAY_REPORT, (source, _, body) -> publishDelay(source, body.readLong()));
+        .register(DELAY_REPORT, (source, _, delayNanos) -> publishDelay(source, delayNanos));
   }
 
   long getDelayNanos() {
@@ -50,10 +55,7 @@ public final class DelayMonitor {
       publishDelay(context.nodeId(), meanNanos);
       peerIds.stream()
           .filter(isConnected)
-          .forEach(
-              nodeId ->
-                  context.sendMessage(
-                      nodeId, MessageTypes.DELAY_REPORT, body -> body.writeLong(meanNanos)));
+          .forEach(nodeId -> context.sendMessage(nodeId, DELAY_REPORT, meanNanos));
     }
   }
 

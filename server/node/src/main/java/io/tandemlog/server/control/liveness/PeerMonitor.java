@@ -4,12 +4,14 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.control.context.ControlContext;
 import io.tandemlog.server.control.context.ControlSettings;
-import io.tandemlog.server.control.context.MessageTypes;
 import io.tandemlog.server.control.disk.DiskStamp;
 import io.tandemlog.server.control.disk.DiskWitness;
 import io.tandemlog.server.control.metadata.MetadataService;
 import io.tandemlog.server.control.routing.LoopViews;
 import io.tandemlog.server.control.routing.NodeCondition;
+import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.MessageId;
+import io.tandemlog.server.kernel.MessageType;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +49,33 @@ public final class PeerMonitor {
   private BitSet requiredIds = new BitSet();
   private long lastTickNanos;
   private NodeCondition ownCondition = NodeCondition.DOWN;
+
+  private record Heartbeat(
+      int flags,
+      long sentNanos,
+      long echoNanos,
+      NodeCondition condition,
+      long metadataVersion,
+      DiskStamp stamp) {
+    static final MessageType<Heartbeat> TYPE =
+        MessageType.of(MessageId.HEARTBEAT, Lane.CONTROL, Heartbeat::read, Heartbeat::write);
+
+    private static Heartbeat read(ByteBuf input) {
+      return new Heartbeat(
+          input.readUnsignedByte(),
+          input.readLong(),
+          input.readLong(),
+          NodeCondition.read(input),
+          Wire.readVarint(input),
+          DiskStamp.read(input));
+    }
+
+    private void write(ByteBuf output) {
+      condition.write(output.writeByte(flags).writeLong(sentNanos).writeLong(echoNanos));
+      Wire.writeVarint(output, metadataVersion);
+      stamp.write(output);
+    }
+  }
 
   private static final class Peer {
     final int nodeId;
@@ -87,7 +116,7 @@ public final class PeerMonitor {
     this.silenceHandler = silenceHandler;
     timeoutNanos = settings.peerTimeout().toNanos();
     lastTickNanos = context.getNanos();
-    context.messenger().register(MessageTypes.HEARTBEAT, this::onHeartbeat);
+    context.messenger().register(Heartbeat.TYPE, this::onHeartbeat);
   }
 
   public void setRequiredPeers(BitSet nodeIds) {
@@ -150,33 +179,31 @@ public final class PeerMonitor {
             | (peer.receivedNanos.isPresent() ? HAS_ECHO : 0);
     context.sendMessage(
         peer.nodeId,
-        MessageTypes.HEARTBEAT,
-        body -> {
-          body.writeByte(flags).writeLong(context.getNanos());
-          body.writeLong(peer.receivedNanos.orElse(0));
-          ownCondition.write(body);
-          Wire.writeVarint(body, metadata.getLatestVersion());
-          witness.getOwnStamp().write(body);
-        });
+        Heartbeat.TYPE,
+        new Heartbeat(
+            flags,
+            context.getNanos(),
+            peer.receivedNanos.orElse(0),
+            ownCondition,
+            metadata.getLatestVersion(),
+            witness.getOwnStamp()));
   }
 
-  private void onHeartbeat(int sourceId, int target, ByteBuf body) {
-    int flags = body.readUnsignedByte();
-    long sentNanos = body.readLong();
-    long echoNanos = body.readLong();
-    NodeCondition condition = NodeCondition.read(body);
-    metadata.onVersionSeen(sourceId, Wire.readVarint(body));
+  private void onHeartbeat(int sourceId, int target, Heartbeat heartbeat) {
+    int flags = heartbeat.flags;
+    long echoNanos = heartbeat.echoNanos;
+    metadata.onVersionSeen(sourceId, heartbeat.metadataVersion);
     boolean isRequest = (flags & REQUESTS_HEARTBEATS) != 0;
     if (metadata.getMetadata().isRetired(sourceId)
         || (!isRequest && !peers.containsKey(sourceId))) {
       return;
     }
-    witness.recordStamp(sourceId, DiskStamp.read(body));
+    witness.recordStamp(sourceId, heartbeat.stamp);
     long nowNanos = context.getNanos();
     Peer peer = getOrCreatePeer(sourceId);
     boolean isFirstOfSession = peer.receivedNanos.isEmpty();
-    peer.receivedNanos = OptionalLong.of(sentNanos);
-    peer.reported = condition;
+    peer.receivedNanos = OptionalLong.of(heartbeat.sentNanos);
+    peer.reported = heartbeat.condition;
     peer.jitter.recordArrival(nowNanos, isFirstOfSession);
     setSuspect(peer, false);
     if (isRequest) {

@@ -2,12 +2,8 @@ package io.tandemlog.server.control.liveness;
 
 import static java.util.Objects.requireNonNull;
 
-import io.netty.buffer.ByteBuf;
-import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.control.clock.ClusterClock;
 import io.tandemlog.server.control.context.ControlContext;
-import io.tandemlog.server.control.context.MessageTypes;
-import io.tandemlog.server.control.disk.DiskStamp;
 import io.tandemlog.server.control.disk.DiskWitness;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.MetadataService;
@@ -18,7 +14,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -49,12 +44,6 @@ public final class ProbeService {
 
   /** With more nodes down, the backoff grows, so that redials stay at this many a second. */
   private static final int MAX_REDIALS_PER_SECOND = 20;
-
-  private static final int REQUESTS_ANSWER = 1;
-  private static final int IS_ANSWER = 2;
-  private static final int REQUESTS_CONNECTED_IDS = 4;
-  private static final int HAS_CONNECTED_IDS = 8;
-  private static final int IS_TIME_CONFIRMED = 16;
 
   private final ControlContext context;
   private final RouteTable routes;
@@ -99,7 +88,7 @@ public final class ProbeService {
     dialWindow = new DialWindow(context.loop(), this::onDialPermitted);
     this.changeListener = changeListener;
     lastTickNanos = context.getNanos();
-    context.messenger().register(MessageTypes.PROBE, this::onProbe);
+    context.messenger().register(Probe.TYPE, this::onProbe);
   }
 
   public void setRoundTripListener(LongConsumer listener) {
@@ -307,17 +296,17 @@ public final class ProbeService {
     unprobedIds.clear(probeState.nodeId);
     probeState.lastProbeNanos = context.getNanos();
     probeState.awaitAnswer(context.getNanos());
-    return REQUESTS_ANSWER | (unprobedIds.isEmpty() ? 0 : REQUESTS_CONNECTED_IDS);
+    return Probe.REQUESTS_ANSWER | (unprobedIds.isEmpty() ? 0 : Probe.REQUESTS_CONNECTED_IDS);
   }
 
   private double drawJitter() {
     return context.loop().getRandom().nextDouble(0.25, 1.75);
   }
 
-  private byte[] encodeConnectedIds() {
+  private BitSet findConnectedIds() {
     BitSet connectedIds = new BitSet();
     probeStates.keySet().forEach(nodeId -> connectedIds.set(nodeId, connectionTest.test(nodeId)));
-    return connectedIds.toByteArray();
+    return connectedIds;
   }
 
   private void probeUnprobedNodes(BitSet connectedIds) {
@@ -333,65 +322,53 @@ public final class ProbeService {
   private void sendProbe(int nodeId, int flags, long echoNanos) {
     context.sendMessage(
         nodeId,
-        MessageTypes.PROBE,
-        body -> {
-          body.writeByte(flags | (clock.isConfirmed() ? IS_TIME_CONFIRMED : 0));
-          body.writeLong(context.getNanos());
-          body.writeLong(echoNanos).writeLong(context.loop().getWallMicros());
-          Wire.writeVarint(body, metadata.getLatestVersion());
-          witness.getStamp(nodeId).write(body);
-          witness.getOwnStamp().write(body);
-          Wire.writeVarint(body, ownClaims.size());
-          ownClaims.forEach(
-              (groupId, term) -> {
-                Wire.writeVarint(body, groupId);
-                Wire.writeVarint(body, term);
-              });
-          if ((flags & HAS_CONNECTED_IDS) != 0) {
-            Wire.writeBytes(body, encodeConnectedIds());
-          }
-        });
+        Probe.TYPE,
+        new Probe(
+            flags | (clock.isConfirmed() ? Probe.IS_TIME_CONFIRMED : 0),
+            context.getNanos(),
+            echoNanos,
+            context.loop().getWallMicros(),
+            metadata.getLatestVersion(),
+            witness.getStamp(nodeId),
+            witness.getOwnStamp(),
+            ownClaims,
+            (flags & Probe.HAS_CONNECTED_IDS) == 0 ? new BitSet() : findConnectedIds()));
   }
 
-  private void onProbe(int sourceId, int target, ByteBuf body) {
-    int flags = body.readUnsignedByte();
-    long sentNanos = body.readLong();
-    long echoNanos = body.readLong();
-    long wallMicros = body.readLong();
-    metadata.onVersionSeen(sourceId, Wire.readVarint(body));
-    witness.checkOwnDisk(sourceId, DiskStamp.read(body));
+  private void onProbe(int sourceId, int target, Probe probe) {
+    metadata.onVersionSeen(sourceId, probe.metadataVersion());
+    witness.checkOwnDisk(sourceId, probe.receiverStamp());
     if (metadata.getMetadata().isRetired(sourceId)) {
       // The probe was already queued when the session ended.
       return;
     }
-    witness.recordStamp(sourceId, DiskStamp.read(body));
-    Map<Integer, Long> claims = new LinkedHashMap<>();
-    for (int count = Wire.readLength(body); count > 0; count--) {
-      claims.put(Wire.readVarintAsInt(body), Wire.readVarint(body));
-    }
-    routes.applyClaims(sourceId, claims);
-    if ((flags & HAS_CONNECTED_IDS) != 0) {
-      probeUnprobedNodes(BitSet.valueOf(Wire.readBytes(body)));
+    witness.recordStamp(sourceId, probe.senderStamp());
+    routes.applyClaims(sourceId, probe.claims());
+    if (probe.hasFlag(Probe.HAS_CONNECTED_IDS)) {
+      probeUnprobedNodes(probe.connectedIds());
     }
 
     ProbeState probeState = probeStates.computeIfAbsent(sourceId, ProbeState::new);
     boolean wasDown = probeState.isDown;
-    if ((flags & IS_ANSWER) != 0) {
+    if (probe.hasFlag(Probe.IS_ANSWER)) {
       probeState.isAwaited = false;
       probeState.isDown = false;
       probeState.isResolved = true;
       probeState.attemptCount = 0;
-      long roundTripNanos = context.getNanos() - echoNanos;
+      long roundTripNanos = context.getNanos() - probe.echoNanos();
       timeout.recordRoundTrip(roundTripNanos, probeStates.size());
       roundTripListener.accept(roundTripNanos);
-      clock.onProbeAnswer(sourceId, wallMicros, echoNanos, (flags & IS_TIME_CONFIRMED) != 0);
+      clock.onProbeAnswer(
+          sourceId, probe.wallMicros(), probe.echoNanos(), probe.hasFlag(Probe.IS_TIME_CONFIRMED));
     }
-    if ((flags & REQUESTS_ANSWER) != 0) {
-      int answerFlags = IS_ANSWER | ((flags & REQUESTS_CONNECTED_IDS) != 0 ? HAS_CONNECTED_IDS : 0);
+    if (probe.hasFlag(Probe.REQUESTS_ANSWER)) {
+      int answerFlags =
+          Probe.IS_ANSWER
+              | (probe.hasFlag(Probe.REQUESTS_CONNECTED_IDS) ? Probe.HAS_CONNECTED_IDS : 0);
       sendProbe(
           sourceId,
           answerFlags | (probeState.needsProbe ? startAttempt(probeState) : 0),
-          sentNanos);
+          probe.sentNanos());
     }
     if (wasDown && !probeState.isDown) {
       changeListener.run();

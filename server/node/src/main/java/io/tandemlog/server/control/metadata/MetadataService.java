@@ -1,13 +1,17 @@
 package io.tandemlog.server.control.metadata;
 
-import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.control.context.ControlContext;
-import io.tandemlog.server.control.context.MessageTypes;
+import io.tandemlog.server.kernel.Decoder;
+import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.MessageId;
+import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.security.TokenAuthenticator;
 import io.tandemlog.storage.KeyValueStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -20,6 +24,17 @@ import java.util.function.IntPredicate;
  * this node has acted on.
  */
 public final class MetadataService {
+  /** Asks for the changes after a version. */
+  private static final MessageType<Long> METADATA_REQUEST =
+      MessageType.ofLong(MessageId.METADATA_REQUEST, Lane.CONTROL);
+
+  private static final MessageType<byte[]> METADATA_DELTA =
+      MessageType.of(
+          MessageId.METADATA_DELTA,
+          Lane.CONTROL,
+          Wire::readBytes,
+          (delta, output) -> Wire.writeBytes(output, delta));
+
   private static final long PULL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   private final ControlContext context;
@@ -43,8 +58,8 @@ public final class MetadataService {
     latest = stored;
     authenticator.updateTokens(stored.tokens());
     nextPullNanos = context.getNanos();
-    context.messenger().register(MessageTypes.METADATA_REQUEST, this::onRequest);
-    context.messenger().register(MessageTypes.METADATA_DELTA, this::onDelta);
+    context.messenger().register(METADATA_REQUEST, this::onRequest);
+    context.messenger().register(METADATA_DELTA, this::onDelta);
   }
 
   public ClusterMetadata getMetadata() {
@@ -71,8 +86,7 @@ public final class MetadataService {
     if (version > latest.version() && context.getNanos() - nextPullNanos >= 0) {
       nextPullNanos = context.getNanos() + PULL_INTERVAL_NANOS;
       context.counters().increment("cluster.metadata_pulled");
-      context.sendMessage(
-          nodeId, MessageTypes.METADATA_REQUEST, body -> body.writeLong(latest.version()));
+      context.sendMessage(nodeId, METADATA_REQUEST, latest.version());
     }
   }
 
@@ -96,24 +110,23 @@ public final class MetadataService {
     }
   }
 
-  private void onRequest(int sourceId, int target, ByteBuf body) {
-    long baseVersion = body.readLong();
+  private void onRequest(int sourceId, int target, long baseVersion) {
     if (baseVersion < latest.version()) {
       sendDelta(sourceId, latest.encodeDelta(baseVersion));
     }
   }
 
   private void sendDelta(int nodeId, byte[] delta) {
-    context.sendMessage(nodeId, MessageTypes.METADATA_DELTA, body -> Wire.writeBytes(body, delta));
+    context.sendMessage(nodeId, METADATA_DELTA, delta);
   }
 
-  private void onDelta(int sourceId, int target, ByteBuf body) {
-    ClusterMetadata next = latest.applyDelta(Wire.readBytes(body));
-    if (next == null) {
-      onVersionSeen(sourceId, Long.MAX_VALUE);
-    } else {
-      offerMetadata(next);
-    }
+  private void onDelta(int sourceId, int target, byte[] delta) {
+    // A delta can be decoded only against its base, which applyDelta does not change.
+    Decoder<Optional<ClusterMetadata>> decoder =
+        input -> Optional.ofNullable(latest.applyDelta(input.array()));
+    decoder
+        .decode(Unpooled.wrappedBuffer(delta))
+        .ifPresentOrElse(this::offerMetadata, () -> onVersionSeen(sourceId, Long.MAX_VALUE));
   }
 
   private void saveLatest() {

@@ -4,9 +4,11 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.server.control.command.CommandException;
 import io.tandemlog.server.control.context.ControlContext;
-import io.tandemlog.server.control.context.MessageTypes;
 import io.tandemlog.server.control.liveness.ProbeService;
 import io.tandemlog.server.control.metadata.MetadataService;
+import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.MessageId;
+import io.tandemlog.server.kernel.MessageType;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -37,6 +39,35 @@ public final class StatusCollector {
     boolean includesCounters;
   }
 
+  private record StatusRequest(long roundNumber, boolean includesCounters) {
+    static final MessageType<StatusRequest> TYPE =
+        MessageType.of(
+            MessageId.STATUS_REQUEST, Lane.CONTROL, StatusRequest::read, StatusRequest::write);
+
+    private static StatusRequest read(ByteBuf input) {
+      return new StatusRequest(input.readLong(), input.readBoolean());
+    }
+
+    private void write(ByteBuf output) {
+      output.writeLong(roundNumber).writeBoolean(includesCounters);
+    }
+  }
+
+  /** Without {@code includesCounters}, the receiver gets a report whose counters are empty. */
+  private record StatusReport(long roundNumber, NodeReport report, boolean includesCounters) {
+    static final MessageType<StatusReport> TYPE =
+        MessageType.of(
+            MessageId.STATUS_REPORT, Lane.CONTROL, StatusReport::read, StatusReport::write);
+
+    private static StatusReport read(ByteBuf input) {
+      return new StatusReport(input.readLong(), NodeReport.read(input), true);
+    }
+
+    private void write(ByteBuf output) {
+      report.write(output.writeLong(roundNumber), includesCounters);
+    }
+  }
+
   /** {@code reporter} passes this node's report to its argument, on loop 0. */
   public StatusCollector(
       ControlContext context,
@@ -46,21 +77,19 @@ public final class StatusCollector {
     this.context = context;
     this.metadata = metadata;
     this.probes = probes;
-    context.messenger().register(MessageTypes.STATUS_REPORT, this::onReport);
+    context.messenger().register(StatusReport.TYPE, this::onReport);
     context
         .messenger()
         .register(
-            MessageTypes.STATUS_REQUEST,
-            (sourceId, _, body) -> {
-              long number = body.readLong();
-              boolean includesCounters = body.readBoolean();
-              reporter.accept(
-                  report ->
-                      context.sendMessage(
-                          sourceId,
-                          MessageTypes.STATUS_REPORT,
-                          answer -> report.write(answer.writeLong(number), includesCounters)));
-            });
+            StatusRequest.TYPE,
+            (sourceId, _, request) ->
+                reporter.accept(
+                    report ->
+                        context.sendMessage(
+                            sourceId,
+                            StatusReport.TYPE,
+                            new StatusReport(
+                                request.roundNumber, report, request.includesCounters))));
   }
 
   public void collectStatus(boolean includesCounters, Consumer<ClusterStatus> waiter) {
@@ -92,9 +121,7 @@ public final class StatusCollector {
       if (probes.isUp(nodeId)) {
         started.awaitedIds.set(nodeId);
         context.sendMessage(
-            nodeId,
-            MessageTypes.STATUS_REQUEST,
-            body -> body.writeLong(number).writeBoolean(started.includesCounters));
+            nodeId, StatusRequest.TYPE, new StatusRequest(number, started.includesCounters));
       }
     }
     long timeoutMillis = 1000 + 2L * started.awaitedIds.cardinality();
@@ -111,9 +138,9 @@ public final class StatusCollector {
     finishRoundIfComplete(started);
   }
 
-  private void onReport(int sourceId, int target, ByteBuf body) {
-    if (round != null && body.readLong() == roundNumber) {
-      NodeReport report = NodeReport.read(body);
+  private void onReport(int sourceId, int target, StatusReport answer) {
+    if (round != null && answer.roundNumber == roundNumber) {
+      NodeReport report = answer.report;
       metadata.onVersionSeen(sourceId, report.metadataVersion());
       round.reports.put(sourceId, report);
       round.awaitedIds.clear(sourceId);

@@ -2,12 +2,9 @@ package io.tandemlog.server.gateway.connection;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.BalancerMessages;
-import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MessageTargets;
-import io.tandemlog.server.kernel.Messenger;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -34,8 +31,8 @@ final class ClientMover {
     context
         .messenger()
         .register(
-            BalancerMessages.MOVE_CLIENTS,
-            (_, _, body) -> moveClients(Wire.readString(body), body.readLong()));
+            BalancerMessages.MoveClients.TYPE,
+            (_, _, move) -> moveClients(move.address(), move.maxWeight()));
   }
 
   void reportChanges() {
@@ -50,14 +47,13 @@ final class ClientMover {
     if (load != reportedLoad || lightestWeight != reportedLightestWeight) {
       reportedLoad = load;
       reportedLightestWeight = lightestWeight;
-      Messenger messenger = context.messenger();
-      int nodeId = context.cluster().getLocalNodeId();
-      messenger
-          .begin(nodeId, Lane.CONTROL, BalancerMessages.CLIENT_LOAD, MessageTargets.CONTROL_LOOP)
-          .writeByte(context.loop().getIndex())
-          .writeLong(load)
-          .writeLong(lightestWeight);
-      messenger.end();
+      context
+          .messenger()
+          .send(
+              context.cluster().getLocalNodeId(),
+              MessageTargets.CONTROL_LOOP,
+              BalancerMessages.ClientLoad.TYPE,
+              new BalancerMessages.ClientLoad(context.loop().getIndex(), load, lightestWeight));
     }
   }
 

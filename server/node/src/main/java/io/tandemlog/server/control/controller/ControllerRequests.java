@@ -1,0 +1,81 @@
+package io.tandemlog.server.control.controller;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.control.context.NodeDescription;
+import io.tandemlog.server.control.metadata.NodeIds;
+import io.tandemlog.server.control.metadata.NodeState;
+import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.MessageId;
+import io.tandemlog.server.kernel.MessageType;
+import io.tandemlog.server.kernel.security.TokenRecord;
+import java.util.List;
+
+/** The messages that ask the controller's leader to change the metadata. */
+final class ControllerRequests {
+  static final MessageType<NodeDescription> ADD_NODE =
+      MessageType.of(
+          MessageId.ADD_NODE, Lane.CONTROL, NodeDescription::read, NodeDescription::write);
+  static final MessageType<NodeDescription> CONFIRM_NODE =
+      MessageType.of(
+          MessageId.CONFIRM_NODE, Lane.CONTROL, NodeDescription::read, NodeDescription::write);
+  static final MessageType<List<Integer>> DECLARE_LOST =
+      MessageType.of(
+          MessageId.DECLARE_LOST,
+          Lane.CONTROL,
+          NodeIds::read,
+          (nodeIds, output) -> NodeIds.write(output, nodeIds));
+  static final MessageType<TokenRecord> CHANGE_TOKEN =
+      MessageType.of(MessageId.CHANGE_TOKEN, Lane.CONTROL, TokenRecord::read, TokenRecord::write);
+
+  private ControllerRequests() {}
+
+  record SetNodeState(int nodeId, long nodeVersion, NodeState state) {
+    static final MessageType<SetNodeState> TYPE =
+        MessageType.of(
+            MessageId.SET_NODE_STATE, Lane.CONTROL, SetNodeState::read, SetNodeState::write);
+
+    private static SetNodeState read(ByteBuf input) {
+      return new SetNodeState(
+          Wire.readVarintAsInt(input), Wire.readVarint(input), NodeState.read(input));
+    }
+
+    private void write(ByteBuf output) {
+      Wire.writeVarint(output, nodeId);
+      Wire.writeVarint(output, nodeVersion);
+      state.write(output);
+    }
+  }
+
+  /** Reports the end of a move, or else asks for {@code permit}. */
+  record MoveProgress(boolean isFinished, MovePermit permit) {
+    static final MessageType<MoveProgress> TYPE =
+        MessageType.of(
+            MessageId.MOVE_PROGRESS, Lane.CONTROL, MoveProgress::read, MoveProgress::write);
+
+    private static MoveProgress read(ByteBuf input) {
+      return new MoveProgress(input.readBoolean(), MovePermit.read(input));
+    }
+
+    private void write(ByteBuf output) {
+      permit.write(output.writeBoolean(isFinished));
+    }
+  }
+
+  record RaiseFormatLevel(int formatLevel, int nextNodeId) {
+    static final MessageType<RaiseFormatLevel> TYPE =
+        MessageType.of(
+            MessageId.RAISE_FORMAT_LEVEL,
+            Lane.CONTROL,
+            RaiseFormatLevel::read,
+            RaiseFormatLevel::write);
+
+    private static RaiseFormatLevel read(ByteBuf input) {
+      return new RaiseFormatLevel(input.readInt(), input.readInt());
+    }
+
+    private void write(ByteBuf output) {
+      output.writeInt(formatLevel).writeInt(nextNodeId);
+    }
+  }
+}
