@@ -18,6 +18,11 @@ record RetentionAdapter(Replica replica, PartitionState state, EntryWriter entri
   }
 
   @Override
+  public int getStreamCacheCapacity() {
+    return state.getStreams().getCapacity();
+  }
+
+  @Override
   public void appendTrim(StreamName name, long firstOffset) {
     entries.append(new Operation.Trim(name, firstOffset));
   }

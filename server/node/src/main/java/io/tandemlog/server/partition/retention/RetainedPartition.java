@@ -9,6 +9,9 @@ public interface RetainedPartition {
   /** Returns the highest timestamp that is certainly {@code ageMicros} old, or 0. */
   long getExpiredTimestamp(long ageMicros);
 
+  /** Returns how many streams the partition may keep in memory, which also bounds a batch. */
+  int getStreamCacheCapacity();
+
   void appendTrim(StreamName name, long firstOffset);
 
   /** Appends an entry, and runs {@code callback} once that and all before it are applied. */

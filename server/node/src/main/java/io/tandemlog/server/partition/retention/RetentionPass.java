@@ -2,13 +2,19 @@ package io.tandemlog.server.partition.retention;
 
 import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.messages.StreamName;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
  * Selects the trims of one range, a page at a time, on a worker. It visits only the streams that it
  * trims: first those with a record at or below the cutoff, and then those above their own limit.
+ *
+ * <p>The index lists expired streams by time, but the store holds them by name. So the pass sorts a
+ * batch of many pages by name, and every replica then reads adjacent keys for a page's trims.
  */
 final class RetentionPass {
   private static final int PAGE_STREAM_COUNT = 512;
@@ -27,6 +33,12 @@ final class RetentionPass {
    */
   private final Map<StreamName, Long> remainingTimestamps = new HashMap<>();
 
+  private final int batchStreamCount;
+
+  /** The rest of the current batch, in descending order of name. */
+  private final ArrayList<ExpiredStream> batch = new ArrayList<>();
+
+  private boolean isLastBatch;
   private long trimmedRevision;
   private long cutoffTimestamp;
   private Phase phase = Phase.EXPIRIES;
@@ -40,7 +52,10 @@ final class RetentionPass {
     FINISHED
   }
 
-  RetentionPass(SizeMeter.BuiltRange range, long cutoffTimestamp) {
+  private record ExpiredStream(StreamName name, long firstOffset) {}
+
+  RetentionPass(SizeMeter.BuiltRange range, long cutoffTimestamp, int batchStreamCount) {
+    this.batchStreamCount = Math.max(PAGE_STREAM_COUNT, batchStreamCount);
     this.range = range;
     this.cutoffTimestamp = cutoffTimestamp;
     nextName = range.names().start();
@@ -83,8 +98,26 @@ final class RetentionPass {
       trimmedRevision = summary.revision;
       remainingTimestamps.clear();
     }
-    long remainingSpan = summary.sizes.getNewestTimestamp() - cutoffTimestamp;
+    if (batch.isEmpty()) {
+      readBatch(table, summary);
+    }
     RecordScan scan = table.createRecordScan();
+    while (!batch.isEmpty() && trims.size() < PAGE_STREAM_COUNT) {
+      ExpiredStream stream = batch.removeLast();
+      trims.put(stream.name, stream.firstOffset);
+      remainingTimestamps.put(stream.name, Long.MAX_VALUE);
+      scan.addStream(stream.name, stream.firstOffset, createExpiryVisitor(stream.name, trims));
+    }
+    scan.visitStreams();
+    if (batch.isEmpty() && isLastBatch) {
+      batch.trimToSize();
+      phase = Phase.EXCESSES;
+      nextName = range.names().start();
+    }
+  }
+
+  private void readBatch(IndexTable table, RangeSummary summary) {
+    long remainingSpan = summary.sizes.getNewestTimestamp() - cutoffTimestamp;
     table.scanExpiries(
         summary,
         Math.max(nextTimestamp, summary.oldestTimestamp),
@@ -98,17 +131,13 @@ final class RetentionPass {
           }
           repeatTimestamp = cutoffTimestamp + Math.max(1, remainingSpan / REPEAT_DIVISOR);
           if (remainingTimestamps.getOrDefault(name, oldestTimestamp) <= cutoffTimestamp) {
-            trims.put(name, firstOffset);
-            remainingTimestamps.put(name, Long.MAX_VALUE);
-            scan.addStream(name, firstOffset, createExpiryVisitor(name, trims));
+            batch.add(new ExpiredStream(name, firstOffset));
           }
-          return trims.size() < PAGE_STREAM_COUNT;
+          return batch.size() < batchStreamCount;
         });
-    scan.visitStreams();
-    if (trims.size() < PAGE_STREAM_COUNT) {
-      phase = Phase.EXCESSES;
-      nextName = range.names().start();
-    }
+    isLastBatch = batch.size() < batchStreamCount;
+    batch.sort(
+        (left, right) -> Arrays.compareUnsigned(right.name.getBytes(), left.name.getBytes()));
   }
 
   private RecordScan.Visitor createExpiryVisitor(StreamName name, Map<StreamName, Long> trims) {

@@ -36,6 +36,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RetentionIndexTest {
   private static final int PARTITION_ID = 3;
   private static final int RECORD_BYTES = 10;
+  private static final int BATCH_STREAM_COUNT = 700;
 
   private final MemoryStore store = new MemoryStore();
   private final RetentionIndex index = new RetentionIndex(PARTITION_ID);
@@ -142,7 +143,7 @@ class RetentionIndexTest {
     writeCheckpoint();
     RetentionPass pass =
         new RetentionPass(
-            new SizeMeter(policy).measureSizes(table, List.of()).ranges().getFirst(), 2);
+            new SizeMeter(policy).measureSizes(table, List.of()).ranges().getFirst(), 2, BATCH_STREAM_COUNT);
     assertThat(pass.selectTrims(table)).hasToString("{busy=1, finished=1}");
 
     pass.repeatIfDue(3);
@@ -233,7 +234,7 @@ class RetentionIndexTest {
     Map<String, Long> trims = new TreeMap<>();
     for (SizeMeter.BuiltRange range :
         new SizeMeter(policy).measureSizes(table, List.of()).ranges()) {
-      RetentionPass pass = new RetentionPass(range, cutoff);
+      RetentionPass pass = new RetentionPass(range, cutoff, BATCH_STREAM_COUNT);
       while (!pass.isFinished()) {
         pass.selectTrims(table)
             .forEach((name, offset) -> trims.merge(name.toString(), offset, Math::max));
