@@ -121,7 +121,7 @@ public final class RetentionEnforcer {
 
     private void measureSizes(RetentionPolicy policy, Runnable onMeasured) {
       SizeMeter currentMeter = meter != null ? meter : new SizeMeter(policy);
-      List<Map.Entry<StreamName, Long>> unstoredTrims = index.listUnstoredTrims();
+      RetentionIndex.UnstoredTrims unstoredTrims = index.listUnstoredTrims();
       meter = currentMeter;
       measuredChangeCount = index.getChangeCount();
       isMeasuring = true;

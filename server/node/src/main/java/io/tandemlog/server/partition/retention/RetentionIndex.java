@@ -25,8 +25,39 @@ public final class RetentionIndex {
   private long changeCount;
   private long builtVersion = -1;
 
-  /** The change of a stream's first offset between two checkpoints. */
-  record Trim(long oldFirstOffset, long firstOffset) {}
+  private long finishedCheckpointCount;
+
+  /** Raised by a checkpoint's worker before it changes the store. */
+  private volatile long startedWriteCount;
+
+  /**
+   * The change of a stream's first offset between two checkpoints.
+   *
+   * @param changeCount the value of {@link #getChangeCount} after its latest part
+   */
+  record Trim(StreamName name, long oldFirstOffset, long firstOffset, long changeCount) {
+    Trim mergeLater(Trim later) {
+      return new Trim(name, oldFirstOffset, later.firstOffset, later.changeCount);
+    }
+  }
+
+  /** A copy of the trims that the store may lack, for a worker. */
+  final class UnstoredTrims {
+    /** A stream's second trim continues its first. */
+    final List<Trim> trims = new ArrayList<>(checkpointTrims.values());
+
+    final long listedChangeCount = changeCount;
+    private final long listedCheckpointCount = finishedCheckpointCount;
+
+    private UnstoredTrims() {
+      trims.addAll(recentTrims.values());
+    }
+
+    /** Returns false only if no view that was opened before this call has any of these trims. */
+    boolean mayBeStored() {
+      return startedWriteCount != listedCheckpointCount;
+    }
+  }
 
   public RetentionIndex(int partitionId) {
     this.partitionId = partitionId;
@@ -34,11 +65,9 @@ public final class RetentionIndex {
 
   /** Records that a stream's first offset has risen, for any reason. */
   public void recordTrim(StreamName name, long oldFirstOffset, long firstOffset) {
-    recentTrims.merge(
-        name,
-        new Trim(oldFirstOffset, firstOffset),
-        (earlier, later) -> new Trim(earlier.oldFirstOffset, later.firstOffset));
     changeCount++;
+    recentTrims.merge(
+        name, new Trim(name, oldFirstOffset, firstOffset, changeCount), Trim::mergeLater);
   }
 
   /** Returns what the checkpoint's worker calls with its batch, while the store is unchanged. */
@@ -46,11 +75,16 @@ public final class RetentionIndex {
     Map<StreamName, Trim> trims = recentTrims;
     checkpointTrims = recentTrims;
     recentTrims = new LinkedHashMap<>();
-    return batch -> new IndexUpdate(new IndexTable(store, partitionId), batch, trims);
+    long checkpointCount = finishedCheckpointCount + 1;
+    return batch -> {
+      startedWriteCount = checkpointCount;
+      return new IndexUpdate(new IndexTable(store, partitionId), batch, trims);
+    };
   }
 
   public void finishCheckpoint() {
     checkpointTrims = Map.of();
+    finishedCheckpointCount++;
     changeCount++;
   }
 
@@ -59,12 +93,8 @@ public final class RetentionIndex {
     return changeCount;
   }
 
-  /** Returns the first offsets that the store may lack. A stream's later entry is the higher. */
-  List<Map.Entry<StreamName, Long>> listUnstoredTrims() {
-    List<Map.Entry<StreamName, Long>> trims = new ArrayList<>();
-    checkpointTrims.forEach((name, trim) -> trims.add(Map.entry(name, trim.firstOffset)));
-    recentTrims.forEach((name, trim) -> trims.add(Map.entry(name, trim.firstOffset)));
-    return trims;
+  UnstoredTrims listUnstoredTrims() {
+    return new UnstoredTrims();
   }
 
   boolean isBuiltFor(RetentionPolicy policy) {

@@ -25,6 +25,9 @@ final class SizeMeter {
   private IndexTable.@Nullable Summaries summaries;
   private List<BuiltRange> builtRanges = List.of();
 
+  /** The trims up to this change count are subtracted from {@link #summaries}. */
+  private long subtractedChangeCount;
+
   /** One revision of a range whose index is complete. */
   record BuiltRange(int id, long revision, NameRange names, RetentionRule rule) {}
 
@@ -38,21 +41,33 @@ final class SizeMeter {
   }
 
   /** {@code table} must be an immutable view that was opened after the trims were listed. */
-  Measurement measureSizes(IndexTable table, List<Map.Entry<StreamName, Long>> unstoredTrims) {
+  Measurement measureSizes(IndexTable table, RetentionIndex.UnstoredTrims unstored) {
     IndexTable.Summaries stored = table.readSummaries();
     List<BuiltRange> storedRanges = listBuiltRanges(stored);
     if (summaries == null || !storedRanges.equals(builtRanges)) {
       summaries = stored;
       builtRanges = storedRanges;
       subtractedOffsets.clear();
+      subtractedChangeCount = 0;
     }
-    Map<StreamName, Long> firstOffsets = new LinkedHashMap<>();
-    unstoredTrims.forEach(trim -> firstOffsets.put(trim.getKey(), trim.getValue()));
+    Map<StreamName, RetentionIndex.Trim> newTrims = new LinkedHashMap<>();
+    for (RetentionIndex.Trim trim : unstored.trims) {
+      if (trim.changeCount() > subtractedChangeCount) {
+        newTrims.merge(trim.name(), trim, RetentionIndex.Trim::mergeLater);
+      }
+    }
+    subtractedChangeCount = unstored.listedChangeCount;
+
+    boolean mayBeStored = unstored.mayBeStored();
     RecordScan scan = table.createRecordScan();
-    for (Map.Entry<StreamName, Long> trim : firstOffsets.entrySet()) {
-      RangeSummary summary = summaries.findSummary(trim.getKey());
+    for (RetentionIndex.Trim trim : newTrims.values()) {
+      RangeSummary summary = summaries.findSummary(trim.name());
       if (summary != null && findSizeRule(summary) != null) {
-        addTrim(table, scan, summary, trim.getKey(), trim.getValue());
+        long subtractedOffset =
+            subtractedOffsets.computeIfAbsent(
+                trim.name(),
+                name -> mayBeStored ? table.readFirstOffset(name) : trim.oldFirstOffset());
+        addTrim(scan, summary, trim.name(), subtractedOffset, trim.firstOffset());
       }
     }
     scan.visitStreams();
@@ -76,8 +91,7 @@ final class SizeMeter {
   }
 
   private void addTrim(
-      IndexTable table, RecordScan scan, RangeSummary summary, StreamName name, long firstOffset) {
-    long subtractedOffset = subtractedOffsets.computeIfAbsent(name, table::readFirstOffset);
+      RecordScan scan, RangeSummary summary, StreamName name, long subtractedOffset, long firstOffset) {
     if (subtractedOffset < firstOffset) {
       subtractedOffsets.put(name, firstOffset);
       scan.addStream(

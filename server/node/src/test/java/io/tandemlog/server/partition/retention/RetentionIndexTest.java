@@ -46,6 +46,7 @@ class RetentionIndexTest {
   private final IndexTable table = new IndexTable(countingReader, PARTITION_ID);
   private long clock;
   private long readCount;
+  private long seekCount;
 
   private static final class ModelStream {
     final StreamName name;
@@ -62,11 +63,13 @@ class RetentionIndexTest {
     @Override
     public byte @Nullable [] get(byte[] key) {
       readCount++;
+      seekCount++;
       return store.get(key);
     }
 
     @Override
     public void scan(byte[] startKey, byte[] endKey, BiPredicate<byte[], byte[]> visitor) {
+      seekCount++;
       store.scan(
           startKey,
           endKey,
@@ -136,6 +139,46 @@ class RetentionIndexTest {
   }
 
   @Test
+  void massExpirySharesEachSeekAmongManyStreams() {
+    int streamCount = 40_000;
+    RetentionPolicy policy = RetentionPolicy.ofRules(List.of(new RetentionRule("", 1, 1, 0)));
+    advanceBuild(policy);
+    new Random(1).longs(streamCount).forEach(id -> appendRecord("s" + id));
+    writeCheckpoint();
+    SizeMeter meter = new SizeMeter(policy);
+    SizeMeter.BuiltRange range = meter.measureSizes(table, index.listUnstoredTrims()).ranges().getFirst();
+    RetentionPass pass = new RetentionPass(range, clock, streamCount / 2);
+
+    seekCount = 0;
+    while (!pass.isFinished()) {
+      pass.selectTrims(table).forEach((name, offset) -> trimStream(name.toString(), offset.intValue()));
+      meter.measureSizes(table, index.listUnstoredTrims());
+    }
+
+    assertThat(seekCount).isLessThan(streamCount / 50);
+    assertThat(streams.values()).allMatch(stream -> stream.firstOffset == 1);
+    assertSizes(meter, policy);
+  }
+
+  @Test
+  void trimThatIsStoredAfterItWasListedIsSubtractedOnce() {
+    RetentionPolicy policy = RetentionPolicy.ofRules(List.of(new RetentionRule("", 0, 1, 0)));
+    advanceBuild(policy);
+    List.of("s", "s", "s").forEach(this::appendRecord);
+    // With one timestamp, the records share a bucket, from which a second subtraction would take.
+    requireNonNull(streams.get("s")).timestamps.replaceAll(_ -> 1L);
+    writeCheckpoint();
+    trimStream("s", 1);
+    RetentionIndex.UnstoredTrims unstored = index.listUnstoredTrims();
+
+    writeCheckpoint();
+
+    assertThat(new SizeMeter(policy).measureSizes(table, unstored).sizes().values())
+        .extracting(size -> size.histogram().getTotalBytes())
+        .containsExactly(2L * RECORD_BYTES);
+  }
+
+  @Test
   void repeatedPassSkipsTheStreamsThatItHasEmptied() {
     RetentionPolicy policy = RetentionPolicy.ofRules(List.of(new RetentionRule("", 1, 0, 0)));
     advanceBuild(policy);
@@ -143,7 +186,7 @@ class RetentionIndexTest {
     writeCheckpoint();
     RetentionPass pass =
         new RetentionPass(
-            new SizeMeter(policy).measureSizes(table, List.of()).ranges().getFirst(), 2, BATCH_STREAM_COUNT);
+            new SizeMeter(policy).measureSizes(table, index.listUnstoredTrims()).ranges().getFirst(), 2, BATCH_STREAM_COUNT);
     assertThat(pass.selectTrims(table)).hasToString("{busy=1, finished=1}");
 
     pass.repeatIfDue(3);
@@ -233,7 +276,7 @@ class RetentionIndexTest {
   private Map<String, Long> selectTrims(RetentionPolicy policy, long cutoff) {
     Map<String, Long> trims = new TreeMap<>();
     for (SizeMeter.BuiltRange range :
-        new SizeMeter(policy).measureSizes(table, List.of()).ranges()) {
+        new SizeMeter(policy).measureSizes(table, index.listUnstoredTrims()).ranges()) {
       RetentionPass pass = new RetentionPass(range, cutoff, BATCH_STREAM_COUNT);
       while (!pass.isFinished()) {
         pass.selectTrims(table)
