@@ -5,9 +5,8 @@ import io.tandemlog.protocol.StreamState;
 import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.storage.KeyValueReader;
+import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 
 /**
  * Visits a partition's stored index chunks in order of stream and offset, one page per job, so that
@@ -23,11 +22,18 @@ public final class IndexWalk {
   private final Visitor visitor;
 
   /** The first offsets of the next streams. One scan costs far less than a lookup for each. */
-  private final NavigableMap<byte[], Long> firstOffsets = new TreeMap<>(Arrays::compareUnsigned);
+  private final ArrayDeque<StreamStart> nextStreams = new ArrayDeque<>();
 
   private byte[] nextKey;
   private int pageChunkCount;
   private boolean isPageCut;
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record StreamStart(byte[] key, long firstOffset) {
+    int compareName(byte[] name) {
+      return Arrays.compareUnsigned(key, StoreKeys.PREFIX_BYTES, key.length, name, 0, name.length);
+    }
+  }
 
   /** Receives chunks on a worker. */
   public interface Visitor {
@@ -79,17 +85,28 @@ public final class IndexWalk {
 
   /** The value may be out of date, which only makes trimmed records look untrimmed. */
   private long findFirstOffset(StreamName name) {
-    if (!firstOffsets.containsKey(name.getBytes())) {
-      firstOffsets.clear();
+    if (!skipToStream(name)) {
+      nextStreams.clear();
       store.scan(
           PartitionKeys.getStreamKey(partitionId, name),
           StoreKeys.getTableStart(partitionId, PartitionKeys.STREAM_TABLE + 1),
           (key, value) -> {
-            long firstOffset = StreamState.read(Unpooled.wrappedBuffer(value)).firstOffset();
-            firstOffsets.put(PartitionKeys.getSuffix(key), firstOffset);
-            return firstOffsets.size() < READ_AHEAD_STREAMS;
+            long firstOffset = StreamState.readCompact(Unpooled.wrappedBuffer(value)).firstOffset();
+            nextStreams.add(new StreamStart(key, firstOffset));
+            return nextStreams.size() < READ_AHEAD_STREAMS;
           });
     }
-    return firstOffsets.getOrDefault(name.getBytes(), 0L);
+    return skipToStream(name) ? nextStreams.element().firstOffset : 0;
+  }
+
+  /** Drops the streams before {@code name}, and returns whether that stream is then the next. */
+  private boolean skipToStream(StreamName name) {
+    for (; !nextStreams.isEmpty(); nextStreams.remove()) {
+      int order = nextStreams.element().compareName(name.getBytes());
+      if (order >= 0) {
+        return order == 0;
+      }
+    }
+    return false;
   }
 }
