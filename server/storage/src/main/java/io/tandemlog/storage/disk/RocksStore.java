@@ -43,6 +43,7 @@ import org.rocksdb.WriteOptions;
  */
 final class RocksStore implements KeyValueStore, AutoCloseable {
   private static final String FLUSH_MARK = "flush-mark";
+  private static final int SCAN_BUFFER_BYTES = 256;
 
   /** Compactions also create tables, and nothing reports them. */
   private static final long PARITY_INTERVAL_SECONDS = 1;
@@ -315,11 +316,16 @@ final class RocksStore implements KeyValueStore, AutoCloseable {
               RocksIterator iterator =
                   database.newIterator(readOptions.setIterateUpperBound(bound))) {
             iterator.seek(Arrays.copyOf(lastKey, lastKey.length + (hasVisited[0] ? 1 : 0)));
+            // Allocating an array through JNI costs more than copying it from a reused buffer.
+            byte[] buffer = new byte[SCAN_BUFFER_BYTES];
             for (; iterator.isValid(); iterator.next()) {
-              byte[] key = iterator.key();
+              int length = iterator.key(buffer);
+              byte[] key = length <= buffer.length ? Arrays.copyOf(buffer, length) : iterator.key();
+              length = iterator.value(buffer);
+              byte[] value = length <= buffer.length ? Arrays.copyOf(buffer, length) : iterator.value();
               visitedKey[0] = key;
               hasVisited[0] = true;
-              if (!visitor.test(key, iterator.value())) {
+              if (!visitor.test(key, value)) {
                 return false;
               }
             }
