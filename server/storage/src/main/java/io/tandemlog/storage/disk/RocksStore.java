@@ -322,7 +322,8 @@ final class RocksStore implements KeyValueStore, AutoCloseable {
               int length = iterator.key(buffer);
               byte[] key = length <= buffer.length ? Arrays.copyOf(buffer, length) : iterator.key();
               length = iterator.value(buffer);
-              byte[] value = length <= buffer.length ? Arrays.copyOf(buffer, length) : iterator.value();
+              byte[] value =
+                  length <= buffer.length ? Arrays.copyOf(buffer, length) : iterator.value();
               visitedKey[0] = key;
               hasVisited[0] = true;
               if (!visitor.test(key, value)) {

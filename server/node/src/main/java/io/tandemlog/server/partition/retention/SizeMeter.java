@@ -91,7 +91,11 @@ final class SizeMeter {
   }
 
   private void addTrim(
-      RecordScan scan, RangeSummary summary, StreamName name, long subtractedOffset, long firstOffset) {
+      RecordScan scan,
+      RangeSummary summary,
+      StreamName name,
+      long subtractedOffset,
+      long firstOffset) {
     if (subtractedOffset < firstOffset) {
       subtractedOffsets.put(name, firstOffset);
       scan.addStream(

@@ -146,12 +146,14 @@ class RetentionIndexTest {
     new Random(1).longs(streamCount).forEach(id -> appendRecord("s" + id));
     writeCheckpoint();
     SizeMeter meter = new SizeMeter(policy);
-    SizeMeter.BuiltRange range = meter.measureSizes(table, index.listUnstoredTrims()).ranges().getFirst();
+    SizeMeter.BuiltRange range =
+        meter.measureSizes(table, index.listUnstoredTrims()).ranges().getFirst();
     RetentionPass pass = new RetentionPass(range, clock, streamCount / 2);
 
     seekCount = 0;
     while (!pass.isFinished()) {
-      pass.selectTrims(table).forEach((name, offset) -> trimStream(name.toString(), offset.intValue()));
+      pass.selectTrims(table)
+          .forEach((name, offset) -> trimStream(name.toString(), offset.intValue()));
       meter.measureSizes(table, index.listUnstoredTrims());
     }
 
@@ -186,7 +188,12 @@ class RetentionIndexTest {
     writeCheckpoint();
     RetentionPass pass =
         new RetentionPass(
-            new SizeMeter(policy).measureSizes(table, index.listUnstoredTrims()).ranges().getFirst(), 2, BATCH_STREAM_COUNT);
+            new SizeMeter(policy)
+                .measureSizes(table, index.listUnstoredTrims())
+                .ranges()
+                .getFirst(),
+            2,
+            BATCH_STREAM_COUNT);
     assertThat(pass.selectTrims(table)).hasToString("{busy=1, finished=1}");
 
     pass.repeatIfDue(3);
