@@ -30,7 +30,7 @@ CPU in windows of 20 s, from one run each. 20 million streams were not run, and 
 | Idle, with both limits on the 2 million too | Not run | 0.009 to 0.014, after a build of about 10 CPU-s |
 | A new rule expires all 2 million | Within 20 s, and about 30 CPU-s | About 70 s, and 70 CPU-s, with the build |
 
-So the index makes a mass expiry slower. It visits streams by time, which is random order in the store, while the walk was sequential.
+So the index made a mass expiry slower. [cost-of-the-fixes.md](cost-of-the-fixes.md) has the causes, and the part that was won back later.
 With 400 exchanges of 16 KB a second on the same cores, the expiry took 120 s, and raised the p99 from 21 ms to 110-190 ms. The window
 after it, in which the cleaner released the log, had 790 ms. A limit of 100 MB on those exchanges retained 176 to 209 MB.
 

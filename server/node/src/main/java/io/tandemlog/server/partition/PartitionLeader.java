@@ -56,9 +56,12 @@ public final class PartitionLeader implements PartitionObserver {
     history = new StreamHistory(context.loop(), undoQueue, state.getClock());
     requests = new StreamRequests(context, replica, state, entries, barriers, history);
     listings = new ListingQueue(context, replica, state.getStreams());
+    long batchBytes = settings.deliveryBudgetBytes() / 2 / context.cluster().getPartitionCount();
     retention =
         new RetentionEnforcer(
-            context, state.getRetentionIndex(), new RetentionAdapter(replica, state, entries));
+            context,
+            state.getRetentionIndex(),
+            new RetentionAdapter(replica, state, entries, batchBytes));
   }
 
   public void start() {

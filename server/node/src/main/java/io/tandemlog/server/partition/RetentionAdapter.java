@@ -10,7 +10,8 @@ import io.tandemlog.server.replication.Replica;
 import java.util.List;
 
 /** Gives retention its view of a partition's leader. */
-record RetentionAdapter(Replica replica, PartitionState state, EntryWriter entries)
+record RetentionAdapter(
+    Replica replica, PartitionState state, EntryWriter entries, long batchBudgetBytes)
     implements RetainedPartition {
   @Override
   public long getExpiredTimestamp(long ageMicros) {
@@ -18,8 +19,8 @@ record RetentionAdapter(Replica replica, PartitionState state, EntryWriter entri
   }
 
   @Override
-  public int getStreamCacheCapacity() {
-    return state.getStreams().getCapacity();
+  public long getBatchBudgetBytes() {
+    return batchBudgetBytes;
   }
 
   @Override

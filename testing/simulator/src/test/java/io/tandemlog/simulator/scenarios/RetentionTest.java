@@ -107,9 +107,10 @@ class RetentionTest {
 
   @Test
   void acknowledgedRemovalEndsARunningPass() {
+    // A pass trims in order of name, which equal lengths make the order of this list.
     List<String> streams =
         IntStream.range(0, 50_000)
-            .mapToObj(index -> "logs/" + index)
+            .mapToObj(index -> "logs/" + (100_000 + index))
             .filter(name -> Names.getPartition(name.getBytes(UTF_8), PARTITION_COUNT) == 0)
             .toList();
     streams.stream()

@@ -9,8 +9,8 @@ public interface RetainedPartition {
   /** Returns the highest timestamp that is certainly {@code ageMicros} old, or 0. */
   long getExpiredTimestamp(long ageMicros);
 
-  /** Returns how many streams the partition may keep in memory, which also bounds a batch. */
-  int getStreamCacheCapacity();
+  /** Returns the heap that a pass may use to sort expired streams. */
+  long getBatchBudgetBytes();
 
   void appendTrim(StreamName name, long firstOffset);
 

@@ -109,7 +109,7 @@ public final class RetentionEnforcer {
         if (pass != null && pass.range.equals(range)) {
           pass.repeatIfDue(cutoff);
         } else {
-          pass = new RetentionPass(range, cutoff, partition.getStreamCacheCapacity());
+          pass = new RetentionPass(range, cutoff, partition.getBatchBudgetBytes());
           passes.put(range.names(), pass);
         }
         if (!pass.isFinished()) {

@@ -18,6 +18,9 @@ import java.util.Map;
 final class RetentionPass {
   private static final int PAGE_STREAM_COUNT = 512;
 
+  /** The estimated heap of a stream in a batch, without the bytes of its name. */
+  private static final int BATCH_ENTRY_BYTES = 80;
+
   /**
    * Until a checkpoint stores its trims, a pass is repeated only when the cutoff has crossed this
    * fraction of the remaining timestamps. Otherwise busy streams would get a trim for each record.
@@ -32,7 +35,7 @@ final class RetentionPass {
    */
   private final Map<StreamName, Long> remainingTimestamps = new HashMap<>();
 
-  private final int batchStreamCount;
+  private final long batchBudgetBytes;
 
   /** The rest of the current batch, in descending order of name. */
   private final ArrayList<ExpiredStream> batch = new ArrayList<>();
@@ -53,8 +56,8 @@ final class RetentionPass {
 
   private record ExpiredStream(StreamName name, long firstOffset) {}
 
-  RetentionPass(SizeMeter.BuiltRange range, long cutoffTimestamp, int batchStreamCount) {
-    this.batchStreamCount = Math.max(PAGE_STREAM_COUNT, batchStreamCount);
+  RetentionPass(SizeMeter.BuiltRange range, long cutoffTimestamp, long batchBudgetBytes) {
+    this.batchBudgetBytes = batchBudgetBytes;
     this.range = range;
     this.cutoffTimestamp = cutoffTimestamp;
     nextName = range.names().start();
@@ -117,6 +120,8 @@ final class RetentionPass {
 
   private void readBatch(IndexTable table, RangeSummary summary) {
     long remainingSpan = summary.sizes.getNewestTimestamp() - cutoffTimestamp;
+    long[] batchBytes = {0};
+    isLastBatch = true;
     table.scanExpiries(
         summary,
         Math.max(nextTimestamp, summary.oldestTimestamp),
@@ -131,10 +136,11 @@ final class RetentionPass {
           repeatTimestamp = cutoffTimestamp + Math.max(1, remainingSpan / REPEAT_DIVISOR);
           if (remainingTimestamps.getOrDefault(name, oldestTimestamp) <= cutoffTimestamp) {
             batch.add(new ExpiredStream(name, firstOffset));
+            batchBytes[0] += BATCH_ENTRY_BYTES + name.getBytes().length;
           }
-          return batch.size() < batchStreamCount;
+          isLastBatch = batch.size() < PAGE_STREAM_COUNT || batchBytes[0] < batchBudgetBytes;
+          return isLastBatch;
         });
-    isLastBatch = batch.size() < batchStreamCount;
     batch.sort(
         (left, right) -> Arrays.compareUnsigned(right.name.getBytes(), left.name.getBytes()));
   }

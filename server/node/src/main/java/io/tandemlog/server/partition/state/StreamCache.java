@@ -90,10 +90,6 @@ public final class StreamCache {
             StoreKeys.getTableStart(partitionId, PartitionKeys.STREAM_TABLE + 1));
   }
 
-  public int getCapacity() {
-    return capacity.getAsInt();
-  }
-
   public @Nullable Stream find(StreamName name) {
     return streams.get(name);
   }

@@ -36,7 +36,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RetentionIndexTest {
   private static final int PARTITION_ID = 3;
   private static final int RECORD_BYTES = 10;
-  private static final int BATCH_STREAM_COUNT = 700;
+  private static final int BATCH_BYTES = 60_000;
 
   private final MemoryStore store = new MemoryStore();
   private final RetentionIndex index = new RetentionIndex(PARTITION_ID);
@@ -148,7 +148,7 @@ class RetentionIndexTest {
     SizeMeter meter = new SizeMeter(policy);
     SizeMeter.BuiltRange range =
         meter.measureSizes(table, index.listUnstoredTrims()).ranges().getFirst();
-    RetentionPass pass = new RetentionPass(range, clock, streamCount / 2);
+    RetentionPass pass = new RetentionPass(range, clock, 2 << 20);
 
     seekCount = 0;
     while (!pass.isFinished()) {
@@ -193,7 +193,7 @@ class RetentionIndexTest {
                 .ranges()
                 .getFirst(),
             2,
-            BATCH_STREAM_COUNT);
+            BATCH_BYTES);
     assertThat(pass.selectTrims(table)).hasToString("{busy=1, finished=1}");
 
     pass.repeatIfDue(3);
@@ -284,7 +284,7 @@ class RetentionIndexTest {
     Map<String, Long> trims = new TreeMap<>();
     for (SizeMeter.BuiltRange range :
         new SizeMeter(policy).measureSizes(table, index.listUnstoredTrims()).ranges()) {
-      RetentionPass pass = new RetentionPass(range, cutoff, BATCH_STREAM_COUNT);
+      RetentionPass pass = new RetentionPass(range, cutoff, BATCH_BYTES);
       while (!pass.isFinished()) {
         pass.selectTrims(table)
             .forEach((name, offset) -> trims.merge(name.toString(), offset, Math::max));
