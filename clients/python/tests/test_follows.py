@@ -50,6 +50,18 @@ async def test_reopens_after_a_retryable_end(cluster, client):
     assert await take_offsets(follow, 2) == [0, 1]
 
 
+async def test_reopens_many_refused_follows_with_one_warning(cluster, client, caplog):
+    follows = {f"stream-{index}": client.follow(f"stream-{index}") for index in range(200)}
+    for follow in follows.values():
+        await follow.wait_opened()
+    for stream in follows:
+        cluster.gateway.end_follow(cluster.gateway.find_follow(stream), ErrorCode.OVERLOADED)
+        cluster.append_records(stream, 1)
+    for follow in follows.values():
+        assert await take_offsets(follow, 1) == [0]
+    assert caplog.text.count("follows are refused") == 1
+
+
 async def test_ends_a_follow_on_a_trimmed_offset_a_gap_or_an_invalid_name(cluster, client):
     cluster.append_records("trimmed", 9)
     cluster.first_offsets["trimmed"] = 4

@@ -1,5 +1,6 @@
 """Maps subscriptions to follow ids on the current connection, within one delivery budget."""
 
+import logging
 from collections import deque
 
 from . import _wire as wire
@@ -13,8 +14,12 @@ from ._wire import MalformedFrameError, Reader
 from .errors import ErrorCode, TandemError, copy_error, create_trimmed_error
 from .values import Record
 
+_logger = logging.getLogger("tandemlog")
+
 _STALL_CHECK_INTERVAL_SECONDS = 0.01
 _REOPEN_BACKOFF_LEVEL = 7
+_REOPENS_PER_PROBE = 16
+_REOPENS_PER_SUCCESS = 2
 # Bounds the work of one loop iteration, so that a bulk open does not delay commits.
 _OPENS_PER_ITERATION = 512
 # The memory that a decoded record takes beyond its frame body.
@@ -36,6 +41,9 @@ class FollowTable:
         self._free_ids: list[int] = []
         self._subscription_count = 0
         self._open_queue: deque[Subscription] = deque()
+        # The subscriptions with a retryable error. A timer reopens a few, and each success more.
+        self._refused: deque[Subscription] = deque()
+        self._is_probe_scheduled = False
         self._credit_queue: set[Subscription] = set()
         # The consumers that may have queued records. A stall check is scheduled if there is one.
         self._watched: set[Consumer] = set()
@@ -90,6 +98,8 @@ class FollowTable:
             if subscription:
                 subscription.follow_id = NO_ID
                 self._open_queue.append(subscription)
+        self._open_queue.extend(self._refused)
+        self._refused.clear()
         self._subscriptions_by_id.clear()
         self._free_ids.clear()
 
@@ -112,6 +122,7 @@ class FollowTable:
             offset = reader.read_varint()
             subscription.history_id = reader.data[reader.index : reader.index + 1]
             self._on_opened(subscription, offset)
+            self._reopen_refused(_REOPENS_PER_SUCCESS)
         elif frame_type == wire.FOLLOW_CAUGHT_UP:
             subscription.on_caught_up()
             subscription.consumer.mark_ready(subscription)
@@ -214,14 +225,33 @@ class FollowTable:
     def _on_ended(self, subscription: Subscription, error: TandemError) -> None:
         self._unsubscribe(subscription)
         if error.is_retryable:
-            delay = get_backoff_seconds(_REOPEN_BACKOFF_LEVEL)
-            self.loop.call_later(delay, self.queue_to_open, subscription)
+            self._refused.append(subscription)
+            if not self._is_probe_scheduled:
+                _logger.warning("follows are refused and will be retried: %s", error)
+                self._schedule_probe()
             return
         error.stream = subscription.stream
         subscription.error = error
         if subscription.next_offset == UNRESOLVED_OFFSET:
             subscription.consumer.on_start_resolved()
         subscription.consumer.mark_ready(subscription)
+
+    def _schedule_probe(self) -> None:
+        self._is_probe_scheduled = True
+        self.loop.call_later(get_backoff_seconds(_REOPEN_BACKOFF_LEVEL), self._send_probe)
+
+    def _send_probe(self) -> None:
+        self._is_probe_scheduled = False
+        if self._refused:
+            self._reopen_refused(_REOPENS_PER_PROBE)
+            self._schedule_probe()
+
+    def _reopen_refused(self, max_count: int) -> None:
+        while max_count > 0 and self._refused:
+            subscription = self._refused.popleft()
+            if not subscription.is_closed:
+                self.queue_to_open(subscription)
+                max_count -= 1
 
     def _drop_records(self, subscription: Subscription) -> None:
         record_count = len(subscription.records or ())
