@@ -23,6 +23,14 @@ public abstract class UpstreamRequest {
 
   protected abstract void onResult(ByteBuf result);
 
+  /**
+   * Called after a retryable error. If it returns true, only a route reset sends the request again,
+   * and its owner must cancel it.
+   */
+  protected boolean tryHandleRefusal() {
+    return false;
+  }
+
   /** Handles an error that is not retryable. Only a request that can be invalid gets one. */
   protected void onError(ErrorDetail error) {
     throw new IllegalStateException("request of type " + messageType + " failed: " + error);

@@ -96,7 +96,11 @@ public final class UpstreamRequests {
     ErrorDetail error = body.readBoolean() ? ErrorDetail.read(body) : null;
     if (error != null && error.code().isRetryable()) {
       context.counters().increment("gateway.request_retried");
-      context.loop().schedule(RETRY_DELAY_NANOS, () -> resend(partitionId, token));
+      Route route = routes.get(partitionId);
+      UpstreamRequest refused = route == null ? null : route.sent.get(token);
+      if (refused != null && !refused.tryHandleRefusal()) {
+        context.loop().schedule(RETRY_DELAY_NANOS, () -> resend(partitionId, token));
+      }
       return;
     }
     UpstreamRequest request = remove(partitionId, token);

@@ -35,7 +35,7 @@ final class ClientConnection implements ConnectionHandler {
   private final Access access;
   private final Connection connection;
   private final ConnectionRequests requests;
-  private final InputBudget.Account input;
+  private final PartialFrames.Account input;
 
   // Both are null if the node belonged to no cluster when the client connected.
   final @Nullable ConnectionCommits commits;
@@ -64,9 +64,9 @@ final class ClientConnection implements ConnectionHandler {
             gateway.loop,
             connection,
             gateway.coalescer,
-            gateway.outputBudget,
+            gateway.outputMonitor,
             () -> evict("output_stalled"));
-    input = gateway.inputBudget.createAccount(this);
+    input = gateway.partialFrames.createAccount(this);
     requests =
         new ConnectionRequests(
             gateway.loop,

@@ -16,11 +16,11 @@ import io.tandemlog.server.gateway.follow.ConnectionFollows;
 import io.tandemlog.server.gateway.follow.FollowScan;
 import io.tandemlog.server.gateway.follow.FollowService;
 import io.tandemlog.server.gateway.output.Coalescer;
-import io.tandemlog.server.gateway.output.OutputBudget;
+import io.tandemlog.server.gateway.output.OutputMonitor;
 import io.tandemlog.server.gateway.request.ExplainRequests;
-import io.tandemlog.server.gateway.request.RequestBudget;
 import io.tandemlog.server.gateway.request.RequestServices;
 import io.tandemlog.server.kernel.AdminService;
+import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.NodeLoop;
@@ -46,9 +46,9 @@ public final class Gateway {
   final NodeLoop loop;
   final AdminService admin;
   final CommitBudget budget;
-  final OutputBudget outputBudget;
-  final InputBudget inputBudget;
-  final RequestBudget requestBudget;
+  final OutputMonitor outputMonitor;
+  final PartialFrames partialFrames;
+  final Budget requestBudget;
   final Coalescer coalescer;
   @Nullable GatewayServices services;
   private final Long2ObjectLinkedOpenHashMap<ClientConnection> clients =
@@ -57,9 +57,9 @@ public final class Gateway {
   private boolean isTickScheduled;
 
   public Gateway(NodeLoop loop, AdminService admin, long budgetBytes, long bufferBytes) {
-    outputBudget = new OutputBudget(loop, bufferBytes);
-    inputBudget = new InputBudget(loop, bufferBytes);
-    requestBudget = new RequestBudget(bufferBytes);
+    outputMonitor = new OutputMonitor(loop, bufferBytes);
+    partialFrames = new PartialFrames(loop, bufferBytes);
+    requestBudget = Budget.createRoot(bufferBytes, Budget.UNLIMITED);
     this.loop = loop;
     this.admin = admin;
     coalescer = new Coalescer(loop);
@@ -68,7 +68,7 @@ public final class Gateway {
 
   /** Starts to serve data. Clients that connected earlier are asked to connect again. */
   public void start(LoopContext context, UpstreamRequests upstream) {
-    FollowService follows = new FollowService(context, upstream, outputBudget);
+    FollowService follows = new FollowService(context, upstream, outputMonitor);
     services =
         new GatewayServices(
             context,
@@ -212,7 +212,7 @@ public final class Gateway {
                 .filter(client -> client.commits != null && client.commits.isActive(nowNanos))
                 .count());
     current.forEach(client -> client.onTick(nowNanos));
-    inputBudget.evictStalledConnections();
+    partialFrames.evictStalledConnections();
     if (mover != null) {
       mover.reportChanges();
     }

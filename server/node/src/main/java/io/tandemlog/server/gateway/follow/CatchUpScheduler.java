@@ -3,12 +3,13 @@ package io.tandemlog.server.gateway.follow;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Wire;
-import io.tandemlog.server.gateway.output.OutputBudget;
+import io.tandemlog.server.gateway.output.OutputMonitor;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.messages.DataMessages;
 import io.tandemlog.server.messages.UpstreamRequest;
-import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import io.tandemlog.server.messages.UpstreamRequests;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,10 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches records for one loop's follows that are behind and have credit. Connections take turns,
- * and so do the follows of a connection, under a budget of outstanding bytes for each and for all.
+ * and so do the follows of a connection, within the {@link FetchBudgets}.
  */
 final class CatchUpScheduler {
-  private static final int MAX_LOOP_BUDGET_BYTES = 8 << 20;
 
   /**
    * A follow has one fetch in flight, so this over the round trip must exceed the busiest stream's
@@ -36,28 +36,34 @@ final class CatchUpScheduler {
   /** A stream is busy if it gains one record while this many are fetched. */
   private static final int BUSY_STREAM_RATIO = 16;
 
-  /** After this long a fetch stops counting, so that one silent partition delays no other. */
-  private static final long BUDGET_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final int MAX_BACKOFF_LEVEL = 4;
 
+  final FetchBudgets budgets;
   private final LoopContext context;
-  private final long loopBudgetBytes;
+  private final UpstreamRequests upstream;
+  private final OutputMonitor outputMonitor;
 
   /** The queues that wait for the output budget. They count as active. */
   private final ArrayDeque<CatchUpQueue> blockedQueues = new ArrayDeque<>();
 
-  private final ArrayDeque<CatchUpQueue> activeQueues = new ArrayDeque<>();
-  private final ObjectLinkedOpenHashSet<Fetch> countedFetches = new ObjectLinkedOpenHashSet<>();
+  /** The queues that wait for the fetch budgets. They count as active. */
+  private final ArrayDeque<CatchUpQueue> waitingQueues = new ArrayDeque<>();
 
-  private int outstandingBytes;
+  private final ArrayDeque<CatchUpQueue> activeQueues = new ArrayDeque<>();
+
+  /** How many rounds of fetches each partition has refused since its last result. */
+  private final Int2IntOpenHashMap backoffLevelsByPartition = new Int2IntOpenHashMap();
+
   private boolean isStartScheduled;
-  private boolean isTimerSet;
   private boolean prefersActiveConsumers;
 
-  CatchUpScheduler(LoopContext context, OutputBudget outputBudget) {
-    // With at most half, a queue blocks only while the output budget is being polled.
-    loopBudgetBytes = Math.min(MAX_LOOP_BUDGET_BYTES, outputBudget.getBudgetBytes() / 2);
-    outputBudget.setPollListener(this::retryBlockedQueues);
+  CatchUpScheduler(LoopContext context, UpstreamRequests upstream, OutputMonitor outputMonitor) {
     this.context = context;
+    this.upstream = upstream;
+    this.outputMonitor = outputMonitor;
+    budgets = new FetchBudgets(context.cluster(), outputMonitor.getBudgetBytes());
+    outputMonitor.setPollListener(this::retryBlockedQueues);
   }
 
   void enqueue(Follow follow, boolean isUrgent) {
@@ -71,7 +77,7 @@ final class CatchUpScheduler {
     boolean wasQueued = follow.getPhase() == Follow.Phase.QUEUED;
     follow.setPhase(Follow.Phase.ENDED);
     if (wasQueued) {
-      follow.owner.catchUpQueue.onFollowEnded();
+      follow.owner.catchUpQueue.onFollowEnded(follow);
     }
     if (request instanceof Fetch fetch) {
       releaseBudget(fetch);
@@ -84,7 +90,7 @@ final class CatchUpScheduler {
       queue.isActive = true;
       activeQueues.add(queue);
     }
-    if (!isStartScheduled && !activeQueues.isEmpty()) {
+    if (!isStartScheduled && activeQueues.size() + waitingQueues.size() > 0) {
       isStartScheduled = true;
       context.loop().deferWork(this::startFetches);
     }
@@ -100,7 +106,7 @@ final class CatchUpScheduler {
     queues.sort(
         Comparator.comparing(
             queue -> queue.owner.output.hasConsumedOutput() != prefersActiveConsumers));
-    queues.reversed().forEach(activeQueues::addFirst);
+    queues.reversed().forEach(waitingQueues::addFirst);
     startFetches();
     if (!queues.isEmpty() && !queues.getFirst().equals(blockedQueues.peek())) {
       prefersActiveConsumers = !prefersActiveConsumers;
@@ -109,69 +115,61 @@ final class CatchUpScheduler {
 
   private void startFetches() {
     isStartScheduled = false;
-    while (outstandingBytes < loopBudgetBytes && !activeQueues.isEmpty()) {
+    while (!waitingQueues.isEmpty()) {
+      activeQueues.addFirst(waitingQueues.removeLast());
+    }
+    while (!activeQueues.isEmpty()) {
       CatchUpQueue queue = activeQueues.remove();
       queue.isActive = queue.canFetch();
       if (!queue.isActive) {
         continue;
       }
-      int availableBytes = queue.owner.output.getAvailableBudgetBytes(outstandingBytes);
-      if (availableBytes < Math.max(MIN_FETCH_BYTES, queue.peekFollow().getLargeRecordBytes())) {
+      CatchUpQueue.Turn turn = queue.findTurn();
+      if (turn == null) {
+        waitingQueues.add(queue);
+        continue;
+      }
+      int availableBytes =
+          queue.owner.output.getAvailableBudgetBytes(budgets.getOutstandingBytes());
+      if (availableBytes < Math.max(MIN_FETCH_BYTES, turn.follow().getLargeRecordBytes())) {
         // The connection's next follow may have smaller records.
-        queue.skipFollow();
+        turn.partition().skipFollow(turn.isUrgent());
         blockedQueues.add(queue);
+        outputMonitor.schedulePoll();
       } else {
-        startFetch(queue, availableBytes);
+        startFetch(turn, Math.min(availableBytes, turn.availableBytes()));
         activeQueues.add(queue);
       }
     }
-    if (!isTimerSet && !countedFetches.isEmpty()) {
-      isTimerSet = true;
-      context.loop().schedule(BUDGET_TIMEOUT_NANOS, this::releaseSlowFetches);
-    }
   }
 
-  private void startFetch(CatchUpQueue queue, int availableBytes) {
-    boolean isUrgent = queue.isUrgentTurn();
-    Follow follow = queue.takeFollow();
+  private void startFetch(CatchUpQueue.Turn turn, int availableBytes) {
+    Follow follow = turn.follow();
     Subscription subscription = follow.subscription;
-    if (subscription == null) {
-
+    if (subscription != null
+        && follow.nextOffset < subscription.tailOffset
+        && follow.hasCredit()
+        && context.cluster().getLeader(subscription.partitionId) != ClusterView.NO_NODE) {
+      Fetch fetch = new Fetch(turn, subscription, availableBytes);
+      turn.partition().takeFollow(turn.isUrgent(), fetch.maxBytes);
+      follow.setPhase(Follow.Phase.FETCHING);
+      follow.owner.submitRequest(follow, fetch);
       return;
     }
-    // Without a leader the follow stays idle. The subscription's renewal advances it.
-    follow.setPhase(Follow.Phase.IDLE);
-    if (follow.nextOffset >= subscription.tailOffset) {
-      follow.owner.advanceFollow(follow);
-    } else if (follow.hasCredit()
-        && context.cluster().getLeader(subscription.partitionId) != ClusterView.NO_NODE) {
-      Fetch fetch = new Fetch(follow, subscription, availableBytes, isUrgent);
-      follow.setPhase(Follow.Phase.FETCHING);
-      countedFetches.add(fetch);
-      outstandingBytes += fetch.maxBytes;
-      queue.recordFetch(fetch.maxBytes, isUrgent);
-      follow.owner.submitRequest(follow, fetch);
+    turn.partition().takeFollow(turn.isUrgent(), /* maxBytes= */ 0);
+    if (subscription != null) {
+      // Without a leader the follow stays idle. The subscription's renewal advances it.
+      follow.setPhase(Follow.Phase.IDLE);
+      if (follow.nextOffset >= subscription.tailOffset) {
+        follow.owner.advanceFollow(follow);
+      }
     }
   }
 
   private void releaseBudget(Fetch fetch) {
-    if (countedFetches.remove(fetch)) {
-      CatchUpQueue queue = fetch.follow.owner.catchUpQueue;
-      outstandingBytes -= fetch.maxBytes;
-      queue.outstandingBytes -= fetch.maxBytes;
-      activate(queue);
-    }
-  }
-
-  private void releaseSlowFetches() {
-    isTimerSet = false;
-    long nowNanos = context.loop().getNanos();
-    while (!countedFetches.isEmpty()
-        && nowNanos - countedFetches.first().startNanos >= BUDGET_TIMEOUT_NANOS) {
-      context.counters().increment("follow.fetch_slow");
-      releaseBudget(countedFetches.first());
-    }
-    startFetches();
+    fetch.isOutstanding = false;
+    fetch.partition.releaseBytes(fetch.maxBytes);
+    activate(fetch.follow.owner.catchUpQueue);
   }
 
   private final class Fetch extends UpstreamRequest {
@@ -182,13 +180,17 @@ final class CatchUpScheduler {
     final int maxBytes;
     final long knownTailOffset;
     final boolean isUrgent;
-    final long startNanos = context.loop().getNanos();
+    final CatchUpQueue.PartitionQueue partition;
+    final int backoffLevel;
+    boolean isOutstanding = true;
 
-    Fetch(Follow follow, Subscription subscription, int availableBytes, boolean isUrgent) {
+    Fetch(CatchUpQueue.Turn turn, Subscription subscription, int availableBytes) {
       super(subscription.partitionId, DataMessages.FETCH);
-      this.follow = follow;
+      follow = turn.follow();
+      partition = turn.partition();
       this.subscription = subscription;
-      this.isUrgent = isUrgent;
+      isUrgent = turn.isUrgent();
+      backoffLevel = backoffLevelsByPartition.get(subscription.partitionId);
       knownTailOffset = subscription.tailOffset;
       offset = follow.nextOffset;
       // The smallest fetch can hold many more records than a small credit lets through.
@@ -220,11 +222,38 @@ final class CatchUpScheduler {
       output.writeBoolean(isUrgent).writeBoolean(follow.acceptsTrimmed());
     }
 
+    /**
+     * The fetch keeps its budget during the backoff, which limits the rate of refused fetches. Its
+     * follow then queues again, so that a stream that is always refused blocks no other.
+     */
+    @Override
+    protected boolean tryHandleRefusal() {
+      backoffLevelsByPartition.put(
+          subscription.partitionId, Math.min(backoffLevel + 1, MAX_BACKOFF_LEVEL));
+      context.loop().schedule(MIN_BACKOFF_NANOS << backoffLevel, this::endBackoff);
+      return true;
+    }
+
+    private void endBackoff() {
+      if (isOutstanding) {
+        upstream.cancel(this);
+        follow.owner.completeRequest(follow);
+        releaseBudget(this);
+        follow.setPhase(Follow.Phase.IDLE);
+        if (isUrgent) {
+          enqueue(follow, /* isUrgent= */ true);
+        } else {
+          follow.owner.advanceFollow(follow);
+        }
+      }
+    }
+
     @Override
     protected void onResult(ByteBuf result) {
       ConnectionFollows owner = follow.owner;
       owner.completeRequest(follow);
       releaseBudget(this);
+      backoffLevelsByPartition.remove(subscription.partitionId);
       long firstOffset = Wire.readVarint(result);
       long nextOffset = Wire.readVarint(result);
       boolean isDeleted = result.readBoolean();

@@ -50,7 +50,7 @@ public final class ConnectionFollows {
   /** The request that resolves a follow's start, or fetches for it. */
   private final Int2ObjectOpenHashMap<UpstreamRequest> requests = new Int2ObjectOpenHashMap<>(2);
 
-  final CatchUpQueue catchUpQueue = new CatchUpQueue(this);
+  final CatchUpQueue catchUpQueue;
 
   /** The accepted follows that have no subscription yet. Some may have been closed since. */
   private final ObjectArrayFIFOQueue<Opening> openings = new ObjectArrayFIFOQueue<>();
@@ -72,6 +72,7 @@ public final class ConnectionFollows {
     this.access = access;
     this.service = service;
     this.output = output;
+    catchUpQueue = new CatchUpQueue(this, service.catchUp.budgets);
     output.setCapacityListener(() -> service.catchUp.activate(catchUpQueue));
   }
 

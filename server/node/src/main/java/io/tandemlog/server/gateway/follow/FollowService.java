@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.gateway.output.ClientOutput;
-import io.tandemlog.server.gateway.output.OutputBudget;
+import io.tandemlog.server.gateway.output.OutputMonitor;
 import io.tandemlog.server.kernel.CacheWarmer;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Lane;
@@ -32,11 +32,12 @@ public final class FollowService {
   private final Int2ObjectOpenHashMap<PartitionSubscriptions> subscriptionsByPartition =
       new Int2ObjectOpenHashMap<>();
 
-  public FollowService(LoopContext context, UpstreamRequests upstream, OutputBudget outputBudget) {
+  public FollowService(
+      LoopContext context, UpstreamRequests upstream, OutputMonitor outputMonitor) {
     this.context = context;
     this.upstream = upstream;
     throttle = new ReplayThrottle(context);
-    catchUp = new CatchUpScheduler(context, outputBudget);
+    catchUp = new CatchUpScheduler(context, upstream, outputMonitor);
     Messenger messenger = context.messenger();
     messenger.register(DataMessages.LIVE_RECORD, (source, _, body) -> onLiveRecord(source, body));
     messenger.registerWarmer(DataMessages.LIVE_RECORD, (_, body, warmer) -> warmPush(body, warmer));

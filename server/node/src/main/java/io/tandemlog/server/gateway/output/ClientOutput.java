@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.EventLoop;
+import io.tandemlog.server.kernel.Budget;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,7 @@ public final class ClientOutput {
   private final Connection connection;
   private final Runnable flushTask = this::flush;
   private final Coalescer coalescer;
-  private final OutputBudget budget;
+  private final OutputMonitor monitor;
   private final Runnable evictionHandler;
   private final ArrayDeque<UnsentBuffer> unsentBuffers = new ArrayDeque<>(1);
   final TransferProgress progress = new TransferProgress();
@@ -44,8 +45,8 @@ public final class ClientOutput {
   private int sizeHint;
   private long writtenBytes;
 
-  /** The capacity of {@code buffer} and of the unsent buffers, as charged to the budget. */
-  private long heldBytes;
+  /** Counts the capacity of {@code buffer} and of the unsent buffers. */
+  private final Budget budget;
 
   private int chargedBufferBytes;
   private boolean hasConsumedOutput;
@@ -64,9 +65,10 @@ public final class ClientOutput {
       EventLoop loop,
       Connection connection,
       Coalescer coalescer,
-      OutputBudget budget,
+      OutputMonitor monitor,
       Runnable evictionHandler) {
-    this.budget = budget;
+    this.monitor = monitor;
+    budget = monitor.createConnectionBudget();
     this.evictionHandler = evictionHandler;
     this.coalescer = coalescer;
     this.loop = loop;
@@ -90,12 +92,16 @@ public final class ClientOutput {
 
   /** Returns the largest payload that the loop's budget admits, beside {@code reservedBytes}. */
   public int getAvailableBudgetBytes(long reservedBytes) {
-    return budget.getAvailableBytes(this, reservedBytes);
+    if (budget.getFreeBytes() > reservedBytes) {
+      return Integer.MAX_VALUE;
+    }
+    releaseSentBuffers();
+    return (int) budget.getGuaranteedBytes();
   }
 
   /** Returns whether the connection must close instead of causing more output. */
   public boolean isHardLimitExceeded() {
-    return budget.isHardLimitExceededBy(this);
+    return monitor.isHardLimitExceededBy(this);
   }
 
   /** Returns whether the client has taken more output than a stalled one would. */
@@ -127,7 +133,8 @@ public final class ClientOutput {
   /** Returns the buffer to append whole frames to. */
   public ByteBuf getBuffer() {
     if (buffer == null) {
-      buffer = loop.getAllocator().buffer(budget.isUnderPressure() ? 256 : Math.max(sizeHint, 256));
+      buffer =
+          loop.getAllocator().buffer(monitor.isUnderPressure() ? 256 : Math.max(sizeHint, 256));
       isHeld = isHeld || coalescer.tryHold(endHoldTask);
     }
     if (!isHeld || buffer.readableBytes() >= MAX_HELD_BYTES) {
@@ -177,7 +184,7 @@ public final class ClientOutput {
 
   /** Returns the connection's share of the budget. Nothing is charged afterwards. */
   public void close() {
-    addHeldBytes(-heldBytes);
+    addHeldBytes(-getHeldBytes());
     isClosed = true;
   }
 
@@ -186,7 +193,7 @@ public final class ClientOutput {
   }
 
   long getHeldBytes() {
-    return heldBytes;
+    return budget.getUsedBytes();
   }
 
   void evictConnection() {
@@ -210,7 +217,7 @@ public final class ClientOutput {
 
   private boolean isFull() {
     return !connection.isWritable()
-        && connection.getUnsentBytes() >= Math.min(MAX_UNSENT_BYTES, budget.getBudgetBytes() / 4);
+        && connection.getUnsentBytes() >= Math.min(MAX_UNSENT_BYTES, monitor.getBudgetBytes() / 4);
   }
 
   private void chargeBuffer(ByteBuf output) {
@@ -220,8 +227,8 @@ public final class ClientOutput {
 
   private void addHeldBytes(long changeBytes) {
     if (changeBytes != 0 && !isClosed) {
-      heldBytes += changeBytes;
-      budget.recordChange(this, changeBytes);
+      budget.chargeBytes(changeBytes);
+      monitor.recordChange(this, changeBytes);
     }
   }
 

@@ -14,6 +14,9 @@ final class ClientRequest {
   static final ErrorDetail MEMORY_EXHAUSTED =
       ErrorDetail.of(ErrorCode.OVERLOADED, "the node is short of memory for client requests");
 
+  /** The estimated heap memory for each stream of a request. */
+  private static final int STREAM_BYTES = 256;
+
   final long id;
   private final ConnectionRequests owner;
   private final ObjectLinkedOpenHashSet<UpstreamRequest> outstanding =
@@ -72,17 +75,17 @@ final class ClientRequest {
 
   void setWeight(int weight) {
     this.weight = weight;
-    chargeBytes((long) weight * RequestBudget.STREAM_BYTES);
+    chargeBytes((long) weight * STREAM_BYTES);
   }
 
   /** Counts memory that the request holds until it ends. */
   void chargeBytes(long bytes) {
     chargedBytes += bytes;
-    owner.budget.addBytes(bytes);
+    owner.budget.chargeBytes(bytes);
   }
 
   boolean isHardLimitExceeded() {
-    return owner.budget.isHardLimitExceeded(chargedBytes);
+    return owner.isHardLimitExceeded(chargedBytes);
   }
 
   void succeed(Consumer<ByteBuf> resultWriter) {

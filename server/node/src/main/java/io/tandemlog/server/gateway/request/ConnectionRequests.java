@@ -15,6 +15,7 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.gateway.output.ClientOutput;
 import io.tandemlog.server.gateway.output.InvalidRequestException;
 import io.tandemlog.server.kernel.AdminService;
+import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.kernel.security.Right;
@@ -44,7 +45,13 @@ public final class ConnectionRequests {
   /** A request or a response of this size is never refused for lack of memory. */
   private static final int SMALL_FRAME_BYTES = 1024;
 
-  final RequestBudget budget;
+  /** The estimated heap memory of an unanswered request. */
+  private static final int REQUEST_BYTES = 512;
+
+  private static final int MINIMUM_SHARE_BYTES = REQUEST_BYTES + SMALL_FRAME_BYTES;
+
+  final Budget budget;
+  private final Budget loopBudget;
   private final NodeLoop loop;
   private final ClientOutput output;
   private final AdminService admin;
@@ -60,11 +67,12 @@ public final class ConnectionRequests {
   public ConnectionRequests(
       NodeLoop loop,
       AdminService admin,
-      RequestBudget budget,
+      Budget loopBudget,
       @Nullable RequestServices services,
       ClientOutput output,
       Access access) {
-    this.budget = budget;
+    this.loopBudget = loopBudget;
+    budget = loopBudget.createChild(MINIMUM_SHARE_BYTES);
     this.access = access;
     this.loop = loop;
     this.output = output;
@@ -75,13 +83,13 @@ public final class ConnectionRequests {
   public void onRequest(int frameType, ByteBuf body) {
     ClientRequest request = new ClientRequest(this, Wire.readVarint(body), loop.getNanos());
     requests.add(request);
-    request.chargeBytes(RequestBudget.REQUEST_BYTES);
+    request.chargeBytes(REQUEST_BYTES);
     try {
       if (requests.size() > Limits.MAX_REQUESTS_PER_CONNECTION
           || streamCount > MAX_STREAMS_IN_REQUESTS) {
         String message = "the connection has too many unanswered requests";
         request.fail(ErrorDetail.of(ErrorCode.OVERLOADED, message));
-      } else if (budget.isExhausted() && !isExemptFromBudget(frameType, body)) {
+      } else if (!budget.canAdmit(estimateBytes(frameType, body))) {
         request.fail(ClientRequest.MEMORY_EXHAUSTED);
       } else if (frameType == FrameType.ADMIN) {
         executeAdmin(request, Wire.readString(body), Wire.readString(body));
@@ -149,10 +157,16 @@ public final class ConnectionRequests {
     output.endFrame();
   }
 
-  private boolean isExemptFromBudget(int frameType, ByteBuf body) {
-    return requests.size() == 1
-        && frameType != FrameType.LIST_STREAMS
-        && body.readableBytes() <= SMALL_FRAME_BYTES;
+  /** Returns whether a request that holds {@code requestBytes} must stop collecting results. */
+  boolean isHardLimitExceeded(long requestBytes) {
+    long othersExcessBytes = -loopBudget.getFreeBytes() - requestBytes;
+    return requestBytes > MINIMUM_SHARE_BYTES
+        && othersExcessBytes > Math.min(loopBudget.getLimitBytes(), Limits.MAX_FRAME_BYTES);
+  }
+
+  /** The memory of a listing does not depend on the size of its request. */
+  private static int estimateBytes(int frameType, ByteBuf body) {
+    return frameType == FrameType.LIST_STREAMS ? Limits.MAX_FRAME_BYTES : body.readableBytes();
   }
 
   private RequestServices requireServices() throws InvalidRequestException {

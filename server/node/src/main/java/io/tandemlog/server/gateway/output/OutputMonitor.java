@@ -2,41 +2,42 @@ package io.tandemlog.server.gateway.output;
 
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.transport.EventLoop;
+import io.tandemlog.server.kernel.Budget;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * One loop's budget for the memory of unsent client output. See {@code journal/client-buffers.md}.
+ * Enforces one loop's budget for unsent client output. See {@code journal/client-buffers.md}.
  *
- * <p>Above half of the budget, stalled connections are closed. Above the budget, only connections
- * that hold little get more records. Above the hard limit, a request closes a connection that holds
- * more than its share.
+ * <p>Above half of the limit, stalled connections are closed. Above the limit, a connection gets
+ * records only within its minimum share. Above the hard limit, a request closes a connection that
+ * holds more than an equal share.
  */
-public final class OutputBudget {
+public final class OutputMonitor {
   /** What a connection may hold while the budget is exhausted, so that small records still flow. */
-  private static final int MIN_RESERVED_CONNECTION_BYTES = 64 << 10;
+  private static final int MINIMUM_SHARE_BYTES = 64 << 10;
 
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   private final EventLoop loop;
-  private final long budgetBytes;
+
   private final ObjectLinkedOpenHashSet<ClientOutput> holders = new ObjectLinkedOpenHashSet<>();
   private Runnable pollListener = () -> {};
 
   /** An upper bound: a connection's sent bytes are subtracted at its next flush, or by a poll. */
-  private long usedBytes;
+  private final Budget budget;
 
   private boolean isPollScheduled;
 
-  public OutputBudget(EventLoop loop, long budgetBytes) {
+  public OutputMonitor(EventLoop loop, long budgetBytes) {
     this.loop = loop;
-    this.budgetBytes = budgetBytes;
+    budget = Budget.createRoot(budgetBytes, budgetBytes / 2 + Limits.MAX_RECORD_DATA_BYTES);
   }
 
   public long getBudgetBytes() {
-    return budgetBytes;
+    return budget.getLimitBytes();
   }
 
   /** Sets what runs after each poll. Polls repeat while more than half of the budget is used. */
@@ -45,43 +46,43 @@ public final class OutputBudget {
   }
 
   boolean isUnderPressure() {
-    return usedBytes > budgetBytes / 2;
+    return budget.getUsedBytes() > budget.getLimitBytes() / 2;
   }
 
-  /** Returns the size of the largest frame that {@code output} may add. */
-  int getAvailableBytes(ClientOutput output, long reservedBytes) {
-    if (usedBytes + reservedBytes < budgetBytes) {
-      return Integer.MAX_VALUE;
-    }
-    output.releaseSentBuffers();
-    return usedBytes < budgetBytes + budgetBytes / 2 + Limits.MAX_RECORD_DATA_BYTES
-        ? (int) Math.max(0, MIN_RESERVED_CONNECTION_BYTES - output.getHeldBytes())
-        : 0;
+  Budget createConnectionBudget() {
+    return budget.createChild(MINIMUM_SHARE_BYTES);
   }
 
   boolean isHardLimitExceededBy(ClientOutput output) {
-    if (usedBytes <= 2 * (budgetBytes + Limits.MAX_RECORD_DATA_BYTES)) {
+    long budgetBytes = budget.getLimitBytes();
+    if (budget.getUsedBytes() <= 2 * (budgetBytes + Limits.MAX_RECORD_DATA_BYTES)) {
       return false;
     }
     output.releaseSentBuffers();
     long heldBytes = output.getHeldBytes();
     // One response may be larger than the hard limit, and its connection must be able to read it.
-    return heldBytes * holders.size() > budgetBytes && usedBytes - heldBytes > budgetBytes;
+    return heldBytes * holders.size() > budgetBytes
+        && budget.getUsedBytes() - heldBytes > budgetBytes;
   }
 
   /** Records that the held bytes of {@code output} have changed by {@code changeBytes}. */
   void recordChange(ClientOutput output, long changeBytes) {
-    usedBytes += changeBytes;
     if (output.getHeldBytes() == 0) {
       holders.remove(output);
     } else if (output.getHeldBytes() == changeBytes) {
       holders.add(output);
     }
-    schedulePoll();
+    schedulePollIfUnderPressure();
   }
 
-  private void schedulePoll() {
-    if (!isPollScheduled && isUnderPressure()) {
+  private void schedulePollIfUnderPressure() {
+    if (isUnderPressure()) {
+      schedulePoll();
+    }
+  }
+
+  public void schedulePoll() {
+    if (!isPollScheduled) {
       isPollScheduled = true;
       loop.schedule(POLL_INTERVAL_NANOS, this::pollHolders);
     }
@@ -100,7 +101,7 @@ public final class OutputBudget {
       }
     }
     isPollScheduled = false;
-    schedulePoll();
+    schedulePollIfUnderPressure();
     pollListener.run();
   }
 }

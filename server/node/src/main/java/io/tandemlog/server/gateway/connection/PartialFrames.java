@@ -3,35 +3,36 @@ package io.tandemlog.server.gateway.connection;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.transport.EventLoop;
 import io.tandemlog.server.gateway.output.TransferProgress;
+import io.tandemlog.server.kernel.Budget;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
 /**
- * One loop's budget for partly received client frames. See {@code journal/client-buffers.md}.
+ * Admits one loop's partly received client frames. See {@code journal/client-buffers.md}.
  *
  * <p>A large frame reserves its whole length, so that the admitted frames can all complete. Its
  * connection is not read while it waits for that. The bytes without a reservation have a second
  * limit of the same size, above which the connection with the most of them is closed.
  */
-final class InputBudget {
+final class PartialFrames {
   private static final int MAX_UNRESERVED_FRAME_BYTES = 64 << 10;
 
   /** The size of the largest socket read, which a waiting connection may hold. */
   private static final int MIN_UNRESERVED_LIMIT_BYTES = 1 << 20;
 
   private final EventLoop loop;
-  private final long budgetBytes;
+  private final Budget reservedBudget;
+  private final Budget unreservedBudget;
   private final ObjectLinkedOpenHashSet<Account> admitted = new ObjectLinkedOpenHashSet<>();
   private final ObjectLinkedOpenHashSet<Account> waiting = new ObjectLinkedOpenHashSet<>();
   private final ObjectLinkedOpenHashSet<Account> unreserved = new ObjectLinkedOpenHashSet<>();
-  private long reservedBytes;
-  private long unreservedBytes;
 
-  InputBudget(EventLoop loop, long budgetBytes) {
+  PartialFrames(EventLoop loop, long budgetBytes) {
     this.loop = loop;
-    this.budgetBytes = budgetBytes;
+    reservedBudget = Budget.createRoot(budgetBytes, 0);
+    unreservedBudget = Budget.createRoot(Math.max(budgetBytes, MIN_UNRESERVED_LIMIT_BYTES), 0);
   }
 
   Account createAccount(ClientConnection client) {
@@ -49,10 +50,10 @@ final class InputBudget {
 
   private void admitWaitingFrames() {
     while (!waiting.isEmpty()
-        && (admitted.isEmpty() || reservedBytes + waiting.first().frameBytes <= budgetBytes)) {
+        && (admitted.isEmpty() || waiting.first().frameBytes <= reservedBudget.getFreeBytes())) {
       Account account = waiting.removeFirst();
       admitted.add(account);
-      reservedBytes += account.frameBytes;
+      reservedBudget.chargeBytes(account.frameBytes);
       account.isAdmitted = true;
       account.setUnreservedBytes(0);
       account.progress.restartTimeout(0, loop.getNanos());
@@ -87,7 +88,7 @@ final class InputBudget {
         return;
       }
       setUnreservedBytes(received.capacity());
-      while (unreservedBytes > Math.max(budgetBytes, MIN_UNRESERVED_LIMIT_BYTES)) {
+      while (unreservedBudget.getFreeBytes() < 0) {
         Collections.max(unreserved, Comparator.comparingInt(account -> account.heldBytes))
             .client
             .evict("input_limit");
@@ -102,7 +103,7 @@ final class InputBudget {
       }
       if (isAdmitted) {
         admitted.remove(this);
-        reservedBytes -= frameBytes;
+        reservedBudget.releaseBytes(frameBytes);
       } else {
         waiting.remove(this);
         client.output.setInputPaused(false);
@@ -116,7 +117,7 @@ final class InputBudget {
       if (bytes == heldBytes) {
         return;
       }
-      unreservedBytes += bytes - heldBytes;
+      unreservedBudget.chargeBytes(bytes - heldBytes);
       heldBytes = bytes;
       if (bytes == 0) {
         unreserved.remove(this);

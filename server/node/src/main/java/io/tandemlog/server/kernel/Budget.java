@@ -1,0 +1,101 @@
+package io.tandemlog.server.kernel;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts bytes against a limit. Budgets nest, for example as loop, connection and destination
+ * partition, and a charge counts in every ancestor. Not thread-safe.
+ *
+ * <p>A child may use its <em>minimum share</em> even if its ancestors are at their limits. Those
+ * bytes come from the root's <em>reserve</em>, which lies above the root's limit. The owner of a
+ * budget decides what a refusal means: an error, a wait or a closed connection.
+ */
+public final class Budget {
+  /** As a reserve, it leaves the number of children as the only bound on their minimum shares. */
+  public static final long UNLIMITED = Long.MAX_VALUE / 4;
+
+  private final @Nullable Budget parent;
+  private final Budget root;
+  private final long minimumShareBytes;
+  private final long limitBytes;
+  private final long reserveBytes;
+  private long usedBytes;
+
+  private Budget(
+      @Nullable Budget parent, long minimumShareBytes, long limitBytes, long reserveBytes) {
+    if (minimumShareBytes < 0 || minimumShareBytes > limitBytes) {
+      throw new IllegalArgumentException(
+          "minimumShareBytes is %d; expected 0 to limitBytes, %d"
+              .formatted(minimumShareBytes, limitBytes));
+    }
+    this.parent = parent;
+    this.minimumShareBytes = minimumShareBytes;
+    this.limitBytes = limitBytes;
+    this.reserveBytes = reserveBytes;
+    root = parent == null ? this : parent.root;
+  }
+
+  public static Budget createRoot(long limitBytes, long reserveBytes) {
+    return new Budget(null, 0, limitBytes, reserveBytes);
+  }
+
+  /** Creates a child that only its ancestors limit. The parent keeps no reference to a child. */
+  public Budget createChild(long minimumShareBytes) {
+    return createChild(minimumShareBytes, UNLIMITED);
+  }
+
+  public Budget createChild(long minimumShareBytes, long limitBytes) {
+    return new Budget(this, minimumShareBytes, limitBytes, 0);
+  }
+
+  public long getLimitBytes() {
+    return limitBytes;
+  }
+
+  public long getUsedBytes() {
+    return usedBytes;
+  }
+
+  /**
+   * Returns the fewest unused bytes below this budget's and its ancestors' limits. It may be
+   * negative.
+   */
+  public long getFreeBytes() {
+    long freeBytes = limitBytes - usedBytes;
+    return parent == null ? freeBytes : Math.min(freeBytes, parent.getFreeBytes());
+  }
+
+  /** Returns the unused part of its own or an ancestor's minimum share that the reserve covers. */
+  public long getGuaranteedBytes() {
+    if (parent == null) {
+      return 0;
+    }
+    long coveredBytes = root.limitBytes + root.reserveBytes - root.usedBytes;
+    long ownBytes = Math.min(minimumShareBytes - usedBytes, coveredBytes);
+    long inheritedBytes = Math.min(limitBytes - usedBytes, parent.getGuaranteedBytes());
+    return Math.max(0, Math.max(ownBytes, inheritedBytes));
+  }
+
+  /**
+   * Returns whether an item of {@code bytes} may be charged. Below the limits any item may, so that
+   * one that is larger than a limit can pass.
+   */
+  public boolean canAdmit(long bytes) {
+    return getFreeBytes() > 0 || bytes <= getGuaranteedBytes();
+  }
+
+  /** Adds {@code bytes} whatever the limits are. A negative value releases bytes. */
+  public void chargeBytes(long bytes) {
+    if (usedBytes + bytes < 0) {
+      throw new IllegalStateException(
+          "cannot release " + -bytes + " bytes: usedBytes is " + usedBytes);
+    }
+    for (Budget budget = this; budget != null; budget = budget.parent) {
+      budget.usedBytes += bytes;
+    }
+  }
+
+  public void releaseBytes(long bytes) {
+    chargeBytes(-bytes);
+  }
+}
