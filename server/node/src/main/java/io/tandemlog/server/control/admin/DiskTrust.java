@@ -10,6 +10,7 @@ import io.tandemlog.server.control.metadata.Placement;
 import io.tandemlog.server.control.status.ClusterStatus;
 import io.tandemlog.server.control.status.NodeReport;
 import io.tandemlog.server.control.status.ReplicaReport;
+import io.tandemlog.server.control.status.StatusEvaluator.Action;
 import io.tandemlog.server.kernel.AdminService;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Decoder;
@@ -56,12 +57,8 @@ public final class DiskTrust {
     context.messenger().register(Request.TYPE, (_, _, request) -> onRequest(request));
   }
 
-  /** Takes one step. The caller repeats the command until no replica is left to trust. */
-  void advanceCommand(
-      ClusterStatus status,
-      Collection<Integer> nodeIds,
-      JsonObject arguments,
-      AdminService.Reply reply) {
+  /** Returns the next step. The caller repeats the command until no replica is left to trust. */
+  Action advanceCommand(ClusterStatus status, Collection<Integer> nodeIds, JsonObject arguments) {
     if (!arguments.getBoolean("accept_data_loss")) {
       throw CommandException.ofInvalid(
           "trust-disk loses acknowledged records if the disk is an earlier copy; confirm with --accept-data-loss");
@@ -83,15 +80,14 @@ public final class DiskTrust {
       }
     }
     if (!requests.isEmpty()) {
-      sendRequests(requests, arguments, reply);
+      return reply -> sendRequests(requests, arguments, reply);
     } else if (!oldIds.isEmpty()) {
       throw CommandException.ofInvalid(
           "the disk of "
               + ProblemList.formatIds("node", oldIds)
               + " has lost synced data, and cannot be trusted; start the awaited nodes, or see \"tandem partition recover --help\"");
-    } else {
-      reply.succeed(new JsonObject().put("trusted", arguments.get("starts") != null).toString());
     }
+    return Action.ofResult(new JsonObject().put("trusted", arguments.get("starts") != null));
   }
 
   /** The repeated command names the starts, so a delayed copy of it cannot vouch for later ones. */

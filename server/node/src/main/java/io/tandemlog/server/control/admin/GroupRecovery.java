@@ -18,6 +18,7 @@ import io.tandemlog.server.control.status.ClusterStatus;
 import io.tandemlog.server.control.status.Electability;
 import io.tandemlog.server.control.status.NodeReport;
 import io.tandemlog.server.control.status.ReplicaReport;
+import io.tandemlog.server.control.status.StatusEvaluator.Action;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.HistoryEpochs;
 import io.tandemlog.server.kernel.MessageTargets;
@@ -59,9 +60,11 @@ public final class GroupRecovery {
                     body.readInt(), NodeIds.read(body), body.readLong(), body.readInt()));
   }
 
-  /** Returns what remains to do, and takes the next step if {@code acceptsDataLoss}. */
-  JsonObject advanceRecovery(
-      ClusterStatus status, List<Integer> namedIds, boolean acceptsDataLoss) {
+  /**
+   * The returned action reports what remains to do, and takes the next step if {@code
+   * acceptsDataLoss}.
+   */
+  Action advanceRecovery(ClusterStatus status, List<Integer> namedIds, boolean acceptsDataLoss) {
     ClusterMetadata metadata = status.getMetadata();
     for (int nodeId : namedIds) {
       if (status.getReport(nodeId) != null && !metadata.isRetired(nodeId)) {
@@ -112,18 +115,29 @@ public final class GroupRecovery {
             ? namedIds
             : metadata.nodes().keySet().stream().filter(isLost::test).toList();
     boolean areNodesRetired = lostIds.stream().allMatch(metadata::isRetired);
-    if (acceptsDataLoss) {
-      takeNextStep(status, lostIds, lostGroups, isLost);
+    Action answer =
+        Action.ofResult(
+            new JsonObject()
+                .put("done", areNodesRetired && lostGroups.isEmpty() && electingIds.isEmpty())
+                .put("lost_nodes", namedIds)
+                .put("groups", lostGroups.stream().map(GroupRecovery::describeGroup).toList())
+                .put("electing_groups", electingIds.size())
+                .put("unrecoverable_partitions", unrecoverableIds));
+    if (!acceptsDataLoss) {
+      return answer;
     }
-    return new JsonObject()
-        .put("done", areNodesRetired && lostGroups.isEmpty() && electingIds.isEmpty())
-        .put("lost_nodes", namedIds)
-        .put("groups", lostGroups.stream().map(GroupRecovery::describeGroup).toList())
-        .put("electing_groups", electingIds.size())
-        .put("unrecoverable_partitions", unrecoverableIds);
+    Runnable nextStep = planNextStep(status, lostIds, lostGroups, isLost);
+    return reply -> {
+      // Metadata that arrived during the evaluation invalidates the step.
+      if (controller.getKnownMetadata().version() != metadata.version()) {
+        throw CommandException.ofUnavailable("this node is fetching newer metadata");
+      }
+      nextStep.run();
+      answer.run(reply);
+    };
   }
 
-  private void takeNextStep(
+  private Runnable planNextStep(
       ClusterStatus status,
       List<Integer> lostIds,
       List<LostGroup> lostGroups,
@@ -133,19 +147,21 @@ public final class GroupRecovery {
         lostGroups.stream().anyMatch(group -> group.groupId() == MessageTargets.CONTROLLER_GROUP);
     if (lostIds.stream().allMatch(metadata::isRetired)) {
       // A survivor that still accepts the lost nodes could elect a leader with them.
-      lostGroups.stream()
-          .filter(
-              group ->
-                  status.getReplicas(group.groupId()).keySet().stream()
-                      .map(nodeId -> requireNonNull(status.getReport(nodeId)))
-                      .allMatch(report -> report.metadataVersion() == metadata.version()))
-          .forEach(group -> requestRestart(group, isLost));
+      List<LostGroup> readyGroups =
+          lostGroups.stream()
+              .filter(
+                  group ->
+                      status.getReplicas(group.groupId()).keySet().stream()
+                          .map(nodeId -> requireNonNull(status.getReport(nodeId)))
+                          .allMatch(report -> report.metadataVersion() == metadata.version()))
+              .toList();
+      return () -> readyGroups.forEach(group -> requestRestart(group, isLost));
     } else if (isControllerLost) {
       // Every other node has answered, and none has a newer version.
-      controller.publishRecovery(metadata.startEpochWithout(lostIds));
-    } else {
-      controller.requestDeclareLost(lostIds);
+      ClusterMetadata recovered = metadata.startEpochWithout(lostIds);
+      return () -> controller.publishRecovery(recovered);
     }
+    return () -> controller.requestDeclareLost(lostIds);
   }
 
   private void requestRestart(LostGroup group, IntPredicate isLost) {

@@ -10,6 +10,7 @@ import io.tandemlog.server.control.metadata.NodeRecord;
 import io.tandemlog.server.control.status.ClusterStatus;
 import io.tandemlog.server.control.status.NodeReport;
 import io.tandemlog.server.control.status.StatusCollector;
+import io.tandemlog.server.control.status.StatusEvaluator.Action;
 import io.tandemlog.server.kernel.AdminService;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -58,8 +59,8 @@ public final class InitReplies {
     }
   }
 
-  private List<Integer> findStartingIds(IntPredicate hasStarted) {
-    return metadata.getMetadata().nodes().values().stream()
+  private static List<Integer> findStartingIds(ClusterMetadata current, IntPredicate hasStarted) {
+    return current.nodes().values().stream()
         .filter(node -> node.state().isExpectedUp() && !hasStarted.test(node.id()))
         .map(NodeRecord::id)
         .toList();
@@ -77,21 +78,23 @@ public final class InitReplies {
 
     /** A status round costs a message to every node, so it starts only once all are up. */
     void pollNodes() {
-      List<Integer> downIds = findStartingIds(probes::isUp);
+      List<Integer> downIds = findStartingIds(metadata.getMetadata(), probes::isUp);
       if (downIds.isEmpty()) {
-        CommandException.runStep(reply, () -> collector.collectStatus(false, this::onStatus));
+        CommandException.runStep(reply, () -> collector.collectStatus(reply, this::evaluateStatus));
       } else {
         replyOrPoll(downIds);
       }
     }
 
-    private void onStatus(ClusterStatus status) {
-      replyOrPoll(
+    private Action evaluateStatus(ClusterStatus status) {
+      List<Integer> startingIds =
           findStartingIds(
+              status.getMetadata(),
               nodeId -> {
                 NodeReport report = status.getReport(nodeId);
                 return report != null && report.isServing();
-              }));
+              });
+      return _ -> replyOrPoll(startingIds);
     }
 
     private void replyOrPoll(List<Integer> startingIds) {

@@ -6,6 +6,7 @@ import io.tandemlog.server.control.bootstrap.PeerAdmission;
 import io.tandemlog.server.control.command.CommandException;
 import io.tandemlog.server.control.command.CommandHandler;
 import io.tandemlog.server.control.command.JsonObject;
+import io.tandemlog.server.control.command.Problem;
 import io.tandemlog.server.control.controller.ControllerService;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.MetadataService;
@@ -15,12 +16,15 @@ import io.tandemlog.server.control.status.ClusterStatus;
 import io.tandemlog.server.control.status.NodeReport;
 import io.tandemlog.server.control.status.StatusCollector;
 import io.tandemlog.server.control.status.StatusDocument;
+import io.tandemlog.server.control.status.StatusEvaluator;
+import io.tandemlog.server.control.status.StatusEvaluator.Action;
 import io.tandemlog.server.kernel.AdminService;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.MessageTargets;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** The administrative commands of a node that belongs to a cluster. */
 public final class MemberCommands implements CommandHandler {
@@ -34,6 +38,10 @@ public final class MemberCommands implements CommandHandler {
   private final MetadataService metadata;
   private final ControllerService controller;
   private final StatusCollector collector;
+
+  // Concurrent callers of status pass the same query, and so share one rendered document.
+  private final Supplier<StatusEvaluator> statusQuery = createStatusQuery(false);
+  private final Supplier<StatusEvaluator> countersQuery = createStatusQuery(true);
 
   public MemberCommands(
       TokenCommands tokens,
@@ -68,16 +76,7 @@ public final class MemberCommands implements CommandHandler {
       case "status" -> {
         boolean includesCounters = arguments.getBoolean("counters");
         collector.collectStatus(
-            includesCounters,
-            status ->
-                reply.succeed(
-                    StatusDocument.describeCluster(
-                            status,
-                            localNodeId,
-                            joinCommands.search().findProblem(),
-                            admission::getAddress,
-                            includesCounters)
-                        .toString()));
+            reply, includesCounters, includesCounters ? countersQuery : statusQuery);
       }
       case "drain" -> {
         NodeState state =
@@ -99,7 +98,7 @@ public final class MemberCommands implements CommandHandler {
           throw CommandException.ofUnavailable(
               requireNonNull(joinCommands.search().findProblem()).cause());
         }
-        replyFromStatus(
+        collector.collectStatus(
             reply, status -> recovery.advanceRecovery(status, lostIds, acceptsDataLoss));
       }
       case DiskTrust.COMMAND -> {
@@ -108,24 +107,20 @@ public final class MemberCommands implements CommandHandler {
                 ? metadata.getMetadata().nodes().keySet()
                 : Set.of(resolveNode(arguments));
         collector.collectStatus(
-            false,
-            status ->
-                CommandException.runStep(
-                    reply, () -> diskTrust.advanceCommand(status, nodeIds, arguments, reply)));
+            reply, status -> diskTrust.advanceCommand(status, nodeIds, arguments));
       }
-      case "upgrade" -> replyFromStatus(reply, this::raiseFormatLevel);
+      case "upgrade" -> collector.collectStatus(reply, this::raiseFormatLevel);
       case "safe-to-stop" -> {
         int nodeId = resolveNode(arguments);
         collector.collectStatus(
-            false,
+            reply,
             status -> {
               List<String> risks = status.findStopRisks(nodeId);
-              reply.succeed(
+              return Action.ofResult(
                   new JsonObject()
                       .put("node", nodeId)
                       .put("safe", risks.isEmpty())
-                      .put("reasons", risks)
-                      .toString());
+                      .put("reasons", risks));
             });
       }
       default ->
@@ -135,6 +130,17 @@ public final class MemberCommands implements CommandHandler {
                   + "\"; expected init, status, drain, remove, safe-to-stop, trust-disk, recover, upgrade,"
                   + " retention or token.*");
     }
+  }
+
+  private Supplier<StatusEvaluator> createStatusQuery(boolean includesCounters) {
+    return () -> {
+      Problem ownProblem = joinCommands.search().findProblem();
+      Function<NodeRecord, String> addressFinder = admission.snapshotAddresses();
+      return status ->
+          Action.ofResult(
+              StatusDocument.describeCluster(
+                  status, localNodeId, ownProblem, addressFinder, includesCounters));
+    };
   }
 
   /** Returns the id that the argument {@code node}, an id or an advertised address, names. */
@@ -155,38 +161,28 @@ public final class MemberCommands implements CommandHandler {
 
   private void changeState(JsonObject arguments, NodeState state, AdminService.Reply reply) {
     int nodeId = resolveNode(arguments);
-    collector.collectStatus(
-        false,
-        status ->
-            CommandException.runStep(
-                reply, () -> advanceStateChange(status, nodeId, state, arguments, reply)));
+    collector.collectStatus(reply, status -> advanceStateChange(status, nodeId, state, arguments));
   }
 
   /**
    * A command writes the node's record even if it has the state already, which invalidates the base
    * version of every earlier command. It succeeds once that write is visible.
    */
-  private void advanceStateChange(
-      ClusterStatus status,
-      int nodeId,
-      NodeState state,
-      JsonObject arguments,
-      AdminService.Reply reply) {
+  private Action advanceStateChange(
+      ClusterStatus status, int nodeId, NodeState state, JsonObject arguments) {
     ClusterMetadata current = status.getMetadata();
     if (current.isRetired(nodeId)) {
       if (state != NodeState.REMOVING) {
         throw CommandException.ofInvalid("node " + nodeId + " is no longer a member");
       }
-      reply.succeed(describeProgress(status, nodeId, state).toString());
-      return;
+      return Action.ofResult(describeProgress(status, nodeId, state));
     }
     NodeRecord node = requireNonNull(current.getNode(nodeId));
     long baseVersion = arguments.getBaseVersion();
     boolean isProgressOnly = arguments.getBoolean("progress_only");
     if (node.assignedState() == state
         && (isProgressOnly || (baseVersion > 0 && node.version() > baseVersion))) {
-      reply.succeed(describeProgress(status, nodeId, state).toString());
-      return;
+      return Action.ofResult(describeProgress(status, nodeId, state));
     }
     if (status.getLeader(MessageTargets.CONTROLLER_GROUP) == ClusterView.NO_NODE) {
       throw CommandException.ofUnavailable("the controller has no leader");
@@ -199,23 +195,18 @@ public final class MemberCommands implements CommandHandler {
       checkCapacity(current, nodeId, state);
     }
     if (node.version() != baseVersion) {
-      reply.requestRepeat(
-          arguments.put("node", nodeId).put(AdminService.BASE_VERSION, node.version()).toString());
-      return;
+      String repeatedArguments =
+          arguments.put("node", nodeId).put(AdminService.BASE_VERSION, node.version()).toString();
+      return reply -> reply.requestRepeat(repeatedArguments);
     }
-    controller.requestNodeState(node, state);
-    throw CommandException.ofUnavailable("the controller has not recorded the change yet");
-  }
-
-  private void replyFromStatus(AdminService.Reply reply, Function<ClusterStatus, JsonObject> step) {
-    collector.collectStatus(
-        false,
-        status ->
-            CommandException.runStep(reply, () -> reply.succeed(step.apply(status).toString())));
+    return _ -> {
+      controller.requestNodeState(node, state);
+      throw CommandException.ofUnavailable("the controller has not recorded the change yet");
+    };
   }
 
   /** Requests the highest level that every member supports. The caller repeats it until done. */
-  private JsonObject raiseFormatLevel(ClusterStatus status) {
+  private Action raiseFormatLevel(ClusterStatus status) {
     ClusterMetadata current = status.getMetadata();
     int commonLevel = Integer.MAX_VALUE;
     for (int nodeId : current.nodes().keySet()) {
@@ -232,10 +223,17 @@ public final class MemberCommands implements CommandHandler {
     boolean isDone = commonLevel <= current.formatLevel();
     if (!isDone && status.getLeader(MessageTargets.CONTROLLER_GROUP) == ClusterView.NO_NODE) {
       throw CommandException.ofUnavailable("the controller has no leader");
-    } else if (!isDone) {
-      controller.requestFormatLevel(commonLevel, current.nextNodeId());
     }
-    return new JsonObject().put("format_level", current.formatLevel()).put("done", isDone);
+    int requestedLevel = commonLevel;
+    Action answer =
+        Action.ofResult(
+            new JsonObject().put("format_level", current.formatLevel()).put("done", isDone));
+    return reply -> {
+      if (!isDone) {
+        controller.requestFormatLevel(requestedLevel, current.nextNodeId());
+      }
+      answer.run(reply);
+    };
   }
 
   private static void checkCapacity(ClusterMetadata current, int nodeId, NodeState state) {

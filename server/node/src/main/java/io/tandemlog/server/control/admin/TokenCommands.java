@@ -11,6 +11,7 @@ import io.tandemlog.server.control.metadata.MetadataService;
 import io.tandemlog.server.control.status.ClusterStatus;
 import io.tandemlog.server.control.status.NodeReport;
 import io.tandemlog.server.control.status.StatusCollector;
+import io.tandemlog.server.control.status.StatusEvaluator.Action;
 import io.tandemlog.server.kernel.AdminService;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.security.Grant;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The administrative commands {@code token.create}, {@code token.revoke} and {@code token.list}.
@@ -150,11 +152,15 @@ public final class TokenCommands implements CommandHandler {
 
     void poll() {
       collector.collectStatus(
-          false, status -> CommandException.runStep(reply, () -> advanceChange(status)));
+          reply,
+          false,
+          () -> {
+            boolean isLate = context.getNanos() - deadlineNanos >= 0;
+            return status -> advanceChange(status, isLate);
+          });
     }
 
-    private void advanceChange(ClusterStatus status) {
-      boolean isLate = context.getNanos() - deadlineNanos >= 0;
+    private Action advanceChange(ClusterStatus status, boolean isLate) {
       ClusterMetadata current = status.getMetadata();
       NodeReport leader = status.getReport(status.getLeader(MessageTargets.CONTROLLER_GROUP));
       // A stale copy could show a name as revoked although it has a new token.
@@ -165,14 +171,23 @@ public final class TokenCommands implements CommandHandler {
           if (conflict != null) {
             throw CommandException.ofInvalid(conflict);
           }
-          if (change.isRevoked() && !checkBaseVersion(findToken(current.tokens(), change.name()))) {
-            return;
-          }
-          controller.requestTokenChange(change);
-        } else if (replyIfDistributed(status, change.name(), isLate)) {
-          return;
+          return _ -> {
+            if (!change.isRevoked()
+                || checkBaseVersion(findToken(current.tokens(), change.name()))) {
+              controller.requestTokenChange(change);
+              scheduleNextPoll(isLate);
+            }
+          };
+        }
+        JsonObject result = describeIfDistributed(status, change.name(), isLate);
+        if (result != null) {
+          return Action.ofResult(result);
         }
       }
+      return _ -> scheduleNextPoll(isLate);
+    }
+
+    private void scheduleNextPoll(boolean isLate) {
       if (isLate) {
         throw CommandException.ofUnavailable(
             "the controller has not confirmed the change of the token; it may have no leader");
@@ -194,7 +209,8 @@ public final class TokenCommands implements CommandHandler {
       return true;
     }
 
-    private boolean replyIfDistributed(ClusterStatus status, String name, boolean isLate) {
+    private static @Nullable JsonObject describeIfDistributed(
+        ClusterStatus status, String name, boolean isLate) {
       ClusterMetadata current = status.getMetadata();
       TokenRecord token = findToken(current.tokens(), name);
       List<Integer> unconfirmedIds = new ArrayList<>();
@@ -203,13 +219,12 @@ public final class TokenCommands implements CommandHandler {
         if (!current.isRetired(nodeId)
             && (report == null || report.metadataVersion() < token.version())) {
           if (report != null && !isLate) {
-            return false;
+            return null;
           }
           unconfirmedIds.add(nodeId);
         }
       }
-      reply.succeed(describeToken(token).put("unconfirmed_nodes", unconfirmedIds).toString());
-      return true;
+      return describeToken(token).put("unconfirmed_nodes", unconfirmedIds);
     }
   }
 }

@@ -13,6 +13,7 @@ import io.tandemlog.server.session.PeerRules;
 import io.tandemlog.server.session.SessionLayer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,7 +63,17 @@ public final class PeerAdmission implements LinkListener {
    * the record has the original's address until the controller has changed it.
    */
   public String getAddress(NodeRecord node) {
-    return advertisedAddresses.getOrDefault(node.id(), node.getAddress());
+    return findAddress(advertisedAddresses, node);
+  }
+
+  /** Returns {@link #getAddress} as of now, as a function that any thread may call. */
+  public Function<NodeRecord, String> snapshotAddresses() {
+    Map<Integer, String> addresses = Map.copyOf(advertisedAddresses);
+    return node -> findAddress(addresses, node);
+  }
+
+  private static String findAddress(Map<Integer, String> addresses, NodeRecord node) {
+    return addresses.getOrDefault(node.id(), node.getAddress());
   }
 
   boolean isConnected(int nodeId) {

@@ -8,6 +8,7 @@ import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.Priority;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -32,7 +33,7 @@ public record ControlContext(int nodeId, NodeLoop loop, Messenger messenger, Cou
 
   /** Runs a small write on a worker that a long checkpoint does not occupy. */
   public <T> void writeToDisk(Supplier<T> write, Consumer<T> onDurable) {
-    loop.runBlocking(NodeLoop.WorkClass.READ, write, onDurable);
+    loop.runBlocking(Priority.CONTROL, write, onDurable);
   }
 
   public void runPeriodically(long intervalNanos, Runnable task) {

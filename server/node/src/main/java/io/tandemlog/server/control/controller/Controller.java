@@ -1,32 +1,29 @@
 package io.tandemlog.server.control.controller;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.server.control.context.NodeDescription;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.MetadataEditor;
 import io.tandemlog.server.control.metadata.NodeRecord;
 import io.tandemlog.server.control.metadata.NodeState;
-import io.tandemlog.server.control.metadata.Placement;
 import io.tandemlog.server.control.placement.NodeHealth;
-import io.tandemlog.server.control.placement.Rebalancer;
+import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.kernel.security.TokenRecord;
 import io.tandemlog.server.replication.Replica;
 import io.tandemlog.server.replication.StateMachine;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state machine of the controller's Raft group. Runs on loop 0.
  *
- * <p>The leader collects requests, applies them to a copy of the metadata together with the next
- * planned moves, and logs the delta. One delta is outstanding at a time. Requests are idempotent
- * and unanswered: a requester repeats its own until the metadata shows the effect.
+ * <p>The leader collects requests, has a worker compute a {@link Plan} from them, and logs its
+ * delta. One plan or delta is outstanding at a time. Requests are idempotent and unanswered: a
+ * requester repeats its own until the metadata shows the effect.
  */
 public final class Controller implements StateMachine {
   private static final int MAX_PENDING_EDITS = 4096;
@@ -38,13 +35,20 @@ public final class Controller implements StateMachine {
   private boolean isLeader;
   private boolean isLogUnchecked;
   private boolean isProposalOutstanding;
-  private long plannedVersion;
-  private BitSet plannedHealth = new BitSet();
+  private boolean isPlanning;
+
+  /** Identifies the current leadership. */
+  private long leaderStopCount;
+
+  /** The inputs of the last plan, if it changed nothing. */
+  private Plan.@Nullable Inputs convergedInputs;
 
   /** What the controller needs from the node that it runs on. */
   public interface Environment extends NodeHealth {
     /** Returns this node's copy of the metadata. */
     ClusterMetadata getKnownMetadata();
+
+    NodeLoop getLoop();
 
     void onOpened(Controller controller);
 
@@ -131,37 +135,26 @@ public final class Controller implements StateMachine {
     addEdit("finish " + groupId, editor -> editor.finishMove(groupId, placementVersion));
   }
 
-  /** Proposes the pending requests and the next moves, if there are any. */
+  /** Plans and then proposes the pending requests and the next moves, if there are any. */
   public void proposeChanges() {
-    if (!isLeader || isProposalOutstanding) {
+    if (!isLeader || isPlanning || isProposalOutstanding) {
       return;
     }
     if (metadata.version() == 0) {
       // Every later version comes from this log, so each node still knows only version 1.
-      propose(environment.getKnownMetadata());
+      proposeDelta(environment.getKnownMetadata().encodeDelta(0));
       return;
     }
-    if ((isLogUnchecked || environment.getKnownMetadata().version() > metadata.version())
-        && proposeLostChanges()) {
-      return;
-    }
-    isLogUnchecked = false;
-    BitSet health = sampleHealth();
-    if (pendingEdits.isEmpty()
-        && plannedVersion == metadata.version()
-        && health.equals(plannedHealth)) {
-      return;
-    }
-    MetadataEditor editor = new MetadataEditor(metadata);
-    pendingEdits.values().forEach(edit -> edit.accept(editor));
-    pendingEdits.clear();
-    Rebalancer.planMoves(editor, environment);
-    editor.deleteDrainedNodes();
-    if (editor.getResult().version() == metadata.version()) {
-      plannedVersion = metadata.version();
-      plannedHealth = health;
-    } else {
-      propose(editor.getResult());
+    ClusterMetadata known = environment.getKnownMetadata();
+    Plan.Inputs inputs =
+        new Plan.Inputs(
+            metadata,
+            isLogUnchecked || known.version() > metadata.version() ? known : null,
+            List.copyOf(pendingEdits.values()),
+            HealthSnapshot.copyOf(environment, metadata));
+    if (!isConverged(inputs)) {
+      pendingEdits.clear();
+      startPlan(inputs);
     }
   }
 
@@ -188,6 +181,7 @@ public final class Controller implements StateMachine {
   @Override
   public void onLeaderStop() {
     isLeader = false;
+    leaderStopCount++;
     pendingEdits.clear();
   }
 
@@ -212,41 +206,44 @@ public final class Controller implements StateMachine {
     }
   }
 
-  /**
-   * A controller that restarted without a majority can lack committed versions that nodes have
-   * stored. It then logs this node's whole copy, as a new version. Returns whether that is needed.
-   */
-  private boolean proposeLostChanges() {
-    ClusterMetadata known = environment.getKnownMetadata();
-    if (known.version() < metadata.version()
-        || Arrays.equals(known.encodeDelta(0), metadata.encodeDelta(0))) {
-      return false;
-    }
-    MetadataEditor editor = new MetadataEditor(known);
-    editor.markChanged();
-    proposeDelta(editor.getResult(), 0);
-    return true;
+  private boolean isConverged(Plan.Inputs inputs) {
+    return convergedInputs != null
+        && inputs.known() == null
+        && inputs.edits().isEmpty()
+        && inputs.base().version() == convergedInputs.base().version()
+        && inputs.health().equals(convergedInputs.health());
   }
 
-  private void propose(ClusterMetadata next) {
-    proposeDelta(next, metadata.version());
+  private void startPlan(Plan.Inputs inputs) {
+    long expectedStopCount = leaderStopCount;
+    long expectedKnownVersion = environment.getKnownMetadata().version();
+    isPlanning = true;
+    environment
+        .getLoop()
+        .runComputation(
+            () -> Plan.computePlan(inputs),
+            plan -> {
+              isPlanning = false;
+              if (leaderStopCount == expectedStopCount
+                  && metadata.version() == inputs.base().version()
+                  && environment.getKnownMetadata().version() == expectedKnownVersion) {
+                proposePlan(inputs, plan);
+              }
+            });
   }
 
-  private void proposeDelta(ClusterMetadata next, long baseVersion) {
-    ByteBuf delta = Unpooled.wrappedBuffer(next.encodeDelta(baseVersion));
-    isProposalOutstanding = replica.propose(delta, Unpooled.EMPTY_BUFFER);
+  private void proposePlan(Plan.Inputs inputs, Plan plan) {
+    HealthSnapshot health = HealthSnapshot.copyOf(environment, metadata);
+    byte[] delta = plan.getDelta(health);
+    if (delta != null) {
+      proposeDelta(delta);
+    }
+    // A refused proposal may have held lost changes, so the next plan compares again.
+    isLogUnchecked &= delta != null && !isProposalOutstanding;
+    convergedInputs = delta == null && health.equals(inputs.health()) ? inputs : null;
   }
 
-  private BitSet sampleHealth() {
-    BitSet health = new BitSet();
-    for (int nodeId : metadata.nodes().keySet()) {
-      health.set(2 * nodeId, environment.isUp(nodeId));
-      health.set(2 * nodeId + 1, environment.isLost(nodeId));
-    }
-    int bitIndex = 2 * metadata.nextNodeId();
-    for (Placement placement : metadata.placements()) {
-      health.set(bitIndex++, environment.hasLeader(placement.groupId()));
-    }
-    return health;
+  private void proposeDelta(byte[] delta) {
+    isProposalOutstanding = replica.propose(Unpooled.wrappedBuffer(delta), Unpooled.EMPTY_BUFFER);
   }
 }

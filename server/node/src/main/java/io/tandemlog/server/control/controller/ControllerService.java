@@ -21,6 +21,7 @@ import io.tandemlog.server.control.routing.RouteTable;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.MessageType;
+import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.security.TokenRecord;
 import java.util.HashSet;
 import java.util.List;
@@ -138,6 +139,11 @@ public final class ControllerService implements Controller.Environment {
   @Override
   public ClusterMetadata getKnownMetadata() {
     return metadata.getLatestMetadata();
+  }
+
+  @Override
+  public NodeLoop getLoop() {
+    return context.loop();
   }
 
   @Override

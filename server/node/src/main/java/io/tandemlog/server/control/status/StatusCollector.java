@@ -6,21 +6,19 @@ import io.tandemlog.server.control.command.CommandException;
 import io.tandemlog.server.control.context.ControlContext;
 import io.tandemlog.server.control.liveness.ProbeService;
 import io.tandemlog.server.control.metadata.MetadataService;
+import io.tandemlog.server.kernel.AdminService;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageType;
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Asks every node for its report. Nothing is cached: a caller's answer comes from a round that
- * started after its call, and concurrent callers share a round.
+ * started after its call, and concurrent callers share a round. One round at a time collects
+ * reports or is evaluated.
  */
 public final class StatusCollector {
   private static final int MAX_WAITER_COUNT = 256;
@@ -28,16 +26,10 @@ public final class StatusCollector {
   private final ControlContext context;
   private final MetadataService metadata;
   private final ProbeService probes;
-  private Round nextRound = new Round();
-  private @Nullable Round round;
+  private StatusRound nextRound = new StatusRound();
+  private @Nullable StatusRound round;
   private long roundNumber;
-
-  private static final class Round {
-    final List<Consumer<ClusterStatus>> waiters = new ArrayList<>();
-    final Map<Integer, NodeReport> reports = new TreeMap<>();
-    final BitSet awaitedIds = new BitSet();
-    boolean includesCounters;
-  }
+  private boolean isEvaluating;
 
   private record StatusRequest(long roundNumber, boolean includesCounters) {
     static final MessageType<StatusRequest> TYPE =
@@ -92,13 +84,22 @@ public final class StatusCollector {
                                 request.roundNumber, report, request.includesCounters))));
   }
 
-  public void collectStatus(boolean includesCounters, Consumer<ClusterStatus> waiter) {
-    if (nextRound.waiters.size() >= MAX_WAITER_COUNT) {
+  /** Has a worker run {@code evaluator} on the next round's reports, which may lack counters. */
+  public void collectStatus(AdminService.Reply reply, StatusEvaluator evaluator) {
+    collectStatus(reply, false, () -> evaluator);
+  }
+
+  /**
+   * Calls {@code query} on the loop when the next round ends, so that it can copy the loop's state.
+   * Callers that pass the same {@code query} share one evaluation.
+   */
+  public void collectStatus(
+      AdminService.Reply reply, boolean includesCounters, Supplier<StatusEvaluator> query) {
+    if (nextRound.getCallerCount() >= MAX_WAITER_COUNT) {
       throw new CommandException(
           ErrorCode.OVERLOADED, MAX_WAITER_COUNT + " status requests are already waiting");
     }
-    nextRound.waiters.add(waiter);
-    nextRound.includesCounters |= includesCounters;
+    nextRound.addCaller(reply, includesCounters, query);
     startRound();
   }
 
@@ -110,18 +111,18 @@ public final class StatusCollector {
   }
 
   private void startRound() {
-    if (round != null || nextRound.waiters.isEmpty()) {
+    if (round != null || isEvaluating || nextRound.getCallerCount() == 0) {
       return;
     }
-    Round started = nextRound;
+    StatusRound started = nextRound;
     round = started;
-    nextRound = new Round();
+    nextRound = new StatusRound();
     long number = ++roundNumber;
     for (int nodeId : metadata.getMetadata().nodes().keySet()) {
       if (probes.isUp(nodeId)) {
         started.awaitedIds.set(nodeId);
         context.sendMessage(
-            nodeId, StatusRequest.TYPE, new StatusRequest(number, started.includesCounters));
+            nodeId, StatusRequest.TYPE, new StatusRequest(number, started.includesCounters()));
       }
     }
     long timeoutMillis = 1000 + 2L * started.awaitedIds.cardinality();
@@ -148,12 +149,17 @@ public final class StatusCollector {
     }
   }
 
-  private void finishRoundIfComplete(Round current) {
+  private void finishRoundIfComplete(StatusRound current) {
     if (current.awaitedIds.isEmpty()) {
       round = null;
-      ClusterStatus status = new ClusterStatus(metadata.getMetadata(), current.reports);
-      current.waiters.forEach(waiter -> waiter.accept(status));
-      startRound();
+      isEvaluating = true;
+      current.answerCallers(
+          context.loop(),
+          metadata.getMetadata(),
+          () -> {
+            isEvaluating = false;
+            startRound();
+          });
     }
   }
 }

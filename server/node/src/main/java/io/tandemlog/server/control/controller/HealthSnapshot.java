@@ -1,0 +1,40 @@
+package io.tandemlog.server.control.controller;
+
+import io.tandemlog.server.control.metadata.ClusterMetadata;
+import io.tandemlog.server.control.metadata.Placement;
+import io.tandemlog.server.control.placement.NodeHealth;
+import java.util.BitSet;
+
+/** A copy of the nodes' and groups' health that a worker may read. Its sets never change. */
+record HealthSnapshot(BitSet upIds, BitSet lostIds, BitSet ledGroupIndexes, int partitionCount)
+    implements NodeHealth {
+  static HealthSnapshot copyOf(NodeHealth health, ClusterMetadata metadata) {
+    BitSet upIds = new BitSet();
+    BitSet lostIds = new BitSet();
+    for (int nodeId : metadata.nodes().keySet()) {
+      upIds.set(nodeId, health.isUp(nodeId));
+      lostIds.set(nodeId, health.isLost(nodeId));
+    }
+    BitSet ledGroupIndexes = new BitSet();
+    int groupIndex = 0;
+    for (Placement placement : metadata.placements()) {
+      ledGroupIndexes.set(groupIndex++, health.hasLeader(placement.groupId()));
+    }
+    return new HealthSnapshot(upIds, lostIds, ledGroupIndexes, metadata.getPartitionCount());
+  }
+
+  @Override
+  public boolean isUp(int nodeId) {
+    return upIds.get(nodeId);
+  }
+
+  @Override
+  public boolean isLost(int nodeId) {
+    return lostIds.get(nodeId);
+  }
+
+  @Override
+  public boolean hasLeader(int groupId) {
+    return ledGroupIndexes.get(ClusterMetadata.getGroupIndex(groupId, partitionCount));
+  }
+}

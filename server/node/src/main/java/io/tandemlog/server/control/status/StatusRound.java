@@ -1,0 +1,68 @@
+package io.tandemlog.server.control.status;
+
+import io.tandemlog.server.control.command.CommandException;
+import io.tandemlog.server.control.metadata.ClusterMetadata;
+import io.tandemlog.server.control.status.StatusEvaluator.Action;
+import io.tandemlog.server.kernel.AdminService.Reply;
+import io.tandemlog.server.kernel.NodeLoop;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/** The callers and the reports of one status round. */
+final class StatusRound {
+  final Map<Integer, NodeReport> reports = new TreeMap<>();
+  final BitSet awaitedIds = new BitSet();
+
+  private final Map<Supplier<StatusEvaluator>, List<Reply>> repliesByQuery = new LinkedHashMap<>();
+  private int callerCount;
+  private boolean includesCounters;
+
+  void addCaller(Reply reply, boolean needsCounters, Supplier<StatusEvaluator> query) {
+    repliesByQuery.computeIfAbsent(query, _ -> new ArrayList<>()).add(reply);
+    callerCount++;
+    includesCounters |= needsCounters;
+  }
+
+  int getCallerCount() {
+    return callerCount;
+  }
+
+  boolean includesCounters() {
+    return includesCounters;
+  }
+
+  /** Evaluates each query once, on a worker. {@link #reports} must not change after this call. */
+  void answerCallers(NodeLoop loop, ClusterMetadata metadata, Runnable onEvaluated) {
+    List<StatusEvaluator> evaluators = repliesByQuery.keySet().stream().map(Supplier::get).toList();
+    List<List<Reply>> replies = List.copyOf(repliesByQuery.values());
+    loop.runComputation(
+        () -> {
+          ClusterStatus status = new ClusterStatus(metadata, reports);
+          return evaluators.stream().map(evaluator -> runEvaluator(evaluator, status)).toList();
+        },
+        actions -> {
+          for (int i = 0; i < actions.size(); i++) {
+            Action action = actions.get(i);
+            replies
+                .get(i)
+                .forEach(reply -> CommandException.runStep(reply, () -> action.run(reply)));
+          }
+          onEvaluated.run();
+        });
+  }
+
+  private static Action runEvaluator(StatusEvaluator evaluator, ClusterStatus status) {
+    try {
+      return evaluator.evaluateStatus(status);
+    } catch (CommandException e) {
+      return _ -> {
+        throw e;
+      };
+    }
+  }
+}
