@@ -18,12 +18,12 @@ public record MemorySettings(long streamCacheBytes, long unstoredBytes, long max
   /** The unit of the setting {@code recent-records}. */
   public static final int RECORD_BYTES = RecentIndex.ENTRY_BYTES;
 
-  /** Above 2, because a partition requests its checkpoint at twice its share. */
-  private static final int MAX_UNSTORED_FACTOR = 3;
+  /** The heap that a node needs without any load, with a margin. */
+  private static final long BASE_HEAP_BYTES = 24 << 20;
 
   /** Returns the defaults for a node whose maximum heap size is {@code heapBytes}. */
   public static MemorySettings createDefault(long heapBytes) {
-    return new MemorySettings(0, 0, MAX_UNSTORED_FACTOR * (heapBytes / 8))
+    return new MemorySettings(0, 0, (heapBytes - BASE_HEAP_BYTES) / 8 * 3)
         .withCounts(Math.min(heapBytes / 1024, 4_000_000), Math.min(heapBytes / 256, 8_000_000));
   }
 
@@ -33,7 +33,8 @@ public record MemorySettings(long streamCacheBytes, long unstoredBytes, long max
     return new MemorySettings(
         cachedStreamCount * STREAM_BYTES,
         recordBytes,
-        Math.max(maxUnstoredBytes, MAX_UNSTORED_FACTOR * recordBytes));
+        // A partition requests its checkpoint at twice its share.
+        Math.max(maxUnstoredBytes, 2 * recordBytes));
   }
 
   public int getCachedStreamCount() {

@@ -42,7 +42,7 @@ class PartitionMemoryTest {
 
     assertThat(scenario.getCount("replication.checkpoint_written"))
         .isGreaterThan(3L * STREAM_COUNT * STREAM_BYTES / MAX_UNSTORED_BYTES);
-    assertAppendLoadsStream("stream-0");
+    assertCursorCommitLoadsStream("stream-0");
   }
 
   @Test
@@ -50,7 +50,7 @@ class PartitionMemoryTest {
     FollowEvents events = FollowEvents.followStream(client, "stream-0", Position.earliest());
     writeStreamsWithCursors();
 
-    assertAppendLoadsStream("stream-0");
+    assertCursorCommitLoadsStream("stream-0");
     events.awaitTexts(scenario, List.of("first", "second"));
   }
 
@@ -77,18 +77,25 @@ class PartitionMemoryTest {
   }
 
   @Test
-  void concurrentAppendsToLargeColdStreamsKeepOffsetsAndCursors() {
+  void appendsLoadNoCursorsAndCheckpointsKeepThem() {
     writeStreamsWithCursors();
-    List<String> streams = createNames("stream-", STREAM_COUNT);
+    List<String> streams = createNames("stream-", STREAM_COUNT / 2);
+    scenario.commit(client, appendToAll("text", streams.toArray(String[]::new)));
+    scenario.cluster.waitUntilQuiescent();
+    long waitCount = scenario.getCount("partition.apply_waited_for_streams");
 
-    streams.stream()
-        .map(stream -> client.commit(appendToAll("second", stream).build()))
-        .toList()
-        .forEach(scenario.cluster::waitFor);
+    scenario.commit(client, appendToAll("text", streams.toArray(String[]::new)));
+    scenario.cluster.waitUntilQuiescent();
 
+    assertThat(scenario.getCount("partition.apply_waited_for_streams"))
+        .as("without their cursors, all streams fit into the cache")
+        .isEqualTo(waitCount);
+    String cursor = formatCursorName(7);
+    assertThat(scenario.cluster.waitFor(client.listStreams("", "", 1000))).hasSize(STREAM_COUNT);
     assertThat(scenario.cluster.waitFor(client.stat(streams)))
-        .hasSize(STREAM_COUNT)
-        .allMatch(state -> state.nextOffset() == 2 && state.cursors().size() == CURSOR_COUNT);
+        .hasSameSizeAs(streams)
+        .allMatch(state -> state.nextOffset() == 3 && state.cursors().size() == CURSOR_COUNT)
+        .allMatch(state -> state.cursors().get(cursor) == 7);
   }
 
   @Test
@@ -106,10 +113,11 @@ class PartitionMemoryTest {
     results.forEach(result -> assertThat(scenario.cluster.waitFor(result)).hasSize(500));
   }
 
-  private void assertAppendLoadsStream(String stream) {
+  private void assertCursorCommitLoadsStream(String stream) {
     scenario.cluster.waitUntilQuiescent();
     long waitCount = scenario.getCount("partition.apply_waited_for_streams");
-    scenario.commit(client, appendToAll("second", stream));
+    scenario.commit(
+        client, appendToAll("second", stream).setCursor(stream, formatCursorName(0), 0));
     scenario.cluster.waitUntilQuiescent();
 
     assertThat(scenario.getCount("partition.apply_waited_for_streams") - waitCount)
@@ -124,10 +132,14 @@ class PartitionMemoryTest {
     for (String stream : createNames("stream-", STREAM_COUNT)) {
       Transaction.Builder builder = appendToAll("first", stream);
       for (int i = 0; i < CURSOR_COUNT; i++) {
-        builder.setCursor(stream, "c".repeat(CURSOR_NAME_BYTES) + i, i);
+        builder.setCursor(stream, formatCursorName(i), i);
       }
       scenario.commit(client, builder);
     }
+  }
+
+  private static String formatCursorName(int index) {
+    return "c".repeat(CURSOR_NAME_BYTES) + index;
   }
 
   private static List<String> createNames(String prefix, int count) {

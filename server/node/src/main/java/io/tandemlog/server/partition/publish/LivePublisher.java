@@ -202,7 +202,7 @@ public final class LivePublisher {
     void addStream(Stream stream) {
       pinnedStreams.add(stream);
       remainingRunCount++;
-      streams.whenLoaded(stream, this);
+      streams.whenOffsetsLoaded(stream, this);
     }
 
     @Override

@@ -43,7 +43,9 @@ public final class StreamListing {
       if (stream == null || Arrays.compareUnsigned(stream.getBytes(), endName) >= 0) {
         return true;
       }
-      StreamState state = removeCursors(stream.getState());
+      StreamState state =
+          new StreamState(
+              stream.getFirstOffset(), stream.getNextOffset(), stream.isDeleted(), Map.of());
       page.put(stream.getBytes(), state);
       nextChangedName = StoreKeys.getSuccessor(stream.getBytes());
       if (isListed(state) && ++listedChangedCount == limit) {

@@ -30,7 +30,7 @@ final class ChangedStreams {
   private final long firstNumber;
 
   private final List<Stream> streams = new ArrayList<>();
-  private final List<Map<String, Long>> cursors = new ArrayList<>();
+  private final List<@Nullable CursorMap> cursors = new ArrayList<>();
   private final LongArrayList fields = new LongArrayList();
 
   /** The first streams of the list. Only listings extend it, so commits do not pay for it. */
@@ -65,8 +65,12 @@ final class ChangedStreams {
     if (stream.changeNumber < firstNumber) {
       stream.changeNumber = firstNumber + streams.size();
       streams.add(stream);
-      heapBytes += SLOT_BYTES + stream.getHeapBytes();
-      cursors.add(stream.getCursors());
+      heapBytes +=
+          SLOT_BYTES
+              + Stream.OVERHEAD_BYTES
+              + stream.getBytes().length
+              + getCheckpointBytes(stream.getCursorMap());
+      cursors.add(stream.getCursorMap());
       fields.add(stream.firstOffset);
       fields.add(stream.nextOffset);
       fields.add(stream.isSealed ? 1 : 0);
@@ -77,21 +81,33 @@ final class ChangedStreams {
   /** Records a change of the stream's first offset, seal or cursors. */
   void updateStream(Stream stream) {
     int slot = addStream(stream);
-    if (cursors.set(slot, stream.getCursors()) instanceof CursorMap previous) {
-      heapBytes -= previous.getHeapBytes();
-    }
-    heapBytes += stream.getCursorBytes();
+    CursorMap previous = cursors.set(slot, stream.getCursorMap());
+    heapBytes += getCheckpointBytes(stream.getCursorMap()) - getCheckpointBytes(previous);
     fields.set(FIELD_COUNT * slot + FIRST_OFFSET, stream.firstOffset);
     fields.set(FIELD_COUNT * slot + IS_SEALED, stream.isSealed ? 1 : 0);
   }
 
-  /** Returns the state of a stream that got {@code recordCount} records since it was added. */
+  /**
+   * Returns the state of a stream that got {@code recordCount} records since it was added, without
+   * omitted cursors.
+   */
   StreamState getState(int slot, int recordCount) {
+    CursorMap slotCursors = cursors.get(slot);
     return new StreamState(
         fields.getLong(FIELD_COUNT * slot + FIRST_OFFSET),
         fields.getLong(FIELD_COUNT * slot + START_OFFSET) + recordCount,
         fields.getLong(FIELD_COUNT * slot + IS_SEALED) != 0,
-        cursors.get(slot));
+        slotCursors == null ? Map.of() : slotCursors);
+  }
+
+  /** Returns whether the stream's cursors are unchanged, and only in the store. */
+  boolean hasOmittedCursors(int slot) {
+    CursorMap slotCursors = cursors.get(slot);
+    return slotCursors != null && slotCursors.isPlaceholder();
+  }
+
+  private static int getCheckpointBytes(@Nullable CursorMap cursorMap) {
+    return cursorMap == null ? 0 : cursorMap.getCheckpointBytes();
   }
 
   /**

@@ -12,11 +12,30 @@ final class CursorMap extends TreeMap<String, Long> {
 
   private int heapBytes = MAP_BYTES;
 
+  /** The length of the stored state if this is a placeholder for its cursors, and otherwise 0. */
+  private int omittedBytes;
+
   CursorMap() {}
 
   CursorMap(CursorMap source) {
     super(source);
     heapBytes = source.heapBytes;
+  }
+
+  /** Returns a placeholder for cursors that are only in the store, in about {@code storedBytes}. */
+  static CursorMap createPlaceholder(int storedBytes) {
+    CursorMap placeholder = new CursorMap();
+    placeholder.omittedBytes = storedBytes;
+    return placeholder;
+  }
+
+  boolean isPlaceholder() {
+    return omittedBytes > 0;
+  }
+
+  /** Returns the heap during a checkpoint, which reads the omitted cursors to write them again. */
+  int getCheckpointBytes() {
+    return heapBytes + omittedBytes;
   }
 
   void setCursor(String name, Long value) {

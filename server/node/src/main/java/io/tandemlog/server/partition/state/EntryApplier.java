@@ -90,23 +90,24 @@ public final class EntryApplier {
     for (Operation operation : entry.operations()) {
       if (operation instanceof Prepare prepare) {
         for (StreamWrite write : prepare.writes()) {
-          resolveStream(write.name(), isPreload);
+          resolveStream(write.name(), write.hasConditionsOrCursors(), isPreload);
         }
       } else if (operation instanceof Operation.Trim trim) {
-        resolveStream(trim.name(), isPreload);
+        resolveStream(trim.name(), false, isPreload);
       } else if (operation instanceof Operation.Delete delete) {
-        resolveStream(delete.name(), isPreload);
+        resolveStream(delete.name(), false, isPreload);
       }
     }
   }
 
-  private void resolveStream(StreamName name, boolean isPreload) {
-    Stream stream = state.streams.findForWrite(name);
+  private void resolveStream(StreamName name, boolean needsCursors, boolean isPreload) {
+    Stream stream = state.streams.findForWrite(name, needsCursors);
     if (stream != null) {
       resolved.add(stream);
     } else if (loadingNames.add(name)) {
       state.streams.loadForWrite(
           name,
+          needsCursors,
           isPreload,
           () -> {
             loadingNames.remove(name);

@@ -1,5 +1,7 @@
 package io.tandemlog.server.partition.state;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -22,6 +24,7 @@ import java.util.function.Function;
 /** Moves a partition's changes since its last checkpoint from memory to the store. */
 public final class PartitionCheckpoint implements StateMachine.Checkpoint {
   private final PartitionState state;
+  private final KeyValueReader store;
   private final byte[] encodedState;
   private final RecentIndex index;
   private final Consumer<KeyValueStore.Batch> keyWriter;
@@ -47,6 +50,7 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
     onStored = state.hasUnstoredTrims ? onTrimsStored : () -> {};
     state.hasUnstoredTrims = false;
     this.state = state;
+    this.store = store;
     encodedState = StateCodec.encode(state);
     index = state.recentIndex.createView();
     keyWriter = state.keys.startCheckpoint(keyPolicy);
@@ -85,10 +89,13 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
     int[] slots = changes.sortSlots();
     ByteBuf scratch = Unpooled.buffer();
     for (int slot : slots) {
-      changes.getState(slot, records.getRecordCount(slot)).write(scratch.clear());
-      batch.put(
-          PartitionKeys.getStreamKey(partitionId, streams.get(slot)),
-          ByteBufUtil.getBytes(scratch));
+      byte[] key = PartitionKeys.getStreamKey(partitionId, streams.get(slot));
+      StreamState stream = changes.getState(slot, records.getRecordCount(slot));
+      if (changes.hasOmittedCursors(slot)) {
+        stream = addStoredCursors(stream, key);
+      }
+      stream.write(scratch.clear());
+      batch.put(key, ByteBufUtil.getBytes(scratch));
     }
     IndexUpdate retention = retentionUpdater.apply(batch);
     for (int slot : slots) {
@@ -100,5 +107,12 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
       retention.addStream(streams.get(slot), stream.firstOffset(), chunk);
     }
     retention.storeTotals();
+  }
+
+  private StreamState addStoredCursors(StreamState stream, byte[] key) {
+    StreamState stored =
+        StreamState.readCompact(Unpooled.wrappedBuffer(requireNonNull(store.get(key))));
+    return new StreamState(
+        stream.firstOffset(), stream.nextOffset(), stream.isDeleted(), stored.cursors());
   }
 }

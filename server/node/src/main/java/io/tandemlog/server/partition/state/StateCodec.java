@@ -159,7 +159,9 @@ public final class StateCodec {
     }
     Iterator<Stream> streams =
         Arrays.stream(prepare.writes())
-            .map(write -> state.streams.loadBlocking(write.name(), store))
+            .map(
+                write ->
+                    state.streams.loadBlocking(write.name(), write.hasConditionsOrCursors(), store))
             .iterator();
     PartitionState.createWrites(transaction, prepare, streams);
     for (PendingWrite write : transaction.writes) {

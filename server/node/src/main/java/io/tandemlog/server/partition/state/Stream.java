@@ -71,7 +71,22 @@ public final class Stream extends StreamName implements CacheWarmer.Source {
     return pending == null ? null : pending.peek().transaction;
   }
 
+  boolean isLoaded(boolean needsCursors) {
+    return isLoaded && !(needsCursors && hasOmittedCursors());
+  }
+
+  private boolean hasOmittedCursors() {
+    return cursors != null && cursors.isPlaceholder();
+  }
+
+  @Nullable CursorMap getCursorMap() {
+    return cursors;
+  }
+
   Map<String, Long> getCursors() {
+    if (hasOmittedCursors()) {
+      throw new IllegalStateException("the cursors of stream \"" + this + "\" are not loaded");
+    }
     return cursors == null ? Map.of() : cursors;
   }
 
@@ -89,7 +104,8 @@ public final class Stream extends StreamName implements CacheWarmer.Source {
     for (CursorChange change : changes) {
       if (change.isSet()) {
         if (changed == null) {
-          changed = cursors == null ? new CursorMap() : new CursorMap(cursors);
+          changed =
+              getCursors() instanceof CursorMap current ? new CursorMap(current) : new CursorMap();
         }
         changed.setCursor(change.name(), change.newValue());
       }
@@ -97,29 +113,38 @@ public final class Stream extends StreamName implements CacheWarmer.Source {
     cursors = changed != null ? changed : cursors;
   }
 
-  /** Returns the state that clients see. */
+  /** Returns the state that clients see. The cursors must be loaded. */
   public StreamState getState() {
     return new StreamState(firstOffset, nextOffset, isDeleted(), getCursors());
   }
 
-  void load(byte @Nullable [] stored) {
-    isLoaded = true;
-    if (stored != null) {
+  /**
+   * Loads the parts that are missing; the others may be newer than {@code stored}. Omits the
+   * cursors if {@code stored} is longer than {@code maxBytes}.
+   */
+  void load(byte @Nullable [] stored, int maxBytes) {
+    if (stored != null && !isLoaded(true)) {
       StreamState state = StreamState.readCompact(Unpooled.wrappedBuffer(stored));
-      firstOffset = state.firstOffset();
-      nextOffset = state.nextOffset();
-      isSealed = state.isDeleted();
-      if (!state.cursors().isEmpty()) {
+      if (!isLoaded) {
+        firstOffset = state.firstOffset();
+        nextOffset = state.nextOffset();
+        isSealed = state.isDeleted();
+      }
+      if (state.cursors().isEmpty()) {
+        cursors = null;
+      } else if (stored.length > maxBytes) {
+        cursors = CursorMap.createPlaceholder(stored.length);
+      } else {
         cursors = new CursorMap();
         state.cursors().forEach(cursors::setCursor);
       }
     }
+    isLoaded = true;
   }
 
-  /** Drops the cursors, which must be in the store, until the next load. The offsets stay valid. */
-  void unloadCursors() {
-    isLoaded = false;
-    cursors = null;
+  /** Drops the cursors, which must be in the store, until a load needs them. */
+  void omitCursors() {
+    cursors = CursorMap.createPlaceholder(getCursorBytes());
   }
 
   void appendRecord(RecentIndex index, int slot, long position, int length, long timestamp) {

@@ -36,6 +36,9 @@ public final class StreamCache {
   /** The heap of a pending load: its stream, its queue entry and its callback. */
   private static final int LOAD_BYTES = 256;
 
+  /** A load that needs no cursors omits those of a longer state. A small cache lowers the limit. */
+  private static final int MAX_EAGER_STATE_BYTES = 128;
+
   /** The cursors that a stream keeps while only its subscribers keep it in memory. */
   private static final int MAX_SUBSCRIBED_CURSOR_BYTES = 512;
 
@@ -71,7 +74,7 @@ public final class StreamCache {
   private boolean hasAllStreams;
 
   /** The callback of an optional load may run while its stream is still not loaded. */
-  private record Load(Stream stream, boolean isOptional, Runnable callback) {}
+  private record Load(Stream stream, boolean needsCursors, boolean isOptional, Runnable callback) {}
 
   /** {@code capacityBytes} gives the heap of written streams above which clean ones are evicted. */
   public StreamCache(
@@ -122,42 +125,54 @@ public final class StreamCache {
 
   /** Runs {@code callback} once the pinned stream is loaded, at once if it is already. */
   public void whenLoaded(Stream stream, Runnable callback) {
-    if (stream.isLoaded) {
+    loadForRead(stream, true, callback);
+  }
+
+  /** Like {@link #whenLoaded}, for a {@code callback} that reads no cursor. */
+  public void whenOffsetsLoaded(Stream stream, Runnable callback) {
+    loadForRead(stream, false, callback);
+  }
+
+  private void loadForRead(Stream stream, boolean needsCursors, Runnable callback) {
+    if (stream.isLoaded(needsCursors)) {
       callback.run();
     } else {
-      enqueueLoad(readLoads, new Load(stream, false, callback));
+      enqueueLoad(readLoads, new Load(stream, needsCursors, false, callback));
     }
   }
 
   /** Returns the stream if it is loaded, for a write. It stays until {@link #evictExcess}. */
-  @Nullable Stream findForWrite(StreamName name) {
+  @Nullable Stream findForWrite(StreamName name, boolean needsCursors) {
     Stream stream = getOrCreate(name);
     if (!stream.isCached) {
       stream.isCached = true;
       cachedBytes += stream.getHeapBytes();
       evictionOrder.add(stream);
     }
-    return stream.isLoaded ? stream : null;
+    return stream.isLoaded(needsCursors) ? stream : null;
   }
 
   /**
    * Loads a stream that {@link #findForWrite} did not return, ahead of the loads for reads. With
    * {@code isOptional} it is skipped if the earlier states of its batch are large.
    */
-  void loadForWrite(StreamName name, boolean isOptional, Runnable callback) {
+  void loadForWrite(StreamName name, boolean needsCursors, boolean isOptional, Runnable callback) {
     Stream stream = pin(name);
     Runnable completion =
         () -> {
           unpin(stream);
           callback.run();
         };
-    enqueueLoad(writeLoads, new Load(stream, isOptional, completion));
+    enqueueLoad(writeLoads, new Load(stream, needsCursors, isOptional, completion));
   }
 
   /** Loads a stream on the calling worker, before the loop uses this cache. */
-  Stream loadBlocking(StreamName name, KeyValueReader reader) {
-    if (findForWrite(name) == null) {
-      loadStream(getOrCreate(name), reader.get(PartitionKeys.getStreamKey(partitionId, name)));
+  Stream loadBlocking(StreamName name, boolean needsCursors, KeyValueReader reader) {
+    if (findForWrite(name, needsCursors) == null) {
+      loadStream(
+          getOrCreate(name),
+          needsCursors,
+          reader.get(PartitionKeys.getStreamKey(partitionId, name)));
     }
     return getOrCreate(name);
   }
@@ -170,7 +185,7 @@ public final class StreamCache {
       streams.remove(stream);
       hasAllStreams &= stream.changeNumber < 0;
     } else if (stream.getCursorBytes() > MAX_SUBSCRIBED_CURSOR_BYTES) {
-      stream.unloadCursors();
+      stream.omitCursors();
     }
   }
 
@@ -266,11 +281,15 @@ public final class StreamCache {
     return capacityBytes.getAsLong() + (hasPreloadedStreams ? getMaxLoadCount() * LOAD_BYTES : 0);
   }
 
-  private void loadStream(Stream stream, byte @Nullable [] stored) {
-    stream.load(stored);
+  private void loadStream(Stream stream, boolean needsCursors, byte @Nullable [] stored) {
+    int previousBytes = stream.getCursorBytes();
+    int maxEagerBytes =
+        (int) Math.min(MAX_EAGER_STATE_BYTES, capacityBytes.getAsLong() / MAX_LOAD_BATCH);
+    stream.load(stored, needsCursors ? Integer.MAX_VALUE : maxEagerBytes);
     if (stream.isCached) {
-      cachedBytes += stream.getCursorBytes();
-      extraEvictionSteps += 2 * stream.getCursorBytes() / Stream.OVERHEAD_BYTES;
+      int addedBytes = stream.getCursorBytes() - previousBytes;
+      cachedBytes += addedBytes;
+      extraEvictionSteps += 2 * addedBytes / Stream.OVERHEAD_BYTES;
     }
   }
 
@@ -339,9 +358,8 @@ public final class StreamCache {
     }
     for (int i = 0; i < batch.size(); i++) {
       Load load = batch.get(i);
-      // An earlier load of the same stream wins: the stream may have changed since.
-      if (i < states.length && !load.stream.isLoaded) {
-        loadStream(load.stream, states[i]);
+      if (i < states.length) {
+        loadStream(load.stream, load.needsCursors, states[i]);
       }
       if (i < states.length || load.isOptional) {
         load.callback.run();
