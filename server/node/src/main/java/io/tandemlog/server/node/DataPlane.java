@@ -75,9 +75,11 @@ public final class DataPlane implements PartitionMetrics {
   }
 
   /** Makes one attempt to replace a damaged record, if its partition has a replica here. */
-  public void repairRecord(int partitionId, StreamName name, long offset) {
+  public void repairRecord(int partitionId, StreamName name, long offset, Runnable onFinished) {
     if (partitions != null) {
-      partitions.onDamagedRecord(partitionId, name, offset);
+      partitions.repairRecord(partitionId, name, offset, onFinished);
+    } else {
+      onFinished.run();
     }
   }
 

@@ -26,8 +26,11 @@ record NodeScrubTarget(
   }
 
   @Override
-  public void repairRecord(int partitionId, StreamName name, long offset) {
+  public void repairRecord(int partitionId, StreamName name, long offset, Runnable onFinished) {
+    Runnable reportFinish = () -> loops.getFirst().execute(onFinished);
     int index = MessageTargets.getLoopIndex(partitionId, loops.size());
-    loops.get(index).execute(() -> dataPlanes.get(index).repairRecord(partitionId, name, offset));
+    loops
+        .get(index)
+        .execute(() -> dataPlanes.get(index).repairRecord(partitionId, name, offset, reportFinish));
   }
 }

@@ -277,9 +277,15 @@ public final class PartitionHost
   }
 
   public void onDamagedRecord(int partitionId, StreamName name, long offset) {
+    repairRecord(partitionId, name, offset, () -> {});
+  }
+
+  public void repairRecord(int partitionId, StreamName name, long offset, Runnable onFinished) {
     PartitionMachine machine = machines.get(partitionId);
     if (machine != null) {
-      repair.repair(machine.replica, name, offset);
+      repair.repair(machine.replica, name, offset, onFinished);
+    } else {
+      onFinished.run();
     }
   }
 }

@@ -3,6 +3,7 @@ package io.tandemlog.storage.log;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.storage.SharedLog;
 import java.nio.ByteBuffer;
+import java.util.function.LongBinaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -118,11 +119,38 @@ final class LogScanner {
   }
 
   /** Verifies each record, even of a verified batch: one larger than the window is read twice. */
-  void visitBatch(long start, long end, SharedLog.RecordVisitor visitor) {
+  private void visitBatch(long start, long end, SharedLog.RecordVisitor visitor) {
+    visitBatch(start, end, this::findIntactRecord, visitor);
+  }
+
+  /** Like a recovery's visit, but faster: a damaged range may include intact records. */
+  void locateDamage(long start, long end, SharedLog.RecordVisitor visitor) {
+    visitBatch(start, end, this::skipDamagedRecords, visitor);
+  }
+
+  /**
+   * Follows the lengths of damaged records, and tries every position only if they lead to no frame.
+   */
+  private long skipDamagedRecords(long start, long limit) {
+    for (long position = start; position + FrameFormat.HEADER_BYTES <= limit; ) {
+      int length = load(position, Integer.BYTES).getInt();
+      if (isIntactRecord(position, length, limit)) {
+        return position;
+      }
+      position += FrameFormat.HEADER_BYTES + Integer.toUnsignedLong(length);
+      if (position == limit) {
+        return limit;
+      }
+    }
+    return findIntactRecord(start, limit);
+  }
+
+  private void visitBatch(
+      long start, long end, LongBinaryOperator recordFinder, SharedLog.RecordVisitor visitor) {
     FrameFormat.Trailer trailer = readTrailer(end);
     long recordsEnd = trailer == null ? end : end - trailer.sealBytes();
     for (long position = start; position < recordsEnd; ) {
-      long recordPosition = findIntactRecord(position, recordsEnd);
+      long recordPosition = recordFinder.applyAsLong(position, recordsEnd);
       if (recordPosition > position) {
         visitor.visitDamage(position, recordPosition);
         position = recordPosition;

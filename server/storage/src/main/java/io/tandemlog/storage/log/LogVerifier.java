@@ -51,7 +51,7 @@ final class LogVerifier implements Verifier {
     long end = scanner.verifyBatch(start, inspector::isIntactPayload);
     if (end == LogScanner.DAMAGED) {
       end = scanner.findBatchEnd(start, Math.min(endPosition, start + partBytes));
-      scanner.visitBatch(start, end, new DamageLocator());
+      scanner.locateDamage(start, end, new DamageLocator());
     }
     position = start < getStartPosition() ? start : end;
   }

@@ -91,6 +91,22 @@ class ScrubTest {
   }
 
   @Test
+  void repairRunsAsFastAsThePeersAnswer() {
+    appendRecords(400);
+    scenario.runFor(PASS_NANOS);
+    flipBits(first, 2000);
+    long highestCount = 0;
+    for (int step = 0; step < 400; step++) {
+      long earlierCount = scenario.getCount("record.repaired");
+      scenario.runFor(SECOND / 10);
+      highestCount = Math.max(highestCount, scenario.getCount("record.repaired") - earlierCount);
+    }
+
+    assertThat(highestCount).isGreaterThan(64);
+    assertThat(getState(first)).isEqualTo(State.VERIFIED);
+  }
+
+  @Test
   void unrepairedRecordsMakeTheClusterUnhealthy() {
     appendRecords(50);
     scenario.runFor(PASS_NANOS);

@@ -13,25 +13,26 @@ import java.util.List;
 
 /** Finds one partition's stored records that lie in damaged ranges and fail their checksums. */
 final class DamageSearch {
-  private static final int TARGET_PAGE_RECORDS = 64;
+  private static final int TARGET_PAGE_RECORDS = 1024;
 
   private final LoopContext context;
   private final int partitionId;
   private final DamagedRanges ranges;
   private final IndexWalk walk;
   private final ByteBuf buffer = Unpooled.buffer();
-  private List<DamagedRecord> records = new ArrayList<>();
-  private int readCount;
+  private List<RecordLocation> records = new ArrayList<>();
+
   private boolean isFirstPage = true;
 
-  record DamagedRecord(StreamName name, long offset) {}
+  record RecordLocation(StreamName name, long offset, long position, int length) {}
 
   /**
    * The result of one job.
    *
+   * @param records those in damaged ranges, for {@link #selectDamagedRecords}
    * @param damagedPayloadCount unpublished transactions, whose records have no offset to fetch yet
    */
-  record Page(List<DamagedRecord> records, long damagedPayloadCount, boolean hasMore) {}
+  record Page(List<RecordLocation> records, long damagedPayloadCount, boolean hasMore) {}
 
   DamageSearch(LoopContext context, int partitionId, DamagedRanges ranges) {
     this.context = context;
@@ -51,9 +52,20 @@ final class DamageSearch {
             : 0;
     isFirstPage = false;
     records = new ArrayList<>();
-    readCount = 0;
+
     boolean hasMore = walk.visitPage();
     return new Page(records, payloadCount, hasMore);
+  }
+
+  /** Returns the {@code candidates} that fail their checksums. Blocks, and is thread-safe. */
+  List<RecordLocation> selectDamagedRecords(List<RecordLocation> candidates) {
+    ByteBuf bytes = Unpooled.buffer();
+    return candidates.stream()
+        .filter(
+            record ->
+                !context.log().readUncached(record.position, record.length, bytes.clear())
+                    || !StoredRecord.isIntact(bytes, 0, record.length))
+        .toList();
   }
 
   private boolean isDamagedPayload(PayloadLocation payload) {
@@ -64,18 +76,14 @@ final class DamageSearch {
   }
 
   private boolean searchChunk(StreamName name, IndexChunk chunk, long liveOffset) {
-    if (readCount >= TARGET_PAGE_RECORDS) {
+    if (records.size() >= TARGET_PAGE_RECORDS) {
       return false;
     }
     for (long offset = liveOffset; offset < chunk.getEndOffset(); offset++) {
       long position = chunk.getPosition(offset);
       int length = chunk.getLength(offset);
       if (ranges.overlaps(position, length)) {
-        readCount++;
-        if (!context.log().readUncached(position, length, buffer.clear())
-            || !StoredRecord.isIntact(buffer, 0, length)) {
-          records.add(new DamagedRecord(name, offset));
-        }
+        records.add(new RecordLocation(name, offset, position, length));
       }
     }
     return true;

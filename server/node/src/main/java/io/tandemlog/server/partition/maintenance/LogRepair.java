@@ -2,9 +2,14 @@ package io.tandemlog.server.partition.maintenance;
 
 import io.netty.buffer.Unpooled;
 import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.Priority;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a node independent of the damaged ranges of its log, which are never rewritten. A round
@@ -16,7 +21,9 @@ final class LogRepair {
   private static final long MAX_ROUND_DELAY_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   /** Keeps the requests within what {@link RecordRepair} accepts at a time. */
-  private static final long PAUSE_NANOS_PER_RECORD = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final int MAX_RUNNING_REPAIRS = 32;
+
+  private static final int RECORDS_PER_READ_JOB = 128;
 
   /** A record that recovery skips, as it does all types from 128 on. */
   private static final byte FILLER_RECORD_TYPE = (byte) 129;
@@ -99,6 +106,10 @@ final class LogRepair {
     boolean isCheckpointed;
 
     long foundCount;
+    private int runningCount;
+
+    /** The rest of the search, while it waits for a repair to finish. */
+    private @Nullable Runnable continuation;
 
     Round(DamagedRanges ranges) {
       this.ranges = ranges;
@@ -130,30 +141,74 @@ final class LogRepair {
           .runBlocking(
               Priority.MAINTENANCE,
               search::searchPage,
-              page -> {
-                foundCount += page.records().size() + page.damagedPayloadCount();
-                damagedRecordCount = Math.max(damagedRecordCount, foundCount);
-                repairRecords(
-                    partitionId,
-                    page.records().iterator(),
-                    page.hasMore()
-                        ? () -> searchPage(partitionId, search)
-                        : () -> searchPartition(partitionId + 1));
-              });
+              page ->
+                  verifyRecords(
+                      search,
+                      page.records(),
+                      damaged -> {
+                        foundCount += damaged.size() + page.damagedPayloadCount();
+                        damagedRecordCount = Math.max(damagedRecordCount, foundCount);
+                        repairRecords(
+                            partitionId,
+                            damaged.iterator(),
+                            page.hasMore()
+                                ? () -> searchPage(partitionId, search)
+                                : () -> searchPartition(partitionId + 1));
+                      }));
+    }
+
+    /**
+     * Reads in parallel: a damaged entry can hold hundreds of records, and each is one disk read.
+     */
+    private void verifyRecords(
+        DamageSearch search,
+        List<DamageSearch.RecordLocation> candidates,
+        Consumer<List<DamageSearch.RecordLocation>> onVerified) {
+      List<DamageSearch.RecordLocation> damaged = new ArrayList<>();
+      if (candidates.isEmpty()) {
+        onVerified.accept(damaged);
+        return;
+      }
+      int[] remainingJobCount = {Math.ceilDiv(candidates.size(), RECORDS_PER_READ_JOB)};
+      for (int start = 0; start < candidates.size(); start += RECORDS_PER_READ_JOB) {
+        var part =
+            candidates.subList(start, Math.min(candidates.size(), start + RECORDS_PER_READ_JOB));
+        context
+            .loop()
+            .runBlocking(
+                NodeLoop.WorkClass.READ,
+                () -> search.selectDamagedRecords(part),
+                found -> {
+                  damaged.addAll(found);
+                  if (--remainingJobCount[0] == 0) {
+                    onVerified.accept(damaged);
+                  }
+                });
+      }
     }
 
     private void repairRecords(
-        int partitionId, Iterator<DamageSearch.DamagedRecord> records, Runnable onDone) {
-      if (!records.hasNext()) {
-        onDone.run();
-        return;
+        int partitionId, Iterator<DamageSearch.RecordLocation> records, Runnable onDone) {
+      while (records.hasNext()) {
+        if (runningCount == MAX_RUNNING_REPAIRS) {
+          continuation = () -> repairRecords(partitionId, records, onDone);
+          return;
+        }
+        DamageSearch.RecordLocation record = records.next();
+        context.counters().increment("scrub.damaged_record");
+        runningCount++;
+        target.repairRecord(partitionId, record.name(), record.offset(), this::onRepairFinished);
       }
-      DamageSearch.DamagedRecord record = records.next();
-      context.counters().increment("scrub.damaged_record");
-      target.repairRecord(partitionId, record.name(), record.offset());
-      context
-          .loop()
-          .schedule(PAUSE_NANOS_PER_RECORD, () -> repairRecords(partitionId, records, onDone));
+      onDone.run();
+    }
+
+    private void onRepairFinished() {
+      runningCount--;
+      Runnable next = continuation;
+      continuation = null;
+      if (next != null) {
+        next.run();
+      }
     }
   }
 }

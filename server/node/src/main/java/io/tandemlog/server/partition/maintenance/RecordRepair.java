@@ -26,19 +26,48 @@ public final class RecordRepair {
   private final UpstreamRequests upstream;
   private final Set<Address> inProgress = new HashSet<>();
 
+  /**
+   * The attempts of the last {@link #TIMEOUT_NANOS}, which a failing read must not repeat at once.
+   */
+  private final Set<Address> recentAttempts = new HashSet<>();
+
   private record Address(StreamName name, long offset) {}
+
+  /** Ends at its timeout or when its copy is stored, whichever comes first. */
+  private final class RepairAttempt {
+    final Address address;
+    private final Runnable onFinished;
+    private boolean isFinished;
+
+    RepairAttempt(Address address, Runnable onFinished) {
+      this.address = address;
+      this.onFinished = onFinished;
+    }
+
+    void finish() {
+      if (!isFinished) {
+        isFinished = true;
+        inProgress.remove(address);
+        onFinished.run();
+      }
+    }
+  }
 
   public RecordRepair(LoopContext context, UpstreamRequests upstream) {
     this.context = context;
     this.upstream = upstream;
   }
 
-  public void repair(Replica replica, StreamName name, long offset) {
+  /** Runs {@code onFinished} once the copy is stored, or the attempt has failed. */
+  public void repair(Replica replica, StreamName name, long offset, Runnable onFinished) {
     int[] peers = replica.getPeerVoters();
     Address address = new Address(name, offset);
-    if (inProgress.size() >= MAX_CONCURRENT_REPAIRS || !inProgress.add(address)) {
+    if (inProgress.size() >= MAX_CONCURRENT_REPAIRS || !recentAttempts.add(address)) {
+      onFinished.run();
       return;
     }
+    inProgress.add(address);
+    RepairAttempt attempt = new RepairAttempt(address, onFinished);
     LOGGER.warn(
         "Offset {} of stream \"{}\" is unreadable here; asking {} other replicas",
         offset,
@@ -57,7 +86,7 @@ public final class RecordRepair {
 
           @Override
           protected void onResult(ByteBuf result) {
-            storeCopy(replica, address, result);
+            storeCopy(replica, attempt, result);
           }
         };
     if (peers.length > 0) {
@@ -69,11 +98,13 @@ public final class RecordRepair {
             TIMEOUT_NANOS,
             () -> {
               upstream.cancel(fetch);
-              inProgress.remove(address);
+              recentAttempts.remove(address);
+              attempt.finish();
             });
   }
 
-  private void storeCopy(Replica replica, Address address, ByteBuf result) {
+  private void storeCopy(Replica replica, RepairAttempt attempt, ByteBuf result) {
+    Address address = attempt.address;
     // A record that is still in the recent index can be repaired once a checkpoint has stored it.
     // If the peer has trimmed the record, the checkpoint stores the trim here too.
     replica.requestCheckpoint();
@@ -86,7 +117,11 @@ public final class RecordRepair {
     RecordMover mover = new RecordMover(context, replica.getGroupId());
     if (StoredRecord.isIntact(record, 0, record.readableBytes())
         && mover.appendCopy(address.name, address.offset, RecordMover.ANY_POSITION, record)) {
-      mover.commit(() -> context.counters().increment("record.repaired"));
+      mover.commit(
+          () -> {
+            context.counters().increment("record.repaired");
+            attempt.finish();
+          });
     }
   }
 }

@@ -10,6 +10,9 @@ public interface ScrubTarget {
   /** Starts a checkpoint of every group, which raises that position. */
   void checkpointNode(Runnable onDurable);
 
-  /** Makes one attempt to replace a record by another replica's copy. */
-  void repairRecord(int partitionId, StreamName name, long offset);
+  /**
+   * Makes one attempt to replace a record by another replica's copy, and then runs {@code
+   * onFinished} on loop 0.
+   */
+  void repairRecord(int partitionId, StreamName name, long offset, Runnable onFinished);
 }
