@@ -49,6 +49,23 @@ and did not recur after a fix to the proof of re-added learners.
 
 With real processes, one flipped bit on each of 1, 2 and 3 killed nodes lost none of 24,000 records, with no quarantine.
 
+A later run of 1,500 seeds found that `trust-disk` gave up entries without asking a replica that had just restarted. Every member that is not retired must now answer.
+
+## Speed of the repair
+
+The audit saw 13 repairs a second. One node of three was restarted with 1,235 of 120,000 records of 2 KB damaged. The machine was overloaded, and the runs were not alternated.
+
+| Version, each including the previous | From the first to the last request | Until verified |
+|---|---|---|
+| Whole batches reported, 10 ms between requests | 32 s | 49 s |
+| Single log records reported | 36 s, 40 s | 42 s, 49 s |
+| A window of 32 requests instead of the pause | 45 s | 56 s |
+| Parallel reads in the search | 38 s | 44 s |
+| The scrub follows a damaged record's length | 13 s | 29 s |
+
+The three middle steps were guesses, and showed no gain by themselves. The requests' times then showed bursts of about 200 a second between long gaps. The first step had made
+the scrub try every position of a damaged record, and the scrub pauses seven times as long as it works.
+
 ## Limits
 
 - If every copy of a group's last entries is destroyed, nothing shows that they existed, and the longest remaining log wins.
