@@ -7,7 +7,7 @@ The fixes for lost records and wrong answers were meant to leave the product as 
 - At 14be79c, `failover` at 50,000/s gave 10,276 to 11,028 exchanges per CPU-second, against 10,774 to 11,203.
 - A new rule expired 2 million streams in about 70 s instead of under 20 s ([retention-index.md](retention-index.md)).
 
-The first was within the noise when repeated. The second is only partly fixed. Old and new builds ran alternately on an otherwise idle machine of 32 cores, and the profiles are async-profiler's.
+The first was within the noise when repeated. The second is only partly fixed. A third, under a size limit, was found and is not fixed. Old and new builds ran alternately on an otherwise idle machine of 32 cores, and the profiles are async-profiler's.
 
 ## Commits
 
@@ -35,6 +35,17 @@ Most suspects were wrong guesses. These are shares of the servers' samples in tw
 A new node now starts with two tables instead of one, and so reaches its first compaction one flush sooner.
 That is probably all of the last row: over the whole of `failover`, compactions took 1.7 to 2.0 CPU-s, against 1.8 to 2.7 in 0.1.0. A higher trigger
 would only move that compaction out of a short benchmark. So none of these was changed. The additional opening of the store at a start was not measured.
+
+## Commits under a size limit
+
+| `peak` at 100,000/s for 25 s with `--retention 1GiB`, three runs | 0.1.0 | With the changes below |
+|---|---|---|
+| Exchanges per CPU-second | 16,830, 16,618, 17,159 | 14,215, 13,985, 14,113 |
+| Delivery p99, ms | 48, 38, 38 | 129, 177, 173 |
+| CPU-seconds of the workers | 21, 21, 20 | 35, 37, 39 |
+
+In one earlier profile, `RetentionPass` and `SizeMeter` had about 3.5% of the samples each. The probable cause, not tested, is that more trims are logged, and all at once.
+0.1.0 made a pass only after a checkpoint, at a random time, and then paused in proportion to its work. Now all leaders start on one round of permits, and repeat their passes as the cutoff advances.
 
 ## Mass expiry
 
