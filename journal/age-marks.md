@@ -23,7 +23,8 @@ Two simplifications pass all 608 schedules, and the model still detects its 27 m
 - **Only marks carry the age.** The plan was a field in every entry. A mark is an entry of its own, which replication applies without
   the state machine, so a commit costs nothing more, and old entries keep their layout. A replica takes the age when it applies a mark, so an overwritten entry never counts.
 - **A mark raises no clock,** unless a client's submit time is at or above it. An idle partition's marks then repeat one timestamp, its list of marks does not grow,
-  and its state machine is not checkpointed again.
+  and its state machine is not checkpointed again. Marks at first also started the checkpoint timer, and 10 of 20,000 seeds then failed
+  the check that an idle cluster goes quiet. A mark now waits for a checkpoint that something else causes, and that check is as strict as before.
 
 ## Idle cost
 

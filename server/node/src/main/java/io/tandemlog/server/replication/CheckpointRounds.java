@@ -24,6 +24,7 @@ final class CheckpointRounds {
 
   private boolean isRunning;
   private boolean isTimerScheduled;
+  private boolean needsFinalCycle;
   private long durableReplayPosition;
   private volatile long triggerPosition;
   private volatile long recoveryPosition;
@@ -64,6 +65,7 @@ final class CheckpointRounds {
         caller,
         hosts -> {
           schedule.noteChange(hosts.getFirst().loop.getNanos());
+          needsFinalCycle = true;
           startRoundIfDue(hosts);
         });
   }
@@ -123,8 +125,12 @@ final class CheckpointRounds {
         () -> {
           isRunning = false;
           // Records that arrived after their slice's turn may be in its groups' checkpoints, and
-          // so leave no group changed.
-          if (!schedule.hasChanges() && control.log.getEndPosition() > durableReplayPosition) {
+          // so leave no group changed. One more cycle covers them; age marks must not cause
+          // another.
+          if (needsFinalCycle
+              && !schedule.hasChanges()
+              && control.log.getEndPosition() > durableReplayPosition) {
+            needsFinalCycle = false;
             schedule.noteChange(control.loop.getNanos());
           }
           callbacks.forEach(Runnable::run);

@@ -137,7 +137,7 @@ final class GroupWriter {
     for (ByteBuf part : parts) {
       state.endPosition += part.readableBytes();
     }
-    host.markDirty(state);
+    host.markDirty(state, parts[0].getUnsignedByte(parts[0].readerIndex()));
     host.logSync.requestSync();
     return position;
   }

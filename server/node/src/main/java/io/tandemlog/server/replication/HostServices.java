@@ -69,6 +69,15 @@ final class HostServices {
     this.checkpointer = new Checkpointer(context, settings, groups.values(), node.rounds);
   }
 
+  /** An age mark alone starts no checkpoint, or an idle node would never stop writing them. */
+  void markDirty(GroupState state, int recordType) {
+    if (recordType == RecordType.AGE_MARK) {
+      state.isDirty = true;
+    } else {
+      markDirty(state);
+    }
+  }
+
   void markDirty(GroupState state) {
     state.isDirty = true;
     checkpointer.noteChange();

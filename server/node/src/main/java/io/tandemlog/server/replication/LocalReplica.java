@@ -356,7 +356,7 @@ final class LocalReplica implements Replica {
       }
       state.appliedIndex = index;
       state.entries.setOperations(index, null);
-      host.markDirty(state);
+      host.markDirty(state, operations.type);
       appliedBytes += operations.getHeapBytes();
     }
   }

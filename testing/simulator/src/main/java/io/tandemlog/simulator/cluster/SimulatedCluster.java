@@ -131,10 +131,12 @@ public final class SimulatedCluster {
         network.addHost(hostPrefix + "client" + clientCount++).startProcess(1);
     ClientBuilder builder =
         TandemClient.builder()
-            .servers(nodes.stream().map(SimulatedNode::getAddress).toList())
             .token(secret)
             .eventLoop(process.getLoop(0))
             .handlerExecutor(process.getLoop(0)::execute);
+    if (!nodes.isEmpty()) {
+      builder.servers(nodes.stream().map(SimulatedNode::getAddress).toList());
+    }
     configurer.accept(builder);
     return new SimulatedClient(process, builder.build());
   }

@@ -43,8 +43,7 @@ public final class DiskTrustOperator {
         .flatMap(node -> node.getReplicaStatuses().stream())
         .anyMatch(
             replica ->
-                !replica.hasProof()
-                    && !replica.lacksEntries()
+                !replica.lacksEntries()
                     && replica.leaderId() == Raft.NO_MEMBER
                     && !nodeIds.containsAll(replica.configuration().getElectorate()));
   }

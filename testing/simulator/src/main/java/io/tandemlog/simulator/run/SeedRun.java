@@ -7,7 +7,6 @@ import io.tandemlog.checker.history.HistoryChecker;
 import io.tandemlog.checker.history.Request;
 import io.tandemlog.checker.history.SeenState;
 import io.tandemlog.checker.history.Violation;
-import io.tandemlog.server.replication.ReplicationSettings;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.ReplicaStatuses;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
@@ -33,11 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One seed: faults under load, then a period without faults in which everything must finish. */
 public final class SeedRun {
-  private static final Set<String> CHECKPOINT_COUNTERS =
-      Set.of("replication.checkpoint_round", "replication.checkpoint_written");
-
-  /** The idle time after which a partition's age marks are 80 s apart. */
-  private static final long RARE_AGE_MARKS_NANOS = 800 * SECOND;
 
   private static final long MAX_EVENTS_PER_NODE = 5_000_000;
   private static final int MAX_FINAL_READ_COUNT = 50;
@@ -152,7 +146,7 @@ public final class SeedRun {
       injector.runFinalFaults();
     }
     if (random.nextInt(8) == 0) {
-      waitUntilIdle();
+      cluster.waitUntilNoProblem(this::findActivity);
     }
     workload.getClients().forEach(client -> checkBuffers(client.getProcess()));
     cluster.getNodes().forEach(node -> checkBuffers(node.getProcess()));
@@ -252,29 +246,13 @@ public final class SeedRun {
     return connectionCounts;
   }
 
-  /**
-   * Age marks cause checkpoints, but their interval grows with the idle time. With a short
-   * checkpoint interval, the checkpoints pause only once the marks are far enough apart.
-   */
-  private void waitUntilIdle() {
-    cluster.waitUntilNoProblem(() -> findActivity(CHECKPOINT_COUNTERS));
-    if (cluster.getSettings().replication().equals(ReplicationSettings.createTiny())) {
-      // This wait costs as many events as tens of seeds.
-      if (scheduler.getRandom().nextInt(16) > 0) {
-        return;
-      }
-      scheduler.runFor(RARE_AGE_MARKS_NANOS);
-    }
-    cluster.waitUntilNoProblem(() -> findActivity(Set.of()));
-  }
-
   /** Describes the recovery paths that run within the next seconds. An idle cluster runs none. */
-  private @Nullable String findActivity(Set<String> ignoredCounters) {
+  private @Nullable String findActivity() {
     Map<String, Long> earlierCounts = cluster.getCounts();
     scheduler.runFor(2 * SECOND);
     Map<String, Long> changedCounts = cluster.getCounts();
     changedCounts.entrySet().removeAll(earlierCounts.entrySet());
-    changedCounts.keySet().removeAll(ignoredCounters);
+
     return changedCounts.isEmpty() ? null : "the end of " + changedCounts.keySet();
   }
 

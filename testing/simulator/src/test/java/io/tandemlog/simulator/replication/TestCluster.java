@@ -183,9 +183,11 @@ final class TestCluster {
     for (int nodeId : voterIds) {
       getNode(nodeId).runOnHost(groupId, host -> host.createGroup(groupId, voterIds));
     }
-    for (int nodeId : targetIds) {
-      if (Arrays.stream(voterIds).noneMatch(id -> id == nodeId) || findLeader(groupId) != null) {
-        getNode(nodeId).runOnHost(groupId, host -> host.createLearner(groupId));
+    // As in the product, members have a replica without a leader, for a unanimous election.
+    for (TestNode node : nodes) {
+      if (targetIds.contains(node.id)
+          || (findLeader(groupId) == null && isListedAsMember(groupId, node.id))) {
+        node.runOnHost(groupId, host -> host.createLearner(groupId));
       }
     }
     TestNode leader = findLeader(groupId);
@@ -212,5 +214,11 @@ final class TestCluster {
         node.runOnHost(groupId, host -> host.removeReplica(groupId));
       }
     }
+  }
+
+  private boolean isListedAsMember(int groupId, int nodeId) {
+    return nodes.stream()
+        .map(node -> node.getStatus(groupId))
+        .anyMatch(status -> status != null && status.configuration().isMember(nodeId));
   }
 }

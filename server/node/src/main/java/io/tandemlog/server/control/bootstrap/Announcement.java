@@ -56,6 +56,10 @@ record Announcement(
     }
   }
 
+  boolean hasSameStoredIncarnation(Announcement other) {
+    return clusterId == other.clusterId && storedIncarnationId == other.storedIncarnationId;
+  }
+
   boolean isWaiting() {
     return incarnationId == PeerRules.NO_INCARNATION;
   }
@@ -66,7 +70,7 @@ record Announcement(
    * of them counts.
    */
   boolean conflictsWith(Announcement other) {
-    if (clusterId == other.clusterId && storedIncarnationId == other.storedIncarnationId) {
+    if (hasSameStoredIncarnation(other)) {
       return isNewCopyKnownTo(other) || other.isNewCopyKnownTo(this);
     }
     return clusterId != other.clusterId

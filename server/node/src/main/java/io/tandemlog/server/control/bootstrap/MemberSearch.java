@@ -214,6 +214,7 @@ public final class MemberSearch {
     List<Announcement> members = new ArrayList<>(answers);
     members.removeIf(Announcement::isWaiting);
     members.sort(Comparator.comparingInt(Announcement::nodeId));
+    List<Announcement> witnesses = List.copyOf(members);
     List<Announcement> conflicting = members.stream().filter(own::conflictsWith).toList();
     conflicting.forEach(
         other ->
@@ -223,7 +224,8 @@ public final class MemberSearch {
                         && member.incarnationId() == other.incarnationId()));
     // The session may be with a dead process, so the next round calls its address.
     duplicateAddress =
-        members.stream()
+        witnesses.stream()
+            .filter(member -> members.contains(member) || own.hasSameStoredIncarnation(member))
             .filter(member -> member.incarnationId() != own.incarnationId())
             .map(member -> member.addresses().get(context.nodeId()))
             .filter(Objects::nonNull)

@@ -48,6 +48,13 @@ public final class Electability {
     Predicate<VoterState> grantsVote = voter -> voter.canVoteFor(candidate.lastEntry());
     return candidate.configuration().isMember(candidateId)
         && grantsVote.test(candidate.voterState())
+        // A majority that has lost all its state elects nobody.
+        && !candidate
+            .configuration()
+            .hasQuorum(
+                id ->
+                    replicas.containsKey(id)
+                        && replicas.get(id).voterState().canVoteFor(EntryId.NONE))
         && areVotesSufficient(candidate.configuration(), replicas, grantsVote);
   }
 
