@@ -58,8 +58,7 @@ public final class EntryApplier {
     }
     state.apply(entry, resolved.iterator(), payloadPosition);
     preloadedEntryCount = Math.max(0, preloadedEntryCount - 1);
-    state.streams.setHasPreloadedStreams(preloadedEntryCount > 0);
-    state.streams.evictExcess(2 * resolved.size());
+    state.streams.onEntryApplied(resolved.size(), preloadedEntryCount > 0);
     resolved.clear();
     return true;
   }
@@ -71,8 +70,6 @@ public final class EntryApplier {
       resolveStreams(Entry.decode(upcomingEntries.remove(), allocator), true);
       preloadedEntryCount++;
     }
-    // A stream that is evicted before its entry applies would cost a disk read for each entry.
-    state.streams.setHasPreloadedStreams(true);
   }
 
   /** Drops the announcement of this entry, and those of earlier entries that were overwritten. */

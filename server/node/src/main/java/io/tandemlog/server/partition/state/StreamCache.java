@@ -61,8 +61,11 @@ public final class StreamCache {
   /** Further steps for the next eviction, so that it keeps up with the loads of large streams. */
   private int extraEvictionSteps;
 
-  /** Whether streams have been loaded for queued entries. They may exceed the capacity. */
+  /** Whether streams have been loaded for queued entries. They may exceed the capacity, because evicting them would cost a disk read for each entry. */
   private boolean hasPreloadedStreams;
+
+  /** Whether an entry waits for loads. An eviction could then make it wait again and again. */
+  private boolean hasWaitingEntry;
 
   private int loadJobCount;
   private boolean isLoadScheduled;
@@ -157,6 +160,8 @@ public final class StreamCache {
    * {@code isOptional} it is skipped if the earlier states of its batch are large.
    */
   void loadForWrite(StreamName name, boolean needsCursors, boolean isOptional, Runnable callback) {
+    hasWaitingEntry = true;
+    hasPreloadedStreams = true;
     Stream stream = pin(name);
     Runnable completion =
         () -> {
@@ -202,12 +207,15 @@ public final class StreamCache {
     }
   }
 
-  void setHasPreloadedStreams(boolean hasPreloadedStreams) {
+  /** Evicts in proportion to the {@code streamCount} streams of the entry. */
+  void onEntryApplied(int streamCount, boolean hasPreloadedStreams) {
     this.hasPreloadedStreams = hasPreloadedStreams;
+    hasWaitingEntry = false;
+    evictExcess(2 * streamCount);
   }
 
   /** Examines about {@code stepCount} of the oldest streams while the cache is over capacity. */
-  void evictExcess(int stepCount) {
+  private void evictExcess(int stepCount) {
     long limitBytes = getLimitBytes();
     int maxSteps = Math.min(stepCount + extraEvictionSteps, evictionOrder.size());
     extraEvictionSteps = 0;
@@ -364,6 +372,10 @@ public final class StreamCache {
       if (i < states.length || load.isOptional) {
         load.callback.run();
       }
+    }
+    if (!hasWaitingEntry) {
+      // A read may have added cursors to a cached stream.
+      evictExcess(0);
     }
     startLoads();
   }
