@@ -20,7 +20,7 @@ depend on active streams, and a loop must never read the disk.
    their fsync, not after applying, so their misses are off the commit path.
 
 The risk of option 3 is one worker round trip per entry while every entry has a new stream. So a miss loads
-the cold streams of all queued entries in one batch. Decoding every entry twice to prefetch was the first
+the cold streams of the queued entries in one batch, [up to a limit](memory-in-bytes.md). Decoding every entry twice to prefetch was the first
 idea; it would tax the common case, where nothing is cold, so the queue is scanned only after a miss.
 
 Idempotency keys are the exception. Nearly every key is cold, so only the leader looks, before it logs.

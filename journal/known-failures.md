@@ -100,7 +100,5 @@ was after the first fix above, and before the target also required every transac
 
 Found by reading, and not reproduced:
 
-- A leader's queue of stream loads is bounded only by the follows that asked. A client that
-  opens and cancels follows faster than the disk answers is not refused.
 - Closing a connection sends one unsubscribe message per stream without waiting for the lane. A million
   255-byte names come close to the session's hard limit, past which the session is reset.
