@@ -3,6 +3,7 @@ package io.tandemlog.server.partition.state;
 import io.tandemlog.server.kernel.BulkWork;
 import io.tandemlog.server.kernel.CacheWarmer;
 import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.kernel.WarmableSet;
 import io.tandemlog.server.messages.StreamName;
@@ -61,7 +62,10 @@ public final class StreamCache {
   /** Further steps for the next eviction, so that it keeps up with the loads of large streams. */
   private int extraEvictionSteps;
 
-  /** Whether streams have been loaded for queued entries. They may exceed the capacity, because evicting them would cost a disk read for each entry. */
+  /**
+   * Whether streams have been loaded for queued entries. They may exceed the capacity, because
+   * evicting them would cost a disk read for each entry.
+   */
   private boolean hasPreloadedStreams;
 
   /** Whether an entry waits for loads. An eviction could then make it wait again and again. */
@@ -332,9 +336,7 @@ public final class StreamCache {
       }
       loadJobCount++;
       loop.runBlocking(
-          NodeLoop.WorkClass.LOOKUP,
-          () -> readStates(batch),
-          states -> finishLoads(queue, batch, states));
+          Priority.COMMIT, () -> readStates(batch), states -> finishLoads(queue, batch, states));
     }
   }
 
