@@ -58,5 +58,5 @@ but those, the log buffer and the JVM add up to more than 200 MB.
 
 ## Not bounded by these budgets
 
-Follows (about 250 bytes each; a token can limit them), the kernel's socket buffers, the buffers of TLS, and what
+Follows (see [budgets.md](budgets.md)), the kernel's socket buffers, the buffers of TLS, and what
 peers have sent to a loop that lags, which is one lane window per peer.

@@ -26,7 +26,7 @@ late or repeated push therefore needs no handling of its own. The follow is behi
   leader's answer to the first request still matched, the request would count as done and the new leader
   would never hear of it. A repeated request gets a new token.
 - **One silent partition holding the fetch budget.** Fetches to a paused node would block the connection's
-  other follows. A fetch stops counting after 250 ms, and none starts while a partition has no leader.
+  other follows. Each partition has a minimum share ([budgets.md](budgets.md)), and no fetch starts while a partition has no leader.
 
 ## Reads reuse follows
 

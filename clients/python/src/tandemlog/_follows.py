@@ -44,6 +44,8 @@ class FollowTable:
         # The subscriptions with a retryable error. A timer reopens a few, and each success more.
         self._refused: deque[Subscription] = deque()
         self._is_probe_scheduled = False
+        # A refusal overtakes the confirmations of earlier opens, so those show no free capacity.
+        self._is_refused_since_probe = False
         self._credit_queue: set[Subscription] = set()
         # The consumers that may have queued records. A stall check is scheduled if there is one.
         self._watched: set[Consumer] = set()
@@ -122,7 +124,8 @@ class FollowTable:
             offset = reader.read_varint()
             subscription.history_id = reader.data[reader.index : reader.index + 1]
             self._on_opened(subscription, offset)
-            self._reopen_refused(_REOPENS_PER_SUCCESS)
+            if not self._is_refused_since_probe:
+                self._reopen_refused(_REOPENS_PER_SUCCESS)
         elif frame_type == wire.FOLLOW_CAUGHT_UP:
             subscription.on_caught_up()
             subscription.consumer.mark_ready(subscription)
@@ -226,6 +229,7 @@ class FollowTable:
         self._unsubscribe(subscription)
         if error.is_retryable:
             self._refused.append(subscription)
+            self._is_refused_since_probe = True
             if not self._is_probe_scheduled:
                 _logger.warning("follows are refused and will be retried: %s", error)
                 self._schedule_probe()
@@ -242,6 +246,7 @@ class FollowTable:
 
     def _send_probe(self) -> None:
         self._is_probe_scheduled = False
+        self._is_refused_since_probe = False
         if self._refused:
             self._reopen_refused(_REOPENS_PER_PROBE)
             self._schedule_probe()

@@ -12,11 +12,16 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Maps a client's follows to subscriptions on the current connection. Runs on the loop. */
 final class FollowTable {
+  private static final Logger LOG = LoggerFactory.getLogger(FollowTable.class);
   private static final long STALL_CHECK_INTERVAL_NANOS = 10_000_000;
   private static final int REOPEN_BACKOFF_LEVEL = 7;
+  private static final int REOPENS_PER_PROBE = 16;
+  private static final int REOPENS_PER_SUCCESS = 2;
 
   /** A gateway handles all that it has received at once, so a bulk open is paced. */
   private static final int OPENS_PER_BURST = 512;
@@ -33,6 +38,9 @@ final class FollowTable {
   private final BitSet usedIds = new BitSet();
   private final ArrayDeque<BufferedFollow> openQueue = new ArrayDeque<>();
 
+  /** The follows with a retryable error. A timer reopens a few, and each success some more. */
+  private final ArrayDeque<BufferedFollow> refusedFollows = new ArrayDeque<>();
+
   /** The follows that may have queued records. */
   private List<BufferedFollow> watched = new ArrayList<>();
 
@@ -41,6 +49,11 @@ final class FollowTable {
   private int lowestFreeId;
   private int burstOpenCount;
   private boolean isSendDeferred;
+  private boolean isProbeScheduled;
+
+  /** A refusal overtakes the confirmations of earlier opens, so those show no free capacity. */
+  private boolean isRefusedSinceProbe;
+
   private boolean isStallCheckScheduled;
 
   FollowTable(ClientContext context, GatewayConnection gateway, int budgetBytes) {
@@ -79,6 +92,7 @@ final class FollowTable {
         queueToOpen(follow);
       }
     }
+    reopenRefusedFollows(Integer.MAX_VALUE);
     followsById.clear();
     usedIds.clear();
     lowestFreeId = 0;
@@ -111,6 +125,9 @@ final class FollowTable {
       case FrameType.FOLLOW_OPENED -> {
         follow.onOpened(Wire.readVarint(body), body.isReadable() ? body.readByte() : 0);
         context.statistics.increment(Counter.FOLLOW_OPENS);
+        if (!isRefusedSinceProbe) {
+          reopenRefusedFollows(REOPENS_PER_SUCCESS);
+        }
       }
       case FrameType.FOLLOW_CAUGHT_UP -> follow.onCaughtUp();
       case FrameType.FOLLOW_ENDED -> onEnded(follow, ErrorDetail.read(body));
@@ -149,11 +166,39 @@ final class FollowTable {
   private void onEnded(BufferedFollow follow, ErrorDetail error) {
     if (error.code().isRetryable()) {
       unsubscribe(follow);
-      context.loop.schedule(
-          context.getBackoffNanos(REOPEN_BACKOFF_LEVEL), () -> queueToOpen(follow));
+      follow.isQueuedToOpen = true;
+      refusedFollows.add(follow);
+      isRefusedSinceProbe = true;
+      if (!isProbeScheduled) {
+        LOG.warn("follows are refused and will be retried: {}: {}", error.code(), error.message());
+        scheduleProbe();
+      }
     } else {
       follow.end(TandemException.ofFailure(error));
       update(follow);
+    }
+  }
+
+  private void scheduleProbe() {
+    isProbeScheduled = true;
+    context.loop.schedule(context.getBackoffNanos(REOPEN_BACKOFF_LEVEL), this::sendProbe);
+  }
+
+  private void sendProbe() {
+    isProbeScheduled = false;
+    isRefusedSinceProbe = false;
+    if (!refusedFollows.isEmpty()) {
+      reopenRefusedFollows(REOPENS_PER_PROBE);
+      scheduleProbe();
+    }
+  }
+
+  private void reopenRefusedFollows(int maxCount) {
+    int previousSize = openQueue.size();
+    while (openQueue.size() - previousSize < maxCount && !refusedFollows.isEmpty()) {
+      BufferedFollow follow = refusedFollows.remove();
+      follow.isQueuedToOpen = false;
+      queueToOpen(follow);
     }
   }
 

@@ -8,6 +8,7 @@ import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.server.control.balancing.PartitionMetrics;
 import io.tandemlog.server.gateway.connection.Gateway;
 import io.tandemlog.server.gateway.connection.GatewaySample;
+import io.tandemlog.server.gateway.follow.FollowMemory;
 import io.tandemlog.server.kernel.AdminService;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.NodeLoop;
@@ -34,9 +35,16 @@ public final class DataPlane implements PartitionMetrics {
   private final int loopCount;
   private final DataSettings settings;
   private final Gateway gateway;
+  private final FollowMemory followMemory;
   private @Nullable PartitionHost partitions;
 
-  public DataPlane(NodeLoop loop, int loopCount, AdminService admin, DataSettings settings) {
+  public DataPlane(
+      NodeLoop loop,
+      int loopCount,
+      AdminService admin,
+      DataSettings settings,
+      FollowMemory followMemory) {
+    this.followMemory = followMemory;
     this.loopCount = loopCount;
     this.settings = settings;
     gateway =
@@ -53,7 +61,7 @@ public final class DataPlane implements PartitionMetrics {
    */
   public StateMachine.Factory start(LoopContext context) {
     UpstreamRequests upstream = new UpstreamRequests(context);
-    gateway.start(context, upstream);
+    gateway.start(context, upstream, followMemory);
     partitions =
         new PartitionHost(context, loopCount, settings, new RecordRepair(context, upstream));
     partitions.start();

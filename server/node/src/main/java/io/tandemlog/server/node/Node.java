@@ -15,6 +15,7 @@ import io.tandemlog.server.control.context.NodeDescription;
 import io.tandemlog.server.control.context.NodeServices;
 import io.tandemlog.server.control.disk.DiskNotNeededException;
 import io.tandemlog.server.control.disk.StoredMembership;
+import io.tandemlog.server.gateway.follow.FollowMemory;
 import io.tandemlog.server.kernel.AdminService;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Counters;
@@ -91,9 +92,13 @@ public final class Node {
     this.settings = settings;
     controlLoop = loops.getFirst();
     counters = loops.stream().map(_ -> new Counters()).toList();
+    FollowMemory followMemory = new FollowMemory(settings.data().followBytes());
     dataPlanes =
         loops.stream()
-            .map(loop -> new DataPlane(loop, loops.size(), getAdminService(), settings.data()))
+            .map(
+                loop ->
+                    new DataPlane(
+                        loop, loops.size(), getAdminService(), settings.data(), followMemory))
             .toList();
     hosts = new ReplicationHost[loops.size()];
     authenticator = new TokenAuthenticator(settings.authenticator());

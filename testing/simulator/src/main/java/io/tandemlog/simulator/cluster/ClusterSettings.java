@@ -190,6 +190,7 @@ public record ClusterSettings(
         isRetryWindowShort && random.nextBoolean() ? Duration.ofSeconds(6) : defaults.keyWindow(),
         random.nextInt(4) == 0 ? 32 << 10 << random.nextInt(4) : defaults.admissionBytes(),
         isRetryWindowShort ? 16 << 10 : defaults.clientBufferBytes(),
+        defaults.followBytes(),
         createRandomMemorySettings(random, defaults.memory()),
         isRetryWindowShort ? 8 << 10 : defaults.keyFilterBytes(),
         random.nextInt(4) == 0 ? defaults.maintenanceInterval() : Duration.ofMillis(200));

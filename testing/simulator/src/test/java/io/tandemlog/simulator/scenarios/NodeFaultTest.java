@@ -50,6 +50,7 @@ class NodeFaultTest {
             data.keyWindow(),
             data.admissionBytes(),
             data.clientBufferBytes(),
+            data.followBytes(),
             data.memory(),
             data.keyFilterBytes(),
             data.maintenanceInterval()));

@@ -162,6 +162,7 @@ class PartitionMemoryTest {
                 data.keyWindow(),
                 data.admissionBytes(),
                 data.clientBufferBytes(),
+                data.followBytes(),
                 new MemorySettings(
                     loopCount * CACHE_BYTES,
                     loopCount * UNSTORED_BYTES,

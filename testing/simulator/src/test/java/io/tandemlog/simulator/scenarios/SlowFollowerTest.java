@@ -65,6 +65,7 @@ class SlowFollowerTest {
             data.keyWindow(),
             data.admissionBytes(),
             data.clientBufferBytes(),
+            data.followBytes(),
             data.memory().withCounts(2, 16),
             data.keyFilterBytes(),
             data.maintenanceInterval()));

@@ -46,6 +46,13 @@ final class DataOptions {
   @Nullable Long clientBufferBytes;
 
   @Option(
+      names = "--follow-memory",
+      paramLabel = "SIZE",
+      converter = ByteSizes.class,
+      description = "The budget for the follows of the node's clients.")
+  @Nullable Long followBytes;
+
+  @Option(
       names = "--cached-streams",
       paramLabel = "N",
       description =
@@ -124,6 +131,8 @@ final class DataOptions {
             defaults.clientBufferBytes(),
             1 << 20,
             heapBytes),
+        Ranges.selectLong(
+            "--follow-memory", followBytes, defaults.followBytes(), 1 << 20, heapBytes),
         defaults
             .memory()
             .withCounts(

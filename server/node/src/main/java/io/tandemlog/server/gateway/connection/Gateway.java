@@ -13,6 +13,7 @@ import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.server.gateway.commit.CommitBudget;
 import io.tandemlog.server.gateway.commit.FullPartitions;
 import io.tandemlog.server.gateway.follow.ConnectionFollows;
+import io.tandemlog.server.gateway.follow.FollowMemory;
 import io.tandemlog.server.gateway.follow.FollowScan;
 import io.tandemlog.server.gateway.follow.FollowService;
 import io.tandemlog.server.gateway.output.Coalescer;
@@ -67,8 +68,8 @@ public final class Gateway {
   }
 
   /** Starts to serve data. Clients that connected earlier are asked to connect again. */
-  public void start(LoopContext context, UpstreamRequests upstream) {
-    FollowService follows = new FollowService(context, upstream, outputMonitor);
+  public void start(LoopContext context, UpstreamRequests upstream, FollowMemory followMemory) {
+    FollowService follows = new FollowService(context, upstream, outputMonitor, followMemory);
     services =
         new GatewayServices(
             context,

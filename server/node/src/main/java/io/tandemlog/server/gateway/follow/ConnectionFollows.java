@@ -14,6 +14,7 @@ import io.tandemlog.protocol.StartKind;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.gateway.output.ClientOutput;
+import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.BulkWork;
 import io.tandemlog.server.kernel.HistoryEpochs;
 import io.tandemlog.server.kernel.security.Access;
@@ -45,6 +46,10 @@ public final class ConnectionFollows {
   private final FollowService service;
   final ClientOutput output;
   private final Access access;
+
+  /** A follow counts until it is closed, and its name until it has ended. */
+  private final Budget budget;
+
   private final ObjectOpenHashSet<Follow> follows = new ObjectOpenHashSet<>(2);
 
   /** The request that resolves a follow's start, or fetches for it. */
@@ -72,6 +77,7 @@ public final class ConnectionFollows {
     this.access = access;
     this.service = service;
     this.output = output;
+    budget = service.memory.createConnectionBudget();
     catchUpQueue = new CatchUpQueue(this, service.catchUp.budgets);
     output.setCapacityListener(() -> service.catchUp.activate(catchUpQueue));
   }
@@ -90,7 +96,7 @@ public final class ConnectionFollows {
       throw new MalformedFrameException("follow_id " + followId + " is in use");
     }
     ErrorDetail error = checkOpen(name, startKind, startValue, cursorName);
-    error = error == null ? access.acquireFollow() : error;
+    error = error == null ? admitFollow(name) : error;
     if (error != null) {
       sendEnded(followId, error);
       return;
@@ -140,6 +146,7 @@ public final class ConnectionFollows {
       follows.remove(follow);
       release(follow);
       access.releaseFollows(1);
+      service.memory.releaseBytes(budget, FollowMemory.FOLLOW_BYTES);
     }
     sendEvent(FrameType.FOLLOW_CLOSED, followId);
   }
@@ -158,6 +165,11 @@ public final class ConnectionFollows {
             () -> {
               for (int i = 0; i < BulkWork.ITEMS_PER_STEP && remaining.hasNext(); i++) {
                 release(remaining.next());
+                service.memory.releaseBytes(budget, FollowMemory.FOLLOW_BYTES);
+              }
+              if (!remaining.hasNext()) {
+                // What remains is the names of the follows that had no subscription yet.
+                service.memory.releaseBytes(budget, budget.getUsedBytes());
               }
               return remaining.hasNext();
             });
@@ -291,6 +303,18 @@ public final class ConnectionFollows {
     return isChanged;
   }
 
+  /** Counts a new follow against its token's limit and the node's memory, or returns the error. */
+  private @Nullable ErrorDetail admitFollow(StreamName name) {
+    ErrorDetail error = access.acquireFollow();
+    int bytes = FollowMemory.FOLLOW_BYTES + FollowMemory.getNameBytes(name);
+    if (error != null || service.memory.tryChargeBytes(budget, bytes)) {
+      return error;
+    }
+    access.releaseFollows(1);
+    service.context.counters().increment("follow.refused");
+    return service.memory.refusal;
+  }
+
   private @Nullable ErrorDetail checkOpen(
       StreamName name, int startKind, long startValue, byte[] cursorName) {
     if (follows.size() >= Limits.MAX_FOLLOWS_PER_CONNECTION) {
@@ -332,6 +356,7 @@ public final class ConnectionFollows {
       Opening opening = openings.dequeue();
       Follow follow = opening.follow;
       if (follow.getPhase() == Follow.Phase.ENDED) {
+        service.memory.releaseBytes(budget, FollowMemory.getNameBytes(opening.name));
         continue;
       }
       service.attach(follow, opening.name);
@@ -384,6 +409,7 @@ public final class ConnectionFollows {
     }
     service.catchUp.cancel(follow, request);
     if (follow.subscription != null) {
+      service.memory.releaseBytes(budget, FollowMemory.getNameBytes(follow.subscription));
       service.detach(follow);
     }
   }

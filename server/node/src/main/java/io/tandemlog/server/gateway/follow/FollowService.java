@@ -28,12 +28,17 @@ public final class FollowService {
   final LoopContext context;
   final UpstreamRequests upstream;
   final CatchUpScheduler catchUp;
+  final FollowMemory memory;
   final ReplayThrottle throttle;
   private final Int2ObjectOpenHashMap<PartitionSubscriptions> subscriptionsByPartition =
       new Int2ObjectOpenHashMap<>();
 
   public FollowService(
-      LoopContext context, UpstreamRequests upstream, OutputMonitor outputMonitor) {
+      LoopContext context,
+      UpstreamRequests upstream,
+      OutputMonitor outputMonitor,
+      FollowMemory memory) {
+    this.memory = memory;
     this.context = context;
     this.upstream = upstream;
     throttle = new ReplayThrottle(context);

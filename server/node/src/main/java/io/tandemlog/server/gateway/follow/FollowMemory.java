@@ -1,0 +1,54 @@
+package io.tandemlog.server.gateway.follow;
+
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.server.kernel.Budget;
+import io.tandemlog.server.messages.StreamName;
+
+/**
+ * The node's budget for the estimated heap memory of follows. One connection may need all of it, so
+ * the loops share it, under a lock that only opening and closing a follow take.
+ *
+ * <p>A gateway also pays for the stream at its leader, because on average a node leads as many
+ * followed streams as its clients follow. See {@code journal/budgets.md}.
+ */
+public final class FollowMemory {
+  /** The memory of a follow, its subscription and the leader's stream, without their names. */
+  static final int FOLLOW_BYTES = 240;
+
+  private static final int MIN_SHARE_BYTES = 64 << 10;
+  private static final int SHARE_DIVISOR = 1024;
+  private static final int RESERVE_DIVISOR = 8;
+
+  final ErrorDetail refusal;
+  private final Budget budget;
+
+  public FollowMemory(long limitBytes) {
+    budget = Budget.createRoot(limitBytes, limitBytes / RESERVE_DIVISOR);
+    refusal =
+        ErrorDetail.of(
+            ErrorCode.OVERLOADED,
+            "the node's follows have reached its follow-memory limit of " + limitBytes + " bytes");
+  }
+
+  /** The gateway and the leader each hold a copy of {@code name}. */
+  static int getNameBytes(StreamName name) {
+    return 2 * name.getBytes().length;
+  }
+
+  Budget createConnectionBudget() {
+    return budget.createChild(Math.max(MIN_SHARE_BYTES, budget.getLimitBytes() / SHARE_DIVISOR));
+  }
+
+  synchronized boolean tryChargeBytes(Budget connectionBudget, long bytes) {
+    boolean isAdmitted = connectionBudget.canAdmit(bytes);
+    if (isAdmitted) {
+      connectionBudget.chargeBytes(bytes);
+    }
+    return isAdmitted;
+  }
+
+  synchronized void releaseBytes(Budget connectionBudget, long bytes) {
+    connectionBudget.releaseBytes(bytes);
+  }
+}
