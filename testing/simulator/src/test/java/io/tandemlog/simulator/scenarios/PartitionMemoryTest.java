@@ -42,7 +42,7 @@ class PartitionMemoryTest {
 
     assertThat(scenario.getCount("replication.checkpoint_written"))
         .isGreaterThan(3L * STREAM_COUNT * STREAM_BYTES / MAX_UNSTORED_BYTES);
-    assertCursorCommitLoadsStream("stream-0");
+    assertCursorCommitLoadsStream("stream-0", 2);
   }
 
   @Test
@@ -50,7 +50,7 @@ class PartitionMemoryTest {
     FollowEvents events = FollowEvents.followStream(client, "stream-0", Position.earliest());
     writeStreamsWithCursors();
 
-    assertCursorCommitLoadsStream("stream-0");
+    assertCursorCommitLoadsStream("stream-0", 2);
     events.awaitTexts(scenario, List.of("first", "second"));
   }
 
@@ -99,6 +99,18 @@ class PartitionMemoryTest {
   }
 
   @Test
+  void cursorsThatReadsLoadIntoCachedStreamsAreEvicted() {
+    writeStreamsWithCursors();
+    List<String> streams = createNames("stream-", STREAM_COUNT / 2);
+    scenario.commit(client, appendToAll("text", streams.toArray(String[]::new)));
+    scenario.runFor(SECOND);
+
+    streams.forEach(stream -> scenario.cluster.waitFor(client.stat(stream)));
+
+    assertCursorCommitLoadsStream("stream-0", 3);
+  }
+
+  @Test
   void readsAboveTheLimitOfPendingLoadsAreRefusedAndRepeated() {
     writeStreamsWithCursors();
     leader.getProcess().setWorkersBlocked(true);
@@ -113,7 +125,7 @@ class PartitionMemoryTest {
     results.forEach(result -> assertThat(scenario.cluster.waitFor(result)).hasSize(500));
   }
 
-  private void assertCursorCommitLoadsStream(String stream) {
+  private void assertCursorCommitLoadsStream(String stream, long expectedNextOffset) {
     scenario.cluster.waitUntilQuiescent();
     long waitCount = scenario.getCount("partition.apply_waited_for_streams");
     scenario.commit(
@@ -124,7 +136,7 @@ class PartitionMemoryTest {
         .as("the replicas that loaded %s", stream)
         .isEqualTo(3);
     var state = scenario.cluster.waitFor(client.stat(stream));
-    assertThat(state.nextOffset()).isEqualTo(2);
+    assertThat(state.nextOffset()).isEqualTo(expectedNextOffset);
     assertThat(state.cursors()).hasSize(CURSOR_COUNT);
   }
 
