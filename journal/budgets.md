@@ -22,7 +22,7 @@ The sessions' count of records on their way to gateways, and the commit admissio
 | Charge the gateway's and the leader's halves where they are | Not built. It is exact, but a leader would have to refuse a subscription without knowing its client, also for follows that are open. |
 | Charge both at the gateway, in one budget for the node (chosen) | Right if nodes are alike and streams spread over leaders. A small node among large ones, or a leader of most followed streams, is not protected. |
 
-The loops share the budget under a lock, which no record takes.
+The loops share the root's atomic counter, which no record changes. The first version used a lock, which `ArchitectureTest` rejects in state machines.
 
 Both clients already retried a follow after a retryable error, each with its own timer of at most 100 ms. With 960,000 refused
 follows that would never pause. Now one timer reopens 16, and each success two more.

@@ -1,10 +1,12 @@
 package io.tandemlog.server.kernel;
 
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Counts bytes against a limit. Budgets nest, for example as loop, connection and destination
- * partition, and a charge counts in every ancestor. Not thread-safe.
+ * partition, and a charge counts in every ancestor. One thread owns a budget, unless it is a shared
+ * root.
  *
  * <p>A child may use its <em>minimum share</em> even if its ancestors are at their limits. Those
  * bytes come from the root's <em>reserve</em>, which lies above the root's limit. The owner of a
@@ -21,8 +23,15 @@ public final class Budget {
   private final long reserveBytes;
   private long usedBytes;
 
+  /** Replaces {@code usedBytes} in a shared root. */
+  private final @Nullable AtomicLong sharedUsedBytes;
+
   private Budget(
-      @Nullable Budget parent, long minimumShareBytes, long limitBytes, long reserveBytes) {
+      @Nullable Budget parent,
+      long minimumShareBytes,
+      long limitBytes,
+      long reserveBytes,
+      boolean isShared) {
     if (minimumShareBytes < 0 || minimumShareBytes > limitBytes) {
       throw new IllegalArgumentException(
           "minimumShareBytes is %d; expected 0 to limitBytes, %d"
@@ -32,11 +41,19 @@ public final class Budget {
     this.minimumShareBytes = minimumShareBytes;
     this.limitBytes = limitBytes;
     this.reserveBytes = reserveBytes;
+    sharedUsedBytes = isShared ? new AtomicLong() : null;
     root = parent == null ? this : parent.root;
   }
 
   public static Budget createRoot(long limitBytes, long reserveBytes) {
-    return new Budget(null, 0, limitBytes, reserveBytes);
+    return new Budget(null, 0, limitBytes, reserveBytes, /* isShared= */ false);
+  }
+
+  /**
+   * Creates a root whose children may belong to different threads. Each can exceed it by one item.
+   */
+  public static Budget createSharedRoot(long limitBytes, long reserveBytes) {
+    return new Budget(null, 0, limitBytes, reserveBytes, /* isShared= */ true);
   }
 
   /** Creates a child that only its ancestors limit. The parent keeps no reference to a child. */
@@ -45,7 +62,7 @@ public final class Budget {
   }
 
   public Budget createChild(long minimumShareBytes, long limitBytes) {
-    return new Budget(this, minimumShareBytes, limitBytes, 0);
+    return new Budget(this, minimumShareBytes, limitBytes, 0, /* isShared= */ false);
   }
 
   public long getLimitBytes() {
@@ -53,7 +70,7 @@ public final class Budget {
   }
 
   public long getUsedBytes() {
-    return usedBytes;
+    return sharedUsedBytes == null ? usedBytes : sharedUsedBytes.get();
   }
 
   /**
@@ -61,7 +78,7 @@ public final class Budget {
    * negative.
    */
   public long getFreeBytes() {
-    long freeBytes = limitBytes - usedBytes;
+    long freeBytes = limitBytes - getUsedBytes();
     return parent == null ? freeBytes : Math.min(freeBytes, parent.getFreeBytes());
   }
 
@@ -70,9 +87,9 @@ public final class Budget {
     if (parent == null) {
       return 0;
     }
-    long coveredBytes = root.limitBytes + root.reserveBytes - root.usedBytes;
-    long ownBytes = Math.min(minimumShareBytes - usedBytes, coveredBytes);
-    long inheritedBytes = Math.min(limitBytes - usedBytes, parent.getGuaranteedBytes());
+    long coveredBytes = root.limitBytes + root.reserveBytes - root.getUsedBytes();
+    long ownBytes = Math.min(minimumShareBytes - getUsedBytes(), coveredBytes);
+    long inheritedBytes = Math.min(limitBytes - getUsedBytes(), parent.getGuaranteedBytes());
     return Math.max(0, Math.max(ownBytes, inheritedBytes));
   }
 
@@ -86,12 +103,16 @@ public final class Budget {
 
   /** Adds {@code bytes} whatever the limits are. A negative value releases bytes. */
   public void chargeBytes(long bytes) {
-    if (usedBytes + bytes < 0) {
+    if (getUsedBytes() + bytes < 0) {
       throw new IllegalStateException(
-          "cannot release " + -bytes + " bytes: usedBytes is " + usedBytes);
+          "cannot release " + -bytes + " bytes: usedBytes is " + getUsedBytes());
     }
     for (Budget budget = this; budget != null; budget = budget.parent) {
-      budget.usedBytes += bytes;
+      if (budget.sharedUsedBytes == null) {
+        budget.usedBytes += bytes;
+      } else {
+        budget.sharedUsedBytes.addAndGet(bytes);
+      }
     }
   }
 

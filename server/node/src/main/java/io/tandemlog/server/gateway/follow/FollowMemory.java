@@ -7,7 +7,7 @@ import io.tandemlog.server.messages.StreamName;
 
 /**
  * The node's budget for the estimated heap memory of follows. One connection may need all of it, so
- * the loops share it, under a lock that only opening and closing a follow take.
+ * the loops share it. Only opening and closing a follow change its atomic counter.
  *
  * <p>A gateway also pays for the stream at its leader, because on average a node leads as many
  * followed streams as its clients follow. See {@code journal/budgets.md}.
@@ -24,7 +24,7 @@ public final class FollowMemory {
   private final Budget budget;
 
   public FollowMemory(long limitBytes) {
-    budget = Budget.createRoot(limitBytes, limitBytes / RESERVE_DIVISOR);
+    budget = Budget.createSharedRoot(limitBytes, limitBytes / RESERVE_DIVISOR);
     refusal =
         ErrorDetail.of(
             ErrorCode.OVERLOADED,
@@ -40,7 +40,7 @@ public final class FollowMemory {
     return budget.createChild(Math.max(MIN_SHARE_BYTES, budget.getLimitBytes() / SHARE_DIVISOR));
   }
 
-  synchronized boolean tryChargeBytes(Budget connectionBudget, long bytes) {
+  boolean tryChargeBytes(Budget connectionBudget, long bytes) {
     boolean isAdmitted = connectionBudget.canAdmit(bytes);
     if (isAdmitted) {
       connectionBudget.chargeBytes(bytes);
@@ -48,7 +48,7 @@ public final class FollowMemory {
     return isAdmitted;
   }
 
-  synchronized void releaseBytes(Budget connectionBudget, long bytes) {
+  void releaseBytes(Budget connectionBudget, long bytes) {
     connectionBudget.releaseBytes(bytes);
   }
 }
