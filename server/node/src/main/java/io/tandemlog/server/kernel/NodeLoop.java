@@ -27,16 +27,6 @@ public interface NodeLoop extends EventLoop {
    */
   <T> void runBlocking(Priority priority, Supplier<T> work, Consumer<T> completion);
 
-  /** Maps the classes of the callers that name no priority yet. */
-  default <T> void runBlocking(WorkClass workClass, Supplier<T> work, Consumer<T> completion) {
-    switch (workClass) {
-      case LOOKUP -> runBlocking(Priority.COMMIT, work, completion);
-      case READ -> runBlocking(Priority.CATCH_UP, work, completion);
-      case SCRUB -> runBlocking(Priority.MAINTENANCE, work, completion);
-      case MAINTENANCE -> runInStoreOrder(work, completion);
-    }
-  }
-
   /**
    * Runs {@code work} on the node's one store worker, in submission order, then {@code completion}
    * on this loop. Checkpoints, imports, loads and the cleaner are correct only in that order, so
@@ -49,15 +39,4 @@ public interface NodeLoop extends EventLoop {
    * loop. {@code work} must not block, and must read only data that no other thread changes.
    */
   <T> void runComputation(Supplier<T> work, Consumer<T> completion);
-
-  enum WorkClass {
-    /** Point lookups that a commit waits for. */
-    LOOKUP,
-    /** Catch-up reads for follows and replicas. */
-    READ,
-    /** Verification of stored data. */
-    SCRUB,
-    /** Checkpoints and cleaning: one worker per node, which runs jobs in submission order. */
-    MAINTENANCE
-  }
 }

@@ -1,6 +1,5 @@
 package io.tandemlog.server.partition;
 
-import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.partition.keys.KeyPolicy;
 import io.tandemlog.server.partition.keys.StoredKeys;
 import io.tandemlog.server.partition.maintenance.Cleaner;
@@ -43,8 +42,7 @@ public final class PartitionMachine implements StateMachine {
       isLoadingFilter = true;
       host.context
           .loop()
-          .runBlocking(
-              NodeLoop.WorkClass.MAINTENANCE,
+          .runInStoreOrder(
               () -> {
                 keys.loadFilter(host.context.store(), policy);
                 return true;

@@ -87,10 +87,9 @@ final class HostServices {
     RaftEnvelope.send(messenger, nodeId, groupId, message);
   }
 
-  /** Runs {@code work} on the maintenance worker, then {@code completion} on the loop. */
+  /** Runs {@code work} on the store worker, then {@code completion} on the loop. */
   static void runMaintenance(NodeLoop loop, Runnable work, Runnable completion) {
-    loop.runBlocking(
-        NodeLoop.WorkClass.MAINTENANCE,
+    loop.runInStoreOrder(
         () -> {
           work.run();
           return true;

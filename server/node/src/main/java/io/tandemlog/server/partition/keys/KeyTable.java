@@ -60,7 +60,7 @@ public final class KeyTable {
     return result != null || storing == null ? result : storing.find(scopedName, hash);
   }
 
-  /** Returns the write, for the maintenance worker, of the keys that are in memory now. */
+  /** Returns the write, for the store worker, of the keys that are in memory now. */
   public Consumer<KeyValueStore.Batch> startCheckpoint(KeyPolicy policy) {
     RecentKeys keys = recent;
     storing = keys;

@@ -12,8 +12,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A partition's keys in the store, as a list of generations with a filter each. Only the
- * maintenance worker changes it, and any thread reads it. See {@code journal/idempotency-keys.md}.
+ * A partition's keys in the store, as a list of generations with a filter each. Only the store
+ * worker changes it, and any thread reads it. See {@code journal/idempotency-keys.md}.
  */
 public final class StoredKeys {
   private static final int MIN_CAPACITY = 2048;

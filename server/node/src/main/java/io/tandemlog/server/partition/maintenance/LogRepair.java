@@ -2,7 +2,6 @@ package io.tandemlog.server.partition.maintenance;
 
 import io.netty.buffer.Unpooled;
 import io.tandemlog.server.kernel.LoopContext;
-import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.Priority;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -176,7 +175,7 @@ final class LogRepair {
         context
             .loop()
             .runBlocking(
-                NodeLoop.WorkClass.READ,
+                Priority.CATCH_UP,
                 () -> search.selectDamagedRecords(part),
                 found -> {
                   damaged.addAll(found);

@@ -4,7 +4,7 @@ import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.server.kernel.BulkWork;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
-import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.messages.RequestResponder;
 import io.tandemlog.server.partition.state.ChangedStreamView;
 import io.tandemlog.server.partition.state.StreamCache;
@@ -71,7 +71,7 @@ public final class ListingQueue {
     context
         .loop()
         .runBlocking(
-            NodeLoop.WorkClass.READ,
+            Priority.CATCH_UP,
             () -> request.listing.mergeStored(context.store()),
             entries -> {
               runningCount--;
