@@ -103,7 +103,8 @@ class PartitionMemoryTest {
     writeStreamsWithCursors();
     List<String> streams = createNames("stream-", STREAM_COUNT / 2);
     scenario.commit(client, appendToAll("text", streams.toArray(String[]::new)));
-    scenario.runFor(SECOND);
+    // Any later entry, such as the client's FINISH, would evict too.
+    scenario.runFor(60 * SECOND);
 
     streams.forEach(stream -> scenario.cluster.waitFor(client.stat(stream)));
 
