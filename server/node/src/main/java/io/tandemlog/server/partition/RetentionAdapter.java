@@ -42,4 +42,9 @@ record RetentionAdapter(
   public List<RetentionRule> getLegacyRules() {
     return state.getLegacyRetentionRules();
   }
+
+  @Override
+  public boolean isCheckpointPending() {
+    return state.hasUnstoredRecordsOrTrims();
+  }
 }

@@ -22,4 +22,7 @@ public interface RetainedPartition {
 
   /** Returns the rules that release 0.1.0 stored in this partition, in order of prefix. */
   List<RetentionRule> getLegacyRules();
+
+  /** Returns whether records or trims wait for a checkpoint. */
+  boolean isCheckpointPending();
 }

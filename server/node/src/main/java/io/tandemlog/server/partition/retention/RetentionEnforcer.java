@@ -107,7 +107,9 @@ public final class RetentionEnforcer {
         long cutoff = Math.max(ageCutoff, sizeCutoffs.getOrDefault(rule.prefix(), 0L));
         RetentionPass pass = passes.get(range.names());
         if (pass != null && pass.range.equals(range)) {
-          pass.repeatIfDue(cutoff);
+          // A size cutoff rises with every partition's checkpoint. A leader that waits for its own
+          // trims less often, and not at the same moment as all others.
+          pass.repeatIfDue(partition.isCheckpointPending() ? ageCutoff : cutoff);
         } else {
           pass = new RetentionPass(range, cutoff, partition.getBatchBudgetBytes());
           passes.put(range.names(), pass);

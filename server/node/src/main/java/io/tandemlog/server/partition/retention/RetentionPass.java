@@ -22,8 +22,9 @@ final class RetentionPass {
   private static final int BATCH_ENTRY_BYTES = 80;
 
   /**
-   * Until a checkpoint stores its trims, a pass is repeated only when the cutoff has crossed this
-   * fraction of the remaining timestamps. Otherwise busy streams would get a trim for each record.
+   * Until a checkpoint stores its trims, a pass is repeated only when the age cutoff has crossed
+   * this fraction of the remaining timestamps. Otherwise busy streams would get a trim for each
+   * record.
    */
   private static final int REPEAT_DIVISOR = 4;
 

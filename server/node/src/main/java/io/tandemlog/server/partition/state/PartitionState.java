@@ -145,6 +145,10 @@ public final class PartitionState {
     }
   }
 
+  public boolean hasUnstoredRecordsOrTrims() {
+    return recentIndex.getEntryCount() > 0 || hasUnstoredTrims;
+  }
+
   private boolean isNewId(TransactionId id, long submitMicros) {
     boolean isNew = transactions.find(id) == null && !transactions.isObsolete(id, submitMicros);
     if (!isNew) {
