@@ -1,5 +1,8 @@
 package io.tandemlog.server.kernel;
 
+import io.netty.buffer.ByteBuf;
+import java.util.Objects;
+
 /** Addresses inside a node: a Raft group (non-negative) or a set of loops (negative). */
 public final class MessageTargets {
   /** The controller's group id. A partition's group id is its index. */
@@ -12,6 +15,11 @@ public final class MessageTargets {
 
   public static int ofLoop(int loopIndex) {
     return ofLoopMask(1 << loopIndex);
+  }
+
+  /** Reads the index of the loop that a message's answer goes to. */
+  public static int readLoopIndex(ByteBuf input) {
+    return Objects.checkIndex(input.readByte(), Integer.SIZE - 1);
   }
 
   /** Returns the target that delivers one message to each loop in {@code loopMask}. */

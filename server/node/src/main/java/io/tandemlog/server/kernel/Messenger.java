@@ -1,7 +1,6 @@
 package io.tandemlog.server.kernel;
 
 import io.netty.buffer.ByteBuf;
-import java.util.Objects;
 
 /**
  * Sends and receives the messages of one loop. Node ids are positive; this node is a valid
@@ -25,11 +24,6 @@ public interface Messenger {
 
   default ByteBuf begin(int nodeId, int target, MessageType<?> type) {
     return begin(nodeId, type.getLane(), type.getId(), target);
-  }
-
-  /** Starts a message that has no {@link MessageType} yet. */
-  default ByteBuf begin(int nodeId, Lane lane, int code, int target) {
-    return begin(nodeId, lane, Objects.requireNonNull(MessageId.findByCode(code)), target);
   }
 
   default <M> void send(int nodeId, int target, MessageType<M> type, M message) {
@@ -60,18 +54,11 @@ public interface Messenger {
   /** Sets this loop's handler, which gets only messages that {@code type} has decoded whole. */
   <M> void register(MessageType<M> type, Handler<M> handler);
 
-  /** Sets the handler of a message that has no {@link MessageType} yet. */
-  default void register(int code, Handler<ByteBuf> handler) {
-    MessageId id = Objects.requireNonNull(MessageId.findByCode(code));
-    register(
-        MessageType.<ByteBuf>ofView(id, Lane.CONTROL, () -> body -> body, (_, _) -> {}), handler);
-  }
-
   /** Sets what prepares the cache for a batch's messages of this type, before any is handled. */
-  default void registerWarmer(int messageType, Warmer warmer) {}
+  default void registerWarmer(MessageType<?> type, Warmer warmer) {}
 
-  /** Lets this loop's messages of {@code messageType} wait longer for others to share a packet. */
-  default void markDeferrable(int messageType) {}
+  /** Lets this loop's messages of {@code type} wait longer for others to share a packet. */
+  default void markDeferrable(MessageType<?> type) {}
 
   void addListener(Listener listener);
 

@@ -1,44 +1,42 @@
 package io.tandemlog.server.messages;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
-import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.Messenger;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Answers one request from a gateway. */
-public record RequestResponder(
-    Messenger messenger, int partitionId, int nodeId, int loopIndex, long token) {
-  /** Reads the start of a request. */
-  public static RequestResponder read(
-      Messenger messenger, int sourceNodeId, int partitionId, ByteBuf body) {
-    return new RequestResponder(
-        messenger, partitionId, sourceNodeId, body.readByte(), body.readLong());
-  }
-
+public record RequestResponder<R>(
+    Messenger messenger,
+    RequestType<?, R> type,
+    int partitionId,
+    int nodeId,
+    int loopIndex,
+    long token) {
   /** Starts the response, and returns the buffer for the result. The caller ends the message. */
   public ByteBuf beginResult(Lane lane) {
-    return begin(lane).writeBoolean(false);
+    return beginResponse(lane, null);
   }
 
-  public void sendResult(Lane lane, Consumer<ByteBuf> resultWriter) {
-    resultWriter.accept(beginResult(lane));
+  public void sendResult(Lane lane, R result) {
+    type.resultEncoder().accept(result, beginResult(lane));
     messenger.end();
   }
 
   /** Sends an error. The gateway repeats the request later if the code is retryable. */
   public void sendError(ErrorCode code, String message) {
-    ErrorDetail.of(code, message).write(begin(Lane.DELIVERY).writeBoolean(true));
+    beginResponse(Response.TYPE.getLane(), ErrorDetail.of(code, message));
     messenger.end();
   }
 
   /** Sends a result that may be large, unless the lane is congested: then the gateway retries. */
-  public void sendLargeResult(Lane lane, Consumer<ByteBuf> resultWriter) {
+  public void sendLargeResult(Lane lane, R result) {
     if (!refuseIfCongested(lane)) {
-      sendResult(lane, resultWriter);
+      sendResult(lane, result);
     }
   }
 
@@ -50,10 +48,10 @@ public record RequestResponder(
     return isCongested;
   }
 
-  private ByteBuf begin(Lane lane) {
+  private ByteBuf beginResponse(Lane lane, @Nullable ErrorDetail error) {
     ByteBuf output =
-        messenger.begin(nodeId, lane, DataMessages.RESPONSE, MessageTargets.ofLoop(loopIndex));
-    Wire.writeVarint(output, partitionId);
-    return output.writeLong(token);
+        messenger.begin(nodeId, lane, Response.TYPE.getId(), MessageTargets.ofLoop(loopIndex));
+    Response.TYPE.encode(new Response(partitionId, token, error, Unpooled.EMPTY_BUFFER), output);
+    return output;
   }
 }

@@ -75,6 +75,17 @@ public final class StoredRecord {
     }
   }
 
+  /** Throws unless the next {@code length} bytes have a record's fields. Consumes nothing. */
+  static void checkLayout(ByteBuf input, int length) {
+    int startIndex = input.readerIndex();
+    int fieldBytes = input.skipBytes(skipToData(input)).readerIndex() - startIndex;
+    if (fieldBytes != length) {
+      throw new MalformedFrameException(
+          "a record of " + length + " bytes has fields of " + fieldBytes + " bytes");
+    }
+    input.readerIndex(startIndex);
+  }
+
   private static int computeStoredChecksum(ByteBuf buffer, int index, int length) {
     CRC32C checksum = new CRC32C();
     checksum.update(buffer.nioBuffer(index + CHECKSUM_BYTES, length - CHECKSUM_BYTES));

@@ -1,27 +1,29 @@
 package io.tandemlog.server.messages;
 
-import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorDetail;
 
 /** An idempotent request to a partition's leader. It is repeated until answered or cancelled. */
-public abstract class UpstreamRequest {
+public abstract class UpstreamRequest<B, R> {
   final int partitionId;
-  final int messageType;
+  final RequestType<B, R> type;
   long token;
 
-  /** {@code messageType} is one of the request types in {@link DataMessages}. */
-  protected UpstreamRequest(int partitionId, int messageType) {
+  protected UpstreamRequest(int partitionId, RequestType<B, R> type) {
     this.partitionId = partitionId;
-    this.messageType = messageType;
+    this.type = type;
   }
 
   public final int getPartitionId() {
     return partitionId;
   }
 
-  protected abstract void writeBody(ByteBuf output);
+  /** Called each time the request is sent. */
+  protected abstract B createBody();
 
-  protected abstract void onResult(ByteBuf result);
+  /** Throws {@code MalformedMessageException} if {@code result} cannot answer this request. */
+  protected void checkResult(R result) {}
+
+  protected abstract void onResult(R result);
 
   /**
    * Called after a retryable error. If it returns true, only a route reset sends the request again,
@@ -33,6 +35,7 @@ public abstract class UpstreamRequest {
 
   /** Handles an error that is not retryable. Only a request that can be invalid gets one. */
   protected void onError(ErrorDetail error) {
-    throw new IllegalStateException("request of type " + messageType + " failed: " + error);
+    throw new IllegalStateException(
+        "request of type " + type.messageType().getId() + " failed: " + error);
   }
 }

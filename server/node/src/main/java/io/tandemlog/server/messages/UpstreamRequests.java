@@ -2,11 +2,9 @@ package io.tandemlog.server.messages;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorDetail;
-import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
-import io.tandemlog.server.kernel.Messenger;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
@@ -32,14 +30,19 @@ public final class UpstreamRequests {
 
   private static final class Route {
     final int partitionId;
-    final Long2ObjectLinkedOpenHashMap<UpstreamRequest> unsent =
+    final Long2ObjectLinkedOpenHashMap<UpstreamRequest<?, ?>> unsent =
         new Long2ObjectLinkedOpenHashMap<>(2);
-    final Long2ObjectLinkedOpenHashMap<UpstreamRequest> sent =
+    final Long2ObjectLinkedOpenHashMap<UpstreamRequest<?, ?>> sent =
         new Long2ObjectLinkedOpenHashMap<>(2);
     boolean isReady;
 
     Route(int partitionId) {
       this.partitionId = partitionId;
+    }
+
+    @Nullable UpstreamRequest<?, ?> findRequest(long token) {
+      UpstreamRequest<?, ?> request = sent.get(token);
+      return request != null ? request : unsent.get(token);
     }
   }
 
@@ -47,7 +50,7 @@ public final class UpstreamRequests {
     this.context = context;
     // A random start keeps a late response to an earlier process from matching a new request.
     nextToken = context.loop().getRandom().nextLong();
-    context.messenger().register(DataMessages.RESPONSE, (_, _, body) -> onResponse(body));
+    context.messenger().register(Response.TYPE, (_, _, response) -> onResponse(response));
     context
         .cluster()
         .addListener(
@@ -59,7 +62,7 @@ public final class UpstreamRequests {
             });
   }
 
-  public void submit(UpstreamRequest request) {
+  public void submit(UpstreamRequest<?, ?> request) {
     request.token = nextToken++;
     Route route = routes.computeIfAbsent(request.partitionId, Route::new);
     route.unsent.put(request.token, request);
@@ -67,53 +70,57 @@ public final class UpstreamRequests {
   }
 
   /** Sends a request to one replica first. If it is repeated, it goes to the leader. */
-  public void submitTo(int nodeId, UpstreamRequest request) {
+  public void submitTo(int nodeId, UpstreamRequest<?, ?> request) {
     request.token = nextToken++;
     send(routes.computeIfAbsent(request.partitionId, Route::new), nodeId, request);
   }
 
   /** Forgets a submitted request, if it is unanswered. */
-  public void cancel(UpstreamRequest request) {
-    remove(request.partitionId, request.token);
+  public void cancel(UpstreamRequest<?, ?> request) {
+    Route route = routes.get(request.partitionId);
+    if (route != null) {
+      route.sent.remove(request.token);
+      route.unsent.remove(request.token);
+      if (route.sent.isEmpty() && route.unsent.isEmpty()) {
+        routes.remove(request.partitionId);
+      }
+    }
   }
 
-  private @Nullable UpstreamRequest remove(int partitionId, long token) {
-    Route route = routes.get(partitionId);
-    if (route == null) {
-      return null;
-    }
-    UpstreamRequest request = route.sent.remove(token);
-    request = request != null ? request : route.unsent.remove(token);
-    if (route.sent.isEmpty() && route.unsent.isEmpty()) {
-      routes.remove(partitionId);
-    }
-    return request;
-  }
-
-  private void onResponse(ByteBuf body) {
-    int partitionId = Wire.readVarintAsInt(body);
-    long token = body.readLong();
-    ErrorDetail error = body.readBoolean() ? ErrorDetail.read(body) : null;
+  private void onResponse(Response response) {
+    int partitionId = response.partitionId();
+    long token = response.token();
+    ErrorDetail error = response.error();
     if (error != null && error.code().isRetryable()) {
       context.counters().increment("gateway.request_retried");
       Route route = routes.get(partitionId);
-      UpstreamRequest refused = route == null ? null : route.sent.get(token);
+      UpstreamRequest<?, ?> refused = route == null ? null : route.sent.get(token);
       if (refused != null && !refused.tryHandleRefusal()) {
         context.loop().schedule(RETRY_DELAY_NANOS, () -> resend(partitionId, token));
       }
       return;
     }
-    UpstreamRequest request = remove(partitionId, token);
+    Route route = routes.get(partitionId);
+    UpstreamRequest<?, ?> request = route == null ? null : route.findRequest(token);
     if (request != null && error != null) {
+      cancel(request);
       request.onError(error);
     } else if (request != null) {
-      request.onResult(body);
+      completeRequest(request, response.result());
     }
+  }
+
+  /** After a malformed result the request stays outstanding, so the session's reset repeats it. */
+  private <R> void completeRequest(UpstreamRequest<?, R> request, ByteBuf encodedResult) {
+    R result = request.type.resultDecoder().decode(encodedResult);
+    request.checkResult(result);
+    cancel(request);
+    request.onResult(result);
   }
 
   private void resend(int partitionId, long token) {
     Route route = routes.get(partitionId);
-    UpstreamRequest request = route == null ? null : route.sent.remove(token);
+    UpstreamRequest<?, ?> request = route == null ? null : route.sent.remove(token);
     if (route != null && request != null) {
       route.unsent.put(token, request);
       markReady(route);
@@ -124,7 +131,7 @@ public final class UpstreamRequests {
     Route route = routes.get(partitionId);
     if (route != null) {
       while (!route.sent.isEmpty()) {
-        UpstreamRequest request = route.sent.removeLast();
+        UpstreamRequest<?, ?> request = route.sent.removeLast();
         // A late answer from the former leader must not count: a subscription there is worthless.
         request.token = nextToken++;
         route.unsent.putAndMoveToFirst(request.token, request);
@@ -172,11 +179,15 @@ public final class UpstreamRequests {
     return route.unsent.isEmpty();
   }
 
-  private void send(Route route, int nodeId, UpstreamRequest request) {
+  private <B> void send(Route route, int nodeId, UpstreamRequest<B, ?> request) {
     route.sent.put(request.token, request);
-    Messenger messenger = context.messenger();
-    ByteBuf output = messenger.begin(nodeId, Lane.DELIVERY, request.messageType, route.partitionId);
-    request.writeBody(output.writeByte(context.loop().getIndex()).writeLong(request.token));
-    messenger.end();
+    context
+        .messenger()
+        .send(
+            nodeId,
+            route.partitionId,
+            request.type.messageType(),
+            new RequestType.Request<>(
+                context.loop().getIndex(), request.token, request.createBody()));
   }
 }

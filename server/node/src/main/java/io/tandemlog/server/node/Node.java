@@ -211,6 +211,11 @@ public final class Node {
     return hosts[loopIndex];
   }
 
+  /** Returns null while the node has no id. Called on loop 0. */
+  public @Nullable SessionLayer getSessionLayer() {
+    return sessionLayer;
+  }
+
   /** Returns the number of open sessions that are relayed, or direct. Called on loop 0. */
   public int countSessions(boolean isRelayed) {
     return sessionLayer == null ? 0 : sessionLayer.countSessions(isRelayed);
@@ -343,6 +348,7 @@ public final class Node {
               context, settings.scrub(), new NodeScrubTarget(loops, dataPlanes, replication, host));
       scrubber.start();
     }
+    sessions.completeRegistration(index);
     controlLoop.execute(
         () -> {
           openLoopCount++;

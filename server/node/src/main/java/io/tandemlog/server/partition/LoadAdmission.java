@@ -11,7 +11,7 @@ final class LoadAdmission {
 
   /** Returns whether it has refused the request, which its gateway then repeats. */
   static boolean refuseIfFull(
-      LoopContext context, StreamCache streams, RequestResponder responder) {
+      LoopContext context, StreamCache streams, RequestResponder<?> responder) {
     boolean isFull = streams.isReadQueueFull();
     if (isFull) {
       context.counters().increment("read.load_queue_full");

@@ -5,10 +5,15 @@ import io.tandemlog.server.kernel.CacheWarmer;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.MessageId;
+import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Messenger;
-import io.tandemlog.server.messages.DataMessages;
+import io.tandemlog.server.messages.FetchRequest;
+import io.tandemlog.server.messages.FetchResult;
 import io.tandemlog.server.messages.RequestResponder;
+import io.tandemlog.server.messages.RequestType;
 import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.server.messages.operation.CommitProtocol;
 import io.tandemlog.server.partition.commit.LeaderSettings;
 import io.tandemlog.server.partition.index.BlockPool;
 import io.tandemlog.server.partition.keys.KeyPolicy;
@@ -27,6 +32,7 @@ import io.tandemlog.server.replication.StateMachine;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.SharedLog;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -35,31 +41,15 @@ import org.jspecify.annotations.Nullable;
 /** The partition replicas of one loop: creates them, and routes messages and events to them. */
 public final class PartitionHost
     implements StateMachine.Factory, Messenger.Listener, ClusterView.Listener {
-  private static final int[] LEADER_MESSAGE_TYPES = {
-    DataMessages.PREPARE,
-    DataMessages.VOTE,
-    DataMessages.QUERY,
-    DataMessages.PUBLISHED,
-    DataMessages.SETTLED,
-    DataMessages.FINISH,
-    DataMessages.UNSUBSCRIBE,
-    DataMessages.SUBSCRIBE,
-    DataMessages.STAT,
-    DataMessages.STAT_AT,
-    DataMessages.TRIM,
-    DataMessages.DELETE,
-    DataMessages.LIST,
-    DataMessages.EXPLAIN,
-    DataMessages.CHECK_DISKS,
-    DataMessages.RETENTION_POLL,
-    DataMessages.RETENTION_PERMIT
-  };
 
   private static final long MAX_UNDO_BYTES = 32 << 20;
 
-  private static final int[] WARMED_MESSAGE_TYPES = {
-    DataMessages.PREPARE, DataMessages.VOTE, DataMessages.PUBLISHED, DataMessages.SETTLED
-  };
+  private static final List<MessageType<?>> WARMED_MESSAGE_TYPES =
+      List.of(
+          CommitProtocol.PREPARE,
+          CommitProtocol.VOTE,
+          CommitProtocol.PUBLISHED,
+          CommitProtocol.SETTLED);
 
   private static final long MAX_FIRST_KEY_EXPIRY_NANOS = TimeUnit.MINUTES.toNanos(30);
 
@@ -97,16 +87,13 @@ public final class PartitionHost
 
   public void start() {
     Messenger messenger = context.messenger();
-    for (int type : LEADER_MESSAGE_TYPES) {
-      messenger.register(
-          type, (source, target, body) -> onLeaderMessage(type, source, target, body));
-    }
-    for (int type : WARMED_MESSAGE_TYPES) {
+    PartitionLeader.registerHandlers(new LeaderRouter(this));
+    for (MessageType<?> type : WARMED_MESSAGE_TYPES) {
       messenger.registerWarmer(
-          type, (target, body, warmer) -> warmLeaderMessage(type, target, body, warmer));
+          type, (target, body, warmer) -> warmLeaderMessage(type.getId(), target, body, warmer));
     }
-    messenger.register(DataMessages.FETCH, this::onFetch);
-    messenger.markDeferrable(DataMessages.SETTLED);
+    messenger.register(FetchRequest.TYPE.messageType(), this::onFetch);
+    messenger.markDeferrable(CommitProtocol.SETTLED);
     messenger.addListener(this);
     context.cluster().addListener(this);
     new IndexBuilder(
@@ -245,31 +232,23 @@ public final class PartitionHost
     }
   }
 
-  private void onLeaderMessage(int messageType, int sourceNodeId, int partitionId, ByteBuf body) {
+  private void warmLeaderMessage(MessageId id, int partitionId, ByteBuf body, CacheWarmer warmer) {
     PartitionMachine machine = machines.get(partitionId);
     if (machine != null && machine.leader != null) {
-      machine.leader.onMessage(messageType, sourceNodeId, body);
-    } else {
-      context.cluster().reportMisrouted(sourceNodeId, partitionId);
+      machine.leader.warmMessage(id, body, warmer);
     }
   }
 
-  private void warmLeaderMessage(
-      int messageType, int partitionId, ByteBuf body, CacheWarmer warmer) {
-    PartitionMachine machine = machines.get(partitionId);
-    if (machine != null && machine.leader != null) {
-      machine.leader.warmMessage(messageType, body, warmer);
-    }
-  }
-
-  private void onFetch(int sourceNodeId, int partitionId, ByteBuf body) {
+  private void onFetch(
+      int sourceNodeId, int partitionId, RequestType.Request<FetchRequest> request) {
     PartitionMachine machine = machines.get(partitionId);
     if (machine != null) {
-      RequestResponder responder =
-          RequestResponder.read(context.messenger(), sourceNodeId, partitionId, body);
+      RequestResponder<FetchResult> responder =
+          FetchRequest.TYPE.createResponder(
+              context.messenger(), sourceNodeId, partitionId, request);
       StreamHistory history = machine.leader == null ? null : machine.leader.getHistory();
       if (!LoadAdmission.refuseIfFull(context, machine.state.getStreams(), responder)) {
-        fetches.onFetch(machine.state, history, responder, body);
+        fetches.onFetch(machine.state, history, responder, request.body());
       }
     } else {
       context.cluster().reportMisrouted(sourceNodeId, partitionId);

@@ -4,9 +4,19 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.server.kernel.CacheWarmer;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
-import io.tandemlog.server.messages.DataMessages;
+import io.tandemlog.server.kernel.MessageId;
+import io.tandemlog.server.messages.FollowMessages;
+import io.tandemlog.server.messages.FollowMessages.Unsubscribe;
 import io.tandemlog.server.messages.RequestResponder;
+import io.tandemlog.server.messages.StreamMessages;
+import io.tandemlog.server.messages.StreamMessages.ExplainResult;
+import io.tandemlog.server.messages.StreamMessages.ListEntry;
+import io.tandemlog.server.messages.StreamMessages.ListRange;
+import io.tandemlog.server.messages.StreamMessages.Stat;
+import io.tandemlog.server.messages.StreamMessages.StatAt;
+import io.tandemlog.server.messages.StreamMessages.Trim;
 import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.server.messages.operation.CommitProtocol;
 import io.tandemlog.server.messages.operation.CursorChange;
 import io.tandemlog.server.messages.operation.TransactionId;
 import io.tandemlog.server.partition.commit.CommitDriver;
@@ -21,6 +31,7 @@ import io.tandemlog.server.partition.read.StreamListing;
 import io.tandemlog.server.partition.read.StreamRequests;
 import io.tandemlog.server.partition.read.UndoQueue;
 import io.tandemlog.server.partition.retention.RetentionEnforcer;
+import io.tandemlog.server.partition.retention.RetentionMessages;
 import io.tandemlog.server.partition.state.PartitionObserver;
 import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.Stream;
@@ -87,29 +98,39 @@ public final class PartitionLeader implements PartitionObserver {
     return history;
   }
 
-  /** Handles a message of one of the types in {@link DataMessages} that go to a partition. */
-  public void onMessage(int messageType, int sourceNodeId, ByteBuf body) {
-    switch (messageType) {
-      case DataMessages.PREPARE -> commits.onPrepare(sourceNodeId, body);
-      case DataMessages.VOTE -> commits.onVote(body);
-      case DataMessages.PUBLISHED -> commits.onPublished(body);
-      case DataMessages.SETTLED -> commits.onSettled(body);
-      case DataMessages.QUERY -> commits.onQuery(body);
-      case DataMessages.FINISH -> commits.onFinish(body);
-      case DataMessages.RETENTION_POLL -> retention.onPoll(sourceNodeId, body);
-      case DataMessages.RETENTION_PERMIT -> retention.onPermit(body);
-      case DataMessages.UNSUBSCRIBE -> publisher.onUnsubscribe(sourceNodeId, body);
-      default ->
-          onRequest(
-              messageType,
-              RequestResponder.read(
-                  context.messenger(), sourceNodeId, state.getPartitionId(), body),
-              body);
-    }
+  /** Sets the handlers of the messages that go to the leader of a partition. */
+  static void registerHandlers(LeaderRouter router) {
+    router.register(
+        CommitProtocol.PREPARE, (leader, source, view) -> leader.commits.onPrepare(source, view));
+    router.register(CommitProtocol.VOTE, (leader, _, body) -> leader.commits.onVote(body));
+    router.register(
+        CommitProtocol.PUBLISHED, (leader, _, body) -> leader.commits.onPublished(body));
+    router.register(CommitProtocol.SETTLED, (leader, _, body) -> leader.commits.onSettled(body));
+    router.register(CommitProtocol.QUERY, (leader, _, body) -> leader.commits.onQuery(body));
+    router.register(CommitProtocol.FINISH, (leader, _, finish) -> leader.commits.onFinish(finish));
+    router.register(
+        RetentionMessages.Poll.TYPE,
+        (leader, source, poll) -> leader.retention.onPoll(source, poll));
+    router.register(
+        RetentionMessages.Permit.TYPE, (leader, _, permit) -> leader.retention.onPermit(permit));
+    router.register(
+        Unsubscribe.TYPE,
+        (leader, source, message) -> leader.publisher.onUnsubscribe(source, message));
+    router.registerRequest(FollowMessages.SUBSCRIBE, leader -> leader.publisher::onSubscribe);
+    router.registerRequest(Stat.TYPE, leader -> leader.requests::onStat);
+    router.registerRequest(StatAt.TYPE, leader -> leader.requests::onStatAt);
+    router.registerRequest(Trim.TYPE, leader -> leader.requests::onTrim);
+    router.registerRequest(StreamMessages.DELETE, leader -> leader.requests::onDelete);
+    router.registerRequest(ListRange.TYPE, leader -> leader::onList);
+    router.registerRequest(StreamMessages.EXPLAIN, leader -> leader::onExplain);
+    router.registerRequest(
+        CommitProtocol.CHECK_DISKS,
+        leader ->
+            (responder, _) -> responder.sendResult(Lane.DELIVERY, leader.commits.isAnyDiskFull()));
   }
 
-  public void warmMessage(int messageType, ByteBuf body, CacheWarmer warmer) {
-    if (messageType == DataMessages.PREPARE) {
+  public void warmMessage(MessageId id, ByteBuf body, CacheWarmer warmer) {
+    if (id == MessageId.PREPARE) {
       commits.warmPrepare(body, warmer);
     } else {
       commits.warmAttempt(TransactionId.read(body), warmer);
@@ -172,29 +193,19 @@ public final class PartitionLeader implements PartitionObserver {
     barriers.onStreamAdvanced(stream);
   }
 
-  private void onRequest(int messageType, RequestResponder responder, ByteBuf body) {
-    if (LoadAdmission.refuseIfFull(context, state.getStreams(), responder)) {
-      return;
-    }
-    switch (messageType) {
-      case DataMessages.SUBSCRIBE -> publisher.onSubscribe(responder, body);
-      case DataMessages.STAT -> requests.onStat(responder, body);
-      case DataMessages.STAT_AT -> requests.onStatAt(responder, body);
-      case DataMessages.TRIM -> requests.onTrim(responder, body);
-      case DataMessages.DELETE -> requests.onDelete(responder, body);
-      case DataMessages.LIST ->
-          listings.submit(new StreamListing(state.getPartitionId(), body), responder);
-      case DataMessages.EXPLAIN ->
-          barriers.whenLoaded(
-              StreamName.read(body),
-              stream ->
-                  responder.sendResult(
-                      Lane.DELIVERY,
-                      output -> Explanation.write(output, stream, context.cluster(), commits)));
-      case DataMessages.CHECK_DISKS ->
-          responder.sendResult(
-              Lane.DELIVERY, output -> output.writeBoolean(commits.isAnyDiskFull()));
-      default -> throw new IllegalStateException("unknown request type " + messageType);
-    }
+  boolean refuseIfLoadsAreFull(RequestResponder<?> responder) {
+    return LoadAdmission.refuseIfFull(context, state.getStreams(), responder);
+  }
+
+  private void onList(RequestResponder<List<ListEntry>> responder, ListRange range) {
+    listings.submit(new StreamListing(state.getPartitionId(), range), responder);
+  }
+
+  private void onExplain(RequestResponder<ExplainResult> responder, StreamName name) {
+    barriers.whenLoaded(
+        name,
+        stream ->
+            responder.sendResult(
+                Lane.DELIVERY, Explanation.describeStream(stream, context.cluster(), commits)));
   }
 }

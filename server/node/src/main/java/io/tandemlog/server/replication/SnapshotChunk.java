@@ -1,11 +1,14 @@
 package io.tandemlog.server.replication;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.MalformedMessageException;
 import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageType;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
 
 /**
  * One message of a snapshot transfer.
@@ -36,10 +39,24 @@ record SnapshotChunk(
         input.readInt(),
         input.readBoolean(),
         SnapshotHeader.read(input),
-        new Fragment(
-            input.readBoolean(),
-            input.readBoolean(),
-            Unpooled.wrappedBuffer(ByteBufUtil.getBytes(input.readSlice(input.readableBytes())))));
+        new Fragment(input.readBoolean(), input.readBoolean(), readData(input)));
+  }
+
+  /** The data can be parsed only with the part's other fragments, so a checksum validates it. */
+  private static ByteBuf readData(ByteBuf input) {
+    int checksum = input.readInt();
+    ByteBuf data = Unpooled.wrappedBuffer(Wire.readBytes(input));
+    if (checksum != computeChecksum(data)) {
+      throw new MalformedMessageException(
+          "a snapshot fragment of " + data.readableBytes() + " bytes fails its checksum");
+    }
+    return data;
+  }
+
+  private static int computeChecksum(ByteBuf data) {
+    CRC32C checksum = new CRC32C();
+    Arrays.stream(data.nioBuffers()).forEach(checksum::update);
+    return (int) checksum.getValue();
   }
 
   void send(HostServices host, int nodeId, int groupId) {
@@ -50,6 +67,8 @@ record SnapshotChunk(
     output.writeLong(term).writeLong(transferId).writeInt(sequence).writeBoolean(isNeededForQuorum);
     header.write(output);
     output.writeBoolean(fragment.endsPart).writeBoolean(fragment.endsSnapshot);
+    Wire.writeVarint(
+        output.writeInt(computeChecksum(fragment.data)), fragment.data.readableBytes());
     output.writeBytes(fragment.data, fragment.data.readerIndex(), fragment.data.readableBytes());
   }
 }

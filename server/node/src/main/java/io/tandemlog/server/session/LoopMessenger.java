@@ -127,13 +127,13 @@ final class LoopMessenger implements Messenger {
   }
 
   @Override
-  public void registerWarmer(int messageType, Warmer warmer) {
-    shard.handlers.registerWarmer(messageType, warmer);
+  public void registerWarmer(MessageType<?> type, Warmer warmer) {
+    shard.handlers.registerWarmer(type.getId().getCode(), warmer);
   }
 
   @Override
-  public void markDeferrable(int messageType) {
-    deferrableTypes.set(messageType);
+  public void markDeferrable(MessageType<?> type) {
+    deferrableTypes.set(type.getId().getCode());
   }
 
   @Override

@@ -27,8 +27,8 @@ public record PeerHandshake(
 
   static final long PROBE = 0;
 
-  /** The version of the message bodies. A node stops at a body that it cannot decode. */
-  private static final int MESSAGE_VERSION = 3;
+  /** The version of the messages' layouts. Nodes with different versions refuse each other. */
+  public static final int MESSAGE_VERSION = 4;
 
   /**
    * The sender's disk, process and state, which {@link PeerRules} judges.

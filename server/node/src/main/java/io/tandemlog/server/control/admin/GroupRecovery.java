@@ -2,11 +2,11 @@ package io.tandemlog.server.control.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.buffer.ByteBuf;
 import io.tandemlog.server.control.balancing.LocalReplicas;
 import io.tandemlog.server.control.command.CommandException;
 import io.tandemlog.server.control.command.JsonObject;
 import io.tandemlog.server.control.context.ControlContext;
-import io.tandemlog.server.control.context.MessageTypes;
 import io.tandemlog.server.control.controller.ControllerService;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.NodeIds;
@@ -21,7 +21,10 @@ import io.tandemlog.server.control.status.ReplicaReport;
 import io.tandemlog.server.control.status.StatusEvaluator.Action;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.HistoryEpochs;
+import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageTargets;
+import io.tandemlog.server.kernel.MessageType;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -43,6 +46,22 @@ public final class GroupRecovery {
   /** A group that can elect no leader, and the replica with its most recent log. */
   private record LostGroup(int groupId, int survivorId, ReplicaReport survivor) {}
 
+  private record RestartGroup(int groupId, List<Integer> lostMemberIds, long term, int minEpoch) {
+    static final MessageType<RestartGroup> TYPE =
+        MessageType.of(
+            MessageId.RESTART_GROUP, Lane.CONTROL, RestartGroup::read, RestartGroup::write);
+
+    private static RestartGroup read(ByteBuf input) {
+      return new RestartGroup(
+          input.readInt(), NodeIds.read(input), input.readLong(), input.readInt());
+    }
+
+    private void write(ByteBuf output) {
+      NodeIds.write(output.writeInt(groupId), lostMemberIds);
+      output.writeLong(term).writeInt(minEpoch);
+    }
+  }
+
   public GroupRecovery(
       ControlContext context,
       RouteTable routes,
@@ -54,10 +73,10 @@ public final class GroupRecovery {
     context
         .messenger()
         .register(
-            MessageTypes.RESTART_GROUP,
-            (_, _, body) ->
+            RestartGroup.TYPE,
+            (_, _, restart) ->
                 replicas.restartGroup(
-                    body.readInt(), NodeIds.read(body), body.readLong(), body.readInt()));
+                    restart.groupId, restart.lostMemberIds, restart.term, restart.minEpoch));
   }
 
   /**
@@ -170,11 +189,8 @@ public final class GroupRecovery {
     int minEpoch = HistoryEpochs.getEpoch(routes.getTerm(group.groupId())) + 1;
     context.sendMessage(
         group.survivorId(),
-        MessageTypes.RESTART_GROUP,
-        body -> {
-          NodeIds.write(body.writeInt(group.groupId()), lostMemberIds);
-          body.writeLong(group.survivor().term()).writeInt(minEpoch);
-        });
+        RestartGroup.TYPE,
+        new RestartGroup(group.groupId(), lostMemberIds, group.survivor().term(), minEpoch));
   }
 
   /** A member's replica that is not open is missing from its node's report. */

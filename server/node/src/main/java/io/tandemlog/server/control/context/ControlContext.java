@@ -1,9 +1,7 @@
 package io.tandemlog.server.control.context;
 
-import io.netty.buffer.ByteBuf;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Counters;
-import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Messenger;
@@ -23,12 +21,6 @@ public record ControlContext(int nodeId, NodeLoop loop, Messenger messenger, Cou
     if (destinationId != ClusterView.NO_NODE) {
       messenger.send(destinationId, MessageTargets.CONTROL_LOOP, type, message);
     }
-  }
-
-  /** Sends a message that has no {@link MessageType} yet. */
-  public void sendMessage(int destinationId, int code, Consumer<ByteBuf> writer) {
-    writer.accept(messenger.begin(destinationId, Lane.CONTROL, code, MessageTargets.CONTROL_LOOP));
-    messenger.end();
   }
 
   /** Runs a small write on a worker that a long checkpoint does not occupy. */

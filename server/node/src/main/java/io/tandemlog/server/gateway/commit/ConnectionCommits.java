@@ -13,11 +13,10 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.gateway.output.ClientOutput;
 import io.tandemlog.server.gateway.output.InvalidRequestException;
 import io.tandemlog.server.kernel.ClusterView;
-import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.security.Access;
-import io.tandemlog.server.messages.DataMessages;
+import io.tandemlog.server.messages.operation.CommitProtocol;
 import io.tandemlog.server.messages.operation.Operation;
 import io.tandemlog.server.messages.operation.TransactionId;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -273,7 +272,7 @@ public final class ConnectionCommits {
     Messenger messenger = context.messenger();
     for (int partitionId : partitions) {
       int nodeId = context.cluster().getLeader(partitionId);
-      ByteBuf message = messenger.begin(nodeId, Lane.COMMIT, DataMessages.PREPARE, partitionId);
+      ByteBuf message = messenger.begin(nodeId, partitionId, CommitProtocol.PREPARE);
       frame.writePrepare(message.writeByte(context.loop().getIndex()), partitionId, partitions);
       messenger.end();
       touchedPartitions.set(partitionId);
@@ -296,8 +295,7 @@ public final class ConnectionCommits {
     for (int partitionId : touchedPartitions.stream().toArray()) {
       int nodeId = context.cluster().getLeader(partitionId);
       if (nodeId != ClusterView.NO_NODE) {
-        finish.write(messenger.begin(nodeId, Lane.COMMIT, DataMessages.FINISH, partitionId), 0);
-        messenger.end();
+        messenger.send(nodeId, partitionId, CommitProtocol.FINISH, finish);
       }
     }
     if (finish.exceptions().length == 0 && finish.bound() > highestSequence) {

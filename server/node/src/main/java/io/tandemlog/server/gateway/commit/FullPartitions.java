@@ -1,12 +1,12 @@
 package io.tandemlog.server.gateway.commit;
 
-import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.server.kernel.LoopContext;
-import io.tandemlog.server.messages.DataMessages;
+import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.messages.UpstreamRequest;
 import io.tandemlog.server.messages.UpstreamRequests;
+import io.tandemlog.server.messages.operation.CommitProtocol;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -40,13 +40,15 @@ public final class FullPartitions {
 
   private void poll(int partitionId) {
     upstream.submit(
-        new UpstreamRequest(partitionId, DataMessages.CHECK_DISKS) {
+        new UpstreamRequest<>(partitionId, CommitProtocol.CHECK_DISKS) {
           @Override
-          protected void writeBody(ByteBuf output) {}
+          protected MessageType.Empty createBody() {
+            return MessageType.Empty.BODY;
+          }
 
           @Override
-          protected void onResult(ByteBuf result) {
-            if (result.readBoolean()) {
+          protected void onResult(Boolean isFull) {
+            if (isFull) {
               context.loop().schedule(POLL_NANOS, () -> poll(partitionId));
             } else {
               refusals.remove(partitionId);

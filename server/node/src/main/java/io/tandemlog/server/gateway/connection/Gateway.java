@@ -26,8 +26,8 @@ import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.security.Access;
-import io.tandemlog.server.messages.DataMessages;
 import io.tandemlog.server.messages.UpstreamRequests;
+import io.tandemlog.server.messages.operation.CommitProtocol;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -76,7 +76,7 @@ public final class Gateway {
             follows,
             new RequestServices(context, upstream, new ExplainRequests(context)),
             new FullPartitions(context, upstream));
-    context.messenger().register(DataMessages.RESULT, (_, _, body) -> onResult(body));
+    context.messenger().register(CommitProtocol.RESULT, (_, _, body) -> onResult(body));
     context
         .cluster()
         .addListener(

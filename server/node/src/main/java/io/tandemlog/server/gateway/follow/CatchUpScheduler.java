@@ -1,12 +1,11 @@
 package io.tandemlog.server.gateway.follow;
 
-import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorDetail;
-import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.gateway.output.OutputMonitor;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.LoopContext;
-import io.tandemlog.server.messages.DataMessages;
+import io.tandemlog.server.messages.FetchRequest;
+import io.tandemlog.server.messages.FetchResult;
 import io.tandemlog.server.messages.UpstreamRequest;
 import io.tandemlog.server.messages.UpstreamRequests;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -73,7 +72,7 @@ final class CatchUpScheduler {
   }
 
   /** Ends a follow, whose outstanding request is {@code request}. */
-  void cancel(Follow follow, @Nullable UpstreamRequest request) {
+  void cancel(Follow follow, @Nullable UpstreamRequest<?, ?> request) {
     boolean wasQueued = follow.getPhase() == Follow.Phase.QUEUED;
     follow.setPhase(Follow.Phase.ENDED);
     if (wasQueued) {
@@ -172,7 +171,7 @@ final class CatchUpScheduler {
     activate(fetch.follow.owner.catchUpQueue);
   }
 
-  private final class Fetch extends UpstreamRequest {
+  private final class Fetch extends UpstreamRequest<FetchRequest, FetchResult> {
     final Follow follow;
     final Subscription subscription;
     final long offset;
@@ -185,7 +184,7 @@ final class CatchUpScheduler {
     boolean isOutstanding = true;
 
     Fetch(CatchUpQueue.Turn turn, Subscription subscription, int availableBytes) {
-      super(subscription.partitionId, DataMessages.FETCH);
+      super(subscription.partitionId, FetchRequest.TYPE);
       follow = turn.follow();
       partition = turn.partition();
       this.subscription = subscription;
@@ -214,12 +213,9 @@ final class CatchUpScheduler {
     }
 
     @Override
-    protected void writeBody(ByteBuf output) {
-      subscription.writeName(output);
-      Wire.writeVarint(output, offset);
-      Wire.writeVarint(output, maxRecords);
-      Wire.writeVarint(output, maxBytes);
-      output.writeBoolean(isUrgent).writeBoolean(follow.acceptsTrimmed());
+    protected FetchRequest createBody() {
+      return new FetchRequest(
+          subscription, offset, maxRecords, maxBytes, isUrgent, follow.acceptsTrimmed());
     }
 
     /**
@@ -249,22 +245,21 @@ final class CatchUpScheduler {
     }
 
     @Override
-    protected void onResult(ByteBuf result) {
+    protected void onResult(FetchResult result) {
       ConnectionFollows owner = follow.owner;
       owner.completeRequest(follow);
       releaseBudget(this);
       backoffLevelsByPartition.remove(subscription.partitionId);
-      long firstOffset = Wire.readVarint(result);
-      long nextOffset = Wire.readVarint(result);
-      boolean isDeleted = result.readBoolean();
-      boolean hasRecords = result.isReadable();
+      long firstOffset = result.firstOffset();
+      boolean isDeleted = result.isDeleted();
+      boolean hasRecords = result.records().isReadable();
       offerRecords(result);
       if (!hasRecords && !isDeleted && follow.nextOffset < firstOffset) {
         owner.end(
             follow, ErrorDetail.ofTrimmed(subscription.toString(), follow.nextOffset, firstOffset));
       }
 
-      subscription.updateTail(nextOffset, isDeleted);
+      subscription.updateTail(result.nextOffset(), isDeleted);
       if (follow.getPhase() == Follow.Phase.FETCHING) {
         follow.setPhase(Follow.Phase.IDLE);
         if (follow.nextOffset < subscription.tailOffset && isNextTurnUrgent()) {
@@ -286,18 +281,17 @@ final class CatchUpScheduler {
     }
 
     /** The last record is only a timestamp and a length, if it exceeded {@code maxBytes}. */
-    private void offerRecords(ByteBuf result) {
+    private void offerRecords(FetchResult result) {
       int recordCount = 0;
       long totalBytes = 0;
       int length = 0;
-      for (; result.isReadable(); recordCount++) {
-        long timestamp = result.readLong();
-        length = Wire.readVarintAsInt(result);
+      for (FetchResult.RecordCursor cursor = result.openCursor(); cursor.advance(); recordCount++) {
+        length = cursor.getLength();
         totalBytes += length;
-        if (result.isReadable()) {
-          follow.owner.offerRecord(follow, offset + recordCount, timestamp, result, length);
+        if (cursor.hasRecord()) {
+          follow.owner.offerRecord(
+              follow, offset + recordCount, cursor.getTimestamp(), result.records(), length);
           follow.owner.fetchedBytes += length;
-          result.skipBytes(length);
         }
       }
       follow.setLargeRecordBytes(length);

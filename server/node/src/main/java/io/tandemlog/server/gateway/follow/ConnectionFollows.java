@@ -19,8 +19,9 @@ import io.tandemlog.server.kernel.BulkWork;
 import io.tandemlog.server.kernel.HistoryEpochs;
 import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.kernel.security.Right;
-import io.tandemlog.server.messages.DataMessages;
 import io.tandemlog.server.messages.StoredRecord;
+import io.tandemlog.server.messages.StreamMessages.Stat;
+import io.tandemlog.server.messages.StreamMessages.StatResult;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.UpstreamRequest;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -53,7 +54,8 @@ public final class ConnectionFollows {
   private final ObjectOpenHashSet<Follow> follows = new ObjectOpenHashSet<>(2);
 
   /** The request that resolves a follow's start, or fetches for it. */
-  private final Int2ObjectOpenHashMap<UpstreamRequest> requests = new Int2ObjectOpenHashMap<>(2);
+  private final Int2ObjectOpenHashMap<UpstreamRequest<?, ?>> requests =
+      new Int2ObjectOpenHashMap<>(2);
 
   final CatchUpQueue catchUpQueue;
 
@@ -281,7 +283,7 @@ public final class ConnectionFollows {
         new ErrorDetail(ErrorCode.HISTORY_CHANGED, message, subscription.toString(), "", 0));
   }
 
-  void submitRequest(Follow follow, UpstreamRequest request) {
+  void submitRequest(Follow follow, UpstreamRequest<?, ?> request) {
     requests.put(follow.id, request);
     service.upstream.submit(request);
   }
@@ -373,19 +375,19 @@ public final class ConnectionFollows {
     Subscription subscription = requireNonNull(follow.subscription);
     submitRequest(
         follow,
-        new UpstreamRequest(subscription.partitionId, DataMessages.STAT) {
+        new UpstreamRequest<>(subscription.partitionId, Stat.TYPE) {
           @Override
-          protected void writeBody(ByteBuf body) {
-            subscription.writeName(body);
+          protected Stat createBody() {
+            return new Stat(subscription, /* isSnapshot= */ false);
           }
 
           @Override
-          protected void onResult(ByteBuf result) {
+          protected void onResult(StatResult result) {
             completeRequest(follow);
             if (endIfHistoryChanged(follow, subscription)) {
               return;
             }
-            StreamState state = StreamState.read(result.skipBytes(Long.BYTES));
+            StreamState state = result.state();
             long offset = state.resolveStart(startKind, startValue, cursorName);
             ErrorDetail error = state.checkStart(subscription.toString(), offset, cursorName);
             if (error != null) {
@@ -403,7 +405,7 @@ public final class ConnectionFollows {
     if (follow.getPhase() == Follow.Phase.ENDED) {
       return;
     }
-    UpstreamRequest request = requests.remove(follow.id);
+    UpstreamRequest<?, ?> request = requests.remove(follow.id);
     if (request != null) {
       service.upstream.cancel(request);
     }

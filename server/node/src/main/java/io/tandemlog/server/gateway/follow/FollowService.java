@@ -8,13 +8,16 @@ import io.tandemlog.server.gateway.output.ClientOutput;
 import io.tandemlog.server.gateway.output.OutputMonitor;
 import io.tandemlog.server.kernel.CacheWarmer;
 import io.tandemlog.server.kernel.ClusterView;
-import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.ReplayThrottle;
 import io.tandemlog.server.kernel.security.Access;
-import io.tandemlog.server.messages.DataMessages;
+import io.tandemlog.server.messages.FollowMessages.LagQuery;
+import io.tandemlog.server.messages.FollowMessages.LagReport;
+import io.tandemlog.server.messages.FollowMessages.TailChange;
+import io.tandemlog.server.messages.FollowMessages.Unsubscribe;
+import io.tandemlog.server.messages.LiveRecord;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.UpstreamRequests;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -44,11 +47,10 @@ public final class FollowService {
     throttle = new ReplayThrottle(context);
     catchUp = new CatchUpScheduler(context, upstream, outputMonitor);
     Messenger messenger = context.messenger();
-    messenger.register(DataMessages.LIVE_RECORD, (source, _, body) -> onLiveRecord(source, body));
-    messenger.registerWarmer(DataMessages.LIVE_RECORD, (_, body, warmer) -> warmPush(body, warmer));
-    messenger.register(DataMessages.TAIL, (source, _, body) -> onTail(source, body));
-    messenger.register(
-        DataMessages.FOLLOW_LAG_QUERY, (source, _, body) -> onLagQuery(source, body));
+    messenger.register(LiveRecord.TYPE, (source, _, live) -> onLiveRecord(source, live));
+    messenger.registerWarmer(LiveRecord.TYPE, (_, body, warmer) -> warmPush(body, warmer));
+    messenger.register(TailChange.TYPE, (source, _, change) -> onTail(source, change));
+    messenger.register(LagQuery.TYPE, (source, _, query) -> onLagQuery(source, query));
   }
 
   public ConnectionFollows createConnectionFollows(ClientOutput output, Access access) {
@@ -104,18 +106,19 @@ public final class FollowService {
 
   private void unsubscribe(int nodeId, int partitionId, StreamName name) {
     if (nodeId != ClusterView.NO_NODE) {
-      Messenger messenger = context.messenger();
-      ByteBuf output =
-          messenger.begin(nodeId, Lane.DELIVERY, DataMessages.UNSUBSCRIBE, partitionId);
-      name.writeName(output.writeByte(context.loop().getIndex()));
-      messenger.end();
+      context
+          .messenger()
+          .send(
+              nodeId,
+              partitionId,
+              Unsubscribe.TYPE,
+              new Unsubscribe(context.loop().getIndex(), name));
     }
   }
 
-  /** Reads a push's stream, and cancels the subscription at its source if it has ended here. */
-  private @Nullable Subscription readSubscription(int sourceNodeId, ByteBuf body) {
-    int partitionId = Wire.readVarintAsInt(body);
-    StreamName name = StreamName.read(body);
+  /** Finds a push's subscription, and cancels it at its source if it has ended here. */
+  private @Nullable Subscription findOrUnsubscribe(
+      int sourceNodeId, int partitionId, StreamName name) {
     Subscription subscription = find(partitionId, name);
     if (subscription == null) {
       unsubscribe(sourceNodeId, partitionId, name);
@@ -130,28 +133,30 @@ public final class FollowService {
     }
   }
 
-  private void onLiveRecord(int sourceNodeId, ByteBuf body) {
-    Subscription subscription = readSubscription(sourceNodeId, body);
+  private void onLiveRecord(int sourceNodeId, LiveRecord live) {
+    Subscription subscription =
+        findOrUnsubscribe(sourceNodeId, live.getPartitionId(), live.getName());
     if (subscription == null) {
       return;
     }
-    long offset = Wire.readVarint(body);
-    long timestamp = body.readLong();
+    long offset = live.getOffset();
+    ByteBuf record = live.getStoredRecord();
     for (Follow follow = subscription.firstFollow; follow != null; follow = follow.next) {
-      follow.owner.offerRecord(follow, offset, timestamp, body, body.readableBytes());
+      follow.owner.offerRecord(follow, offset, live.getTimestamp(), record, record.readableBytes());
     }
     subscription.updateTail(offset + 1, false);
   }
 
-  private void onTail(int sourceNodeId, ByteBuf body) {
-    Subscription subscription = readSubscription(sourceNodeId, body);
+  private void onTail(int sourceNodeId, TailChange change) {
+    Subscription subscription =
+        findOrUnsubscribe(sourceNodeId, change.partitionId(), change.name());
     if (subscription != null) {
-      subscription.updateTail(Wire.readVarint(body), body.readBoolean());
+      subscription.updateTail(change.tail().nextOffset(), change.tail().isDeleted());
     }
   }
 
-  private void onLagQuery(int sourceNodeId, ByteBuf body) {
-    Subscription subscription = find(Wire.readVarintAsInt(body), StreamName.read(body));
+  private void onLagQuery(int sourceNodeId, LagQuery query) {
+    Subscription subscription = find(query.partitionId(), query.name());
     int followCount = 0;
     int stalledCount = 0;
     long lowestOffset = Long.MAX_VALUE;
@@ -163,13 +168,8 @@ public final class FollowService {
         lowestOffset = Math.min(lowestOffset, follow.nextOffset);
       }
     }
-    int target = MessageTargets.ofLoop(body.readByte());
-    Messenger messenger = context.messenger();
-    ByteBuf output =
-        messenger.begin(sourceNodeId, Lane.DELIVERY, DataMessages.FOLLOW_LAG_REPORT, target);
-    Wire.writeVarint(output.writeLong(body.readLong()), followCount);
-    Wire.writeVarint(output, stalledCount);
-    Wire.writeVarint(output, lowestOffset);
-    messenger.end();
+    int target = MessageTargets.ofLoop(query.replyLoopIndex());
+    LagReport report = new LagReport(query.token(), followCount, stalledCount, lowestOffset);
+    context.messenger().send(sourceNodeId, target, LagReport.TYPE, report);
   }
 }

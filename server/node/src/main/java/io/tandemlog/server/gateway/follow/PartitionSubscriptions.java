@@ -1,12 +1,12 @@
 package io.tandemlog.server.gateway.follow;
 
-import io.netty.buffer.ByteBuf;
-import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.CacheWarmer;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.MalformedMessageException;
 import io.tandemlog.server.kernel.WarmableSet;
-import io.tandemlog.server.messages.DataMessages;
+import io.tandemlog.server.messages.FollowMessages;
+import io.tandemlog.server.messages.FollowMessages.Tail;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.UpstreamRequest;
 import io.tandemlog.server.messages.UpstreamRequests;
@@ -123,28 +123,35 @@ final class PartitionSubscriptions {
     }
   }
 
-  private final class Batch extends UpstreamRequest {
+  private final class Batch extends UpstreamRequest<List<? extends StreamName>, List<Tail>> {
     final List<Subscription> members = new ArrayList<>();
 
     Batch() {
-      super(partitionId, DataMessages.SUBSCRIBE);
+      super(partitionId, FollowMessages.SUBSCRIBE);
     }
 
     @Override
-    protected void writeBody(ByteBuf output) {
+    protected List<Subscription> createBody() {
       // The UNSUBSCRIBE of an ended subscription has been sent already.
       members.removeIf(Subscription::isEnded);
-      for (Subscription subscription : members) {
-        subscription.writeName(output);
+      return members;
+    }
+
+    @Override
+    protected void checkResult(List<Tail> tails) {
+      if (tails.size() != members.size()) {
+        throw new MalformedMessageException(
+            "the result has " + tails.size() + " tails for " + members.size() + " streams");
       }
     }
 
     @Override
-    protected void onResult(ByteBuf result) {
+    protected void onResult(List<Tail> tails) {
       outstanding.remove(this);
-      for (Subscription subscription : members) {
+      for (int i = 0; i < members.size(); i++) {
+        Subscription subscription = members.get(i);
         // Follows that were behind while the partition had no leader can fetch again.
-        if (!subscription.updateTail(Wire.readVarint(result), result.readBoolean())) {
+        if (!subscription.updateTail(tails.get(i).nextOffset(), tails.get(i).isDeleted())) {
           subscription.advanceFollows();
         }
       }

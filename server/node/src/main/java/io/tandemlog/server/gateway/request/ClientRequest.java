@@ -4,10 +4,12 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.messages.RequestType;
 import io.tandemlog.server.messages.UpstreamRequest;
 import io.tandemlog.server.messages.UpstreamRequests;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** A client's request while the gateway works on it. It is answered once. */
 final class ClientRequest {
@@ -19,7 +21,7 @@ final class ClientRequest {
 
   final long id;
   private final ConnectionRequests owner;
-  private final ObjectLinkedOpenHashSet<UpstreamRequest> outstanding =
+  private final ObjectLinkedOpenHashSet<UpstreamRequest<?, ?>> outstanding =
       new ObjectLinkedOpenHashSet<>(2);
   private long progressNanos;
   private int weight;
@@ -33,18 +35,18 @@ final class ClientRequest {
   }
 
   /** Sends a request to a partition. Its error fails this request, and its result may end it. */
-  void sendPartitionRequest(
-      int partitionId, int messageType, Consumer<ByteBuf> bodyWriter, Consumer<ByteBuf> handler) {
+  <B, R> void sendPartitionRequest(
+      int partitionId, RequestType<B, R> type, Supplier<B> bodySupplier, Consumer<R> handler) {
     UpstreamRequests upstream = owner.getServices().upstream();
-    UpstreamRequest request =
-        new UpstreamRequest(partitionId, messageType) {
+    UpstreamRequest<?, ?> request =
+        new UpstreamRequest<B, R>(partitionId, type) {
           @Override
-          protected void writeBody(ByteBuf output) {
-            bodyWriter.accept(output);
+          protected B createBody() {
+            return bodySupplier.get();
           }
 
           @Override
-          protected void onResult(ByteBuf result) {
+          protected void onResult(R result) {
             outstanding.remove(this);
             progressNanos = owner.getServices().context().loop().getNanos();
             handler.accept(result);

@@ -19,7 +19,9 @@ import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.kernel.security.Right;
-import io.tandemlog.server.messages.DataMessages;
+import io.tandemlog.server.messages.StreamMessages;
+import io.tandemlog.server.messages.StreamMessages.Stat;
+import io.tandemlog.server.messages.StreamMessages.Trim;
 import io.tandemlog.server.messages.StreamName;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.HashSet;
@@ -191,15 +193,10 @@ public final class ConnectionRequests {
         if (offset < 0) {
           throw new InvalidRequestException("the offset to trim to is negative: " + offset);
         }
-        Consumer<ByteBuf> bodyWriter =
-            message -> {
-              name.writeName(message);
-              Wire.writeVarint(message, offset);
-            };
         request.sendPartitionRequest(
             services.getPartition(name),
-            DataMessages.TRIM,
-            bodyWriter,
+            Trim.TYPE,
+            () -> new Trim(name, offset),
             result -> relayState(request, name, result));
       }
       default -> throw new MalformedFrameException("unknown frame type " + frameType);
@@ -214,25 +211,24 @@ public final class ConnectionRequests {
     int partitionId = getServices().getPartition(name);
     request.sendPartitionRequest(
         partitionId,
-        DataMessages.STAT,
-        name::writeName,
+        Stat.TYPE,
+        () -> new Stat(name, /* isSnapshot= */ false),
         stat -> {
-          StreamState state = StreamState.read(stat.skipBytes(Long.BYTES));
+          StreamState state = stat.state();
           if (state.nextOffset() == 0 && state.cursors().isEmpty() && !state.isDeleted()) {
             request.fail(ErrorDetail.ofNotFound(name.toString()));
           } else {
             request.sendPartitionRequest(
                 partitionId,
-                DataMessages.DELETE,
-                name::writeName,
+                StreamMessages.DELETE,
+                () -> name,
                 result -> relayState(request, name, result));
           }
         });
   }
 
   /** The right to trim or delete does not include reading the stream's cursors. */
-  private void relayState(ClientRequest request, StreamName name, ByteBuf result) {
-    StreamState state = StreamState.read(result);
+  private void relayState(ClientRequest request, StreamName name, StreamState state) {
     Map<String, Long> cursors =
         access.permits(Right.READ, name.getBytes()) ? state.cursors() : Map.of();
     request.succeed(

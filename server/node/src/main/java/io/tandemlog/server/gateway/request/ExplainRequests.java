@@ -1,17 +1,16 @@
 package io.tandemlog.server.gateway.request;
 
-import io.netty.buffer.ByteBuf;
-import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.ClusterView;
-import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MessageTargets;
-import io.tandemlog.server.kernel.Messenger;
-import io.tandemlog.server.messages.DataMessages;
+import io.tandemlog.server.messages.FollowMessages.LagQuery;
+import io.tandemlog.server.messages.FollowMessages.LagReport;
+import io.tandemlog.server.messages.StreamMessages;
+import io.tandemlog.server.messages.StreamMessages.Subscriber;
 import io.tandemlog.server.messages.StreamName;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
-import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -39,9 +38,7 @@ public final class ExplainRequests {
 
   public ExplainRequests(LoopContext context) {
     this.context = context;
-    context
-        .messenger()
-        .register(DataMessages.FOLLOW_LAG_REPORT, (source, _, body) -> onReport(source, body));
+    context.messenger().register(LagReport.TYPE, (source, _, report) -> onReport(source, report));
   }
 
   void explain(ClientRequest request, StreamName name) {
@@ -56,38 +53,31 @@ public final class ExplainRequests {
     }
     request.sendPartitionRequest(
         partitionId,
-        DataMessages.EXPLAIN,
-        name::writeName,
+        StreamMessages.EXPLAIN,
+        () -> name,
         result -> {
-          json.setAll((ObjectNode) JsonMapper.shared().readTree(Wire.readString(result)));
-          askGateways(new Collector(request, json), partitionId, name, result);
+          json.setAll(result.json());
+          askGateways(new Collector(request, json), partitionId, name, result.subscribers());
         });
   }
 
   private void askGateways(
-      Collector collector, int partitionId, StreamName name, ByteBuf subscribers) {
+      Collector collector, int partitionId, StreamName name, List<Subscriber> subscribers) {
     long token = context.loop().getRandom().nextLong();
     collectors.put(token, collector);
-    Messenger messenger = context.messenger();
-    for (int remaining = Wire.readLength(subscribers); remaining > 0; remaining--) {
-      int nodeId = Wire.readVarintAsInt(subscribers);
-      int loopMask = Wire.readVarintAsInt(subscribers);
-      collector.missingCount += Integer.bitCount(loopMask);
-      int target = MessageTargets.ofLoopMask(loopMask);
-      ByteBuf output =
-          messenger.begin(nodeId, Lane.DELIVERY, DataMessages.FOLLOW_LAG_QUERY, target);
-      Wire.writeVarint(output, partitionId);
-      name.writeName(output);
-      output.writeByte(context.loop().getIndex()).writeLong(token);
-      messenger.end();
+    LagQuery query = new LagQuery(partitionId, name, context.loop().getIndex(), token);
+    for (Subscriber subscriber : subscribers) {
+      collector.missingCount += Integer.bitCount(subscriber.loopMask());
+      int target = MessageTargets.ofLoopMask(subscriber.loopMask());
+      context.messenger().send(subscriber.nodeId(), target, LagQuery.TYPE, query);
     }
     context
         .loop()
         .schedule(collector.missingCount == 0 ? 0 : REPORT_TIMEOUT_NANOS, () -> finish(token));
   }
 
-  private void onReport(int nodeId, ByteBuf body) {
-    long token = body.readLong();
+  private void onReport(int nodeId, LagReport report) {
+    long token = report.token();
     Collector collector = collectors.get(token);
     if (collector == null) {
       return;
@@ -97,9 +87,9 @@ public final class ExplainRequests {
         .followers
         .addObject()
         .put("node", nodeId)
-        .put("follows", Wire.readVarint(body))
-        .put("stalled", Wire.readVarint(body))
-        .put("max_lag", Math.max(0, nextOffset - Wire.readVarint(body)));
+        .put("follows", report.followCount())
+        .put("stalled", report.stalledCount())
+        .put("max_lag", Math.max(0, nextOffset - report.lowestOffset()));
     if (--collector.missingCount == 0) {
       finish(token);
     }

@@ -7,9 +7,11 @@ import io.tandemlog.server.gateway.output.InvalidRequestException;
 import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.kernel.security.Right;
-import io.tandemlog.server.messages.DataMessages;
+import io.tandemlog.server.messages.StreamMessages.ListEntry;
+import io.tandemlog.server.messages.StreamMessages.ListRange;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -59,22 +61,21 @@ final class ListRequest {
   void start() {
     while (nextPartition < Math.min(partitionCount, answerCount + MAX_OUTSTANDING_PARTITIONS)) {
       request.sendPartitionRequest(
-          nextPartition++, DataMessages.LIST, this::writeRange, this::mergeEntries);
+          nextPartition++, ListRange.TYPE, this::createRange, this::mergeEntries);
     }
   }
 
-  private void writeRange(ByteBuf output) {
+  private ListRange createRange() {
     byte[] prefix = prefixes.element();
-    Wire.writeBytes(
-        output, Arrays.compareUnsigned(after, prefix) < 0 ? prefix : StoreKeys.getSuccessor(after));
-    Wire.writeBytes(output, page.size() < limit ? getEndName(prefix) : page.lastKey());
-    Wire.writeVarint(output, limit);
+    return new ListRange(
+        Arrays.compareUnsigned(after, prefix) < 0 ? prefix : StoreKeys.getSuccessor(after),
+        page.size() < limit ? getEndName(prefix) : page.lastKey(),
+        limit);
   }
 
-  private void mergeEntries(ByteBuf result) {
-    for (int remaining = Wire.readLength(result); remaining > 0; remaining--) {
-      page.put(
-          Wire.readBytes(result), new Offsets(Wire.readVarint(result), Wire.readVarint(result)));
+  private void mergeEntries(List<ListEntry> entries) {
+    for (ListEntry entry : entries) {
+      page.put(entry.name(), new Offsets(entry.firstOffset(), entry.nextOffset()));
       if (page.size() > limit) {
         page.pollLastEntry();
       }

@@ -10,9 +10,11 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.gateway.output.InvalidRequestException;
 import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.kernel.security.Right;
-import io.tandemlog.server.messages.DataMessages;
+import io.tandemlog.server.messages.StreamMessages.Stat;
+import io.tandemlog.server.messages.StreamMessages.StatAt;
 import io.tandemlog.server.messages.StreamName;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the states of several streams, each linearizably or all as one snapshot.
@@ -59,14 +61,11 @@ final class StatRequest {
       int index = i;
       request.sendPartitionRequest(
           services.getPartition(names[i]),
-          DataMessages.STAT,
-          output -> {
-            names[index].writeName(output);
-            output.writeBoolean(isSnapshot);
-          },
+          Stat.TYPE,
+          () -> new Stat(names[index], isSnapshot),
           result -> {
-            timestamp = Math.max(timestamp, result.readLong());
-            collectState(index, result, next);
+            timestamp = Math.max(timestamp, result.clockMicros());
+            collectState(index, result.state(), next);
           });
     }
     if (names.length == 0) {
@@ -83,14 +82,12 @@ final class StatRequest {
           StreamState.read(Unpooled.wrappedBuffer(encodedStates[i])).nextOffset();
       request.sendPartitionRequest(
           services.getPartition(names[i]),
-          DataMessages.STAT_AT,
-          output -> {
-            names[index].writeName(output);
-            Wire.writeVarint(output.writeLong(timestamp), knownNextOffset);
-          },
+          StatAt.TYPE,
+          () -> new StatAt(names[index], timestamp, knownNextOffset),
           result -> {
-            isTimestampTooOld |= !result.isReadable();
-            collectState(index, result, isTimestampTooOld ? this::start : this::sendResult);
+            isTimestampTooOld |= result.isEmpty();
+            collectState(
+                index, result.orElse(null), isTimestampTooOld ? this::start : this::sendResult);
           });
     }
   }
@@ -100,10 +97,14 @@ final class StatRequest {
     resultBytes = 0;
   }
 
-  private void collectState(int index, ByteBuf state, Runnable next) {
+  private void collectState(int index, @Nullable StreamState state, Runnable next) {
+    ByteBuf encoded = Unpooled.buffer();
+    if (state != null) {
+      state.write(encoded);
+    }
     request.chargeBytes(
-        state.readableBytes() - (encodedStates[index] == null ? 0 : encodedStates[index].length));
-    encodedStates[index] = ByteBufUtil.getBytes(state);
+        encoded.readableBytes() - (encodedStates[index] == null ? 0 : encodedStates[index].length));
+    encodedStates[index] = ByteBufUtil.getBytes(encoded);
     resultBytes += encodedStates[index].length;
     if (resultBytes > MAX_RESULT_BYTES) {
       request.fail(

@@ -3,6 +3,7 @@ package io.tandemlog.server.messages.operation;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.messages.Deltas;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +52,7 @@ public record Prepare(
     long submitMicros = Deltas.read(input, baseMicros);
     long watermark = id.getSequence() - Wire.readVarint(input);
     int countAndFlags = Wire.readVarintAsInt(input);
-    int[] peers = new int[countAndFlags >> FLAG_BITS];
+    int[] peers = new int[Objects.checkIndex(countAndFlags >> FLAG_BITS, input.readableBytes())];
     for (int i = 0; i < peers.length; i++) {
       peers[i] = Wire.readVarintAsInt(input);
     }

@@ -10,6 +10,7 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.CacheWarmer;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.WarmableSet;
+import io.tandemlog.server.messages.operation.CommitProtocol;
 import io.tandemlog.server.messages.operation.Operation;
 import io.tandemlog.server.messages.operation.Prepare;
 import io.tandemlog.server.messages.operation.TransactionId;
@@ -105,13 +106,11 @@ public final class CommitDriver {
     attempts.warmLookup(id.hashCode(), warmer);
   }
 
-  public void onPrepare(int gatewayNodeId, ByteBuf body) {
-    int gatewayLoopIndex = body.readByte();
-    long seenTimestamp = body.readLong();
-    Prepare prepare = Prepare.read(body, 0);
+  public void onPrepare(int gatewayNodeId, CommitProtocol.PrepareView message) {
+    Prepare prepare = message.getPrepare();
     CommitAttempt attempt = getOrCreateAttempt(prepare.id());
     attempt.gatewayNodeId = gatewayNodeId;
-    attempt.gatewayLoopIndex = gatewayLoopIndex;
+    attempt.gatewayLoopIndex = message.getReplyLoopIndex();
     if (attempt.transaction != null) {
       context.counters().increment("commit.prepare_repeated");
       attempt.isVoteSent = false;
@@ -123,8 +122,8 @@ public final class CommitDriver {
     if (!attempt.isAdmitted
         && !finishIfKnown(attempt, prepare.submitMicros(), prepare.contentDigest())) {
       attempt.isAdmitted = true;
-      inDoubtResolver.startTimer(attempt, body.readableBytes());
-      admission.admit(attempt, prepare, seenTimestamp, body);
+      inDoubtResolver.startTimer(attempt, message.getPayload().readableBytes());
+      admission.admit(attempt, prepare, message.getSeenTimestamp(), message.getPayload());
     }
   }
 
@@ -225,8 +224,7 @@ public final class CommitDriver {
     }
   }
 
-  public void onFinish(ByteBuf body) {
-    Operation.Finish finish = Operation.Finish.read(body.readLong(), body);
+  public void onFinish(Operation.Finish finish) {
     if (transactions.hasClient(finish.clientId())) {
       entries.appendLazily(finish);
     }

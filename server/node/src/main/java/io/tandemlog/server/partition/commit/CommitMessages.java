@@ -6,11 +6,11 @@ import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.ClusterView;
-import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MessageTargets;
+import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Messenger;
-import io.tandemlog.server.messages.DataMessages;
+import io.tandemlog.server.messages.operation.CommitProtocol;
 import io.tandemlog.server.messages.operation.Operation;
 import io.tandemlog.server.messages.operation.TransactionId;
 import io.tandemlog.server.partition.state.PendingWrite;
@@ -18,7 +18,7 @@ import io.tandemlog.server.partition.state.Transaction;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
-/** Sends a leader's messages of the commit protocol. The bodies are in {@link DataMessages}. */
+/** Sends a leader's messages of the commit protocol. The bodies are in {@link CommitProtocol}. */
 final class CommitMessages {
   private static final ErrorDetail PARTLY_LOST =
       ErrorDetail.of(
@@ -50,7 +50,7 @@ final class CommitMessages {
   }
 
   void sendYesVote(int peer, TransactionId id, long timestamp, int contentDigest) {
-    ByteBuf output = beginToPartition(peer, DataMessages.VOTE, id);
+    ByteBuf output = beginToPartition(peer, CommitProtocol.VOTE, id);
     if (output != null) {
       output.writeLong(timestamp).writeInt(contentDigest);
       messenger.end();
@@ -81,7 +81,7 @@ final class CommitMessages {
   }
 
   void sendQuery(int peer, Transaction transaction) {
-    ByteBuf output = beginToPartition(peer, DataMessages.QUERY, transaction);
+    ByteBuf output = beginToPartition(peer, CommitProtocol.QUERY, transaction);
     if (output != null) {
       output.writeLong(transaction.getSubmitMicros());
       output.writeBoolean(transaction.getPrepare().isCoordinator());
@@ -91,7 +91,7 @@ final class CommitMessages {
   }
 
   void sendPublished(int coordinator, Transaction transaction) {
-    ByteBuf output = beginToPartition(coordinator, DataMessages.PUBLISHED, transaction);
+    ByteBuf output = beginToPartition(coordinator, CommitProtocol.PUBLISHED, transaction);
     if (output != null) {
       Wire.writeVarint(
           output.writeLong(transaction.getSubmitMicros()), transaction.getWrites().length);
@@ -104,7 +104,7 @@ final class CommitMessages {
   }
 
   void sendSettled(int peer, TransactionId id) {
-    if (beginToPartition(peer, DataMessages.SETTLED, id) != null) {
+    if (beginToPartition(peer, CommitProtocol.SETTLED, id) != null) {
       messenger.end();
     }
   }
@@ -137,7 +137,7 @@ final class CommitMessages {
   }
 
   private void writeNoVote(NoVote vote) {
-    ByteBuf output = beginToPartition(vote.peer, DataMessages.VOTE, vote.id);
+    ByteBuf output = beginToPartition(vote.peer, CommitProtocol.VOTE, vote.id);
     if (output != null) {
       vote.reason.write(output.writeLong(Operation.ABORT));
       messenger.end();
@@ -154,12 +154,12 @@ final class CommitMessages {
   }
 
   /** Returns null if the peer has no leader. The route reset that follows starts recovery. */
-  private @Nullable ByteBuf beginToPartition(int peer, int messageType, TransactionId id) {
+  private @Nullable ByteBuf beginToPartition(int peer, MessageType<?> type, TransactionId id) {
     int nodeId = cluster.getLeader(peer);
     if (nodeId == ClusterView.NO_NODE) {
       return null;
     }
-    ByteBuf output = messenger.begin(nodeId, Lane.COMMIT, messageType, peer);
+    ByteBuf output = messenger.begin(nodeId, peer, type);
     id.writeId(output);
     Wire.writeVarint(output, partitionId);
     return output;
@@ -171,8 +171,7 @@ final class CommitMessages {
       return null;
     }
     int target = MessageTargets.ofLoop(attempt.gatewayLoopIndex);
-    ByteBuf output =
-        messenger.begin(attempt.gatewayNodeId, Lane.COMMIT, DataMessages.RESULT, target);
+    ByteBuf output = messenger.begin(attempt.gatewayNodeId, target, CommitProtocol.RESULT);
     attempt.writeId(output);
     attempt.gatewayNodeId = ClusterView.NO_NODE;
     return output.writeByte(status);

@@ -2,15 +2,18 @@ package io.tandemlog.server.partition.maintenance;
 
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageTargets;
-import io.tandemlog.server.kernel.Messenger;
-import io.tandemlog.server.messages.DataMessages;
+import io.tandemlog.server.kernel.MessageType;
 
 /**
  * Decides when a node frees log space: after a checkpoint has stored trims, and while its disk is
  * nearly full. Without either it does nothing, so by default no byte of the log is deleted.
  */
 public final class Cleaner {
+  private static final MessageType<MessageType.Empty> GARBAGE_NOTICE =
+      MessageType.ofEmpty(MessageId.GARBAGE_NOTICE, Lane.BULK);
+
   /** A pause in proportion to a run's work keeps its share of one core at a few percent. */
   private static final long PAUSE_NANOS_PER_CHUNK = 10_000;
 
@@ -52,7 +55,7 @@ public final class Cleaner {
 
   /** Starts on loop 0. */
   public void start() {
-    context.messenger().register(DataMessages.GARBAGE_NOTICE, (_, _, _) -> noteGarbage());
+    context.messenger().register(GARBAGE_NOTICE, (_, _, _) -> noteGarbage());
     // A new node has no checkpoint yet, and so no stored trim.
     if (logOwner.getLowestNeededPosition() > 0) {
       noteGarbage(); // The process may have stopped between a trim and its cleaning.
@@ -62,13 +65,13 @@ public final class Cleaner {
 
   /** Tells this node's cleaner, from any loop, that records in the store have become garbage. */
   public static void reportGarbage(LoopContext context) {
-    Messenger messenger = context.messenger();
-    messenger.begin(
-        context.cluster().getLocalNodeId(),
-        Lane.BULK,
-        DataMessages.GARBAGE_NOTICE,
-        MessageTargets.CONTROL_LOOP);
-    messenger.end();
+    context
+        .messenger()
+        .send(
+            context.cluster().getLocalNodeId(),
+            MessageTargets.CONTROL_LOOP,
+            GARBAGE_NOTICE,
+            MessageType.Empty.BODY);
   }
 
   private void noteGarbage() {

@@ -2,11 +2,8 @@ package io.tandemlog.server.partition.maintenance;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MessageTargets;
-import io.tandemlog.server.kernel.Messenger;
-import io.tandemlog.server.messages.DataMessages;
 import io.tandemlog.server.messages.StoredRecord;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.index.IndexChunk;
@@ -87,16 +84,13 @@ public final class RecordMover {
   /** The scrub may be looking for the damage at its old position, or have passed the new one. */
   private void reportDamage(long startPosition) {
     if (damageEndPosition > 0) {
-      Messenger messenger = context.messenger();
-      messenger
-          .begin(
+      context
+          .messenger()
+          .send(
               context.cluster().getLocalNodeId(),
-              Lane.BULK,
-              DataMessages.DAMAGE_NOTICE,
-              MessageTargets.CONTROL_LOOP)
-          .writeLong(startPosition)
-          .writeLong(damageEndPosition);
-      messenger.end();
+              MessageTargets.CONTROL_LOOP,
+              DamageNotice.TYPE,
+              new DamageNotice(startPosition, damageEndPosition));
       damageEndPosition = 0;
     }
   }

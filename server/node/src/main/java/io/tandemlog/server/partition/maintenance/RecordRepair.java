@@ -2,9 +2,9 @@ package io.tandemlog.server.partition.maintenance;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Limits;
-import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.LoopContext;
-import io.tandemlog.server.messages.DataMessages;
+import io.tandemlog.server.messages.FetchRequest;
+import io.tandemlog.server.messages.FetchResult;
 import io.tandemlog.server.messages.StoredRecord;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.UpstreamRequest;
@@ -74,18 +74,21 @@ public final class RecordRepair {
         name,
         peers.length);
     context.counters().increment("record.damaged");
-    UpstreamRequest fetch =
-        new UpstreamRequest(replica.getGroupId(), DataMessages.FETCH) {
+    UpstreamRequest<?, ?> fetch =
+        new UpstreamRequest<>(replica.getGroupId(), FetchRequest.TYPE) {
           @Override
-          protected void writeBody(ByteBuf output) {
-            name.writeName(output);
-            Wire.writeVarint(output, offset);
-            Wire.writeVarint(output, 1);
-            Wire.writeVarint(output, 2 * Limits.MAX_RECORD_DATA_BYTES);
+          protected FetchRequest createBody() {
+            return new FetchRequest(
+                name,
+                offset,
+                /* maxRecords= */ 1,
+                2 * Limits.MAX_RECORD_DATA_BYTES,
+                /* isUrgent= */ false,
+                /* acceptsTrimmed= */ false);
           }
 
           @Override
-          protected void onResult(ByteBuf result) {
+          protected void onResult(FetchResult result) {
             storeCopy(replica, attempt, result);
           }
         };
@@ -103,17 +106,16 @@ public final class RecordRepair {
             });
   }
 
-  private void storeCopy(Replica replica, RepairAttempt attempt, ByteBuf result) {
+  private void storeCopy(Replica replica, RepairAttempt attempt, FetchResult result) {
     Address address = attempt.address;
     // A record that is still in the recent index can be repaired once a checkpoint has stored it.
     // If the peer has trimmed the record, the checkpoint stores the trim here too.
     replica.requestCheckpoint();
-    Wire.readVarint(result);
-    Wire.readVarint(result);
-    if (!result.skipBytes(1).isReadable()) {
+    FetchResult.RecordCursor cursor = result.openCursor();
+    if (!cursor.advance() || !cursor.hasRecord()) {
       return;
     }
-    ByteBuf record = result.readSlice(Wire.readLength(result.skipBytes(Long.BYTES)));
+    ByteBuf record = result.records().readSlice(cursor.getLength());
     RecordMover mover = new RecordMover(context, replica.getGroupId());
     if (StoredRecord.isIntact(record, 0, record.readableBytes())
         && mover.appendCopy(address.name, address.offset, RecordMover.ANY_POSITION, record)) {

@@ -5,7 +5,6 @@ import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.kernel.ScrubStatus;
 import io.tandemlog.server.kernel.ScrubStatus.State;
-import io.tandemlog.server.messages.DataMessages;
 import io.tandemlog.storage.SharedLog;
 import io.tandemlog.storage.Verifier;
 import java.nio.ByteBuffer;
@@ -61,10 +60,10 @@ public final class Scrubber {
     context
         .messenger()
         .register(
-            DataMessages.DAMAGE_NOTICE,
-            (_, _, body) -> {
+            DamageNotice.TYPE,
+            (_, _, notice) -> {
               hasNewDamage = true;
-              repair.addRange(body.readLong(), body.readLong());
+              repair.addRange(notice.startPosition(), notice.endPosition());
             });
     startPass(FIRST_STORE_RATE_FACTOR * (double) settings.bytesPerSecond());
   }

@@ -7,7 +7,10 @@ import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.Messenger;
-import io.tandemlog.server.messages.DataMessages;
+import io.tandemlog.server.messages.FollowMessages.Tail;
+import io.tandemlog.server.messages.FollowMessages.TailChange;
+import io.tandemlog.server.messages.FollowMessages.Unsubscribe;
+import io.tandemlog.server.messages.LiveRecord;
 import io.tandemlog.server.messages.RequestResponder;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.state.PartitionState;
@@ -51,7 +54,8 @@ public final class LivePublisher {
     this.streams = state.getStreams();
   }
 
-  public void onSubscribe(RequestResponder responder, ByteBuf body) {
+  public void onSubscribe(
+      RequestResponder<List<Tail>> responder, List<? extends StreamName> names) {
     int nodeId = responder.nodeId();
     Sweep sweep = sweepsByNode.get(nodeId);
     if (sweep != null) {
@@ -59,19 +63,18 @@ public final class LivePublisher {
       sweep.visitStreams(Integer.MAX_VALUE);
     }
     SubscribeReply reply = new SubscribeReply(responder);
-    while (body.isReadable()) {
-      Stream stream = streams.pin(StreamName.read(body));
+    for (StreamName name : names) {
+      Stream stream = streams.pin(name);
       setLoopMask(stream, nodeId, stream.findLoopMask(nodeId) | 1 << responder.loopIndex());
       reply.addStream(stream);
     }
     reply.run();
   }
 
-  public void onUnsubscribe(int nodeId, ByteBuf body) {
-    int loopIndex = body.readByte();
-    Stream stream = streams.find(StreamName.read(body));
+  public void onUnsubscribe(int nodeId, Unsubscribe message) {
+    Stream stream = streams.find(message.name());
     if (stream != null) {
-      setLoopMask(stream, nodeId, stream.findLoopMask(nodeId) & ~(1 << loopIndex));
+      setLoopMask(stream, nodeId, stream.findLoopMask(nodeId) & ~(1 << message.loopIndex()));
     }
   }
 
@@ -89,10 +92,10 @@ public final class LivePublisher {
         sendTail(stream, nodeId);
         continue;
       }
-      ByteBuf output =
-          begin(nodeId, stream.getSubscriberLoopMask(i), DataMessages.LIVE_RECORD, stream);
-      Wire.writeVarint(Wire.reserveBytes(output, length), offset);
-      if (context.log().readCached(position, length, output.writeLong(timestamp))) {
+      int target = MessageTargets.ofLoopMask(stream.getSubscriberLoopMask(i));
+      ByteBuf output = messenger.begin(nodeId, target, LiveRecord.TYPE);
+      LiveRecord.writeHeader(output, partitionId, stream, offset, timestamp);
+      if (context.log().readCached(position, length, Wire.reserveBytes(output, length))) {
         messenger.end();
       } else {
         context.counters().increment("follow.live_record_not_cached");
@@ -172,30 +175,24 @@ public final class LivePublisher {
   }
 
   private void sendTail(Stream stream, int nodeId) {
-    writeTail(begin(nodeId, stream.findLoopMask(nodeId), DataMessages.TAIL, stream), stream);
-    messenger.end();
+    messenger.send(
+        nodeId,
+        MessageTargets.ofLoopMask(stream.findLoopMask(nodeId)),
+        TailChange.TYPE,
+        new TailChange(partitionId, stream, getTail(stream)));
   }
 
-  static void writeTail(ByteBuf output, Stream stream) {
-    Wire.writeVarint(output, stream.getNextOffset());
-    output.writeBoolean(stream.isDeleted());
-  }
-
-  private ByteBuf begin(int nodeId, int loopMask, int messageType, Stream stream) {
-    ByteBuf output =
-        messenger.begin(nodeId, Lane.DELIVERY, messageType, MessageTargets.ofLoopMask(loopMask));
-    Wire.writeVarint(output, partitionId);
-    stream.writeName(output);
-    return output;
+  private static Tail getTail(Stream stream) {
+    return new Tail(stream.getNextOffset(), stream.isDeleted());
   }
 
   /** Answers a SUBSCRIBE once all its streams are loaded. It runs once more than it has streams. */
   private final class SubscribeReply implements Runnable {
-    private final RequestResponder responder;
+    private final RequestResponder<List<Tail>> responder;
     private final List<Stream> pinnedStreams = new ArrayList<>();
     private int remainingRunCount = 1;
 
-    SubscribeReply(RequestResponder responder) {
+    SubscribeReply(RequestResponder<List<Tail>> responder) {
       this.responder = responder;
     }
 
@@ -212,7 +209,7 @@ public final class LivePublisher {
       }
       if (!isClosed) {
         responder.sendResult(
-            Lane.DELIVERY, output -> pinnedStreams.forEach(stream -> writeTail(output, stream)));
+            Lane.DELIVERY, pinnedStreams.stream().map(LivePublisher::getTail).toList());
       }
       pinnedStreams.forEach(streams::unpin);
     }

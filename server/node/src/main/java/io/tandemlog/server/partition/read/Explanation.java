@@ -1,12 +1,14 @@
 package io.tandemlog.server.partition.read;
 
-import io.netty.buffer.ByteBuf;
-import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.messages.StreamMessages.ExplainResult;
+import io.tandemlog.server.messages.StreamMessages.Subscriber;
 import io.tandemlog.server.partition.commit.CommitDriver;
 import io.tandemlog.server.partition.state.Stream;
 import io.tandemlog.server.partition.state.Transaction;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -14,8 +16,8 @@ import tools.jackson.databind.node.ObjectNode;
 public final class Explanation {
   private Explanation() {}
 
-  public static void write(
-      ByteBuf output, Stream stream, ClusterView cluster, CommitDriver commits) {
+  public static ExplainResult describeStream(
+      Stream stream, ClusterView cluster, CommitDriver commits) {
     ObjectNode json = JsonNodeFactory.instance.objectNode();
     json.put("first_offset", stream.getFirstOffset());
     json.put("next_offset", stream.getNextOffset());
@@ -28,12 +30,11 @@ public final class Explanation {
       describeBlocker(
           json.putObject("blocked_by"), blocker, cluster, commits.findMissingVoters(blocker));
     }
-    Wire.writeString(output, json.toString());
-    Wire.writeVarint(output, stream.getSubscriberCount());
+    List<Subscriber> subscribers = new ArrayList<>();
     for (int i = 0; i < stream.getSubscriberCount(); i++) {
-      Wire.writeVarint(output, stream.getSubscriberNode(i));
-      Wire.writeVarint(output, stream.getSubscriberLoopMask(i));
+      subscribers.add(new Subscriber(stream.getSubscriberNode(i), stream.getSubscriberLoopMask(i)));
     }
+    return new ExplainResult(json, subscribers);
   }
 
   private static void describeBlocker(

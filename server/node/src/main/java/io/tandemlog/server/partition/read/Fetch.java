@@ -2,7 +2,8 @@ package io.tandemlog.server.partition.read;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.StreamState;
-import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.messages.FetchRequest;
+import io.tandemlog.server.messages.FetchResult;
 import io.tandemlog.server.messages.RequestResponder;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.index.IndexChunk;
@@ -10,15 +11,11 @@ import java.util.Map;
 
 /** A catch-up read of one stream: the request, and the stream's state when it was served. */
 final class Fetch {
-  final RequestResponder responder;
+  final RequestResponder<FetchResult> responder;
   final StreamName name;
   final long offset;
   final int maxRecords;
-
-  /** Whether the follow's lag grows while it waits. Such a fetch is not throttled. */
   final boolean isUrgent;
-
-  /** Whether {@code offset} comes from a read that a recent trim may have followed. */
   final boolean acceptsTrimmed;
 
   int maxBytes;
@@ -29,14 +26,14 @@ final class Fetch {
   StreamState state = new StreamState(0, 0, false, Map.of());
   IndexChunk recent = new IndexChunk(0, 0);
 
-  Fetch(RequestResponder responder, ByteBuf request) {
+  Fetch(RequestResponder<FetchResult> responder, FetchRequest request) {
     this.responder = responder;
-    name = StreamName.read(request);
-    offset = Wire.readVarint(request);
-    maxRecords = Wire.readVarintAsInt(request);
-    maxBytes = Wire.readVarintAsInt(request);
-    isUrgent = request.isReadable() && request.readBoolean();
-    acceptsTrimmed = request.isReadable() && request.readBoolean();
+    name = request.name();
+    offset = request.offset();
+    maxRecords = request.maxRecords();
+    maxBytes = request.maxBytes();
+    isUrgent = request.isUrgent();
+    acceptsTrimmed = request.acceptsTrimmed();
   }
 
   long getEndOffset() {
@@ -44,12 +41,10 @@ final class Fetch {
   }
 
   void writeHeader(ByteBuf output) {
-    Wire.writeVarint(output, state.firstOffset());
-    Wire.writeVarint(output, state.nextOffset());
-    output.writeBoolean(state.isDeleted());
+    FetchResult.writeHeader(output, state.firstOffset(), state.nextOffset(), state.isDeleted());
   }
 
   static void writeRecordHeader(ByteBuf output, IndexChunk chunk, long offset) {
-    Wire.writeVarint(output.writeLong(chunk.getTimestamp(offset)), chunk.getLength(offset));
+    FetchResult.writeRecordHeader(output, chunk.getTimestamp(offset), chunk.getLength(offset));
   }
 }

@@ -6,6 +6,8 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.Messenger;
+import io.tandemlog.server.messages.FetchRequest;
+import io.tandemlog.server.messages.FetchResult;
 import io.tandemlog.server.messages.RequestResponder;
 import io.tandemlog.server.partition.index.DamageListener;
 import io.tandemlog.server.partition.index.IndexChunk;
@@ -39,9 +41,9 @@ public final class FetchServer {
   public void onFetch(
       PartitionState partition,
       @Nullable StreamHistory history,
-      RequestResponder responder,
-      ByteBuf body) {
-    Fetch fetch = new Fetch(responder, body);
+      RequestResponder<FetchResult> responder,
+      FetchRequest request) {
+    Fetch fetch = new Fetch(responder, request);
     StreamCache streams = partition.getStreams();
     Stream stream = streams.pin(fetch.name);
     streams.whenLoaded(
@@ -65,8 +67,9 @@ public final class FetchServer {
             && history.isRecentlyTrimmed(stream, fetch.offset));
   }
 
-  private static void sendTrimmed(Fetch fetch) {
-    fetch.responder.sendResult(Lane.DELIVERY, fetch::writeHeader);
+  private void sendTrimmed(Fetch fetch) {
+    fetch.writeHeader(fetch.responder.beginResult(Lane.DELIVERY));
+    context.messenger().end();
   }
 
   private void serve(Fetch fetch, PartitionState partition, Stream stream) {
@@ -146,7 +149,10 @@ public final class FetchServer {
         || (fetch.isReduced && recordBytes == 0)) {
       refuseForMemory(fetch);
     } else if (result.hasResult()) {
-      fetch.responder.sendLargeResult(Lane.BULK, result::writeResult);
+      if (!fetch.responder.refuseIfCongested(Lane.BULK)) {
+        result.writeResult(fetch.responder.beginResult(Lane.BULK));
+        context.messenger().end();
+      }
     } else if (fetch.offset < fetch.state.firstOffset()) {
       sendTrimmed(fetch);
     } else {

@@ -6,10 +6,12 @@ import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.messages.RequestResponder;
+import io.tandemlog.server.messages.StreamMessages.ListEntry;
 import io.tandemlog.server.partition.state.ChangedStreamView;
 import io.tandemlog.server.partition.state.StreamCache;
 import io.tandemlog.server.replication.Replica;
 import java.util.ArrayDeque;
+import java.util.List;
 
 /** Runs a leader's listings, a few at a time, in slices between the loop's other work. */
 public final class ListingQueue {
@@ -24,7 +26,7 @@ public final class ListingQueue {
   private int unansweredCount;
   private boolean isClosed;
 
-  private record Request(StreamListing listing, RequestResponder responder) {}
+  private record Request(StreamListing listing, RequestResponder<List<ListEntry>> responder) {}
 
   public ListingQueue(LoopContext context, Replica replica, StreamCache streams) {
     this.context = context;
@@ -32,7 +34,7 @@ public final class ListingQueue {
     this.streams = streams;
   }
 
-  public void submit(StreamListing listing, RequestResponder responder) {
+  public void submit(StreamListing listing, RequestResponder<List<ListEntry>> responder) {
     if (unansweredCount >= MAX_UNANSWERED_COUNT) {
       responder.sendError(
           ErrorCode.OVERLOADED, "the partition has " + unansweredCount + " unanswered listings");
@@ -77,8 +79,7 @@ public final class ListingQueue {
               runningCount--;
               unansweredCount--;
               if (!isClosed) {
-                request.responder.sendLargeResult(
-                    Lane.BULK, output -> StreamListing.writeEntries(output, entries));
+                request.responder.sendLargeResult(Lane.BULK, entries);
                 startListings();
               }
             });

@@ -1,10 +1,10 @@
 package io.tandemlog.server.partition.read;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.StreamState;
-import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.StoreKeys;
+import io.tandemlog.server.messages.StreamMessages.ListEntry;
+import io.tandemlog.server.messages.StreamMessages.ListRange;
 import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.server.partition.state.ChangedStreamView;
 import io.tandemlog.server.partition.state.Stream;
@@ -28,11 +28,11 @@ public final class StreamListing {
   private byte[] nextChangedName;
   private int listedChangedCount;
 
-  public StreamListing(int partitionId, ByteBuf request) {
+  public StreamListing(int partitionId, ListRange range) {
     this.partitionId = partitionId;
-    startName = Wire.readBytes(request);
-    endName = Wire.readBytes(request);
-    limit = Wire.readVarintAsInt(request);
+    startName = range.startName();
+    endName = range.endName();
+    limit = range.limit();
     nextChangedName = startName;
   }
 
@@ -57,7 +57,7 @@ public final class StreamListing {
   }
 
   /** Returns the page: the changed streams, over those in the store. Blocks. */
-  List<Map.Entry<byte[], StreamState>> mergeStored(KeyValueReader store) {
+  List<ListEntry> mergeStored(KeyValueReader store) {
     int[] storedCount = {0};
     store.scan(
         PartitionKeys.getKey(partitionId, PartitionKeys.STREAM_TABLE, startName),
@@ -72,6 +72,10 @@ public final class StreamListing {
     return page.entrySet().stream()
         .filter(entry -> isListed(entry.getValue()))
         .limit(limit)
+        .map(
+            entry ->
+                new ListEntry(
+                    entry.getKey(), entry.getValue().firstOffset(), entry.getValue().nextOffset()))
         .toList();
   }
 
@@ -81,14 +85,5 @@ public final class StreamListing {
 
   private static boolean isListed(StreamState state) {
     return state.nextOffset() > 0 && !state.isDeleted();
-  }
-
-  static void writeEntries(ByteBuf output, List<Map.Entry<byte[], StreamState>> entries) {
-    Wire.writeVarint(output, entries.size());
-    for (Map.Entry<byte[], StreamState> entry : entries) {
-      Wire.writeBytes(output, entry.getKey());
-      Wire.writeVarint(output, entry.getValue().firstOffset());
-      Wire.writeVarint(output, entry.getValue().nextOffset());
-    }
   }
 }

@@ -1,13 +1,15 @@
 package io.tandemlog.server.partition.read;
 
-import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.StreamState;
-import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.messages.RequestResponder;
+import io.tandemlog.server.messages.StreamMessages.Stat;
+import io.tandemlog.server.messages.StreamMessages.StatAt;
+import io.tandemlog.server.messages.StreamMessages.StatResult;
+import io.tandemlog.server.messages.StreamMessages.Trim;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.operation.Operation;
 import io.tandemlog.server.partition.commit.EntryWriter;
@@ -16,6 +18,7 @@ import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.Stream;
 import io.tandemlog.server.replication.Replica;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Serves a leader's linearizable requests on single streams: stat, snapshot, trim and delete. */
@@ -44,27 +47,25 @@ public final class StreamRequests {
     this.history = history;
   }
 
-  public void onStat(RequestResponder responder, ByteBuf body) {
-    StreamName name = StreamName.read(body);
-    boolean isSnapshot = body.isReadable() && body.readBoolean();
+  public void onStat(RequestResponder<StatResult> responder, Stat request) {
+    StreamName name = request.name();
     readLinearizably(
         responder,
         name,
         stream -> {
-          if (isSnapshot) {
+          if (request.isSnapshot()) {
             history.expectSnapshot();
           }
           StreamState current = stream.getState();
-          sendState(
-              responder, current, output -> current.write(output.writeLong(state.getClock())));
+          sendState(responder, current, new StatResult(state.getClock(), current));
         });
   }
 
   /** Serves the second phase of a snapshot. The first has confirmed leadership and waited once. */
-  public void onStatAt(RequestResponder responder, ByteBuf body) {
-    StreamName name = StreamName.read(body);
-    long timestamp = body.readLong();
-    long knownNextOffset = Wire.readVarint(body);
+  public void onStatAt(RequestResponder<Optional<StreamState>> responder, StatAt request) {
+    StreamName name = request.name();
+    long timestamp = request.timestamp();
+    long knownNextOffset = request.knownNextOffset();
     Runnable awaitEarlierProposals =
         () ->
             barriers.awaitTimestamp(
@@ -79,9 +80,9 @@ public final class StreamRequests {
     }
   }
 
-  public void onTrim(RequestResponder responder, ByteBuf body) {
-    StreamName name = StreamName.read(body);
-    long offset = Wire.readVarint(body);
+  public void onTrim(RequestResponder<StreamState> responder, Trim request) {
+    StreamName name = request.name();
+    long offset = request.offset();
     readLinearizably(
         responder,
         name,
@@ -100,15 +101,14 @@ public final class StreamRequests {
         });
   }
 
-  public void onDelete(RequestResponder responder, ByteBuf body) {
-    StreamName name = StreamName.read(body);
+  public void onDelete(RequestResponder<StreamState> responder, StreamName name) {
 
     entries.append(new Operation.Delete(name));
     entries.whenApplied(() -> barriers.awaitPending(name, stream -> sendState(responder, stream)));
   }
 
   private void readLinearizably(
-      RequestResponder responder, StreamName name, Consumer<Stream> reader) {
+      RequestResponder<?> responder, StreamName name, Consumer<Stream> reader) {
     if (barriers.isFull()) {
       responder.sendError(ErrorCode.OVERLOADED, "too many reads wait for transactions in doubt");
     } else {
@@ -118,7 +118,10 @@ public final class StreamRequests {
 
   /** Records below {@code knownNextOffset} are at or below {@code timestamp}; later ones may be. */
   private void sendStateAt(
-      RequestResponder responder, Stream stream, long timestamp, long knownNextOffset) {
+      RequestResponder<Optional<StreamState>> responder,
+      Stream stream,
+      long timestamp,
+      long knownNextOffset) {
     StreamState current = stream.getState();
     StreamState past = history.undoChangesAfter(stream, timestamp);
     if (past == null) {
@@ -128,7 +131,7 @@ public final class StreamRequests {
     IndexChunk recent = state.findRecent(stream, knownNextOffset, current.nextOffset());
     long endOffset = findEndOffset(recent, timestamp);
     if (endOffset > recent.getFirstOffset() || recent.getFirstOffset() <= knownNextOffset) {
-      sendState(responder, truncateState(current, past, endOffset));
+      sendPastState(responder, truncateState(current, past, endOffset));
       return;
     }
     context.counters().increment("read.snapshot_end_from_store");
@@ -141,14 +144,14 @@ public final class StreamRequests {
               if (storedEndOffset == UNKNOWN_OFFSET) {
                 requestNewSnapshot(responder);
               } else {
-                sendState(responder, truncateState(current, past, storedEndOffset));
+                sendPastState(responder, truncateState(current, past, storedEndOffset));
               }
             });
   }
 
-  private void requestNewSnapshot(RequestResponder responder) {
+  private void requestNewSnapshot(RequestResponder<Optional<StreamState>> responder) {
     context.counters().increment("read.snapshot_too_old");
-    responder.sendResult(Lane.DELIVERY, _ -> {});
+    responder.sendResult(Lane.DELIVERY, Optional.empty());
   }
 
   /**
@@ -195,20 +198,21 @@ public final class StreamRequests {
     return new StreamState(past.firstOffset(), endOffset, isDeleted, past.cursors());
   }
 
-  private static void sendState(RequestResponder responder, Stream stream) {
-    sendState(responder, stream.getState());
+  private static void sendState(RequestResponder<StreamState> responder, Stream stream) {
+    StreamState state = stream.getState();
+    sendState(responder, state, state);
   }
 
-  private static void sendState(RequestResponder responder, StreamState state) {
-    sendState(responder, state, state::write);
+  private static void sendPastState(
+      RequestResponder<Optional<StreamState>> responder, StreamState state) {
+    sendState(responder, state, Optional.of(state));
   }
 
-  private static void sendState(
-      RequestResponder responder, StreamState state, Consumer<ByteBuf> writer) {
+  private static <R> void sendState(RequestResponder<R> responder, StreamState state, R result) {
     if (state.cursors().isEmpty()) {
-      responder.sendResult(Lane.DELIVERY, writer);
+      responder.sendResult(Lane.DELIVERY, result);
     } else {
-      responder.sendLargeResult(Lane.DELIVERY, writer);
+      responder.sendLargeResult(Lane.DELIVERY, result);
     }
   }
 }

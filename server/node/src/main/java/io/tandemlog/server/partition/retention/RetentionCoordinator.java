@@ -5,7 +5,6 @@ import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.PolicyStore;
 import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.kernel.RetentionRule;
-import io.tandemlog.server.messages.DataMessages;
 import io.tandemlog.server.partition.retention.RetentionMessages.Report;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -64,9 +63,7 @@ public final class RetentionCoordinator {
   }
 
   public void start() {
-    context
-        .messenger()
-        .register(DataMessages.RETENTION_REPORT, (_, _, body) -> onReport(Report.read(body)));
+    context.messenger().register(Report.TYPE, (_, _, report) -> onReport(report));
     onTick();
   }
 
@@ -179,8 +176,11 @@ public final class RetentionCoordinator {
           for (Report report : reports.values()) {
             int leaderId = context.cluster().getLeader(report.partitionId());
             if (leaderId != ClusterView.NO_NODE) {
-              new RetentionMessages.Permit(report.epoch(), sizeCutoffs)
-                  .send(context.messenger(), leaderId, report.partitionId());
+              RetentionMessages.Permit permit =
+                  new RetentionMessages.Permit(report.epoch(), sizeCutoffs);
+              context
+                  .messenger()
+                  .send(leaderId, report.partitionId(), RetentionMessages.Permit.TYPE, permit);
             }
           }
         });
@@ -193,9 +193,10 @@ public final class RetentionCoordinator {
       int leaderId = context.cluster().getLeader(partitionId);
       if (leaderId != ClusterView.NO_NODE) {
         Report latest = latestReports.get(partitionId);
-        new RetentionMessages.Poll(
-                pollId, policy.version(), latest == null ? 0 : latest.measurementId())
-            .send(context.messenger(), leaderId, partitionId);
+        RetentionMessages.Poll poll =
+            new RetentionMessages.Poll(
+                pollId, policy.version(), latest == null ? 0 : latest.measurementId());
+        context.messenger().send(leaderId, partitionId, RetentionMessages.Poll.TYPE, poll);
         leaderCount++;
       }
     }

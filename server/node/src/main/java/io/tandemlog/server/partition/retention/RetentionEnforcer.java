@@ -1,7 +1,7 @@
 package io.tandemlog.server.partition.retention;
 
-import io.netty.buffer.ByteBuf;
 import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.kernel.RetentionRule;
@@ -33,8 +33,7 @@ public final class RetentionEnforcer {
   }
 
   /** Reports once no trim under another policy version can take effect any more. */
-  public void onPoll(int sourceNodeId, ByteBuf body) {
-    RetentionMessages.Poll poll = RetentionMessages.Poll.read(body);
+  public void onPoll(int sourceNodeId, RetentionMessages.Poll poll) {
     if (currentEpoch == null || currentEpoch.policyVersion != poll.policyVersion()) {
       close();
       currentEpoch = new Epoch(poll.policyVersion());
@@ -48,8 +47,7 @@ public final class RetentionEnforcer {
     }
   }
 
-  public void onPermit(ByteBuf body) {
-    RetentionMessages.Permit permit = RetentionMessages.Permit.read(body);
+  public void onPermit(RetentionMessages.Permit permit) {
     if (currentEpoch != null && currentEpoch.id == permit.epoch()) {
       currentEpoch.startPasses(permit.sizeCutoffs());
     }
@@ -138,7 +136,8 @@ public final class RetentionEnforcer {
 
     private void sendReport(int nodeId, RetentionMessages.Poll poll) {
       long measurementId = id + measuredChangeCount;
-      new RetentionMessages.Report(
+      RetentionMessages.Report report =
+          new RetentionMessages.Report(
               poll.pollId(),
               index.partitionId,
               id,
@@ -146,8 +145,10 @@ public final class RetentionEnforcer {
               measurementId == poll.knownMeasurementId() ? Map.of() : measurement.sizes(),
               policyVersion == RetentionPolicy.UNMIGRATED.version()
                   ? partition.getLegacyRules()
-                  : List.of())
-          .send(context.messenger(), nodeId);
+                  : List.of());
+      context
+          .messenger()
+          .send(nodeId, MessageTargets.CONTROL_LOOP, RetentionMessages.Report.TYPE, report);
     }
 
     private void runNextPage() {

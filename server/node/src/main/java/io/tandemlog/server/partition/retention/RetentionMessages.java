@@ -3,17 +3,16 @@ package io.tandemlog.server.partition.retention;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.Lane;
-import io.tandemlog.server.kernel.MessageTargets;
-import io.tandemlog.server.kernel.Messenger;
+import io.tandemlog.server.kernel.MessageId;
+import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.kernel.RetentionRule;
-import io.tandemlog.server.messages.DataMessages;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /** The messages between the {@link RetentionCoordinator} and the partitions' leaders. */
-final class RetentionMessages {
+public final class RetentionMessages {
   private RetentionMessages() {}
 
   /**
@@ -21,18 +20,16 @@ final class RetentionMessages {
    *
    * @param knownMeasurementId the measurement whose sizes the coordinator has, or 0
    */
-  record Poll(long pollId, long policyVersion, long knownMeasurementId) {
-    static Poll read(ByteBuf input) {
+  public record Poll(long pollId, long policyVersion, long knownMeasurementId) {
+    public static final MessageType<Poll> TYPE =
+        MessageType.of(MessageId.RETENTION_POLL, Lane.DELIVERY, Poll::read, Poll::write);
+
+    private static Poll read(ByteBuf input) {
       return new Poll(input.readLong(), input.readLong(), input.readLong());
     }
 
-    void send(Messenger messenger, int nodeId, int partitionId) {
-      messenger
-          .begin(nodeId, Lane.DELIVERY, DataMessages.RETENTION_POLL, partitionId)
-          .writeLong(pollId)
-          .writeLong(policyVersion)
-          .writeLong(knownMeasurementId);
-      messenger.end();
+    private void write(ByteBuf output) {
+      output.writeLong(pollId).writeLong(policyVersion).writeLong(knownMeasurementId);
     }
   }
 
@@ -50,8 +47,11 @@ final class RetentionMessages {
       long measurementId,
       Map<String, RuleSize> sizes,
       List<RetentionRule> legacyRules) {
-    static Report read(ByteBuf input) {
-      Map<String, RuleSize> sizes = new HashMap<>();
+    static final MessageType<Report> TYPE =
+        MessageType.of(MessageId.RETENTION_REPORT, Lane.DELIVERY, Report::read, Report::write);
+
+    private static Report read(ByteBuf input) {
+      Map<String, RuleSize> sizes = new LinkedHashMap<>();
       for (int remaining = Wire.readLength(input); remaining > 0; remaining--) {
         sizes.put(Wire.readString(input), RuleSize.read(input));
       }
@@ -64,10 +64,7 @@ final class RetentionMessages {
           RetentionPolicy.readRules(input));
     }
 
-    void send(Messenger messenger, int nodeId) {
-      ByteBuf output =
-          messenger.begin(
-              nodeId, Lane.DELIVERY, DataMessages.RETENTION_REPORT, MessageTargets.CONTROL_LOOP);
+    private void write(ByteBuf output) {
       Wire.writeVarint(output, sizes.size());
       sizes.forEach(
           (prefix, size) -> {
@@ -76,7 +73,6 @@ final class RetentionMessages {
           });
       output.writeLong(pollId).writeInt(partitionId).writeLong(epoch).writeLong(measurementId);
       RetentionPolicy.writeRules(output, legacyRules);
-      messenger.end();
     }
 
     Report withSizes(Map<String, RuleSize> knownSizes) {
@@ -89,18 +85,19 @@ final class RetentionMessages {
    *
    * @param sizeCutoffs by prefix, the highest timestamp that a rule's {@code maxBytes} trims
    */
-  record Permit(long epoch, Map<String, Long> sizeCutoffs) {
-    static Permit read(ByteBuf input) {
-      Map<String, Long> cutoffs = new HashMap<>();
+  public record Permit(long epoch, Map<String, Long> sizeCutoffs) {
+    public static final MessageType<Permit> TYPE =
+        MessageType.of(MessageId.RETENTION_PERMIT, Lane.DELIVERY, Permit::read, Permit::write);
+
+    private static Permit read(ByteBuf input) {
+      Map<String, Long> cutoffs = new LinkedHashMap<>();
       for (int remaining = Wire.readLength(input); remaining > 0; remaining--) {
         cutoffs.put(Wire.readString(input), input.readLong());
       }
       return new Permit(input.readLong(), cutoffs);
     }
 
-    void send(Messenger messenger, int nodeId, int partitionId) {
-      ByteBuf output =
-          messenger.begin(nodeId, Lane.DELIVERY, DataMessages.RETENTION_PERMIT, partitionId);
+    private void write(ByteBuf output) {
       Wire.writeVarint(output, sizeCutoffs.size());
       sizeCutoffs.forEach(
           (prefix, cutoff) -> {
@@ -108,7 +105,6 @@ final class RetentionMessages {
             output.writeLong(cutoff);
           });
       output.writeLong(epoch);
-      messenger.end();
     }
   }
 }

@@ -1,0 +1,109 @@
+package io.tandemlog.server.messages;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.kernel.Decoder;
+import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.MessageId;
+import io.tandemlog.server.kernel.MessageTargets;
+import io.tandemlog.server.kernel.MessageType;
+import java.util.List;
+
+/** The messages of subscriptions and live records. */
+public final class FollowMessages {
+  /** The result has one tail for each name. */
+  public static final RequestType<List<? extends StreamName>, List<Tail>> SUBSCRIBE =
+      RequestType.of(
+          MessageId.SUBSCRIBE,
+          input -> Decoder.readRemaining(input, StreamName::read),
+          (names, output) -> names.forEach(name -> name.writeName(output)),
+          input -> Decoder.readRemaining(input, Tail::read),
+          (tails, output) -> tails.forEach(tail -> tail.write(output)));
+
+  private FollowMessages() {}
+
+  /** The end of a stream. */
+  public record Tail(long nextOffset, boolean isDeleted) {
+
+    private static Tail read(ByteBuf input) {
+      return new Tail(Wire.readVarint(input), input.readBoolean());
+    }
+
+    private void write(ByteBuf output) {
+      Wire.writeVarint(output, nextOffset);
+      output.writeBoolean(isDeleted);
+    }
+  }
+
+  /** Ends the subscription of one of the sender's loops. */
+  public record Unsubscribe(int loopIndex, StreamName name) {
+    public static final MessageType<Unsubscribe> TYPE =
+        MessageType.of(MessageId.UNSUBSCRIBE, Lane.DELIVERY, Unsubscribe::read, Unsubscribe::write);
+
+    private static Unsubscribe read(ByteBuf input) {
+      return new Unsubscribe(MessageTargets.readLoopIndex(input), StreamName.read(input));
+    }
+
+    private void write(ByteBuf output) {
+      name.writeName(output.writeByte(loopIndex));
+    }
+  }
+
+  /** Tells gateways that a stream has changed without a live record. */
+  public record TailChange(int partitionId, StreamName name, Tail tail) {
+    public static final MessageType<TailChange> TYPE =
+        MessageType.of(MessageId.TAIL, Lane.DELIVERY, TailChange::read, TailChange::write);
+
+    private static TailChange read(ByteBuf input) {
+      return new TailChange(Wire.readVarintAsInt(input), StreamName.read(input), Tail.read(input));
+    }
+
+    private void write(ByteBuf output) {
+      Wire.writeVarint(output, partitionId);
+      name.writeName(output);
+      tail.write(output);
+    }
+  }
+
+  /** Asks gateways about their follows of a stream. */
+  public record LagQuery(int partitionId, StreamName name, int replyLoopIndex, long token) {
+    public static final MessageType<LagQuery> TYPE =
+        MessageType.of(MessageId.FOLLOW_LAG_QUERY, Lane.DELIVERY, LagQuery::read, LagQuery::write);
+
+    private static LagQuery read(ByteBuf input) {
+      return new LagQuery(
+          Wire.readVarintAsInt(input),
+          StreamName.read(input),
+          MessageTargets.readLoopIndex(input),
+          input.readLong());
+    }
+
+    private void write(ByteBuf output) {
+      Wire.writeVarint(output, partitionId);
+      name.writeName(output);
+      output.writeByte(replyLoopIndex).writeLong(token);
+    }
+  }
+
+  /** Answers a {@link LagQuery}. */
+  public record LagReport(long token, int followCount, int stalledCount, long lowestOffset) {
+    public static final MessageType<LagReport> TYPE =
+        MessageType.of(
+            MessageId.FOLLOW_LAG_REPORT, Lane.DELIVERY, LagReport::read, LagReport::write);
+
+    private static LagReport read(ByteBuf input) {
+      return new LagReport(
+          input.readLong(),
+          Wire.readVarintAsInt(input),
+          Wire.readVarintAsInt(input),
+          Wire.readVarint(input));
+    }
+
+    private void write(ByteBuf output) {
+      output.writeLong(token);
+      Wire.writeVarint(output, followCount);
+      Wire.writeVarint(output, stalledCount);
+      Wire.writeVarint(output, lowestOffset);
+    }
+  }
+}

@@ -1,0 +1,189 @@
+package io.tandemlog.server.messages;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.StreamState;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.kernel.Decoder;
+import io.tandemlog.server.kernel.MalformedMessageException;
+import io.tandemlog.server.kernel.MessageId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The requests that read, trim, delete and list streams, with their results. */
+public final class StreamMessages {
+  public static final RequestType<StreamName, StreamState> DELETE =
+      RequestType.of(
+          MessageId.DELETE,
+          StreamName::read,
+          StreamName::writeName,
+          StreamState::read,
+          StreamState::write);
+  public static final RequestType<StreamName, ExplainResult> EXPLAIN =
+      RequestType.of(
+          MessageId.EXPLAIN,
+          StreamName::read,
+          StreamName::writeName,
+          ExplainResult::read,
+          ExplainResult::write);
+
+  private StreamMessages() {}
+
+  /** Reads a stream linearizably. If {@code isSnapshot}, a {@link StatAt} follows. */
+  public record Stat(StreamName name, boolean isSnapshot) {
+    public static final RequestType<Stat, StatResult> TYPE =
+        RequestType.of(
+            MessageId.STAT, Stat::read, Stat::write, StatResult::read, StatResult::write);
+
+    private static Stat read(ByteBuf input) {
+      return new Stat(StreamName.read(input), input.readBoolean());
+    }
+
+    private void write(ByteBuf output) {
+      name.writeName(output);
+      output.writeBoolean(isSnapshot);
+    }
+  }
+
+  /** A stream's state and its partition's clock. */
+  public record StatResult(long clockMicros, StreamState state) {
+
+    private static StatResult read(ByteBuf input) {
+      return new StatResult(input.readLong(), StreamState.readCompact(input));
+    }
+
+    private void write(ByteBuf output) {
+      state.write(output.writeLong(clockMicros));
+    }
+  }
+
+  /** Reads a stream at {@code timestamp}. The result is empty if the leader lacks that state. */
+  public record StatAt(StreamName name, long timestamp, long knownNextOffset) {
+    public static final RequestType<StatAt, Optional<StreamState>> TYPE =
+        RequestType.of(
+            MessageId.STAT_AT,
+            StatAt::read,
+            StatAt::write,
+            input ->
+                input.isReadable() ? Optional.of(StreamState.readCompact(input)) : Optional.empty(),
+            (result, output) -> result.ifPresent(state -> state.write(output)));
+
+    private static StatAt read(ByteBuf input) {
+      return new StatAt(StreamName.read(input), input.readLong(), Wire.readVarint(input));
+    }
+
+    private void write(ByteBuf output) {
+      name.writeName(output);
+      Wire.writeVarint(output.writeLong(timestamp), knownNextOffset);
+    }
+  }
+
+  /** Trims the records below {@code offset}. */
+  public record Trim(StreamName name, long offset) {
+    public static final RequestType<Trim, StreamState> TYPE =
+        RequestType.of(
+            MessageId.TRIM, Trim::read, Trim::write, StreamState::read, StreamState::write);
+
+    private static Trim read(ByteBuf input) {
+      return new Trim(StreamName.read(input), Wire.readVarint(input));
+    }
+
+    private void write(ByteBuf output) {
+      name.writeName(output);
+      Wire.writeVarint(output, offset);
+    }
+  }
+
+  /** Lists the first {@code limit} streams from {@code startName} and below {@code endName}. */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record ListRange(byte[] startName, byte[] endName, int limit) {
+    public static final RequestType<ListRange, List<ListEntry>> TYPE =
+        RequestType.of(
+            MessageId.LIST,
+            ListRange::read,
+            ListRange::write,
+            input -> readList(input, ListEntry::read),
+            (entries, output) -> writeList(output, entries, ListEntry::write));
+
+    private static ListRange read(ByteBuf input) {
+      return new ListRange(
+          Wire.readBytes(input), Wire.readBytes(input), Wire.readVarintAsInt(input));
+    }
+
+    private void write(ByteBuf output) {
+      Wire.writeBytes(output, startName);
+      Wire.writeBytes(output, endName);
+      Wire.writeVarint(output, limit);
+    }
+  }
+
+  /** One listed stream. */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record ListEntry(byte[] name, long firstOffset, long nextOffset) {
+
+    private static ListEntry read(ByteBuf input) {
+      return new ListEntry(Wire.readBytes(input), Wire.readVarint(input), Wire.readVarint(input));
+    }
+
+    private void write(ByteBuf output) {
+      Wire.writeBytes(output, name);
+      Wire.writeVarint(output, firstOffset);
+      Wire.writeVarint(output, nextOffset);
+    }
+  }
+
+  /** The leader's description of a stream, and the gateways that follow it. */
+  public record ExplainResult(ObjectNode json, List<Subscriber> subscribers) {
+
+    private static ExplainResult read(ByteBuf input) {
+      return new ExplainResult(readJsonObject(input), readList(input, Subscriber::read));
+    }
+
+    private void write(ByteBuf output) {
+      Wire.writeString(output, json.toString());
+      writeList(output, subscribers, Subscriber::write);
+    }
+  }
+
+  /** The loops of one node that follow a stream. */
+  public record Subscriber(int nodeId, int loopMask) {
+
+    private static Subscriber read(ByteBuf input) {
+      return new Subscriber(Wire.readVarintAsInt(input), Wire.readVarintAsInt(input));
+    }
+
+    private void write(ByteBuf output) {
+      Wire.writeVarint(output, nodeId);
+      Wire.writeVarint(output, loopMask);
+    }
+  }
+
+  private static ObjectNode readJsonObject(ByteBuf input) {
+    try {
+      if (JsonMapper.shared().readTree(Wire.readString(input)) instanceof ObjectNode object) {
+        return object;
+      }
+    } catch (JacksonException e) {
+      throw new IllegalArgumentException("the JSON is invalid", e);
+    }
+    throw new MalformedMessageException("the JSON is not an object");
+  }
+
+  private static <E> List<E> readList(ByteBuf input, Decoder<E> elementDecoder) {
+    List<E> elements = new ArrayList<>();
+    for (int remaining = Wire.readLength(input); remaining > 0; remaining--) {
+      elements.add(elementDecoder.read(input));
+    }
+    return elements;
+  }
+
+  private static <E> void writeList(
+      ByteBuf output, List<E> elements, BiConsumer<E, ByteBuf> elementEncoder) {
+    Wire.writeVarint(output, elements.size());
+    elements.forEach(element -> elementEncoder.accept(element, output));
+  }
+}

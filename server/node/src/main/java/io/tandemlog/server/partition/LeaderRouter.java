@@ -1,0 +1,65 @@
+package io.tandemlog.server.partition;
+
+import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.MessageType;
+import io.tandemlog.server.kernel.Messenger;
+import io.tandemlog.server.messages.RequestResponder;
+import io.tandemlog.server.messages.RequestType;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Passes one loop's messages to the leaders that they address, and reports misrouted ones. */
+final class LeaderRouter {
+  private final LoopContext context;
+  private final PartitionHost host;
+
+  interface LeaderHandler<M> {
+    void onMessage(PartitionLeader leader, int sourceNodeId, M message);
+  }
+
+  LeaderRouter(PartitionHost host) {
+    this.context = host.context;
+    this.host = host;
+  }
+
+  <M> void register(MessageType<M> type, LeaderHandler<M> handler) {
+    context
+        .messenger()
+        .register(
+            type,
+            (sourceNodeId, partitionId, message) -> {
+              PartitionLeader leader = findLeader(sourceNodeId, partitionId);
+              if (leader != null) {
+                handler.onMessage(leader, sourceNodeId, message);
+              }
+            });
+  }
+
+  <B, R> void registerRequest(
+      RequestType<B, R> type,
+      Function<PartitionLeader, BiConsumer<RequestResponder<R>, B>> handlerSelector) {
+    Messenger messenger = context.messenger();
+    messenger.register(
+        type.messageType(),
+        (sourceNodeId, partitionId, request) -> {
+          PartitionLeader leader = findLeader(sourceNodeId, partitionId);
+          if (leader != null) {
+            RequestResponder<R> responder =
+                type.createResponder(messenger, sourceNodeId, partitionId, request);
+            if (!leader.refuseIfLoadsAreFull(responder)) {
+              handlerSelector.apply(leader).accept(responder, request.body());
+            }
+          }
+        });
+  }
+
+  private @Nullable PartitionLeader findLeader(int sourceNodeId, int partitionId) {
+    PartitionMachine machine = host.find(partitionId);
+    PartitionLeader leader = machine == null ? null : machine.leader;
+    if (leader == null) {
+      context.cluster().reportMisrouted(sourceNodeId, partitionId);
+    }
+    return leader;
+  }
+}
