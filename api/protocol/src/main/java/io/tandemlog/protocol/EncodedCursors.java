@@ -51,6 +51,6 @@ final class EncodedCursors extends AbstractMap<String, Long> {
   }
 
   private static Entry<String, Long> readEntry(ByteBuf input) {
-    return Map.entry(Wire.readString(input), input.readLong());
+    return Map.entry(Wire.readString(input), Wire.readLong(input));
   }
 }

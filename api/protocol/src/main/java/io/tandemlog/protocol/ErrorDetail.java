@@ -64,7 +64,7 @@ public record ErrorDetail(
         Wire.readString(input),
         Wire.readString(input),
         Wire.readString(input),
-        input.readLong());
+        Wire.readLong(input));
   }
 
   public void write(ByteBuf output) {

@@ -43,7 +43,7 @@ public record Hello(
 
   /** Reads the body of a HELLO frame. */
   public static Hello read(ByteBuf body) {
-    int magic = body.readInt();
+    int magic = Wire.readInt(body);
     if (magic != MAGIC) {
       throw new MalformedFrameException(
           String.format("HELLO has magic 0x%08X, expected 0x%08X (TNDM)", magic, MAGIC));
@@ -52,8 +52,8 @@ public record Hello(
         Wire.readVarintAsInt(body),
         Wire.readVarintAsInt(body),
         Wire.readVarint(body),
-        body.readUnsignedByte(),
-        body.readLong(),
+        Wire.readUnsignedByte(body),
+        Wire.readLong(body),
         Wire.readString(body),
         Wire.readBytes(body));
   }

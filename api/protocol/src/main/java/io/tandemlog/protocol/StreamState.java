@@ -22,7 +22,7 @@ public record StreamState(
     return new StreamState(
         Wire.readVarint(input),
         Wire.readVarint(input),
-        input.readBoolean(),
+        Wire.readBoolean(input),
         EncodedCursors.read(input));
   }
 

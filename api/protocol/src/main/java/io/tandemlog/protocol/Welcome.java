@@ -27,9 +27,9 @@ public record Welcome(
     return new Welcome(
         Wire.readVarintAsInt(body),
         Wire.readVarint(body),
-        body.readLong(),
+        Wire.readLong(body),
         Wire.readVarintAsInt(body),
-        body.readLong(),
+        Wire.readLong(body),
         Wire.readVarintAsInt(body),
         readAddresses(body));
   }

@@ -4,9 +4,33 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 
-/** Encodes and decodes the primitive types of the wire and disk formats. */
+/**
+ * Encodes and decodes the primitive types of the wire and disk formats. A read past the end of the
+ * input throws {@link MalformedFrameException}. The same read on a {@link ByteBuf} throws an
+ * exception that a defect can cause too, so frames are read only with this class.
+ */
 public final class Wire {
   private Wire() {}
+
+  public static boolean readBoolean(ByteBuf input) {
+    return checkReadable(input, 1).readBoolean();
+  }
+
+  public static byte readByte(ByteBuf input) {
+    return checkReadable(input, 1).readByte();
+  }
+
+  public static int readUnsignedByte(ByteBuf input) {
+    return checkReadable(input, 1).readUnsignedByte();
+  }
+
+  public static int readInt(ByteBuf input) {
+    return checkReadable(input, Integer.BYTES).readInt();
+  }
+
+  public static long readLong(ByteBuf input) {
+    return checkReadable(input, Long.BYTES).readLong();
+  }
 
   /** Writes {@code value} as an unsigned LEB128 integer. */
   public static void writeVarint(ByteBuf output, long value) {
@@ -25,7 +49,7 @@ public final class Wire {
   public static long readVarint(ByteBuf input) {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
-      byte next = input.readByte();
+      byte next = readByte(input);
       value |= (long) (next & 0x7F) << shift;
       if (next >= 0) {
         return value;
@@ -117,5 +141,12 @@ public final class Wire {
             && payloadBytes >= output.writerIndex()
         ? output.capacity(output.writerIndex() + payloadBytes + spareBytes)
         : output;
+  }
+
+  private static ByteBuf checkReadable(ByteBuf input, int byteCount) {
+    if (input.readableBytes() < byteCount) {
+      throw new MalformedFrameException("the input ends before its last field");
+    }
+    return input;
   }
 }

@@ -122,7 +122,7 @@ final class CommitPipeline {
   /** Decodes each result before it changes any state, so that a malformed one changes none. */
   void onResult(ByteBuf body) {
     long sequence = Wire.readVarint(body);
-    int status = body.readUnsignedByte();
+    int status = Wire.readUnsignedByte(body);
     PendingCommit commit = sequences.get(sequence);
     if (commit == null || commit.state != State.IN_FLIGHT) {
       throw new MalformedFrameException(
@@ -132,7 +132,7 @@ final class CommitPipeline {
     ErrorDetail refusal = null;
     switch (status) {
       case CommitStatus.COMMITTED, CommitStatus.DUPLICATE, CommitStatus.KEY_MISMATCH ->
-          onOffsets(commit, status, body.readLong(), Wire.readVarints(body));
+          onOffsets(commit, status, Wire.readLong(body), Wire.readVarints(body));
       case CommitStatus.ABORTED -> {
         context.statistics.increment(Counter.ABORTS);
         onAborted(chain, commit, ErrorDetail.read(body));

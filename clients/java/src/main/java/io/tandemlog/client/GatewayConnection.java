@@ -334,7 +334,7 @@ final class GatewayConnection {
       } else if (frameType == FrameType.MOVE) {
         onMove(Wire.readString(body));
       } else if (frameType == FrameType.PONG) {
-        clock.onReport(body.readLong());
+        clock.onReport(Wire.readLong(body));
       } else {
         listener.onFrame(frameType, body);
       }

@@ -99,7 +99,7 @@ final class RequestSubmitter {
   /** A command's result or, if {@code mustRepeat}, the arguments with which to send it again. */
   private record AdminResult(String json, boolean mustRepeat) {
     static AdminResult read(ByteBuf input) {
-      return new AdminResult(Wire.readString(input), input.isReadable() && input.readBoolean());
+      return new AdminResult(Wire.readString(input), input.isReadable() && Wire.readBoolean(input));
     }
   }
 
@@ -119,7 +119,7 @@ final class RequestSubmitter {
 
   /** Runs on the loop. */
   private StatResult readStatResult(ByteBuf input, int streamCount) {
-    long timestamp = input.readLong();
+    long timestamp = Wire.readLong(input);
     int stateCount = Wire.readLength(input);
     if (stateCount != streamCount) {
       throw new MalformedFrameException(

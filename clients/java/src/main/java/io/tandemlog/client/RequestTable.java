@@ -101,7 +101,7 @@ final class RequestTable {
     if (request == null) {
       throw new MalformedFrameException("RESPONSE has unknown request_id " + requestId);
     }
-    if (body.readBoolean()) {
+    if (Wire.readBoolean(body)) {
       onError(request, ErrorDetail.read(body));
     } else {
       onResult(request, body);

@@ -32,8 +32,8 @@ public final class StreamRecord {
   StreamRecord(String stream, long offset, ByteBuf input, boolean isHeadersOnly) {
     this.stream = stream;
     this.offset = offset;
-    timestamp = input.readLong();
-    clientId = input.readLong();
+    timestamp = Wire.readLong(input);
+    clientId = Wire.readLong(input);
     sequence = Wire.readVarint(input);
     sender = Wire.readBytes(input);
     headers = readArray(input, Wire.readLength(input));

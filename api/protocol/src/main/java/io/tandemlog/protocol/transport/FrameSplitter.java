@@ -123,19 +123,6 @@ public final class FrameSplitter {
   private void dispatchFrame(ByteBuf frame) {
     lengthFieldByteCount = 0;
     int frameType = frame.readUnsignedByte();
-    try {
-      handler.onFrame(frameType, frame);
-    } catch (IndexOutOfBoundsException e) {
-      // An array or list index out of bounds is a defect of the handler, not of the input.
-      if (!Reassembly.isBufferOverrun(e)) {
-        throw e;
-      }
-      throw new MalformedFrameException(
-          "frame of type "
-              + frameType
-              + " and length "
-              + lengthField
-              + " ends before its last field");
-    }
+    handler.onFrame(frameType, frame);
   }
 }

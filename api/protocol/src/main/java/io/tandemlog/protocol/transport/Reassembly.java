@@ -26,10 +26,4 @@ public final class Reassembly {
     }
     return output.writeBytes(input, addedBytes);
   }
-
-  /** Returns whether {@code exception} reports a read past the writer index of a buffer. */
-  public static boolean isBufferOverrun(IndexOutOfBoundsException exception) {
-    // Netty has no exception type of its own for this.
-    return String.valueOf(exception.getMessage()).startsWith("readerIndex");
-  }
 }

@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.tandemlog.protocol.Limits;
+import io.tandemlog.protocol.Wire;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -57,13 +58,12 @@ class FrameSplitterTest implements ConnectionHandler {
 
   @Test
   void readPastTheBodyIsMalformedAndEndsTheStream() {
-    bodyReader = ByteBuf::readInt;
+    bodyReader = Wire::readInt;
     assertThat(
             splitter.feed(
                 Unpooled.buffer().writeInt(2).writeShort(0x0102).writeInt(1).writeByte(3)))
         .isFalse();
-    assertThat(events)
-        .containsExactly("1 02", "frame of type 1 and length 2 ends before its last field");
+    assertThat(events).containsExactly("1 02", "the input ends before its last field");
   }
 
   @Test

@@ -43,9 +43,9 @@ public record PeerHandshake(
         new PeerHandshake(
             Wire.readVarintAsInt(input),
             Wire.readVarintAsInt(input),
-            input.readLong(),
+            Wire.readLong(input),
             Wire.readVarint(input),
-            input.readBoolean(),
+            Wire.readBoolean(input),
             Wire.readVarintAsInt(input),
             Wire.readString(input),
             readOrigin(input));
@@ -68,11 +68,11 @@ public record PeerHandshake(
               + " these releases cannot run in one cluster, so stop and upgrade all nodes");
     }
     return new Origin(
-        input.readLong(),
-        input.readLong(),
-        input.readLong(),
-        input.readLong(),
-        input.readBoolean());
+        Wire.readLong(input),
+        Wire.readLong(input),
+        Wire.readLong(input),
+        Wire.readLong(input),
+        Wire.readBoolean(input));
   }
 
   public static PeerHandshake readFrom(Hello hello) {

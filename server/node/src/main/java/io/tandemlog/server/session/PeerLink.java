@@ -2,6 +2,7 @@ package io.tandemlog.server.session;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.MalformedFrameException;
+import io.tandemlog.protocol.Wire;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.server.kernel.ClusterTime;
@@ -125,14 +126,14 @@ final class PeerLink implements ConnectionHandler {
     } else if (frameType >= PeerFrames.FRAGMENT && frameType < PeerFrames.CREDIT) {
       inbound[frameType - PeerFrames.FRAGMENT].receiveFragment(body);
     } else if (frameType == PeerFrames.CREDIT) {
-      receiveCredit(body.readUnsignedByte(), body.readInt());
+      receiveCredit(Wire.readUnsignedByte(body), Wire.readInt(body));
     } else if (frameType == PeerFrames.CHALLENGE) {
-      unansweredStartId = body.readLong();
+      unansweredStartId = Wire.readLong(body);
       requestFlush();
     } else if (frameType == PeerFrames.CHALLENGE_ANSWER) {
-      session.onChallengeAnswered(body.readLong());
+      session.onChallengeAnswered(Wire.readLong(body));
     } else if (frameType == PeerFrames.TIME) {
-      receiveTime(body.readLong());
+      receiveTime(Wire.readLong(body));
     } else if (frameType == PeerFrames.PING) {
       isPongDue = true;
       requestFlush();

@@ -2,6 +2,7 @@ package io.tandemlog.server.session;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.MalformedFrameException;
+import io.tandemlog.protocol.Wire;
 
 /** Why a node of the same cluster id gets no session. The ordinal is the wire format. */
 public enum PeerRefusal {
@@ -21,7 +22,7 @@ public enum PeerRefusal {
   }
 
   static PeerRefusal read(ByteBuf input) {
-    int ordinal = input.readUnsignedByte();
+    int ordinal = Wire.readUnsignedByte(input);
     if (ordinal >= values().length) {
       throw new MalformedFrameException("unknown peer refusal " + ordinal);
     }

@@ -100,7 +100,7 @@ public final class AdminCall implements ConnectionHandler {
           ErrorDetail.of(error.code(), address + " refused the connection: " + error.message()));
     } else if (frameType == FrameType.RESPONSE) {
       Wire.readVarint(body);
-      if (body.readBoolean()) {
+      if (Wire.readBoolean(body)) {
         failCall(ErrorDetail.read(body));
       } else {
         completeCall(Wire.readString(body));

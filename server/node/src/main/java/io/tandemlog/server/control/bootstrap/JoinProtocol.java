@@ -1,5 +1,6 @@
 package io.tandemlog.server.control.bootstrap;
 
+import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.server.control.command.CommandException;
 import io.tandemlog.server.control.command.JsonObject;
 import io.tandemlog.server.control.context.NodeDescription;
@@ -80,7 +81,7 @@ public final class JoinProtocol {
   static ClusterMetadata decodeMetadata(JsonObject answer) {
     try {
       return ClusterMetadata.decode(Base64.getDecoder().decode(answer.getString(METADATA)));
-    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+    } catch (IllegalArgumentException | IndexOutOfBoundsException | MalformedFrameException e) {
       throw CommandException.ofInvalid("the metadata is malformed: " + e.getMessage());
     }
   }

@@ -66,8 +66,8 @@ final class CommitFrame {
     this.id = id;
     previousDistance = readDistance("previous_distance");
     watermarkDistance = readDistance("watermark_distance");
-    submitMicros = body.readLong();
-    seenTimestamp = body.readLong();
+    submitMicros = Wire.readLong(body);
+    seenTimestamp = Wire.readLong(body);
     byte[] keyName = Wire.readBytes(body);
     int contentIndex = body.readerIndex();
     sender = readStreamName(body, access, Right.SENDER);
@@ -225,7 +225,7 @@ final class CommitFrame {
       throwIfPresent(Names.checkName("cursor name", nameBytes));
       String name = new String(nameBytes, UTF_8);
       CursorChange cursor =
-          new CursorChange(name, body.readByte(), body.readLong(), body.readLong());
+          new CursorChange(name, Wire.readByte(body), Wire.readLong(body), Wire.readLong(body));
       if (!cursor.isCheck() && !cursor.isSet()) {
         throw new InvalidRequestException("cursor \"" + name + "\" is neither checked nor set");
       }

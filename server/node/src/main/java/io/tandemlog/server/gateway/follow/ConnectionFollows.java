@@ -87,13 +87,13 @@ public final class ConnectionFollows {
   public void onOpen(ByteBuf body) {
     int followId = Wire.readVarintAsInt(body);
     StreamName name = StreamName.read(body);
-    int flags = body.readByte();
+    int flags = Wire.readByte(body);
     Follow follow = new Follow(this, followId, (flags & HEADERS_ONLY_FLAG) != 0);
-    int startKind = body.readUnsignedByte();
+    int startKind = Wire.readUnsignedByte(body);
     long startValue = Wire.readVarint(body);
     byte[] cursorName = Wire.readBytes(body);
     follow.addCredit(Wire.readVarint(body), Wire.readVarint(body));
-    follow.historyId = body.isReadable() ? body.readByte() : 0;
+    follow.historyId = body.isReadable() ? Wire.readByte(body) : 0;
     if (follows.contains(follow)) {
       throw new MalformedFrameException("follow_id " + followId + " is in use");
     }

@@ -42,7 +42,7 @@ final class StatRequest {
       throws InvalidRequestException {
     this.request = request;
     this.services = services;
-    isSnapshot = body.readBoolean();
+    isSnapshot = Wire.readBoolean(body);
     int count = Wire.readLength(body);
     InvalidRequestException.checkLimit(
         "the request's stream count", count, Limits.MAX_STAT_STREAMS);

@@ -125,7 +125,7 @@ public sealed interface Operation
     /** Reads the body of a FINISHED frame. */
     public static Finish read(long clientId, ByteBuf input) {
       return new Finish(
-          clientId, Wire.readVarint(input), input.readLong(), Wire.readVarints(input));
+          clientId, Wire.readVarint(input), Wire.readLong(input), Wire.readVarints(input));
     }
 
     @Override
