@@ -51,6 +51,7 @@ Its vote floor is the last entry that its checkpoint or its log shows. A floor a
 damaged replicas then elected a third that lacked the last acknowledged record. The higher floor at first had a price. After a power loss an election needs
 every vote, so a former leader's floor at an entry that no other replica had stopped the partition, as in seed 61. Such a replica now grants
 its vote and says that the candidate is below its floor. The candidate wins only if those voters are no majority, because the entry then cannot have been committed without an intact voter.
+A review found that two of four voters must block too: during a move they can have committed entries in the next configuration, which has three voters.
 
 ## Results
 

@@ -62,6 +62,15 @@ public record Configuration(
   }
 
   /**
+   * Returns whether the voters that match {@code predicate} can have committed an entry without the
+   * others. Half of an even number of voters can be a majority of the next configuration. One of
+   * two voters is none, because only an unreplicated group shrinks to a single voter.
+   */
+  public boolean canHaveCommitted(java.util.function.IntPredicate predicate) {
+    return voters.size() > 2 ? !hasQuorum(predicate.negate()) : hasQuorum(predicate);
+  }
+
+  /**
    * Returns the members whose votes together elect a leader without any proof. With an even number
    * of voters, a learner may be a voter of the next or the previous configuration, and part of its
    * only intact majority.

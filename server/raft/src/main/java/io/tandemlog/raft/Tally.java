@@ -23,8 +23,8 @@ final class Tally {
     grants.put(memberId, claim);
     if (isBelowFloor) {
       belowFloorIds.add(memberId);
-    } // Those entries can have been committed only if a majority has held them.
-    return !state.log.getConfiguration().hasQuorum(belowFloorIds::contains)
+    }
+    return !state.log.getConfiguration().canHaveCommitted(belowFloorIds::contains)
         && state.log.getConfiguration().isElectedBy(getProofs());
   }
 

@@ -146,6 +146,26 @@ class ElectionTest {
   }
 
   @Test
+  void twoOfFourVotersThatLostEverythingElectNoLeader() {
+    TestGroup evenGroup = new TestGroup(1, 4, 4);
+    evenGroup.runMillis(500);
+    TestMember leader = evenGroup.getMember(1);
+    evenGroup.dropFilter = packet -> packet.destinationId() > 2;
+    assertThat(leader.raft.removeMember(4)).isEqualTo(ChangeResult.STARTED);
+    leader.propose(7);
+    evenGroup.runMillis(100);
+    assertThat(leader.getCommittedValues()).hasSize(1);
+
+    leader.reboot(new TestMember.Disk(HardState.INITIAL, List.of()));
+    evenGroup.getMember(2).reboot(leader.disk);
+    evenGroup.dropFilter = _ -> false;
+    evenGroup.partition(3, 4);
+    evenGroup.heal();
+    evenGroup.runMillis(5000);
+    assertThat(evenGroup.findLeader()).isNull();
+  }
+
+  @Test
   void memberThatDiscardedItsLogVotesAsIfItHadIt() {
     group.partition(3);
     first.propose(7);

@@ -51,7 +51,7 @@ public final class Electability {
         // A majority that has lost all its state elects nobody.
         && !candidate
             .configuration()
-            .hasQuorum(
+            .canHaveCommitted(
                 id ->
                     replicas.containsKey(id)
                         && replicas.get(id).voterState().canVoteFor(EntryId.NONE))
