@@ -40,3 +40,23 @@ The wrong guess was that only writes grow the cache. A read adds cursors to a st
 A stream with a pending check or change of a cursor holds all its cursors. Admission charges the transaction's bytes, not
 those, so concurrent small cursor changes on very many streams with large cursors can exceed the budget. A checkpoint also holds
 the rows of at least one entry's streams. Both were found by reading, and both need a row per cursor.
+
+## The limit also bounds throughput
+
+At 307ec7e2, seeds 531, 1391, 7919 and 14253 timed out while a replica was catching up. Seed 531 first suggested a bug in the handling
+of cloned disks, but the faults only created the lag. All four had drawn a `maxUnstoredBytes` of 512 and syncs of 6.4 or 12.8 ms.
+Nearly every entry then waited for a checkpoint, so a replica applied 40 to 100 entries a second. Under load the leader ran at the same
+limit, and the lag stayed. Seed 14253 had no load, but needed over 90 s to apply 4,100 entries. Each run passed when a temporary
+patch raised the limit to 16 KiB in the middle of the wait.
+
+The simulator's setting was wrong: no implementation can keep a limit of one entry and apply many entries per checkpoint. A real
+node has at least 3 MiB with a heap of 32 MiB, and no setting lowers that. The simulator's minimum now grows with the sync delay, up to
+16 KiB, and 512 bytes remain for syncs of up to 0.4 ms. No check or timeout changed.
+
+| On 307ec7e2 | Before | After |
+|---|---|---|
+| The four seeds | Fail | Pass |
+| Seeds of 1..500 in which applying pauses | 232 | 204 |
+| Catch-up timeouts with the slowest two disks and the lowest record count forced | 1 of 600 | 0 of 1,200 |
+
+A leader does not slow down for a lagging minority. A follower therefore catches up only if it can apply faster than the current load.

@@ -1,6 +1,7 @@
 package io.tandemlog.simulator.cluster;
 
 import static io.tandemlog.simulator.runtime.Scheduler.MICROSECOND;
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 
 import io.tandemlog.server.control.context.ControlSettings;
 import io.tandemlog.server.kernel.security.SharedSecret;
@@ -43,6 +44,13 @@ public record ClusterSettings(
   /** As in production. The disk has to take what the log buffer has already accepted. */
   private static final long RESERVE_RING_COUNT = 4;
 
+  /**
+   * The lowest ratio of {@code maxUnstoredBytes} to the sync delay. A node applies about {@code
+   * maxUnstoredBytes} per checkpoint, and a checkpoint waits for a sync. Unless that throughput
+   * exceeds the workload's, a lagging replica cannot catch up.
+   */
+  private static final long MIN_UNSTORED_BYTES_PER_SECOND = 1_280_000;
+
   /** Returns production settings, apart from a small log buffer and small segments. */
   public static ClusterSettings createDefault(int nodeCount, int partitionCount) {
     return new ClusterSettings(
@@ -65,13 +73,18 @@ public record ClusterSettings(
   public static ClusterSettings createRandom(RandomGenerator random, int nodeCount) {
     boolean isReplicationTiny = random.nextInt(4) != 0;
     int ringBytes = isReplicationTiny ? 256 << 10 : 1 << 20;
+    int replicaCount = nodeCount >= 5 && random.nextInt(3) == 0 ? 5 : 3;
+    int partitionCount = random.nextInt(1, nodeCount > 7 ? nodeCount : 7);
+    int loopCount = random.nextInt(1, 4);
+    int zoneCount = random.nextInt(4) == 0 ? 3 : 0;
+    long syncDelayNanos = (100 * MICROSECOND) << random.nextInt(8);
     return new ClusterSettings(
         nodeCount,
-        nodeCount >= 5 && random.nextInt(3) == 0 ? 5 : 3,
-        random.nextInt(1, nodeCount > 7 ? nodeCount : 7),
-        random.nextInt(1, 4),
-        random.nextInt(4) == 0 ? 3 : 0,
-        (100 * MICROSECOND) << random.nextInt(8),
+        replicaCount,
+        partitionCount,
+        loopCount,
+        zoneCount,
+        syncDelayNanos,
         (10 * MICROSECOND) << random.nextInt(7),
         NetworkSettings.createRandom(random),
         StorageSettings.forSimulation()
@@ -81,7 +94,7 @@ public record ClusterSettings(
         isReplicationTiny
             ? ReplicationSettings.createTiny()
             : ReplicationSettings.createDefault(HEAP_BYTES),
-        createRandomDataSettings(random),
+        createRandomDataSettings(random, syncDelayNanos),
         createRandomControlSettings(random));
   }
 
@@ -174,15 +187,16 @@ public record ClusterSettings(
   }
 
   private static MemorySettings createRandomMemorySettings(
-      RandomGenerator random, MemorySettings defaults) {
-    // With a maxUnstoredBytes of 0 as the base, a low record count also makes applying pause.
-    return new MemorySettings(0, 0, 0)
+      RandomGenerator random, MemorySettings defaults, long syncDelayNanos) {
+    // With a low minimum for maxUnstoredBytes, a low record count also makes applying pause.
+    return new MemorySettings(0, 0, MIN_UNSTORED_BYTES_PER_SECOND * syncDelayNanos / SECOND)
         .withCounts(
             random.nextBoolean() ? random.nextInt(1, 8) : defaults.getCachedStreamCount(),
             random.nextBoolean() ? 8 << random.nextInt(5) : defaults.getRecentRecordCount());
   }
 
-  private static DataSettings createRandomDataSettings(RandomGenerator random) {
+  private static DataSettings createRandomDataSettings(
+      RandomGenerator random, long syncDelayNanos) {
     DataSettings defaults = DataSettings.createDefault(HEAP_BYTES);
     boolean isRetryWindowShort = random.nextInt(3) == 0;
     return new DataSettings(
@@ -191,7 +205,7 @@ public record ClusterSettings(
         random.nextInt(4) == 0 ? 32 << 10 << random.nextInt(4) : defaults.admissionBytes(),
         isRetryWindowShort ? 16 << 10 : defaults.clientBufferBytes(),
         defaults.followBytes(),
-        createRandomMemorySettings(random, defaults.memory()),
+        createRandomMemorySettings(random, defaults.memory(), syncDelayNanos),
         isRetryWindowShort ? 8 << 10 : defaults.keyFilterBytes(),
         random.nextInt(4) == 0 ? defaults.maintenanceInterval() : Duration.ofMillis(200));
   }
