@@ -25,6 +25,8 @@ Two simplifications pass all 608 schedules, and the model still detects its 27 m
 - **A mark raises no clock,** unless a client's submit time is at or above it. An idle partition's marks then repeat one timestamp, its list of marks does not grow,
   and its state machine is not checkpointed again. Marks at first also started the checkpoint timer, and 10 of 20,000 seeds then failed
   the check that an idle cluster goes quiet. A mark now waits for a checkpoint that something else causes, and that check is as strict as before.
+  Four more seeds of 15 to 29 nodes failed it: marks grow the log, and without changes each slice's turn ended with a flush, 16 times as many per byte as under load.
+  An unchanged node now waits for 16 turns and takes them in one round, which keeps the bound on the replay.
 
 ## Idle cost
 

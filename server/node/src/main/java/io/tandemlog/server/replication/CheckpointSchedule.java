@@ -66,9 +66,12 @@ final class CheckpointSchedule {
     return changedSliceCount > 0;
   }
 
-  /** Returns the log position at which the next round is due. */
+  /**
+   * Returns the log position at which the next round is due. Without changes every round ends with
+   * a flush, so it waits for as many turns as a flush covers.
+   */
   long getDuePosition() {
-    return lastRoundPosition + turnBytes;
+    return lastRoundPosition + (hasChanges() ? 1 : SLICES_PER_FLUSH) * turnBytes;
   }
 
   /** Returns the time at which the next round is due, if {@link #hasChanges}. */

@@ -46,6 +46,19 @@ class CheckpointScheduleTest {
   }
 
   @Test
+  void flushesThreeTimesPerCycleAndBoundsTheReplayWithoutChanges() {
+    for (int turn = 0; turn < 20; turn++) {
+      long position = schedule.getDuePosition();
+      assertThat(position - schedule.getReplayPosition())
+          .isLessThanOrEqualTo(SETTINGS.checkpointBytes());
+      Round round = schedule.startRound(position, 0, false);
+      assertThat(round.sliceCount()).isEqualTo(CheckpointSchedule.SLICE_COUNT / 3);
+      assertThat(round.endsWithFlush()).isTrue();
+      schedule.finishRound(round, position);
+    }
+  }
+
+  @Test
   void catchesUpAfterALateRound() {
     schedule.noteChange(0);
     long turnBytes = schedule.getDuePosition();
