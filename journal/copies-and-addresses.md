@@ -45,6 +45,10 @@ At first every conflict counted. But one incarnation can accept a copy of a node
 histories of that disk. In the failing seeds that we traced, the surviving disk was refused for ever. Within one incarnation, a conflict now counts only
 against a waiting copy that has never been accepted.
 
+A peer's history counts as complete up to the start in its stamp, but the two arrive in different messages. In one seed a session of 1 ms delivered only the
+stamp. The witness then claimed that the node had kept its address, and two incarnations of one copy never merged. A stamp is now recorded only once the
+history of the same start is durable.
+
 ## Other paths from a copy to its original
 
 - Gateways offered clients the addresses in the metadata, which are the original's until the controller has changed them.

@@ -2,9 +2,6 @@ package io.tandemlog.server.control.bootstrap;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
-import io.tandemlog.server.kernel.Lane;
-import io.tandemlog.server.kernel.MessageId;
-import io.tandemlog.server.kernel.MessageType;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -16,10 +13,6 @@ import java.util.TreeMap;
  * @param changeIds a random id for each change, by the number of the first start at that address
  */
 record AddressHistory(NavigableMap<Long, Long> changeIds) {
-  static final MessageType<AddressHistory> TYPE =
-      MessageType.of(
-          MessageId.ADDRESS_HISTORY, Lane.CONTROL, AddressHistory::read, AddressHistory::write);
-
   static final AddressHistory UNCHANGED = new AddressHistory(new TreeMap<>(Map.of(0L, 0L)));
 
   private static final int MAX_CHANGE_COUNT = 8;

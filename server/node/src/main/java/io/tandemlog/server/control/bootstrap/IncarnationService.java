@@ -30,6 +30,9 @@ public final class IncarnationService implements LinkListener {
   /** Includes the address change of this start, which is stored when the wait ends. */
   private final AddressHistory ownHistory;
 
+  /** By node id, the starts whose reported histories may not be durable yet. */
+  private final Map<Integer, Long> unsavedStartIds = new TreeMap<>();
+
   private StoredIncarnation durable;
   private StoredIncarnation latest;
   private Runnable onAdmitted = () -> {};
@@ -68,9 +71,10 @@ public final class IncarnationService implements LinkListener {
     context
         .messenger()
         .register(
-            AddressHistory.TYPE,
-            (sourceId, _, peerHistory) -> {
-              setHistory(sourceId, peerHistory);
+            HistoryReport.TYPE,
+            (sourceId, _, report) -> {
+              setHistory(sourceId, report.history());
+              unsavedStartIds.put(sourceId, report.startId());
               saveLatest();
             });
   }
@@ -119,7 +123,8 @@ public final class IncarnationService implements LinkListener {
 
   @Override
   public void onConnected(int nodeId, String advertisedAddress) {
-    context.sendMessage(nodeId, AddressHistory.TYPE, ownHistory);
+    context.sendMessage(
+        nodeId, HistoryReport.TYPE, new HistoryReport(services.startId(), ownHistory));
   }
 
   private void setHistory(int nodeId, AddressHistory history) {
@@ -129,7 +134,12 @@ public final class IncarnationService implements LinkListener {
   }
 
   private void saveLatest() {
-    if (isSaving || latest.equals(durable)) {
+    if (isSaving) {
+      return;
+    }
+    if (latest.equals(durable)) {
+      unsavedStartIds.forEach(witness::acceptStart);
+      unsavedStartIds.clear();
       return;
     }
     isSaving = true;
