@@ -11,6 +11,10 @@ rejected: a program that is still writing takes that space too, and nothing is l
 A follower used to refuse every payload below half of its reserve. One entry in flight then kept it from ever reaching the delete that would free its disk. It now
 takes a backlog that fits in half of its free space.
 
+A leader checked its disk only when it admitted a transaction. In one seed the disk filled after that, and the leader appended 430 KB of queued entries until it
+stopped. Below half of the reserve, a leader with a queued payload now resigns. That drops the queue, and the retries get `DISK_FULL`. Waiting for space was
+rejected, because the trim that frees it would be behind the queue.
+
 Three real nodes on 400 MiB of tmpfs each held 200 MiB of records. Another writer filled their disks twice, which stopped them, and again before their restart.
 
 | Version | Result after the restart and a `delete` |

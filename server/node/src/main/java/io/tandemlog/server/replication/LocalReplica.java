@@ -93,6 +93,13 @@ final class LocalReplica implements Replica {
 
   @Override
   public boolean propose(ByteBuf operations, ByteBuf payload) {
+    if (payload.isReadable() && host.log.isReserveLow() && isActiveLeader()) {
+      // The proposer's queue can exceed the disk reserve, and waiting would block the trims behind
+      // it. The end of the term drops the queue.
+      host.counters.increment("replication.resigned_for_disk_space");
+      raft.resign();
+      member.scheduleUpdate();
+    }
     boolean isAppended =
         hasProposalCapacity() && appendEntry(RecordType.COMMAND, operations, payload);
     isProposerWaiting |= !isAppended;

@@ -37,6 +37,7 @@ public interface Replica {
    * uncommitted entries is full or leadership is being transferred; {@link
    * StateMachine#onProposeReady} or {@link StateMachine#onLeaderStop} then follows. An accepted
    * entry is applied here unless {@code onLeaderStop} comes first. Never applies before it returns.
+   * A {@code payload} that is not empty ends the leadership if the disk reserve is low.
    */
   boolean propose(ByteBuf operations, ByteBuf payload);
 

@@ -1,0 +1,54 @@
+package io.tandemlog.simulator.scenarios;
+
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tandemlog.client.CommitResult;
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.simulator.cluster.ClusterSettings;
+import io.tandemlog.simulator.cluster.SimulatedNode;
+import io.tandemlog.storage.StorageSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A leader's disk fills up after the leader has admitted more bytes than its reserve. */
+class FullLeaderDiskTest {
+  @ParameterizedTest
+  @CsvSource({"1, 0", "3, 50"})
+  void refusesQueuedCommitsAndAcceptsADelete(int nodeCount, int storedRecordCount) {
+    ClusterSettings defaults = ClusterSettings.createDefault(nodeCount, 1);
+    StorageSettings storage =
+        StorageSettings.forSimulation().withDiskLimits(1 << 20, StorageSettings.UNLIMITED);
+    Scenario scenario = new Scenario(1, Scenario.changeSettings(defaults, nodeCount, storage));
+    TandemClient client = scenario.connectClient();
+    scenario.commit(client, appendToAll("first", "kept"));
+    for (int count = 0; count < storedRecordCount; count++) {
+      scenario.commit(client, appendToAll(".".repeat(10_000), "bulk"));
+    }
+    SimulatedNode leader = scenario.findLeader("bulk");
+    leader.getDisk().setHung(true);
+    List<CompletableFuture<CommitResult>> results =
+        Stream.generate(() -> appendToAll(".".repeat(10_000), "bulk").build())
+            .limit(150)
+            .map(transaction -> client.commit(transaction, Duration.ofSeconds(3)))
+            .toList();
+    scenario.runFor(Scenario.STEP_NANOS);
+
+    scenario.cluster.getNodes().forEach(node -> node.getDisk().setNearlyFull(true));
+    leader.getDisk().setHung(false);
+    scenario.runFor(5 * SECOND);
+
+    assertThat(scenario.getCount("replication.resigned_for_disk_space")).isEqualTo(1);
+    assertThat(scenario.awaitError(results.getLast())).hasMessageContaining("disk is nearly full");
+    scenario.cluster.waitFor(client.delete("bulk"));
+    scenario.cluster.waitUntil(
+        "free space", () -> !leader.getDisk().getStorage().getLog().isNearlyFull());
+    scenario.commit(client, appendToAll("last", "kept"));
+    assertThat(scenario.readTexts("kept")).containsExactly("first", "last");
+  }
+}
