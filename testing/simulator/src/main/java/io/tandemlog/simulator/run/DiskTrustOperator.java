@@ -6,11 +6,13 @@ import io.tandemlog.raft.Raft;
 import io.tandemlog.server.control.disk.DiskIdentity;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
+import io.tandemlog.storage.CorruptionException;
 import java.util.List;
 
 /**
  * Runs {@code trust-disk} when a group can otherwise wait for ever: a replica has no proof, and the
- * disk of another member no longer exists. Every other wait must end without an operator.
+ * disk of another member no longer exists or cannot be opened. Every other wait must end without an
+ * operator.
  */
 public final class DiskTrustOperator {
   private static final long INTERVAL_NANOS = 3 * SECOND;
@@ -52,6 +54,15 @@ public final class DiskTrustOperator {
   private static int readNodeId(SimulatedNode node) {
     int nodeId = node.getNode().getNodeId();
     byte[] identity = nodeId == 0 ? node.getDisk().getStorage().readMetadata() : null;
-    return identity == null ? nodeId : DiskIdentity.decode(identity).nodeId();
+    return identity == null || !canOpenLog(node) ? nodeId : DiskIdentity.decode(identity).nodeId();
+  }
+
+  private static boolean canOpenLog(SimulatedNode node) {
+    try {
+      node.getDisk().getStorage().getLog();
+      return true;
+    } catch (CorruptionException e) {
+      return false;
+    }
   }
 }

@@ -11,9 +11,9 @@ import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
-import io.tandemlog.simulator.runtime.SimulatedHost;
 import io.tandemlog.storage.SharedLog;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -100,12 +100,16 @@ public final class RecoveryWorkload {
   }
 
   /** Notes the time of the loss, and leaves transactions in doubt that nobody sends again. */
-  public void
-      onMajorityLost() { // Cluster time may still have lagged after a clock fault when the offset
-    // was measured.
-    lossTimestamp =
-        Math.max(timestampOffsetMicros, SimulatedHost.START_WALL_MICROS)
-            + cluster.getScheduler().getNanos() / 1000;
+  public void onMajorityLost() {
+    lossTimestamp = timestampOffsetMicros + cluster.getScheduler().getNanos() / 1000;
+    // Cluster time can step forward after the offset was measured.
+    for (SimulatedNode node : cluster.getNodes()) {
+      ClusterView view = node.getNode().getClusterView(0);
+      if (view != null) {
+        lossTimestamp = Math.max(lossTimestamp, view.getClusterMicros());
+      }
+    }
+    cluster.getScheduler().trace(() -> "cluster time at the loss is " + lossTimestamp);
     abortedClient.abort();
   }
 
