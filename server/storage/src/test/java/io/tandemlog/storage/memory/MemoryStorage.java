@@ -1,5 +1,6 @@
 package io.tandemlog.storage.memory;
 
+import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.DiskUsage;
 import io.tandemlog.storage.NodeStorage;
 import io.tandemlog.storage.SharedLog;
@@ -23,6 +24,7 @@ public final class MemoryStorage implements NodeStorage {
   private MemoryStore store = new MemoryStore();
   private byte @Nullable [] metadata;
   private boolean isLogCreated;
+  private boolean isLogUnusable;
   private long capacityBytes = 1L << 40;
 
   private @Nullable SegmentedLog log;
@@ -162,7 +164,13 @@ public final class MemoryStorage implements NodeStorage {
     if (log == null) {
       ReserveFiles.releaseForStart(directory, settings);
       ByteBuffer ringMemory = directory.allocateBuffer(settings.ringBytes());
-      log = new SegmentedLog(directory, settings, ringMemory, () -> syncRequestListener.run());
+      try {
+        log = new SegmentedLog(directory, settings, ringMemory, () -> syncRequestListener.run());
+        isLogUnusable = false;
+      } catch (CorruptionException e) {
+        isLogUnusable = true;
+        throw e;
+      }
     }
     return log;
   }
@@ -207,5 +215,10 @@ public final class MemoryStorage implements NodeStorage {
   @Override
   public void close() {
     crashProcess();
+  }
+
+  /** Returns whether the last attempt to open the log met damage. */
+  public boolean isLogUnusable() {
+    return isLogUnusable;
   }
 }

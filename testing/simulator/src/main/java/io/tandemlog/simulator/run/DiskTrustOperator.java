@@ -6,7 +6,6 @@ import io.tandemlog.raft.Raft;
 import io.tandemlog.server.control.disk.DiskIdentity;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
-import io.tandemlog.storage.CorruptionException;
 import java.util.List;
 
 /**
@@ -54,15 +53,8 @@ public final class DiskTrustOperator {
   private static int readNodeId(SimulatedNode node) {
     int nodeId = node.getNode().getNodeId();
     byte[] identity = nodeId == 0 ? node.getDisk().getStorage().readMetadata() : null;
-    return identity == null || !canOpenLog(node) ? nodeId : DiskIdentity.decode(identity).nodeId();
-  }
-
-  private static boolean canOpenLog(SimulatedNode node) {
-    try {
-      node.getDisk().getStorage().getLog();
-      return true;
-    } catch (CorruptionException e) {
-      return false;
-    }
+    return identity == null || node.getDisk().getStorage().isLogUnusable()
+        ? nodeId
+        : DiskIdentity.decode(identity).nodeId();
   }
 }
