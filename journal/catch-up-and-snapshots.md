@@ -67,3 +67,5 @@ chunks, so a transfer survives a session reset; it does not survive a restart or
 - Abandoning a transfer deleted the staged tables even while they held the previous snapshot, which was still being moved. The replica then had 0 of
   2,510 values, and counted as current. So did one whose store was older than the log record of the switch. The staged tables now carry a mark that
   they are complete, which recovery checks. Reading found both, and no seed did.
+- After a timeout the sender repeated one chunk, but the receiver discards all chunks after a missing one. One loss without a session reset thus slowed
+  the rest of a transfer to a chunk per second (seed 27600). If a reply acknowledges only the repeated chunk, the sender now resends its window.

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotSender {
   static final long NO_POSITION = -1;
 
+  private static final int NO_SEQUENCE = -1;
   private static final int MAX_EXPORTS_PER_LOOP = 2;
 
   /** Bounds the chunks that are being read or are unacknowledged. */
@@ -48,6 +49,9 @@ final class SnapshotSender {
   private int sentCount;
   private int silentTickCount;
   private boolean hasSlot;
+
+  /** The chunk that was repeated after a timeout, or {@link #NO_SEQUENCE}. */
+  private int repeatedSequence = NO_SEQUENCE;
 
   /** The checkpoint or the export's jobs that are running. The export stays open until they end. */
   private int runningJobCount;
@@ -113,6 +117,11 @@ final class SnapshotSender {
       unacknowledged.removeFirst();
     }
     sentCount = Math.max(sentCount, acknowledgedCount);
+    if (repeatedSequence != NO_SEQUENCE && acknowledgedCount == repeatedSequence + 1) {
+      // If the receiver lacked the repeated chunk, it discarded all later ones as out of order.
+      sentCount = acknowledgedCount;
+      repeatedSequence = NO_SEQUENCE;
+    }
   }
 
   /** Resends at the next tick, because a message to an unreachable node causes another reset. */
@@ -241,7 +250,8 @@ final class SnapshotSender {
       // A reply may have been lost. One repeated chunk fetches another.
       if (sentCount > acknowledgedCount
           && !host.messenger.isCongested(follower.getMemberId(), Lane.BULK)) {
-        sendChunk(acknowledgedCount);
+        repeatedSequence = acknowledgedCount;
+        sendChunk(repeatedSequence);
       }
     }
     member.scheduleUpdate();
