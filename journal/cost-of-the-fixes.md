@@ -7,7 +7,7 @@ The fixes for lost records and wrong answers were meant to leave the product as 
 - At 14be79c, `failover` at 50,000/s gave 10,276 to 11,028 exchanges per CPU-second, against 10,774 to 11,203.
 - A new rule expired 2 million streams in about 70 s instead of under 20 s ([retention-index.md](retention-index.md)).
 
-The first was within the noise when repeated. The second is only partly fixed. A third, under a size limit, was found and is not fixed. Old and new builds ran alternately on an otherwise idle machine of 32 cores, and the profiles are async-profiler's.
+The first is small and still open. The second is only partly fixed, and so is a third, under a size limit. Old and new builds ran alternately on an otherwise idle machine of 32 cores, and the profiles are async-profiler's.
 
 ## Commits
 
@@ -36,6 +36,18 @@ A new node now starts with two tables instead of one, and so reaches its first c
 That is probably all of the last row: over the whole of `failover`, compactions took 1.7 to 2.0 CPU-s, against 1.8 to 2.7 in 0.1.0. A higher trigger
 would only move that compaction out of a short benchmark. So none of these was changed. The additional opening of the store at a start was not measured.
 
+Later runs, after typed messages, budgets and priorities were added, again show a loss of about 5%. Its cause is not known; the second
+read of each commit message for validation is an unmeasured suspect.
+
+| Three runs at 50,000/s | 0.1.0 | Later |
+|---|---|---|
+| `failover` at 919d3c3c, exchanges per CPU-second | 10,178, 11,209, 11,580 | 10,596, 10,613, 10,944 |
+| Delivery p99 in the window of the kill, ms | 219, 148, 184 | 250, 266, 223 |
+| In the window of the pause | 1,286, 496, 950 | 950, 745, 1,401 |
+| `stalled-followers` at 444b6f7b, exchanges per CPU-second | 9,269, 10,038, 10,565 | 9,177, 9,731, 9,315 |
+| Delivery p99, ms | 38, 35, 33 | 38, 40, 39 |
+| Seconds to open all follows | 0.84, 0.86, 0.77 | 1.15, 0.95, 0.92 |
+
 ## Commits under a size limit
 
 | `peak` at 100,000/s for 25 s with `--retention 1GiB`, three runs | 0.1.0 | With the changes below |
@@ -46,6 +58,15 @@ would only move that compaction out of a short benchmark. So none of these was c
 
 In one earlier profile, `RetentionPass` and `SizeMeter` had about 3.5% of the samples each. The probable cause, not tested, is that more trims are logged, and all at once.
 0.1.0 made a pass only after a checkpoint, at a random time, and then paused in proportion to its work. Now all leaders start on one round of permits, and repeat their passes as the cutoff advances.
+
+Two changes followed from that guess:
+
+| A size cutoff repeats a pass | Rate | Pages of trims; in 0.1.0 | Exchanges per CPU-second; in 0.1.0 | Delivery p99, ms; in 0.1.0 |
+|---|---|---|---|---|
+| Only if it has trimmed nothing since the partition's checkpoint | 100,000/s | 889 to 925; 453 to 473 | 13,195, 14,805, 15,645; 14,191, 15,485, 16,893 | The disk was throttled. In the second window: 270, 247, 211; 45, 41, 36 |
+| Only if no checkpoint of the partition is pending (kept) | 60,000/s | 475 to 479; 304 to 318 | 12,861, 12,675, 11,631; 11,349, 14,471, 11,941 | 57, 50, 39; 35, 38, 35 |
+
+The kept change spreads the passes as the checkpoints are spread. It was not measured at 100,000/s, so its own gain is not known.
 
 ## Mass expiry
 

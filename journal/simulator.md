@@ -194,3 +194,22 @@ Short sweeps between these found two more:
 - **A read of neighbouring records stopped a node** (15 of 2,000), when its span began on disk and ended in unsynced bytes.
 - **A keyed retry after `EXPIRED` committed again** (1 of 400), 7.7 s after the original, with a key window of 6 s. P5 allows
   that, so the workload no longer makes such a retry when the window is that short.
+
+## Overlapping disk, clock and membership faults
+
+| Commit | Seeds | Failed | Causes |
+|---|---|---|---|
+| bc1c0f9 | 6,434, stopped early | 20 | In the five traced: a lost replica's vote floor blocked an election, or a disk was refused after two copies of it had run |
+| da5e675 | 20,000 | 11 | Age marks kept idle nodes checkpointing; a second copy was refused under the wrong reason |
+| 307ec7e | 20,000 | 10 | More idle checkpoints; a leader filled its reserve; a false conflict of address histories; four from an unrealistic simulated limit |
+| 92cad8e | 20,000 | 3 | The drivers: an estimate of cluster time, and an operator who did not count an unusable disk as lost |
+| 7c255f7 | 40,000 | 7 | Four from a side effect of that operator's new check; a snapshot that crawled after one lost chunk; seeds 28660 and 28923 |
+
+**Seeds 28660 and 28923 still fail.** Damage on two replicas leaves an entry that may have been committed and has no copy, so the group waits for
+`trust-disk`, which the simulated operator runs only for lost disks.
+
+Two risks were found by reading and are not staged. Both need two faulty disks in one group. `EntryRepair` can give up an entry on the word of replicas
+without proof. An election can lose an entry of which one holder is damaged and the other is rolled back.
+
+All 16 mutations in `testing/mutations` were detected at 444b6f7. Some unmutated seeds also failed there, from 531 on, so the detection of
+`continuity-checks-position`, after 579 seeds, proves nothing by itself; that patch now names `ContinuityTest`.

@@ -9,8 +9,8 @@ import io.tandemlog.simulator.cluster.SimulatedNode;
 import java.util.List;
 
 /**
- * Runs {@code trust-disk} when a group can otherwise wait for ever: a replica has no proof, and the
- * disk of another member no longer exists or cannot be opened. Every other wait must end without an
+ * Runs {@code trust-disk} when a group can otherwise wait for ever: it has no leader, and the disk
+ * of another member no longer exists or cannot be opened. Every other wait must end without an
  * operator.
  */
 public final class DiskTrustOperator {
