@@ -93,7 +93,7 @@ class TlsClusterTest {
             Hello.ofPeer(
                 0,
                 "",
-                Arrays.copyOf(new byte[] {1, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 3}, 48)))) {
+                Arrays.copyOf(new byte[] {1, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 4}, 48)))) {
       assertThat(peer.takeConnectionError().message()).contains("does not accept peers yet");
     }
   }
