@@ -296,3 +296,6 @@ the other faults, or check the nodes' socket logs, which had passed under load i
 
 After power loss on all nodes, commits waited for 6 to 8 s, and up to 14 s with the slow disks. That includes
 about a second until the restart and the start of the JVM. The full disk stopped its node, as documented.
+
+The audit was repeated at d465a98, after a fix of snapshot transfers, with an unchanged checker: seeds 60 to 63 on 3 nodes ran all 36 faults, with
+54,902 commits and no violation. The runs on 5 nodes were not repeated.

@@ -204,6 +204,7 @@ Short sweeps between these found two more:
 | 307ec7e | 20,000 | 10 | More idle checkpoints; a leader filled its reserve; a false conflict of address histories; four from an unrealistic simulated limit |
 | 92cad8e | 20,000 | 3 | The drivers: an estimate of cluster time, and an operator who did not count an unusable disk as lost |
 | 7c255f7 | 40,000 | 7 | Four from a side effect of that operator's new check; a snapshot that crawled after one lost chunk; seeds 28660 and 28923 |
+| d465a98 | 40,000 | 2 | Seeds 28660 and 28923 |
 
 **Seeds 28660 and 28923 still fail.** Damage on two replicas leaves an entry that may have been committed and has no copy, so the group waits for
 `trust-disk`, which the simulated operator runs only for lost disks.
