@@ -74,8 +74,7 @@ final class HttpCluster implements AutoCloseable {
                       plain.dataDirectory(),
                       plain.continuityDirectory(),
                       address,
-                      plain.loopCount(),
-                      plain.loopCadence(),
+                      plain.scheduler(),
                       plain.stopTimeout(),
                       plain.storage(),
                       new NodeSettings(
@@ -159,10 +158,10 @@ final class HttpCluster implements AutoCloseable {
     httpServers.get(nodeIndex).stopWithNode(timeout);
   }
 
-  /** Blocks the first node's loops until the result is completed. */
-  CompletableFuture<Void> pauseLoops() {
+  /** Blocks the first node's loop until the result is completed. */
+  CompletableFuture<Void> pauseLoop() {
     CompletableFuture<Void> resumption = new CompletableFuture<>();
-    servers.getFirst().getLoops().forEach(loop -> loop.execute(resumption::join));
+    servers.getFirst().getLoop().execute(resumption::join);
     return resumption;
   }
 

@@ -91,7 +91,7 @@ class MemoryLimitTest {
     String[] otherCaller = {"Authorization", "Bearer other"};
     cluster.send("/v1/commit", formatAppend("s", ""), otherCaller);
     String body = formatAppend("s", "x".repeat(1_800_000));
-    var resumption = cluster.pauseLoops();
+    var resumption = cluster.pauseLoop();
     try {
       assertThat(cluster.send("/v1/commit?timeout_ms=200", body).body()).contains("unknown");
       assertThat(cluster.send("/v1/commit?timeout_ms=200", body, otherCaller).body())
@@ -144,7 +144,7 @@ class MemoryLimitTest {
       readUntil(sockets.getLast(), "}\n");
     }
     long startBytes = measureLiveHeapBytes();
-    var resumption = cluster.pauseLoops();
+    var resumption = cluster.pauseLoop();
     try {
       for (Socket socket : sockets) {
         socket.getOutputStream().write(requests.getBytes(ISO_8859_1));

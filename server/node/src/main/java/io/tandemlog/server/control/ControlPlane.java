@@ -37,7 +37,6 @@ import io.tandemlog.server.control.metadata.MetadataService;
 import io.tandemlog.server.control.metadata.NodeRecord;
 import io.tandemlog.server.control.metadata.NodeState;
 import io.tandemlog.server.control.routing.LoopView;
-import io.tandemlog.server.control.routing.LoopViews;
 import io.tandemlog.server.control.routing.NodeCondition;
 import io.tandemlog.server.control.routing.RouteTable;
 import io.tandemlog.server.control.status.NodeReport;
@@ -61,7 +60,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -81,7 +79,7 @@ public final class ControlPlane {
   private final ControlSettings settings;
   private final SessionLayer sessions;
   private final ControlContext context;
-  private final LoopViews views;
+  private final LoopView view;
   private final MetadataService metadata;
   private final DiskWitness witness;
   private final PeerAdmission admission;
@@ -119,23 +117,14 @@ public final class ControlPlane {
     this.sessions = sessions;
     int nodeId = membership.identity().nodeId();
     context =
-        new ControlContext(
+        new ControlContext(nodeId, services.loop(), sessions.getMessenger(), services.counters());
+    view =
+        new LoopView(
+            services.loop(),
             nodeId,
-            services.getControlLoop(),
-            sessions.getMessenger(0),
-            services.counters().getFirst());
-    views =
-        new LoopViews(
-            services.loops().stream()
-                .map(
-                    loop ->
-                        new LoopView(
-                            loop,
-                            nodeId,
-                            membership.metadata(),
-                            sessions.getClusterTime(),
-                            this::onMisrouted))
-                .toList());
+            membership.metadata(),
+            sessions.getClusterTime(),
+            this::onMisrouted);
     metadata =
         new MetadataService(
             context,
@@ -149,11 +138,8 @@ public final class ControlPlane {
             context, services, membership, storedIncarnation, metadata, witness, admission);
     sessions.addLinkListener(incarnation);
     search = new MemberSearch(context, services, metadata, admission, incarnation);
-    routes =
-        new RouteTable(
-            membership.metadata().getPartitionCount(),
-            changes -> views.publishUpdate(view -> view.setRoutes(changes)));
-    clock = new ClusterClock(context, settings, sessions.getClusterTime(), views, this::isUp);
+    routes = new RouteTable(membership.metadata().getPartitionCount(), view::setRoutes);
+    clock = new ClusterClock(context, settings, sessions.getClusterTime(), view, this::isUp);
     probes =
         new ProbeService(
             context,
@@ -163,14 +149,14 @@ public final class ControlPlane {
             clock,
             sessions::isConnected,
             this::onReachabilityChanged);
-    peers = new PeerMonitor(context, settings, views, metadata, witness, this::onPeerSilent);
+    peers = new PeerMonitor(context, settings, view, metadata, witness, this::onPeerSilent);
     minority = new MinorityDetector(context, probes);
-    delays = new DelayMonitor(context, views);
+    delays = new DelayMonitor(context, view);
     probes.setRoundTripListener(delays::recordRoundTrip);
     controller = new ControllerService(context, services, settings, metadata, routes, probes);
     retention = new RetentionService(context, routes, controller);
-    replicas = new LocalReplicas(services, probes, this::updatePeers);
-    collector = new StatusCollector(context, metadata, probes, this::collectReport);
+    replicas = new LocalReplicas(services.loop(), probes, this::updatePeers);
+    collector = new StatusCollector(context, metadata, probes, this::createReport);
     TokenCommands tokens =
         new TokenCommands(context, services.authenticator(), metadata, controller, collector);
     commands =
@@ -204,9 +190,7 @@ public final class ControlPlane {
     context.messenger().register(MovePermit.TYPE, (_, _, permit) -> replicas.onMovePermit(permit));
     metadata.addListener(this::onMetadataChanged);
     context.runPeriodically(PeerMonitor.INTERVAL_NANOS, this::onTick);
-    new GatewayBalancer(
-            context, services.loops().size(), probes, replicas, views.views().getFirst(), admission)
-        .start();
+    new GatewayBalancer(context, probes, replicas, view, admission).start();
     incarnation.runWhenAdmitted(
         () -> {
           probes.getProbeStates().stream()
@@ -217,9 +201,8 @@ public final class ControlPlane {
     search.start();
   }
 
-  /** Returns the view of a loop. May be called on that loop. */
-  public ClusterView getView(int loopIndex) {
-    return views.views().get(loopIndex);
+  public ClusterView getView() {
+    return view;
   }
 
   public CommandHandler getCommands() {
@@ -231,7 +214,6 @@ public final class ControlPlane {
     return retention;
   }
 
-  /** Opens a loop's replicas, on that loop. */
   public ReplicationHost openReplicas(
       LoopContext loopContext,
       ReplicationNode replication,
@@ -243,12 +225,9 @@ public final class ControlPlane {
             loopContext,
             groupId -> groupId == MessageTargets.CONTROLLER_GROUP ? controllerStorage : partitions,
             replicas.createListener());
-    int loopIndex = loopContext.loop().getIndex();
     replicas.startManager(
-        loopIndex,
         new ReplicaManager(
-            views.views().get(loopIndex),
-            services.loops().size(),
+            view,
             host,
             partitionMetrics,
             loopContext,
@@ -257,7 +236,7 @@ public final class ControlPlane {
     return host;
   }
 
-  /** Every loop has opened its replicas. */
+  /** The node has opened its replicas. */
   public void onServing() {
     isServing = true;
     ZoneWarnings.findWarnings(metadata.getMetadata())
@@ -326,7 +305,7 @@ public final class ControlPlane {
         sessions.setAddress(node.id(), node.getAddress());
       }
     }
-    views.publishUpdate(view -> view.setMetadata(current));
+    view.setMetadata(current);
 
     probes.onMetadataChanged(current);
     clock.onMetadataChanged(current);
@@ -363,8 +342,7 @@ public final class ControlPlane {
       isDiskWorking = isWorking;
       LOGGER.warn(isWorking ? "The disk completes syncs again" : "The disk has stalled");
       context.counters().increment(isWorking ? "cluster.disk_resumed" : "cluster.disk_stalled");
-      views.publishUpdate(
-          view -> view.setPeerState(context.nodeId(), new NodeCondition(isWorking, false, false)));
+      view.setPeerState(context.nodeId(), new NodeCondition(isWorking, false, false));
     }
     peers.onTick();
     delays.onTick(peerIds, sessions::isConnected);
@@ -417,7 +395,7 @@ public final class ControlPlane {
         context.counters().increment("cluster.writes_refused");
       }
       updateGatewayAddresses();
-      views.publishUpdate(view -> view.setAcceptingWrites(isAccepting));
+      view.setAcceptingWrites(isAccepting);
     }
   }
 
@@ -435,43 +413,36 @@ public final class ControlPlane {
       Collections.shuffle(current, context.loop().getRandom());
       List<String> sample =
           List.copyOf(current.subList(0, Math.min(current.size(), MAX_GATEWAY_ADDRESSES)));
-      views.publishUpdate(view -> view.setGatewayAddresses(sample));
+      view.setGatewayAddresses(sample);
     }
   }
 
-  /** Called on any loop. */
   private void onMisrouted(int nodeId) {
-    context
-        .loop()
-        .execute(
-            () -> {
-              context.counters().increment("cluster.misrouted");
-              probes.sendClaims(nodeId);
-            });
+    context.counters().increment("cluster.misrouted");
+    probes.sendClaims(nodeId);
   }
 
-  private void collectReport(Consumer<NodeReport> consumer) {
+  private NodeReport createReport() {
     NodeStorage storage = services.storage();
     String disk =
         !isDiskWorking
             ? NodeReport.DISK_STALLED
             : storage.getLog().isNearlyFull() ? "nearly_full" : "ok";
-    boolean wasServing = isServing;
-    replicas.collectReport(
-        loops ->
-            consumer.accept(
-                new NodeReport(
-                    metadata.getLatestVersion(),
-                    isAcceptingWrites,
-                    routes.countUnrouted(),
-                    disk,
-                    storage.getDiskUsage(),
-                    loops,
-                    settings.maxFormatLevel(),
-                    wasServing,
-                    witness.createReport(),
-                    clock.createReport(),
-                    services.scrubStatus().get())));
+    Map<String, Long> counts = new TreeMap<>();
+    context.counters().addTo(counts);
+    return new NodeReport(
+        metadata.getLatestVersion(),
+        isAcceptingWrites,
+        routes.countUnrouted(),
+        disk,
+        storage.getDiskUsage(),
+        replicas.createReports(),
+        counts,
+        settings.maxFormatLevel(),
+        isServing,
+        witness.createReport(),
+        clock.createReport(),
+        services.scrubStatus().get());
   }
 
   private final class SessionEvents implements Messenger.Listener, LinkListener {

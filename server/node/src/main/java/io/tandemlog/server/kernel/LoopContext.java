@@ -3,23 +3,16 @@ package io.tandemlog.server.kernel;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.SharedLog;
 
-/** The services of one loop of a node that belongs to a cluster. */
+/** The services of the protocol thread, on a node that belongs to a cluster. */
 public record LoopContext(
     NodeLoop loop,
     Messenger messenger,
     ClusterView cluster,
     SharedLog log,
     KeyValueStore store,
-    Counters counters,
-    BulkWork bulkWork) {
+    Counters counters) {
 
-  public LoopContext(
-      NodeLoop loop,
-      Messenger messenger,
-      ClusterView cluster,
-      SharedLog log,
-      KeyValueStore store,
-      Counters counters) {
-    this(loop, messenger, cluster, log, store, counters, new BulkWork(loop));
+  public LoopScheduler scheduler() {
+    return loop.getScheduler();
   }
 }

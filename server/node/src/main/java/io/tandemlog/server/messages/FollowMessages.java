@@ -5,7 +5,6 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.Decoder;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageId;
-import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.MessageType;
 import java.util.List;
 
@@ -35,17 +34,17 @@ public final class FollowMessages {
     }
   }
 
-  /** Ends the subscription of one of the sender's loops. */
-  public record Unsubscribe(int loopIndex, StreamName name) {
+  /** Ends the sender's subscription. */
+  public record Unsubscribe(StreamName name) {
     public static final MessageType<Unsubscribe> TYPE =
         MessageType.of(MessageId.UNSUBSCRIBE, Lane.DELIVERY, Unsubscribe::read, Unsubscribe::write);
 
     private static Unsubscribe read(ByteBuf input) {
-      return new Unsubscribe(MessageTargets.readLoopIndex(input), StreamName.read(input));
+      return new Unsubscribe(StreamName.read(input));
     }
 
     private void write(ByteBuf output) {
-      name.writeName(output.writeByte(loopIndex));
+      name.writeName(output);
     }
   }
 
@@ -66,22 +65,18 @@ public final class FollowMessages {
   }
 
   /** Asks gateways about their follows of a stream. */
-  public record LagQuery(int partitionId, StreamName name, int replyLoopIndex, long token) {
+  public record LagQuery(int partitionId, StreamName name, long token) {
     public static final MessageType<LagQuery> TYPE =
         MessageType.of(MessageId.FOLLOW_LAG_QUERY, Lane.DELIVERY, LagQuery::read, LagQuery::write);
 
     private static LagQuery read(ByteBuf input) {
-      return new LagQuery(
-          Wire.readVarintAsInt(input),
-          StreamName.read(input),
-          MessageTargets.readLoopIndex(input),
-          input.readLong());
+      return new LagQuery(Wire.readVarintAsInt(input), StreamName.read(input), input.readLong());
     }
 
     private void write(ByteBuf output) {
       Wire.writeVarint(output, partitionId);
       name.writeName(output);
-      output.writeByte(replyLoopIndex).writeLong(token);
+      output.writeLong(token);
     }
   }
 

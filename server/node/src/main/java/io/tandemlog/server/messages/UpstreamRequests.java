@@ -187,7 +187,6 @@ public final class UpstreamRequests {
             nodeId,
             route.partitionId,
             request.type.messageType(),
-            new RequestType.Request<>(
-                context.loop().getIndex(), request.token, request.createBody()));
+            new RequestType.Request<>(request.token, request.createBody()));
   }
 }

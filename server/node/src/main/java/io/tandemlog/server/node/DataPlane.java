@@ -30,29 +30,17 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The partitions and the gateway of one loop. Every method is called on that loop. */
+/** The partitions and the gateway of a node. */
 public final class DataPlane implements PartitionMetrics {
-  private final int loopCount;
+
   private final DataSettings settings;
   private final Gateway gateway;
-  private final FollowMemory followMemory;
+
   private @Nullable PartitionHost partitions;
 
-  public DataPlane(
-      NodeLoop loop,
-      int loopCount,
-      AdminService admin,
-      DataSettings settings,
-      FollowMemory followMemory) {
-    this.followMemory = followMemory;
-    this.loopCount = loopCount;
+  public DataPlane(NodeLoop loop, AdminService admin, DataSettings settings) {
     this.settings = settings;
-    gateway =
-        new Gateway(
-            loop,
-            admin,
-            settings.admissionBytes() / loopCount,
-            settings.clientBufferBytes() / loopCount);
+    gateway = new Gateway(loop, admin, settings.admissionBytes(), settings.clientBufferBytes());
   }
 
   /**
@@ -61,14 +49,13 @@ public final class DataPlane implements PartitionMetrics {
    */
   public StateMachine.Factory start(LoopContext context) {
     UpstreamRequests upstream = new UpstreamRequests(context);
-    gateway.start(context, upstream, followMemory);
-    partitions =
-        new PartitionHost(context, loopCount, settings, new RecordRepair(context, upstream));
+    gateway.start(context, upstream, new FollowMemory(settings.followBytes()));
+    partitions = new PartitionHost(context, settings, new RecordRepair(context, upstream));
     partitions.start();
     return partitions;
   }
 
-  /** Starts to free log space. Called on loop 0, once its replicas are open. */
+  /** Starts to free log space. Called once the replicas are open. */
   public void startCleaner(Cleaner.LogOwner logOwner) {
     LoopContext context = requireNonNull(partitions).context;
     // The admission budget grows with the node's memory, and so with its rate of writes.
@@ -76,7 +63,7 @@ public final class DataPlane implements PartitionMetrics {
     new Cleaner(context, logOwner, settings.maintenanceInterval().toNanos(), maxCopyBytes).start();
   }
 
-  /** Starts to drive retention whenever this node leads the controller. Called on loop 0. */
+  /** Starts to drive retention whenever this node leads the controller. */
   public void startRetentionCoordinator(PolicyStore policies) {
     LoopContext context = requireNonNull(partitions).context;
     new RetentionCoordinator(context, policies, settings.maintenanceInterval().toNanos()).start();

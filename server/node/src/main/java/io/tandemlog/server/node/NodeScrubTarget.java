@@ -1,19 +1,14 @@
 package io.tandemlog.server.node;
 
-import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.maintenance.ScrubTarget;
 import io.tandemlog.server.replication.ReplicationHost;
 import io.tandemlog.server.replication.ReplicationNode;
-import java.util.List;
 
 /** Connects the scrub to the other parts of its node. */
 record NodeScrubTarget(
-    List<? extends NodeLoop> loops,
-    List<DataPlane> dataPlanes,
-    ReplicationNode replication,
-    ReplicationHost controlHost)
+    NodeLoop loop, DataPlane dataPlane, ReplicationNode replication, ReplicationHost host)
     implements ScrubTarget {
   @Override
   public long getRecoveryPosition() {
@@ -22,15 +17,11 @@ record NodeScrubTarget(
 
   @Override
   public void checkpointNode(Runnable onDurable) {
-    controlHost.checkpointNode(onDurable);
+    host.checkpointNode(onDurable);
   }
 
   @Override
   public void repairRecord(int partitionId, StreamName name, long offset, Runnable onFinished) {
-    Runnable reportFinish = () -> loops.getFirst().execute(onFinished);
-    int index = MessageTargets.getLoopIndex(partitionId, loops.size());
-    loops
-        .get(index)
-        .execute(() -> dataPlanes.get(index).repairRecord(partitionId, name, offset, reportFinish));
+    dataPlane.repairRecord(partitionId, name, offset, () -> loop.execute(onFinished));
   }
 }

@@ -1,19 +1,15 @@
 package io.tandemlog.server.partition;
 
-import io.netty.buffer.ByteBuf;
 import io.tandemlog.server.kernel.CacheWarmer;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
-import io.tandemlog.server.kernel.MessageId;
-import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.messages.FetchRequest;
 import io.tandemlog.server.messages.FetchResult;
 import io.tandemlog.server.messages.RequestResponder;
 import io.tandemlog.server.messages.RequestType;
 import io.tandemlog.server.messages.StreamName;
-import io.tandemlog.server.messages.operation.CommitProtocol;
 import io.tandemlog.server.partition.commit.LeaderSettings;
 import io.tandemlog.server.partition.index.BlockPool;
 import io.tandemlog.server.partition.keys.KeyPolicy;
@@ -32,7 +28,6 @@ import io.tandemlog.server.replication.StateMachine;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.SharedLog;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -44,13 +39,6 @@ public final class PartitionHost
 
   private static final long MAX_UNDO_BYTES = 32 << 20;
 
-  private static final List<MessageType<?>> WARMED_MESSAGE_TYPES =
-      List.of(
-          CommitProtocol.PREPARE,
-          CommitProtocol.VOTE,
-          CommitProtocol.PUBLISHED,
-          CommitProtocol.SETTLED);
-
   private static final long MAX_FIRST_KEY_EXPIRY_NANOS = TimeUnit.MINUTES.toNanos(30);
 
   public final LoopContext context;
@@ -58,26 +46,25 @@ public final class PartitionHost
   final LeaderSettings leaderSettings;
   final UndoQueue undoQueue;
   private final DataSettings settings;
-  private final int loopCount;
+
   private final Int2ObjectLinkedOpenHashMap<PartitionMachine> machines =
       new Int2ObjectLinkedOpenHashMap<>();
   private final BlockPool blocks = new BlockPool();
   private final FetchServer fetches;
   private final RecordRepair repair;
 
-  public PartitionHost(
-      LoopContext context, int loopCount, DataSettings settings, RecordRepair repair) {
+  public PartitionHost(LoopContext context, DataSettings settings, RecordRepair repair) {
     this.repair = repair;
     this.context = context;
     this.settings = settings;
-    this.loopCount = loopCount;
+
     leaderSettings =
         new LeaderSettings(
             TimeUnit.MICROSECONDS.convert(settings.retryWindow()),
             TimeUnit.MICROSECONDS.convert(settings.keyWindow()),
             (int) Math.min(256 << 10, settings.admissionBytes() / 16),
             settings.admissionBytes(),
-            settings.clientBufferBytes() / loopCount,
+            settings.clientBufferBytes(),
             settings.maintenanceInterval().toNanos());
     undoQueue =
         new UndoQueue(
@@ -88,12 +75,9 @@ public final class PartitionHost
   public void start() {
     Messenger messenger = context.messenger();
     PartitionLeader.registerHandlers(new LeaderRouter(this));
-    for (MessageType<?> type : WARMED_MESSAGE_TYPES) {
-      messenger.registerWarmer(
-          type, (target, body, warmer) -> warmLeaderMessage(type.getId(), target, body, warmer));
-    }
+
     messenger.register(FetchRequest.TYPE.messageType(), this::onFetch);
-    messenger.markDeferrable(CommitProtocol.SETTLED);
+
     messenger.addListener(this);
     context.cluster().addListener(this);
     new IndexBuilder(
@@ -131,7 +115,7 @@ public final class PartitionHost
     for (PartitionMachine machine : machines.values()) {
       unstoredBytes += machine.state.getUnstoredBytes();
     }
-    return unstoredBytes > settings.memory().maxUnstoredBytes() / loopCount;
+    return unstoredBytes > settings.memory().maxUnstoredBytes();
   }
 
   KeyPolicy getKeyPolicy(Replica replica) {
@@ -221,7 +205,7 @@ public final class PartitionHost
   }
 
   private long getShare(long nodeBudget) {
-    return nodeBudget / ((long) loopCount * Math.max(1, machines.size()));
+    return nodeBudget / Math.max(1, machines.size());
   }
 
   private void forEachLeader(Consumer<PartitionLeader> action) {
@@ -229,13 +213,6 @@ public final class PartitionHost
       if (machine.leader != null) {
         action.accept(machine.leader);
       }
-    }
-  }
-
-  private void warmLeaderMessage(MessageId id, int partitionId, ByteBuf body, CacheWarmer warmer) {
-    PartitionMachine machine = machines.get(partitionId);
-    if (machine != null && machine.leader != null) {
-      machine.leader.warmMessage(id, body, warmer);
     }
   }
 

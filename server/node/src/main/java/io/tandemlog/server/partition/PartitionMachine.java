@@ -123,7 +123,7 @@ public final class PartitionMachine implements StateMachine {
   /** Starts to release the memory that exceeds this partition's shares of the budgets. */
   void releaseExcessMemory() {
     requestCheckpointIfDue();
-    state.getStreams().scheduleEviction(host.context.bulkWork());
+    state.getStreams().scheduleEviction(host.context.scheduler());
   }
 
   private void onCheckpointWritten() {

@@ -50,7 +50,7 @@ final class Checkpointer {
   void noteChange() {
     if (!hasReportedChange) {
       hasReportedChange = true;
-      rounds.noteChange(loop);
+      rounds.noteChange();
     }
   }
 

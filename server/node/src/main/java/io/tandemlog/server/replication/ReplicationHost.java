@@ -22,10 +22,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The replicas of one loop. Every method is called on the loop that owns the group. Only these
- * methods create a replica; a message never does.
- */
+/** A node's replicas. Only these methods create a replica; a message never does. */
 public final class ReplicationHost {
   private final HostServices host;
   private final CheckpointRounds rounds;
@@ -149,9 +146,9 @@ public final class ReplicationHost {
     return statuses;
   }
 
-  /** Starts a node-wide checkpoint round, and runs {@code onDurable} on this loop after it. */
+  /** Starts a node-wide checkpoint round, and runs {@code onDurable} after it. */
   public void checkpointNode(Runnable onDurable) {
-    rounds.requestFullRound(host.loop, onDurable);
+    rounds.requestFullRound(onDurable);
   }
 
   private void bootstrapGroup(int groupId, Configuration configuration) {

@@ -2,14 +2,16 @@ package io.tandemlog.server.session;
 
 import io.netty.buffer.ByteBuf;
 
-/** Predicts the size of an iteration's messages to one destination, so that buffers rarely grow. */
+/**
+ * Predicts the bytes that an outbox gathers between two writes, so that its buffers rarely grow.
+ */
 final class BatchSizer {
   private static final int MIN_BATCH_BYTES = 512;
   private static final int MAX_BATCH_BYTES = 256 << 10;
 
   private int largeMessageBytes;
-  private int iterationBytes;
-  private int expectedIterationBytes;
+  private int batchBytes;
+  private int expectedBatchBytes;
 
   /** Returns whether a message is likely to fit {@code buffer}: growing it would copy it. */
   boolean hasCapacity(ByteBuf buffer) {
@@ -17,18 +19,18 @@ final class BatchSizer {
   }
 
   int estimateBatchBytes() {
-    long bytes = (long) Math.max(expectedIterationBytes, iterationBytes) + largeMessageBytes;
+    long bytes = (long) Math.max(expectedBatchBytes, batchBytes) + largeMessageBytes;
     return Math.clamp(bytes, MIN_BATCH_BYTES, MAX_BATCH_BYTES);
   }
 
   void recordMessage(int messageBytes) {
     int boundedBytes = Math.min(messageBytes, MAX_BATCH_BYTES / 2);
     largeMessageBytes = Math.max(boundedBytes, largeMessageBytes - (largeMessageBytes >> 5));
-    iterationBytes = Math.min(iterationBytes + boundedBytes, MAX_BATCH_BYTES);
+    batchBytes = Math.min(batchBytes + boundedBytes, MAX_BATCH_BYTES);
   }
 
-  void endIteration() {
-    expectedIterationBytes = (expectedIterationBytes + iterationBytes) / 2;
-    iterationBytes = 0;
+  void endBatch() {
+    expectedBatchBytes = (expectedBatchBytes + batchBytes) / 2;
+    batchBytes = 0;
   }
 }

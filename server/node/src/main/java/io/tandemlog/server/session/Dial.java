@@ -18,7 +18,7 @@ final class Dial implements ConnectionHandler {
 
   private static final int EXTENDED_TIMEOUT_FACTOR = 4;
 
-  private final SessionShard shard;
+  private final SessionLayer layer;
   private final long startNanos;
   private final PeerHandshake handshake;
   private final Outcome outcome;
@@ -28,12 +28,12 @@ final class Dial implements ConnectionHandler {
   private boolean hasErrorAnswer;
 
   /** Creates the dial and starts its timeout. The caller opens a connection with it as handler. */
-  Dial(SessionShard shard, PeerHandshake handshake, Outcome outcome) {
-    this.shard = shard;
-    this.startNanos = shard.loop.getNanos();
+  Dial(SessionLayer layer, PeerHandshake handshake, Outcome outcome) {
+    this.layer = layer;
+    this.startNanos = layer.loop.getNanos();
     this.handshake = handshake;
     this.outcome = outcome;
-    shard.loop.schedule(getTimeoutNanos(), this::checkTimeout);
+    layer.loop.schedule(getTimeoutNanos(), this::checkTimeout);
   }
 
   /** Lets the answer take longer, provided that the connection opens in time. */
@@ -65,9 +65,9 @@ final class Dial implements ConnectionHandler {
       return;
     }
     connection = opened;
-    ByteBuf output = shard.loop.getAllocator().buffer();
+    ByteBuf output = layer.loop.getAllocator().buffer();
     handshake
-        .toHello(shard.layer.identity.clusterId(), shard.layer.authenticator.getOwnCredential())
+        .toHello(layer.identity.clusterId(), layer.authenticator.getOwnCredential())
         .writeFrame(output);
     opened.write(output);
   }
@@ -77,7 +77,7 @@ final class Dial implements ConnectionHandler {
     switch (frameType) {
       case PeerFrames.ACCEPT -> {
         PeerHandshake answer = PeerHandshake.read(body);
-        PeerRefusal refusal = shard.layer.getRules().findRefusal(answer);
+        PeerRefusal refusal = layer.getRules().findRefusal(answer);
         if (answer.sourceNodeId() != handshake.targetNodeId()
             || answer.targetNodeId() != handshake.sourceNodeId()) {
           fail(Cause.REFUSED, "node " + answer.sourceNodeId() + " answered");
@@ -96,7 +96,7 @@ final class Dial implements ConnectionHandler {
       case PeerFrames.REFUSE -> {
         PeerRefusal refusal = PeerRefusal.read(body);
         hasErrorAnswer = true;
-        shard.reportRefusal(handshake.targetNodeId(), refusal);
+        layer.reportRefusal(handshake.targetNodeId(), refusal);
         fail(Cause.REFUSED, refusal.getDescription());
       }
       case FrameType.CONNECTION_ERROR -> {
@@ -118,18 +118,18 @@ final class Dial implements ConnectionHandler {
 
   @Override
   public void onClosed(String reason) {
-    boolean isLate = shard.loop.getNanos() - startNanos > MAX_REFUSAL_NANOS;
+    boolean isLate = layer.loop.getNanos() - startNanos > MAX_REFUSAL_NANOS;
     fail(isLate ? Cause.TIMED_OUT : Cause.REFUSED, reason);
   }
 
   private long getTimeoutNanos() {
-    return shard.layer.settings.handshakeTimeout().toNanos();
+    return layer.settings.handshakeTimeout().toNanos();
   }
 
   private void checkTimeout() {
     if (isTimeoutExtended && hasSentHello() && !isFinished) {
       isTimeoutExtended = false;
-      shard.loop.schedule((EXTENDED_TIMEOUT_FACTOR - 1) * getTimeoutNanos(), this::checkTimeout);
+      layer.loop.schedule((EXTENDED_TIMEOUT_FACTOR - 1) * getTimeoutNanos(), this::checkTimeout);
     } else {
       fail(Cause.TIMED_OUT, "the handshake timed out");
     }

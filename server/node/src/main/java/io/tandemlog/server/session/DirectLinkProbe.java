@@ -7,20 +7,20 @@ import java.util.concurrent.TimeUnit;
 final class DirectLinkProbe implements Dial.ProbeOutcome {
   private static final long MEAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private final SessionShard shard;
+  private final SessionLayer layer;
   private final PeerHandshake handshake;
   private final Runnable onHealed;
   private boolean isStopped;
 
-  DirectLinkProbe(SessionShard shard, PeerHandshake handshake, Runnable onHealed) {
-    this.shard = shard;
+  DirectLinkProbe(SessionLayer layer, PeerHandshake handshake, Runnable onHealed) {
+    this.layer = layer;
     this.handshake = handshake;
     this.onHealed = onHealed;
   }
 
   void scheduleProbe() {
-    shard.loop.schedule(
-        MEAN_INTERVAL_NANOS / 2 + shard.loop.getRandom().nextLong(MEAN_INTERVAL_NANOS),
+    layer.loop.schedule(
+        MEAN_INTERVAL_NANOS / 2 + layer.loop.getRandom().nextLong(MEAN_INTERVAL_NANOS),
         this::probe);
   }
 
@@ -41,9 +41,9 @@ final class DirectLinkProbe implements Dial.ProbeOutcome {
   }
 
   private void probe() {
-    String address = shard.findAddress(handshake.targetNodeId());
+    String address = layer.findAddress(handshake.targetNodeId());
     if (!isStopped && address != null) {
-      shard.loop.connect(address, new Dial(shard, handshake, this));
+      layer.loop.connect(address, new Dial(layer, handshake, this));
     }
   }
 }

@@ -2,13 +2,11 @@ package io.tandemlog.server.session;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.MalformedFrameException;
-import io.tandemlog.server.kernel.CacheWarmer;
 import io.tandemlog.server.kernel.Decoder;
 import io.tandemlog.server.kernel.MalformedMessageException;
 import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Messenger;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -16,18 +14,13 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Decodes one loop's messages, and passes them to their handlers. */
+/** Decodes messages, and passes them to their handlers. */
 final class MessageHandlers {
   private static final Logger LOGGER = LoggerFactory.getLogger(MessageHandlers.class);
 
-  final CacheWarmer cacheWarmer = new CacheWarmer();
-  private final SessionShard shard;
+  private final SessionLayer layer;
   private final @Nullable Registration<?>[] registrations =
       new Registration<?>[MessageId.CODE_COUNT];
-  private final Messenger.@Nullable Warmer[] warmers = new Messenger.Warmer[MessageId.CODE_COUNT];
-
-  /** A rejected message is a lost one, so its sender's later ones are dropped until the reset. */
-  private final IntOpenHashSet rejectedNodeIds = new IntOpenHashSet();
 
   private boolean isRegistrationComplete;
 
@@ -38,8 +31,8 @@ final class MessageHandlers {
     }
   }
 
-  MessageHandlers(SessionShard shard) {
-    this.shard = shard;
+  MessageHandlers(SessionLayer layer) {
+    this.layer = layer;
   }
 
   <M> void register(MessageType<M> type, Messenger.Handler<M> handler) {
@@ -53,13 +46,11 @@ final class MessageHandlers {
   }
 
   void completeRegistration() {
-    int loopIndex = shard.loop.getIndex();
+
     List<MessageId> missingIds =
-        Arrays.stream(MessageId.values())
-            .filter(id -> id.isHandledOnLoop(loopIndex) && findType(id) == null)
-            .toList();
+        Arrays.stream(MessageId.values()).filter(id -> findType(id) == null).toList();
     if (!missingIds.isEmpty()) {
-      throw new IllegalStateException("loop " + loopIndex + " has no handler for " + missingIds);
+      throw new IllegalStateException("no handler is registered for " + missingIds);
     }
     isRegistrationComplete = true;
   }
@@ -69,46 +60,39 @@ final class MessageHandlers {
     return registration == null ? null : registration.type;
   }
 
-  void registerWarmer(int code, Messenger.Warmer warmer) {
-    warmers[code] = warmer;
-  }
-
-  void warmMessage(int code, int target, ByteBuf body) {
-    Messenger.Warmer warmer = warmers[code];
-    if (warmer != null) {
-      try {
-        warmer.warmMessage(target, body, cacheWarmer);
-      } catch (MalformedFrameException | IndexOutOfBoundsException _) {
-        // The decoder rejects this message after the earlier ones have been handled.
-      }
-    }
-  }
-
-  void handleMessage(int code, int sourceNodeId, int target, ByteBuf body) {
-    if (!rejectedNodeIds.isEmpty() && rejectedNodeIds.contains(sourceNodeId)) {
-      return;
-    }
+  /**
+   * Consumes one whole message from {@code messages}.
+   *
+   * @throws MalformedFrameException if a peer's message cannot be decoded
+   */
+  void handleNextMessage(int sourceNodeId, ByteBuf messages) {
+    int startIndex = messages.readerIndex();
+    int endIndex = startIndex + PeerFrames.getMessageBytes(messages, startIndex);
+    int limitIndex = messages.writerIndex();
+    int code = messages.getUnsignedByte(startIndex + PeerFrames.MESSAGE_TYPE_OFFSET);
+    int target = messages.getInt(startIndex + PeerFrames.MESSAGE_TARGET_OFFSET);
+    messages.setIndex(startIndex + PeerFrames.MESSAGE_HEADER_BYTES, endIndex);
     Registration<?> registration = registrations[code];
     try {
       if (registration != null && (!registration.isLocal || isLocalNode(sourceNodeId))) {
-        registration.handleMessage(sourceNodeId, target, body);
+        registration.handleMessage(sourceNodeId, target, messages);
       } else if (registration == null && !isRegistrationComplete) {
         // Peers send to a starting node before it has opened its replicas.
-        shard.counters.increment("session.message_without_handler");
+        layer.counters.increment("session.message_without_handler");
       } else {
-        throw new MalformedMessageException(
-            "loop " + shard.loop.getIndex() + " does not accept this type from that node");
+        throw new MalformedMessageException("this type is not accepted from that node");
       }
     } catch (MalformedMessageException e) {
-      rejectMessage(code, sourceNodeId, e);
+      throw createRejection(code, sourceNodeId, e);
+    } catch (MalformedFrameException e) {
+      // The message was decoded, so this is a defect. The transport must not take it for bad input.
+      throw new IllegalStateException("the handler of message type " + code + " failed", e);
     }
+    messages.setIndex(endIndex, limitIndex);
   }
 
-  void onPeerReset(int nodeId) {
-    rejectedNodeIds.remove(nodeId);
-  }
-
-  private void rejectMessage(int code, int sourceNodeId, MalformedMessageException cause) {
+  private RuntimeException createRejection(
+      int code, int sourceNodeId, MalformedMessageException cause) {
     String reason =
         "message of type %d (%s) from node %d is malformed: %s"
             .formatted(
@@ -117,15 +101,13 @@ final class MessageHandlers {
                 sourceNodeId,
                 cause.getMessage());
     if (isLocalNode(sourceNodeId)) {
-      throw new IllegalStateException(reason, cause);
+      return new IllegalStateException(reason, cause);
     }
     LOGGER.warn("Ending a session: {}", reason);
-    shard.counters.increment("session.malformed_frame");
-    rejectedNodeIds.add(sourceNodeId);
-    shard.layer.closeSession(sourceNodeId, reason);
+    return new MalformedFrameException(reason);
   }
 
   private boolean isLocalNode(int nodeId) {
-    return nodeId == shard.layer.identity.nodeId();
+    return nodeId == layer.identity.nodeId();
   }
 }

@@ -3,9 +3,8 @@ package io.tandemlog.server.session;
 import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.protocol.transport.Connection;
-import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.Pace;
 import io.tandemlog.server.session.LinkListener.Cause;
-import io.tandemlog.server.session.Outbox.Batch;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -15,8 +14,8 @@ import org.slf4j.LoggerFactory;
  * The life cycle of the session with one node. It has a link, a dial, or neither.
  *
  * <p>Messages are lost only in {@link #reset}, or in a link that then ends with a reset on both
- * sides. A reset is posted to this node's loops at once. It is also stated in the next handshake,
- * and both sides post another before they read the new link.
+ * sides. A reset is posted to this node's listeners at once. It is also stated in the next
+ * handshake, and both sides post another before they read the new link.
  */
 final class PeerSession implements Dial.Outcome {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerSession.class);
@@ -30,7 +29,7 @@ final class PeerSession implements Dial.Outcome {
   final int nodeId;
   final OutboundLanes outbound;
 
-  private final SessionShard shard;
+  private final SessionLayer layer;
   private final RedialTimer redialTimer;
   private final long sequenceId;
   private long dialSequence;
@@ -50,12 +49,12 @@ final class PeerSession implements Dial.Outcome {
   private boolean isRelayPreferred;
   private String loggedDialFailure = "";
 
-  PeerSession(SessionShard shard, int nodeId) {
-    this.shard = shard;
+  PeerSession(SessionLayer layer, int nodeId) {
+    this.layer = layer;
     this.nodeId = nodeId;
-    this.outbound = new OutboundLanes(shard);
-    this.redialTimer = new RedialTimer(shard.loop, this::startDial);
-    this.sequenceId = shard.loop.getRandom().nextLong();
+    this.outbound = new OutboundLanes(layer, nodeId);
+    this.redialTimer = new RedialTimer(layer.loop, this::startDial);
+    this.sequenceId = layer.loop.getRandom().nextLong();
   }
 
   /** Returns whether the direct link is up, or has not failed yet. */
@@ -63,15 +62,16 @@ final class PeerSession implements Dial.Outcome {
     return link == null ? !hasLostMessages : !link.isRelayed();
   }
 
-  void enqueue(Batch batch) {
-    Lane lane = batch.outbox.lane;
-    if (!outbound.add(batch)) {
-      shard.counters.increment("session.hard_limit");
+  void onEnqueued(Outbox outbox, Pace pace) {
+    if (layer.isClosed()) {
+      outbound.dropAll();
+    } else if (outbox.getQueuedBytes() > layer.settings.hardLimitBytes()) {
+      layer.counters.increment("session.hard_limit");
       reset(
           Cause.RESET_LOCALLY,
-          "lane " + lane + " exceeds " + shard.layer.settings.hardLimitBytes() + " unsent bytes");
+          "lane " + outbox.lane + " exceeds " + layer.settings.hardLimitBytes() + " unsent bytes");
     } else if (link != null) {
-      link.onEnqueued(batch.urgency);
+      link.onEnqueued(outbox, pace);
     } else {
       scheduleDial();
     }
@@ -91,7 +91,7 @@ final class PeerSession implements Dial.Outcome {
             && hello.dialSequence() <= peer.dialSequence();
     // When both sides have sent HELLO, the lower node id's connection is kept.
     boolean isOwnDialPreferred =
-        dial != null && dial.hasSentHello() && shard.layer.identity.nodeId() < nodeId;
+        dial != null && dial.hasSentHello() && layer.identity.nodeId() < nodeId;
     if (hello.dialSequence() == PeerHandshake.PROBE || isStale || isOwnDialPreferred) {
       declineDial(connection);
       return;
@@ -100,7 +100,7 @@ final class PeerSession implements Dial.Outcome {
     if (link != null && startId != requireNonNull(peer).origin().startId()) {
       // After a reboot the old link fails its challenge, and the next dial is accepted.
       if (startId == duplicateStartId) {
-        shard.refusePeer(connection, PeerRefusal.DUPLICATE);
+        layer.refusePeer(connection, PeerRefusal.DUPLICATE);
       } else {
         link.sendChallenge(startId);
         declineDial(connection);
@@ -108,13 +108,13 @@ final class PeerSession implements Dial.Outcome {
       return;
     }
     if (link != null) {
-      shard.counters.increment("session.link_replaced");
+      layer.counters.increment("session.link_replaced");
       reset(Cause.CLOSED, "the peer opened a new connection");
     }
     cancelDial();
     PeerFrames.send(
         connection,
-        shard.loop.getAllocator(),
+        layer.loop.getAllocator(),
         PeerFrames.ACCEPT,
         createHandshake(dialSequence)::write);
     establishLink(connection, hello);
@@ -129,8 +129,7 @@ final class PeerSession implements Dial.Outcome {
   }
 
   void onRulesChanged(boolean isNewIncarnation) {
-    PeerRefusal refusal =
-        link == null ? null : shard.layer.getRules().findRefusal(requireNonNull(peer));
+    PeerRefusal refusal = link == null ? null : layer.getRules().findRefusal(requireNonNull(peer));
     if (refusal != null) {
       reset(Cause.RESET_LOCALLY, refusal.getDescription());
     }
@@ -149,7 +148,7 @@ final class PeerSession implements Dial.Outcome {
     }
     outbound.dropAll();
     hasLostMessages = true;
-    shard.postReset(nodeId);
+    layer.messenger.postReset(nodeId);
     redialTimer.recordFailure();
     scheduleDial();
   }
@@ -159,21 +158,21 @@ final class PeerSession implements Dial.Outcome {
     PeerLink probedLink = link;
     if (probedLink == null
         || probedLink.isRelayed()
-        || !shard.layer.settings.isRelayEnabled()
-        || shard.loop.getNanos() - probedLink.getSilenceDetector().getLastHeardNanos()
+        || !layer.settings.isRelayEnabled()
+        || layer.loop.getNanos() - probedLink.getSilenceDetector().getLastHeardNanos()
             < MIN_CUT_SILENCE_NANOS) {
       return;
     }
     Runnable onLinkCut =
         () -> {
           if (probedLink.equals(link)) {
-            shard.counters.increment("session.link_cut");
+            layer.counters.increment("session.link_cut");
             reset(
                 Cause.TIMED_OUT, "the direct link is silent, and the node answers through a relay");
           }
         };
     RelayProbe probe = new RelayProbe(probedLink.getSilenceDetector(), onLinkCut);
-    shard.relay.connect(nodeId, new Dial(shard, createHandshake(PeerHandshake.PROBE), probe));
+    layer.relay.connect(nodeId, new Dial(layer, createHandshake(PeerHandshake.PROBE), probe));
   }
 
   void dispose() {
@@ -205,17 +204,16 @@ final class PeerSession implements Dial.Outcome {
       redialTimer.skipShortDelays();
     }
     if (isRelayPreferred) {
-      shard.counters.increment("session.relayed_dial_failed");
+      layer.counters.increment("session.relayed_dial_failed");
     } else {
-      shard.counters.increment("session.dial_failed");
-      shard.mailboxes.post(0, () -> shard.layer.links.markDisconnected(nodeId, cause));
+      layer.counters.increment("session.dial_failed");
+      layer.postEvent(() -> layer.links.markDisconnected(nodeId, cause));
       if (!reason.equals(loggedDialFailure)) {
         loggedDialFailure = reason;
         LOGGER.info("dial to node {} failed: {}", nodeId, reason);
       }
     }
-    isRelayPreferred =
-        !isRelayPreferred && !isPeerNotReady && shard.layer.settings.isRelayEnabled();
+    isRelayPreferred = !isRelayPreferred && !isPeerNotReady && layer.settings.isRelayEnabled();
     if (outbound.getQueuedBytes() > 0) {
       reset(cause, reason);
     } else {
@@ -225,36 +223,36 @@ final class PeerSession implements Dial.Outcome {
   }
 
   private void declineDial(Connection connection) {
-    shard.counters.increment("session.dial_declined");
-    PeerFrames.send(connection, shard.loop.getAllocator(), PeerFrames.DECLINE, _ -> {});
+    layer.counters.increment("session.dial_declined");
+    PeerFrames.send(connection, layer.loop.getAllocator(), PeerFrames.DECLINE, _ -> {});
     connection.close();
   }
 
   private void scheduleDial() {
     boolean hasWaitingMessages = outbound.getQueuedBytes() > 0;
-    boolean mustReportLoss = hasLostMessages && shard.findAddress(nodeId) != null;
-    boolean mayDial = shard.layer.getRules().incarnationId() != PeerRules.NO_INCARNATION;
+    boolean mustReportLoss = hasLostMessages && layer.findAddress(nodeId) != null;
+    boolean mayDial = layer.getRules().incarnationId() != PeerRules.NO_INCARNATION;
     if (mayDial && link == null && dial == null && (hasWaitingMessages || mustReportLoss)) {
       redialTimer.schedule(hasWaitingMessages);
     }
   }
 
   private void startDial() {
-    String address = shard.findAddress(nodeId);
+    String address = layer.findAddress(nodeId);
     if (address == null) {
-      shard.counters.increment("session.unknown_address");
+      layer.counters.increment("session.unknown_address");
       reset(Cause.REFUSED, "its address is unknown");
       return;
     }
-    dial = new Dial(shard, createHandshake(++dialSequence), this);
+    dial = new Dial(layer, createHandshake(++dialSequence), this);
     if (isRelayPreferred) {
-      shard.relay.connect(nodeId, dial);
+      layer.relay.connect(nodeId, dial);
     } else {
       // When a whole cluster starts, abandoning slow handshakes would make all of them slower.
       if (!hasConnected) {
         dial.extendAnswerTimeout();
       }
-      shard.loop.connect(address, dial);
+      layer.loop.connect(address, dial);
     }
   }
 
@@ -267,39 +265,38 @@ final class PeerSession implements Dial.Outcome {
   }
 
   private PeerHandshake createHandshake(long sequence) {
-    NodeIdentity identity = shard.layer.identity;
-    PeerRules rules = shard.layer.getRules();
+    NodeIdentity identity = layer.identity;
+    PeerRules rules = layer.getRules();
     return new PeerHandshake(
         identity.nodeId(),
         nodeId,
         sequenceId,
         sequence,
         hasLostMessages,
-        shard.layer.settings.laneWindowBytes(),
+        layer.settings.laneWindowBytes(),
         identity.advertisedAddress(),
         new PeerHandshake.Origin(
             identity.diskId(),
             identity.startId(),
             rules.incarnationId(),
             rules.metadataVersion(),
-            rules.invitesAddress(shard.findAddress(nodeId))));
+            rules.invitesAddress(layer.findAddress(nodeId))));
   }
 
   private void establishLink(Connection connection, PeerHandshake peer) {
-    PeerLink newLink = new PeerLink(shard, this, connection);
+    PeerLink newLink = new PeerLink(layer, this, connection);
     link = newLink;
     hasConnected = true;
-    linkStartNanos = shard.loop.getNanos();
+    linkStartNanos = layer.loop.getNanos();
     this.peer = peer;
     duplicateStartId = 0;
     loggedDialFailure = "";
-    shard.setAddress(nodeId, peer.advertisedAddress());
+    layer.setAddress(nodeId, peer.advertisedAddress());
     outbound.resetCredit(peer.laneWindowBytes());
     newLink.start();
-    shard.mailboxes.post(
-        0,
+    layer.postEvent(
         () ->
-            shard.layer.links.markConnected(
+            layer.links.markConnected(
                 nodeId,
                 peer.advertisedAddress(),
                 newLink.isRelayed(),
@@ -307,19 +304,19 @@ final class PeerSession implements Dial.Outcome {
     if (hasLostMessages || peer.hasLostMessages()) {
       hasLostMessages = false;
       LOGGER.info("session with node {} resumed with {}", nodeId, connection.getRemoteAddress());
-      shard.postReset(nodeId);
+      layer.messenger.postReset(nodeId);
     }
     if (newLink.isRelayed()) {
-      shard.counters.increment("session.relayed");
+      layer.counters.increment("session.relayed");
       directLinkProbe =
           new DirectLinkProbe(
-              shard, createHandshake(PeerHandshake.PROBE), this::returnToDirectLink);
+              layer, createHandshake(PeerHandshake.PROBE), this::returnToDirectLink);
       directLinkProbe.scheduleProbe();
     }
   }
 
   private void returnToDirectLink() {
-    shard.counters.increment("session.direct_link_healed");
+    layer.counters.increment("session.direct_link_healed");
     reset(Cause.RESET_LOCALLY, "the direct link works again");
   }
 
@@ -330,11 +327,11 @@ final class PeerSession implements Dial.Outcome {
       directLinkProbe.stop();
       directLinkProbe = null;
     }
-    if (shard.loop.getNanos() - linkStartNanos >= STABLE_LINK_NANOS) {
+    if (layer.loop.getNanos() - linkStartNanos >= STABLE_LINK_NANOS) {
       redialTimer.resetBackoff();
     }
     // After a close the direct dial goes first: its refusal is the evidence of a dead process.
-    isRelayPreferred = cause == Cause.TIMED_OUT && shard.layer.settings.isRelayEnabled();
-    shard.mailboxes.post(0, () -> shard.layer.links.markDisconnected(nodeId, cause));
+    isRelayPreferred = cause == Cause.TIMED_OUT && layer.settings.isRelayEnabled();
+    layer.postEvent(() -> layer.links.markDisconnected(nodeId, cause));
   }
 }

@@ -20,8 +20,7 @@ final class SilenceDetector {
   private final Runnable sendPing;
   private final Runnable onTimeout;
 
-  /** Written on the link's loop, and also read by the control plane on loop 0. */
-  private volatile long lastHeardNanos;
+  private long lastHeardNanos;
 
   private long firstUnansweredSendNanos = NEVER;
   private long unansweredPingNanos = NEVER;
@@ -53,7 +52,7 @@ final class SilenceDetector {
     unansweredPingNanos = NEVER;
   }
 
-  /** {@code sessionCount} is the node's, and may be an estimate. */
+  /** {@code sessionCount} is the node's. */
   void recordSend(int sessionCount) {
     if (firstUnansweredSendNanos == NEVER) {
       firstUnansweredSendNanos = loop.getNanos();

@@ -20,10 +20,10 @@ import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.SchedulerSettings;
 import io.tandemlog.server.kernel.security.SharedSecret;
 import io.tandemlog.server.node.ConnectionAcceptor;
-import io.tandemlog.server.node.runtime.LoopGroup;
-import io.tandemlog.server.node.runtime.ServerSettings;
+import io.tandemlog.server.node.runtime.NodeThreads;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -53,8 +53,7 @@ class SocketSessionTest {
   private static final String SECRET = "correct secret";
   private static final byte[] IDENTITY = new byte[ClientIds.IDENTITY_BYTES];
   private static final int TIMEOUT_SECONDS = 30;
-  private static final int MAX_CLIENTS_PER_LOOP = 2;
-  private static final int LOOP_COUNT = 3;
+  private static final int MAX_CLIENT_COUNT = 6;
 
   private final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
   private final List<Socket> sockets = new ArrayList<>();
@@ -102,7 +101,7 @@ class SocketSessionTest {
   @Test
   void thirdNodeRelaysWhenTheDirectDialFails() throws Exception {
     TestNode third = new TestNode(3);
-    try (LoopGroup _ = third.group) {
+    try (NodeThreads _ = third.group) {
       first.sessions.setAddress(2, "none");
       first.sessions.setAddress(3, third.address);
       third.sessions.setAddress(2, second.address);
@@ -188,7 +187,7 @@ class SocketSessionTest {
 
   @Test
   void connectionLimitRefusesClientsButNotPeers() throws Exception {
-    for (int i = 0; i < LOOP_COUNT * MAX_CLIENTS_PER_LOOP; i++) {
+    for (int i = 0; i < MAX_CLIENT_COUNT; i++) {
       assertThat(readFrame(sendHello(Hello.ofClient(0, SECRET, IDENTITY))).readByte())
           .isEqualTo((byte) FrameType.WELCOME);
     }
@@ -200,7 +199,7 @@ class SocketSessionTest {
   @Test
   void escapedExceptionStopsAllLoopsBeforeTheyFlush() throws Exception {
     assertSessionWorks();
-    NodeLoop loop = first.group.getLoops().get(1);
+    NodeLoop loop = first.group.getLoop();
     loop.execute(
         () -> {
           first.sendOnLoop(2, new byte[1]);
@@ -214,7 +213,10 @@ class SocketSessionTest {
   @Test
   void addressInUseIsReported() {
     assertThatThrownBy(
-            () -> new LoopGroup(first.address, 1, Duration.ZERO, null, failures::add).close())
+            () ->
+                new NodeThreads(
+                        first.address, SchedulerSettings.createDefault(), null, failures::add)
+                    .close())
         .isInstanceOf(IOException.class)
         .hasMessageContaining("cannot listen on " + first.address);
   }
@@ -279,9 +281,8 @@ class SocketSessionTest {
   }
 
   private final class TestNode {
-    final LoopGroup group =
-        new LoopGroup(
-            "127.0.0.1:0", LOOP_COUNT, ServerSettings.DEFAULT_LOOP_CADENCE, null, failures::add);
+    final NodeThreads group =
+        new NodeThreads("127.0.0.1:0", SchedulerSettings.createDefault(), null, failures::add);
     final String address = "127.0.0.1:" + group.getPort();
     final BlockingQueue<byte[]> messages = new LinkedBlockingQueue<>();
     final BlockingQueue<Integer> resetNodeIds = new LinkedBlockingQueue<>();
@@ -291,31 +292,23 @@ class SocketSessionTest {
       Duration timeout = Duration.ofSeconds(TIMEOUT_SECONDS);
       SessionSettings settings =
           new SessionSettings(
-              timeout,
-              timeout,
-              timeout,
-              Duration.ofMillis(4),
-              3000,
-              1 << 20,
-              1 << 20,
-              64 << 20,
-              LOOP_COUNT * MAX_CLIENTS_PER_LOOP,
-              true);
-      List<NodeLoop> loops = group.getLoops();
-      List<Counters> counters = loops.stream().map(_ -> new Counters()).toList();
+              timeout, timeout, timeout, 1 << 20, 1 << 20, 64 << 20, MAX_CLIENT_COUNT, true);
+
+      NodeLoop loop = group.getLoop();
+      Counters counters = new Counters();
       SharedSecret secret = new SharedSecret(SECRET, false);
       sessions =
           new SessionLayer(
-              loops,
+              loop,
               counters,
               new NodeIdentity(CLUSTER_ID, nodeId, nodeId, System.nanoTime(), address),
               settings,
               secret);
       sessions
-          .getMessenger(2)
+          .getMessenger()
           .register(MESSAGE_TYPE, (_, _, body) -> messages.add(ByteBufUtil.getBytes(body)));
       sessions
-          .getMessenger(2)
+          .getMessenger()
           .addListener(
               new Messenger.Listener() {
                 @Override
@@ -325,24 +318,23 @@ class SocketSessionTest {
               });
       ConnectionAcceptor acceptor =
           new ConnectionAcceptor(
-              loops,
+              loop,
               counters,
               settings,
               secret,
-              (loopIndex, connection, _, _) ->
-                  PeerFrames.send(
-                      connection, loops.get(loopIndex).getAllocator(), FrameType.WELCOME, _ -> {}));
+              (connection, _, _) ->
+                  PeerFrames.send(connection, loop.getAllocator(), FrameType.WELCOME, _ -> {}));
       acceptor.attachSessions(sessions);
       group.startAccepting(acceptor::createHandler);
     }
 
     void send(int nodeId, byte[] payload) {
-      group.getLoops().get(1).execute(() -> sendOnLoop(nodeId, payload));
+      group.getLoop().execute(() -> sendOnLoop(nodeId, payload));
     }
 
     void sendOnLoop(int nodeId, byte[] payload) {
-      Messenger messenger = sessions.getMessenger(1);
-      messenger.begin(nodeId, MessageTargets.ofLoop(2), MESSAGE_TYPE).writeBytes(payload);
+      Messenger messenger = sessions.getMessenger();
+      messenger.begin(nodeId, MessageTargets.NODE, MESSAGE_TYPE).writeBytes(payload);
       messenger.end();
     }
   }

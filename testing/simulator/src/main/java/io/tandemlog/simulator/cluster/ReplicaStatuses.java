@@ -61,9 +61,9 @@ public final class ReplicaStatuses {
     if (leader == null) {
       return "a leader of partition " + partitionId + ": " + getMembers(partitionId);
     }
-    long expectedHash = leader.node.getDataPlane(partitionId).computeStateHash(partitionId);
+    long expectedHash = leader.node.getDataPlane().computeStateHash(partitionId);
     for (Member voter : getVoters(leader)) {
-      DataPlane dataPlane = voter.node.getDataPlane(partitionId);
+      DataPlane dataPlane = voter.node.getDataPlane();
       if (!voter.status.isCaughtUp()
           || voter.status.appliedIndex() != leader.status.appliedIndex()) {
         return "equal applied indexes: " + getMembers(partitionId);

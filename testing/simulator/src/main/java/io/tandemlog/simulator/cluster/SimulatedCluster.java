@@ -128,12 +128,12 @@ public final class SimulatedCluster {
   /** Starts a client on a new host. By default it knows the address of every node. */
   public SimulatedClient addClient(Consumer<ClientBuilder> configurer) {
     SimulatedProcess process =
-        network.addHost(hostPrefix + "client" + clientCount++).startProcess(1);
+        network.addHost(hostPrefix + "client" + clientCount++).startProcess();
     ClientBuilder builder =
         TandemClient.builder()
             .token(secret)
-            .eventLoop(process.getLoop(0))
-            .handlerExecutor(process.getLoop(0)::execute);
+            .eventLoop(process.getLoop())
+            .handlerExecutor(process.getLoop()::execute);
     if (!nodes.isEmpty()) {
       builder.servers(nodes.stream().map(SimulatedNode::getAddress).toList());
     }

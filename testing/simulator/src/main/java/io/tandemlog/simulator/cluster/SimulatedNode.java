@@ -3,7 +3,6 @@ package io.tandemlog.simulator.cluster;
 import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.server.control.context.ControlSettings;
-import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.node.DataPlane;
 import io.tandemlog.server.node.Node;
 import io.tandemlog.server.node.NodeSalvager;
@@ -18,7 +17,6 @@ import io.tandemlog.storage.StoreDamageException;
 import io.tandemlog.storage.memory.MemoryStorage;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +51,7 @@ public final class SimulatedNode {
     this.host = host;
     this.clusterSettings = clusterSettings;
     this.nodeSettings = nodeSettings;
+    host.setLoopUtilization(clusterSettings.loopUtilization());
     disk = new SimulatedDisk(scheduler, clusterSettings);
   }
 
@@ -63,7 +62,7 @@ public final class SimulatedNode {
     }
     addNodeCountsTo(earlierCounts);
     scheduler.trace(() -> host + " starts");
-    process = host.startProcess(clusterSettings.loopCount());
+    process = host.startProcess(clusterSettings.scheduler());
     process.setWakeDelayNanos(clusterSettings.wakeDelayNanos());
     process.setWorkDelayNanos(clusterSettings.syncDelayNanos());
     process.setFailureHandler(this::handleFailure);
@@ -74,14 +73,14 @@ public final class SimulatedNode {
     disk.attach(process);
     Node startedNode =
         new Node(
-            process.getLoops(),
+            process.getLoop(),
             disk.getStorage(),
             (diskId, byteCount) ->
                 continuityFiles.computeIfAbsent(diskId, _ -> ByteBuffer.allocate(byteCount)),
             nodeSettings);
     node = startedNode;
     startedNode.start();
-    process.listen(PORT, loop -> startedNode.createConnectionHandler(loop.getIndex()));
+    process.listen(PORT, _ -> startedNode.createConnectionHandler());
   }
 
   /** Ends the process as SIGKILL does. What it wrote without a sync stays in the page cache. */
@@ -189,17 +188,11 @@ public final class SimulatedNode {
 
   /** Returns the status of each replica, or nothing unless the node is serving. */
   public List<ReplicaStatus> getReplicaStatuses() {
-    List<ReplicaStatus> statuses = new ArrayList<>();
-    for (int i = 0; isServing() && i < clusterSettings.loopCount(); i++) {
-      statuses.addAll(getNode().getReplicaStatuses(i));
-    }
-    return statuses;
+    return isServing() ? getNode().getReplicaStatuses() : List.of();
   }
 
-  /** Returns the data plane of the loop that owns {@code partitionId}. */
-  public DataPlane getDataPlane(int partitionId) {
-    return getNode()
-        .getDataPlane(MessageTargets.getLoopIndex(partitionId, clusterSettings.loopCount()));
+  public DataPlane getDataPlane() {
+    return getNode().getDataPlane();
   }
 
   /** Adds the counters of every process that has run here to {@code totals}. */
@@ -231,8 +224,8 @@ public final class SimulatedNode {
   }
 
   private void addNodeCountsTo(Map<String, Long> totals) {
-    for (int i = 0; node != null && i < clusterSettings.loopCount(); i++) {
-      node.getCounters(i).addTo(totals);
+    if (node != null) {
+      node.getCounters().addTo(totals);
     }
   }
 

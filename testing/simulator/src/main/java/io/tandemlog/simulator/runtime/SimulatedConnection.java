@@ -6,7 +6,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.ConnectionHandler;
-import io.tandemlog.protocol.transport.EventLoop;
 import io.tandemlog.protocol.transport.FrameSplitter;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -55,7 +54,7 @@ final class SimulatedConnection implements Connection {
   private boolean isWritable = true;
   private boolean isReading = true;
   private boolean isReadPending;
-  private boolean isMoving;
+
   private boolean isClosed;
 
   SimulatedConnection(SimulatedLoop loop, String remoteAddress) {
@@ -112,21 +111,6 @@ final class SimulatedConnection implements Connection {
   @Override
   public void setHandler(ConnectionHandler handler) {
     this.handler = handler;
-  }
-
-  @Override
-  public void moveTo(EventLoop newLoop, ConnectionHandler newHandler) {
-    loop = (SimulatedLoop) newLoop;
-    isMoving = true;
-    loop.execute(
-        () -> {
-          isMoving = false;
-          handler = newHandler;
-          if (!isClosed) {
-            newHandler.onOpen(this);
-            requestRead();
-          }
-        });
   }
 
   @Override
@@ -270,7 +254,7 @@ final class SimulatedConnection implements Connection {
   @SuppressWarnings("ReferenceEquality")
   private void read() {
     isReadPending = false;
-    while (isReading && !isMoving && !unread.isEmpty()) {
+    while (isReading && !unread.isEmpty()) {
       byte[] segment = unread.remove();
       if (segment == END_OF_STREAM) {
         closeWithReason("closed by the peer");
@@ -327,7 +311,7 @@ final class SimulatedConnection implements Connection {
     @Override
     public void onFrame(int frameType, ByteBuf body) {
       network.getFrameObserver().onFrame(getRemoteHost(), getHost(), frameType, body);
-      if (!isClosed && !isMoving) {
+      if (!isClosed) {
         boolean isCorrupted =
             isHandshakeDone && frameType >= MIN_SESSION_FRAME_TYPE && network.takeCorruption();
         isHandshakeDone = true;

@@ -1,5 +1,7 @@
 package io.tandemlog.simulator.runtime;
 
+import io.tandemlog.server.kernel.SchedulerSettings;
+
 /** A machine: a network name and a wall clock, both of which outlive its processes. */
 public final class SimulatedHost {
   /** The true wall time at the start of every run. */
@@ -22,13 +24,17 @@ public final class SimulatedHost {
     return name;
   }
 
-  /** Starts a process with {@code loopCount} loops, and powers the host on if it was off. */
-  public SimulatedProcess startProcess(int loopCount) {
+  public SimulatedProcess startProcess() {
+    return startProcess(SchedulerSettings.createDefault());
+  }
+
+  /** Starts a process, and powers the host on if it was off. */
+  public SimulatedProcess startProcess(SchedulerSettings settings) {
     if (!isPoweredOn) {
       isPoweredOn = true;
       network.resumeConnections();
     }
-    return new SimulatedProcess(this, loopCount);
+    return new SimulatedProcess(this, settings);
   }
 
   public long getWallMicros() {

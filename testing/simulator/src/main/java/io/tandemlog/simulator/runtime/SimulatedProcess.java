@@ -3,6 +3,7 @@ package io.tandemlog.simulator.runtime;
 import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.Priority;
+import io.tandemlog.server.kernel.SchedulerSettings;
 import io.tandemlog.server.kernel.WorkQueue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -12,7 +13,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/** One run of a program on a {@link SimulatedHost}: its loops, workers and sockets. */
+/** One run of a program on a {@link SimulatedHost}: its loop, workers and sockets. */
 public final class SimulatedProcess {
   final Scheduler scheduler;
   final SimulatedHost host;
@@ -20,7 +21,7 @@ public final class SimulatedProcess {
   /** The origin of {@code getNanos}, which differs between processes. */
   final long monotonicOffsetNanos;
 
-  private final List<SimulatedLoop> loops = new ArrayList<>();
+  final SimulatedLoop loop;
   private final TrackingAllocator allocator = new TrackingAllocator();
   private final ArrayDeque<Runnable> storeJobs = new ArrayDeque<>();
   private final WorkQueue<Runnable> workQueue;
@@ -35,22 +36,16 @@ public final class SimulatedProcess {
   private boolean isPaused;
   private boolean areWorkersBlocked;
 
-  SimulatedProcess(SimulatedHost host, int loopCount) {
+  SimulatedProcess(SimulatedHost host, SchedulerSettings settings) {
     this.host = host;
-    workQueue = new WorkQueue<>(loopCount);
+    workQueue = new WorkQueue<>();
     scheduler = host.network.scheduler;
     monotonicOffsetNanos = scheduler.getRandom().nextLong(1L << 50) - scheduler.getNanos();
-    for (int i = 0; i < loopCount; i++) {
-      loops.add(new SimulatedLoop(this, i));
-    }
+    loop = new SimulatedLoop(this, settings);
   }
 
-  public NodeLoop getLoop(int index) {
-    return loops.get(index);
-  }
-
-  public List<NodeLoop> getLoops() {
-    return List.copyOf(loops);
+  public NodeLoop getLoop() {
+    return loop;
   }
 
   public SimulatedHost getHost() {
@@ -70,8 +65,8 @@ public final class SimulatedProcess {
   }
 
   /**
-   * Accepts connections to {@code HOST:port} until the process ends. Each is owned by a random
-   * loop, on which {@code acceptor} creates its handler before {@code onOpen}.
+   * Accepts connections to {@code HOST:port} until the process ends. {@code acceptor} creates the
+   * handler of each before {@code onOpen}.
    */
   public void listen(int port, Function<NodeLoop, ConnectionHandler> acceptor) {
     host.network.addListener(host.getName() + ":" + port, this, acceptor);
@@ -88,7 +83,10 @@ public final class SimulatedProcess {
     stop(false);
   }
 
-  /** Freezes loops and workers, as SIGSTOP does. The kernel still accepts connections and data. */
+  /**
+   * Freezes the loop and the workers, as SIGSTOP does. The kernel still accepts connections and
+   * data.
+   */
   public void pause() {
     isPaused = true;
   }
@@ -147,33 +145,27 @@ public final class SimulatedProcess {
     return scheduler.drawDelay(wakeDelayNanos);
   }
 
-  SimulatedLoop pickLoop() {
-    return loops.get(scheduler.getRandom().nextInt(loops.size()));
-  }
-
-  <T> void runBlocking(
-      SimulatedLoop loop, Priority priority, Supplier<T> work, Consumer<T> completion) {
-    Runnable job = createJob(loop, work, completion, () -> finishDiskJob(priority));
+  <T> void runBlocking(Priority priority, Supplier<T> work, Consumer<T> completion) {
+    Runnable job = createJob(work, completion, () -> finishDiskJob(priority));
     if (workQueue.submitJob(priority, job)) {
       scheduleJob(job);
     }
   }
 
-  <T> void runInStoreOrder(SimulatedLoop loop, Supplier<T> work, Consumer<T> completion) {
-    storeJobs.add(createJob(loop, work, completion, this::finishStoreJob));
+  <T> void runInStoreOrder(Supplier<T> work, Consumer<T> completion) {
+    storeJobs.add(createJob(work, completion, this::finishStoreJob));
     if (storeJobs.size() == 1) {
       scheduleJob(storeJobs.getFirst());
     }
   }
 
-  <T> void runComputation(SimulatedLoop loop, Supplier<T> work, Consumer<T> completion) {
+  <T> void runComputation(Supplier<T> work, Consumer<T> completion) {
     schedule(
         computationNanos + scheduler.drawDelay(workDelayNanos),
-        createJob(loop, work, completion, () -> {}));
+        createJob(work, completion, () -> {}));
   }
 
-  private <T> Runnable createJob(
-      SimulatedLoop loop, Supplier<T> work, Consumer<T> completion, Runnable onFinished) {
+  private <T> Runnable createJob(Supplier<T> work, Consumer<T> completion, Runnable onFinished) {
     return () -> {
       T result = work.get();
       schedule(

@@ -104,7 +104,7 @@ public final class RecoveryWorkload {
     lossTimestamp = timestampOffsetMicros + cluster.getScheduler().getNanos() / 1000;
     // Cluster time can step forward after the offset was measured.
     for (SimulatedNode node : cluster.getNodes()) {
-      ClusterView view = node.getNode().getClusterView(0);
+      ClusterView view = node.getNode().getClusterView();
       if (view != null) {
         lossTimestamp = Math.max(lossTimestamp, view.getClusterMicros());
       }

@@ -45,9 +45,8 @@ class ClientThreadingTest {
   @BeforeEach
   void connect() throws IOException {
     NettyListener listener =
-        NettyListener.bind(
-            List.of(serverLoop), new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-    listener.startAccepting(null, Long.MAX_VALUE, _ -> cluster.accept(serverLoop));
+        NettyListener.bind(serverLoop, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    listener.startAccepting(null, Long.MAX_VALUE, () -> cluster.accept(serverLoop));
     client =
         TandemClient.builder()
             .servers("127.0.0.1:" + listener.getPort())

@@ -15,7 +15,6 @@ import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ErrorCode;
-import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.replication.ReplicationHost;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -159,13 +158,12 @@ class RecoveryTest {
     appendText(cluster, writer, "lost");
     lost.kill();
     fixture.runFor(SECOND);
-    int loopIndex = MessageTargets.getLoopIndex(0, cluster.getSettings().loopCount());
-    ReplicationHost host =
-        requireNonNull(survivors.getLast().getNode().getReplicationHost(loopIndex));
+
+    ReplicationHost host = requireNonNull(survivors.getLast().getNode().getReplicationHost());
     survivors
         .getLast()
         .getProcess()
-        .getLoop(loopIndex)
+        .getLoop()
         .execute(
             () -> {
               host.removeReplica(0);

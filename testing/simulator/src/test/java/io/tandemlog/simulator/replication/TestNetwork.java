@@ -148,7 +148,7 @@ final class TestNetwork {
                   lane,
                   body.readableBytes(),
                   () -> {
-                    TestNode.Loop loop = destination.getLoop(target);
+                    TestNode.Loop loop = destination.getLoop();
                     loop.eventLoop.execute(
                         () -> loop.endpoint.handlers.get(id).onMessage(node.id, target, body));
                   });

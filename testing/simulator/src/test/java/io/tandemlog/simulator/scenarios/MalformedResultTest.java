@@ -31,9 +31,9 @@ class MalformedResultTest {
     UpstreamRequests upstream =
         new UpstreamRequests(
             new LoopContext(
-                node.getProcess().getLoop(0),
+                node.getProcess().getLoop(),
                 messenger,
-                node.getNode().getClusterView(0),
+                node.getNode().getClusterView(),
                 null,
                 null,
                 new Counters()));

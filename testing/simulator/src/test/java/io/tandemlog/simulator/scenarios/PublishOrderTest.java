@@ -40,10 +40,10 @@ class PublishOrderTest {
 
   private final Scheduler scheduler = new Scheduler(1);
   private final SimulatedProcess process =
-      new SimulatedNetwork(scheduler).addHost("node").startProcess(1);
+      new SimulatedNetwork(scheduler).addHost("node").startProcess();
   private final PartitionState state =
       new PartitionState(
-          0, new StreamCache(0, process.getLoop(0), new MemoryStore(), () -> 100), new BlockPool());
+          0, new StreamCache(0, process.getLoop(), new MemoryStore(), () -> 100), new BlockPool());
   private final EntryApplier applier =
       new EntryApplier(state, UnpooledByteBufAllocator.DEFAULT, new CacheWarmer(), () -> {});
   private final List<Long> publishedClientIds = new ArrayList<>();
@@ -105,7 +105,7 @@ class PublishOrderTest {
     byte[] operations = ByteBufUtil.getBytes(entry);
     boolean[] isApplied = {false};
     while (!isApplied[0]) {
-      process.getLoop(0).execute(() -> isApplied[0] = applier.apply(operations, 1));
+      process.getLoop().execute(() -> isApplied[0] = applier.apply(operations, 1));
       scheduler.runFor(SECOND);
     }
   }

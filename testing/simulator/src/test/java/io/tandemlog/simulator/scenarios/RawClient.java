@@ -83,7 +83,7 @@ final class RawClient {
     this.scenario = scenario;
     identity = new byte[ClientIds.IDENTITY_BYTES];
     scenario.cluster.getScheduler().getRandom().nextBytes(identity);
-    process = scenario.network.addHost("raw-" + ClientIds.deriveClientId(identity)).startProcess(1);
+    process = scenario.network.addHost("raw-" + ClientIds.deriveClientId(identity)).startProcess();
     submitMicros = process.getHost().getWallMicros();
     connectTo(gateway);
   }
@@ -91,9 +91,7 @@ final class RawClient {
   /** Opens another connection with the same identity, and ignores the former one from now on. */
   void connectTo(SimulatedNode gateway) {
     connection = null;
-    process
-        .getLoop(0)
-        .execute(() -> process.getLoop(0).connect(gateway.getAddress(), new Handler()));
+    process.getLoop().execute(() -> process.getLoop().connect(gateway.getAddress(), new Handler()));
     scenario.cluster.waitUntil("a WELCOME", () -> connection != null);
   }
 
@@ -144,12 +142,12 @@ final class RawClient {
 
   void sendBytes(ByteBuf bytes) {
     Connection current = connection;
-    process.getLoop(0).execute(() -> current.write(bytes));
+    process.getLoop().execute(() -> current.write(bytes));
   }
 
   void stopReading() {
     Connection current = connection;
-    process.getLoop(0).execute(() -> current.setReading(false));
+    process.getLoop().execute(() -> current.setReading(false));
   }
 
   /** Returns the result of a commit that was sent, and sends it again while the outcome is open. */

@@ -13,15 +13,15 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class MessageHandlerTest {
   private final SessionCluster cluster = new SessionCluster(1, 2);
-  private final SessionCluster.TestNode sender = cluster.startNode(1, 1);
-  private final SessionCluster.TestNode receiver = cluster.startNode(2, 2);
+  private final SessionCluster.TestNode sender = cluster.startNode(1);
+  private final SessionCluster.TestNode receiver = cluster.startNode(2);
 
   @Test
   void typeWithoutAHandlerFailsTheStart() {
-    assertThatThrownBy(() -> receiver.sessions.completeRegistration(1))
+    assertThatThrownBy(() -> receiver.sessions.completeRegistration())
         .isInstanceOf(IllegalStateException.class)
-        .hasMessageContainingAll("loop 1 has no handler", "FETCH")
-        .hasMessageNotContainingAny("PREPARE", "HEARTBEAT");
+        .hasMessageContainingAll("no handler", "FETCH", "HEARTBEAT")
+        .hasMessageNotContaining("PREPARE");
   }
 
   static List<RuntimeException> createDefects() {
@@ -42,7 +42,8 @@ class MessageHandlerTest {
 
     assertThatThrownBy(() -> cluster.runForMillis(1000))
         .isInstanceOf(ProcessFailedException.class)
-        .hasCause(defect);
+        .rootCause()
+        .isSameAs(defect);
     assertThat(receiver.getCount("session.malformed_frame")).isZero();
   }
 }

@@ -12,6 +12,7 @@ import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.SchedulerSettings;
 import io.tandemlog.server.kernel.security.SharedSecret;
 import io.tandemlog.server.node.ConnectionAcceptor;
 import io.tandemlog.server.session.LinkListener;
@@ -46,6 +47,7 @@ final class SessionCluster {
   final SimulatedNetwork network;
   final SessionSettings settings;
   final List<SimulatedHost> hosts = new ArrayList<>();
+  SchedulerSettings schedulerSettings = SchedulerSettings.createDefault();
   Consumer<Message> messageObserver = _ -> {};
 
   /** Orders all sends, deliveries and resets of the simulation. */
@@ -71,8 +73,6 @@ final class SessionCluster {
         defaults.handshakeTimeout(),
         defaults.keepaliveInterval(),
         defaults.silenceTimeout(),
-        defaults.maxHold(),
-        defaults.packetsPerSecond(),
         windowBytes,
         softLimitBytes,
         hardLimitBytes,
@@ -80,12 +80,12 @@ final class SessionCluster {
         true);
   }
 
-  TestNode startNode(int nodeId, int loopCount) {
-    return startNode(hosts.get(nodeId - 1), CLUSTER_ID, nodeId, loopCount);
+  TestNode startNode(int nodeId) {
+    return startNode(hosts.get(nodeId - 1), CLUSTER_ID, nodeId);
   }
 
-  TestNode startNode(SimulatedHost host, long clusterId, int nodeId, int loopCount) {
-    return new TestNode(host.startProcess(loopCount), clusterId, nodeId);
+  TestNode startNode(SimulatedHost host, long clusterId, int nodeId) {
+    return new TestNode(host.startProcess(schedulerSettings), clusterId, nodeId);
   }
 
   void waitUntil(BooleanSupplier condition, long timeoutMillis) {
@@ -105,7 +105,6 @@ final class SessionCluster {
   /** A delivered message. {@code sendIndex} is the event index of its send. */
   record Message(
       TestNode receiver,
-      int loopIndex,
       int sourceNodeId,
       Lane lane,
       long sendIndex,
@@ -117,31 +116,29 @@ final class SessionCluster {
     final int nodeId;
     final SimulatedProcess process;
     final SessionLayer sessions;
-    final int loopCount;
+
     final long startIndex = nextEventIndex();
     final List<Message> messages = new ArrayList<>();
     final List<String> linkEvents = new ArrayList<>();
     int drainedCount;
     boolean isPayloadChecked = true;
 
-    private final List<Counters> counters = new ArrayList<>();
-    private final Map<List<Integer>, Long> lastResetIndexes = new HashMap<>();
+    private final Counters counters = new Counters();
+    private final Map<Integer, Long> lastResetIndexes = new HashMap<>();
 
     TestNode(SimulatedProcess process, long clusterId, int nodeId) {
       this.nodeId = nodeId;
       this.process = process;
-      List<NodeLoop> loops = process.getLoops();
-      this.loopCount = loops.size();
-      loops.forEach(_ -> counters.add(new Counters()));
+      NodeLoop loop = process.getLoop();
       NodeIdentity identity =
           new NodeIdentity(
               clusterId,
               nodeId,
               nodeId,
-              process.getLoop(0).getRandom().nextLong(),
+              process.getLoop().getRandom().nextLong(),
               process.getHost().getName() + ":7400");
-      this.sessions = new SessionLayer(loops, counters, identity, settings, SharedSecret.NONE);
-      loops.forEach(loop -> observeLoop(loop.getIndex()));
+      this.sessions = new SessionLayer(loop, counters, identity, settings, SharedSecret.NONE);
+      observeMessages();
       sessions.addLinkListener(
           new LinkListener() {
             @Override
@@ -159,28 +156,26 @@ final class SessionCluster {
       }
       ConnectionAcceptor acceptor =
           new ConnectionAcceptor(
-              loops,
+              loop,
               counters,
               settings,
               SharedSecret.NONE,
-              (_, connection, _, _) -> connection.close());
+              (connection, _, _) -> connection.close());
       acceptor.attachSessions(sessions);
-      process.listen(7400, loop -> acceptor.createHandler(loop.getIndex()));
+      process.listen(7400, _ -> acceptor.createHandler());
     }
 
-    /** Sends from loop 0 to loop 0, in a task. */
+    /** Sends in a task. */
     void send(int destinationId, Lane lane, int payloadBytes) {
-      process
-          .getLoop(0)
-          .execute(
-              () -> sendOnLoop(0, destinationId, lane, MessageTargets.ofLoop(0), payloadBytes));
+      process.getLoop().execute(() -> sendOnLoop(destinationId, lane, payloadBytes));
     }
 
     /** Returns the event index of the send. */
-    long sendOnLoop(int loopIndex, int destinationId, Lane lane, int target, int payloadBytes) {
+    long sendOnLoop(int destinationId, Lane lane, int payloadBytes) {
       long sendIndex = nextEventIndex();
-      Messenger messenger = sessions.getMessenger(loopIndex);
-      ByteBuf body = messenger.begin(destinationId, lane, MESSAGE_TYPE.getId(), target);
+      Messenger messenger = sessions.getMessenger();
+      ByteBuf body =
+          messenger.begin(destinationId, lane, MESSAGE_TYPE.getId(), MessageTargets.NODE);
       body.writeLong(sendIndex).writeLong(scheduler.getNanos());
       Wire.writeString(body, lane.name());
       body.writeBytes(createPayload(sendIndex, payloadBytes));
@@ -188,25 +183,24 @@ final class SessionCluster {
       return sendIndex;
     }
 
-    long getLastResetIndex(int loopIndex, int peerId) {
-      return lastResetIndexes.getOrDefault(List.of(loopIndex, peerId), 0L);
+    long getLastResetIndex(int peerId) {
+      return lastResetIndexes.getOrDefault(peerId, 0L);
     }
 
     long getCount(String name) {
       Map<String, Long> totals = new HashMap<>();
-      counters.forEach(loopCounters -> loopCounters.addTo(totals));
+      counters.addTo(totals);
       return totals.getOrDefault(name, 0L);
     }
 
-    private void observeLoop(int loopIndex) {
-      Messenger messenger = sessions.getMessenger(loopIndex);
-      messenger.register(
-          MESSAGE_TYPE, (sourceNodeId, _, body) -> receive(loopIndex, sourceNodeId, body));
+    private void observeMessages() {
+      Messenger messenger = sessions.getMessenger();
+      messenger.register(MESSAGE_TYPE, (sourceNodeId, _, body) -> receive(sourceNodeId, body));
       messenger.addListener(
           new Messenger.Listener() {
             @Override
             public void onPeerReset(int peerId) {
-              lastResetIndexes.put(List.of(loopIndex, peerId), nextEventIndex());
+              lastResetIndexes.put(peerId, nextEventIndex());
             }
 
             @Override
@@ -216,7 +210,7 @@ final class SessionCluster {
           });
     }
 
-    private void receive(int loopIndex, int sourceNodeId, ByteBuf body) {
+    private void receive(int sourceNodeId, ByteBuf body) {
       if (!isPayloadChecked) {
         return;
       }
@@ -226,7 +220,7 @@ final class SessionCluster {
       byte[] payload = ByteBufUtil.getBytes(body);
       assertThat(Arrays.mismatch(payload, createPayload(sendIndex, payload.length))).isEqualTo(-1);
       Message message =
-          new Message(this, loopIndex, sourceNodeId, lane, sendIndex, latencyNanos, payload.length);
+          new Message(this, sourceNodeId, lane, sendIndex, latencyNanos, payload.length);
       messages.add(message);
       messageObserver.accept(message);
     }

@@ -7,7 +7,6 @@ import io.tandemlog.cli.io.SecretOption;
 import io.tandemlog.http.HttpSettings;
 import io.tandemlog.protocol.transport.netty.Addresses;
 import io.tandemlog.protocol.transport.netty.TlsFiles;
-import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.security.SharedSecret;
 import io.tandemlog.server.node.NodeSettings;
 import io.tandemlog.server.node.runtime.ServerSettings;
@@ -18,7 +17,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -95,18 +93,6 @@ final class ServerOptions {
   boolean isInsecure;
 
   @Option(
-      names = "--loops",
-      paramLabel = "N",
-      description = "Event loops. Default: three for every four processors, at most 8.")
-  int loopCount = ServerSettings.getDefaultLoopCount();
-
-  @Option(
-      names = "--loop-cadence-micros",
-      paramLabel = "N",
-      description = "The interval between iterations of a busy loop; 0 for none. Default: 500.")
-  long loopCadenceMicros = TimeUnit.MICROSECONDS.convert(ServerSettings.DEFAULT_LOOP_CADENCE);
-
-  @Option(
       names = "--memory",
       paramLabel = "SIZE",
       converter = ByteSizes.class,
@@ -120,6 +106,7 @@ final class ServerOptions {
       description = "The limit on a graceful stop. Default: 20s.")
   Duration stopTimeout = ServerSettings.DEFAULT_STOP_TIMEOUT;
 
+  @Mixin SchedulerOptions scheduler = new SchedulerOptions();
   @Mixin SessionOptions sessions = new SessionOptions();
   @Mixin HttpOptions http = new HttpOptions();
   @Mixin DataOptions data = new DataOptions();
@@ -150,8 +137,7 @@ final class ServerOptions {
         dataDirectory,
         continuityDirectory,
         listenAddress,
-        (int) Ranges.checkRange("--loops", loopCount, 1, NodeLoop.MAX_LOOP_COUNT),
-        Ranges.checkMicros("--loop-cadence-micros", loopCadenceMicros),
+        scheduler.toSettings(),
         stopTimeout,
         data.toStorageSettings(heapBytes),
         new NodeSettings(

@@ -10,7 +10,6 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.ConnectionHandler;
-import io.tandemlog.protocol.transport.EventLoop;
 import io.tandemlog.protocol.transport.FrameSplitter;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -24,22 +23,17 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private final NettyEventLoop loop;
   private final Channel channel;
   private final FrameSplitter splitter;
-  private final boolean isCountedAsAccepted;
   private final String remoteAddress;
   private final Runnable flushTask = this::flush;
   private boolean isFlushDeferred;
   private boolean isAwaitingWritable;
   private boolean isClosed;
 
-  NettyConnection(
-      NettyEventLoop loop,
-      Channel channel,
-      ConnectionHandler handler,
-      boolean isCountedAsAccepted) {
+  NettyConnection(NettyEventLoop loop, Channel channel, ConnectionHandler handler) {
     this.loop = loop;
     this.channel = channel;
     this.splitter = new FrameSplitter(loop.getAllocator(), handler);
-    this.isCountedAsAccepted = isCountedAsAccepted;
+
     this.remoteAddress =
         channel.remoteAddress() instanceof InetSocketAddress address
             ? Addresses.format(address.getHostString(), address.getPort())
@@ -47,16 +41,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   /** Registers a connected channel that is not reading with {@code loop}, and opens it there. */
-  static void adopt(
-      NettyEventLoop loop,
-      Channel channel,
-      ConnectionHandler handler,
-      boolean isCountedAsAccepted) {
+  static void adopt(NettyEventLoop loop, Channel channel, ConnectionHandler handler) {
     loop.register(channel)
         .addListener(
-            ignored ->
-                loop.execute(
-                    () -> new NettyConnection(loop, channel, handler, isCountedAsAccepted).open()));
+            ignored -> loop.execute(() -> new NettyConnection(loop, channel, handler).open()));
   }
 
   static String describe(Throwable cause) {
@@ -125,16 +113,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   @Override
   public void setHandler(ConnectionHandler handler) {
     splitter.setHandler(handler);
-  }
-
-  @Override
-  public void moveTo(EventLoop targetLoop, ConnectionHandler handler) {
-    setReading(false);
-    markClosed();
-    channel.pipeline().remove(this);
-    channel
-        .deregister()
-        .addListener(ignored -> adopt((NettyEventLoop) targetLoop, channel, handler, false));
   }
 
   @Override
@@ -223,19 +201,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (isClosed) {
       return;
     }
-    markClosed();
+    isClosed = true;
+    splitter.close();
     if (channel.isOpen()) {
       channel.flush();
       channel.close();
     }
     loop.execute(() -> splitter.getHandler().onClosed(reason));
-  }
-
-  private void markClosed() {
-    isClosed = true;
-    splitter.close();
-    if (isCountedAsAccepted) {
-      loop.acceptedConnectionCount.decrementAndGet();
-    }
   }
 }

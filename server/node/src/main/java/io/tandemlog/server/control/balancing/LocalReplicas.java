@@ -1,13 +1,11 @@
 package io.tandemlog.server.control.balancing;
 
 import io.tandemlog.raft.Configuration;
-import io.tandemlog.server.control.context.NodeServices;
 import io.tandemlog.server.control.controller.MovePermit;
 import io.tandemlog.server.control.liveness.ProbeService;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.Placement;
-import io.tandemlog.server.control.status.NodeReport;
-import io.tandemlog.server.kernel.MessageTargets;
+import io.tandemlog.server.control.status.ReplicaReport;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.replication.ReplicationListener;
 import java.util.BitSet;
@@ -15,68 +13,58 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The control plane's access to the replicas of all loops. Its methods are called on loop 0 unless
- * they say otherwise.
- */
+/** The control plane's access to the node's replicas, which open some time after it starts. */
 public final class LocalReplicas {
   private static final long HANDOVER_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  private final NodeServices services;
+  private final NodeLoop loop;
   private final ProbeService probes;
   private final Runnable memberListener;
   private final Map<Integer, Configuration> configurations = new TreeMap<>();
 
-  /** Each element is read and written only on its own loop. */
-  private final @Nullable ReplicaManager[] managers;
+  private @Nullable ReplicaManager manager;
 
   /** {@code memberListener} runs when {@link #addMembers} would give another result. */
-  public LocalReplicas(NodeServices services, ProbeService probes, Runnable memberListener) {
-    this.services = services;
+  public LocalReplicas(NodeLoop loop, ProbeService probes, Runnable memberListener) {
+    this.loop = loop;
     this.probes = probes;
     this.memberListener = memberListener;
-    managers = new ReplicaManager[services.loops().size()];
   }
 
-  /** Returns a listener for the replicas of any loop. */
   public ReplicationListener createListener() {
-    NodeLoop controlLoop = services.getControlLoop();
+
     return new ReplicationListener() {
       @Override
       public void onLeaderStart(int groupId, long term) {
-        controlLoop.execute(() -> probes.onLeaderStart(groupId, term));
+        probes.onLeaderStart(groupId, term);
       }
 
       @Override
       public void onLeaderStop(int groupId, long term) {
-        controlLoop.execute(() -> probes.onLeaderStop(groupId));
+        probes.onLeaderStop(groupId);
       }
 
       @Override
       public void onConfigurationChanged(
           int groupId, Configuration configuration, boolean isCommitted) {
-        ReplicaManager manager = managers[MessageTargets.getLoopIndex(groupId, managers.length)];
+
         if (isCommitted && manager != null) {
           manager.getMoves().advanceMove(groupId);
         }
-        controlLoop.execute(
-            () -> {
-              if (!configuration.equals(configurations.put(groupId, configuration))) {
-                memberListener.run();
-              }
-            });
+
+        if (!configuration.equals(configurations.put(groupId, configuration))) {
+          memberListener.run();
+        }
       }
     };
   }
 
-  /** Called on the manager's loop. */
-  public void startManager(int loopIndex, ReplicaManager manager) {
-    managers[loopIndex] = manager;
-    manager.start();
+  public void startManager(ReplicaManager newManager) {
+    manager = newManager;
+    newManager.start();
   }
 
   /** Adds the members of the groups hosted here, by the placement and by their configurations. */
@@ -95,88 +83,41 @@ public final class LocalReplicas {
   }
 
   public void reconcileReplicas() {
-    visitManagers(
-        (manager, done) -> {
-          manager.reconcileReplicas();
-          done.run();
-        },
-        () -> {});
+    visitManager(ReplicaManager::reconcileReplicas);
   }
 
   public void onMovePermit(MovePermit permit) {
-    visitManager(
-        MessageTargets.getLoopIndex(permit.groupId(), managers.length),
-        (manager, _) -> manager.getMoves().onPermit(permit),
-        () -> {});
+    visitManager(open -> open.getMoves().onPermit(permit));
   }
 
   public void restartGroup(int groupId, List<Integer> lostIds, long term, int minEpoch) {
-    visitManager(
-        MessageTargets.getLoopIndex(groupId, managers.length),
-        (manager, _) -> manager.restartGroup(groupId, lostIds, term, minEpoch),
-        () -> {});
+    visitManager(open -> open.restartGroup(groupId, lostIds, term, minEpoch));
   }
 
   public void trustDisk(int groupId) {
-    visitManager(
-        MessageTargets.getLoopIndex(groupId, managers.length),
-        (manager, _) -> manager.trustDisk(groupId),
-        () -> {});
+    visitManager(open -> open.trustDisk(groupId));
   }
 
-  public void collectReport(Consumer<NodeReport.LoopPart> consumer) {
-    NodeReport.LoopPart total = NodeReport.LoopPart.createEmpty();
-    visitManagers(
-        (manager, done) -> {
-          NodeReport.LoopPart part = manager.createReport();
-          services.getControlLoop().execute(() -> total.addPart(part));
-          done.run();
-        },
-        () -> consumer.accept(total));
+  public List<ReplicaReport> createReports() {
+    return manager == null ? List.of() : manager.createReports();
   }
 
   /** Hands over every leadership that another node can take, then runs {@code onDone}. */
   public void handOverLeaderships(Runnable onDone) {
-    visitManagers(LocalReplicas::pollHandover, onDone);
-  }
-
-  private static void pollHandover(ReplicaManager manager, Runnable done) {
-    if (manager.handOverLeaderships()) {
-      manager.getLoop().schedule(HANDOVER_POLL_NANOS, () -> pollHandover(manager, done));
+    if (manager != null && manager.handOverLeaderships()) {
+      loop.schedule(HANDOVER_POLL_NANOS, () -> handOverLeaderships(onDone));
     } else {
-      done.run();
+      onDone.run();
     }
   }
 
-  /**
-   * Runs {@code visitor} on each loop, and {@code onDone} once each has run its second argument.
-   */
-  private void visitManagers(BiConsumer<ReplicaManager, Runnable> visitor, Runnable onDone) {
-    int[] remainingCount = {managers.length};
-    Runnable countDown =
+  /** Runs in a task of its own, because the caller may be applying an entry of the controller. */
+  private void visitManager(Consumer<ReplicaManager> visitor) {
+    loop.deferWork(
         () -> {
-          if (--remainingCount[0] == 0) {
-            onDone.run();
+          if (manager != null) {
+            visitor.accept(manager);
           }
-        };
-    for (int loopIndex = 0; loopIndex < managers.length; loopIndex++) {
-      visitManager(loopIndex, visitor, () -> services.getControlLoop().execute(countDown));
-    }
-  }
-
-  private void visitManager(
-      int loopIndex, BiConsumer<ReplicaManager, Runnable> visitor, Runnable done) {
-    services
-        .loops()
-        .get(loopIndex)
-        .execute(
-            () -> {
-              ReplicaManager manager = managers[loopIndex];
-              if (manager == null) {
-                done.run();
-              } else {
-                visitor.accept(manager, done);
-              }
-            });
+        });
   }
 }

@@ -6,17 +6,16 @@ import io.tandemlog.server.control.metadata.NodeState;
 import io.tandemlog.server.control.metadata.Placement;
 import io.tandemlog.server.control.routing.LoopView;
 import io.tandemlog.server.control.routing.NodeDelays;
-import io.tandemlog.server.control.status.NodeReport;
 import io.tandemlog.server.control.status.ReplicaReport;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Counters;
 import io.tandemlog.server.kernel.HistoryEpochs;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MessageTargets;
-import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.replication.ReplicaStatus;
 import io.tandemlog.server.replication.ReplicationHost;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,8 +24,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes one loop's replicas match the placement: it creates replicas, hands leadership over, and
- * runs the loop's {@link MoveDriver} and {@link ReplicaRemover}. Runs on that loop.
+ * Makes the node's replicas match the placement: it creates replicas, hands leadership over, and
+ * runs the {@link MoveDriver} and {@link ReplicaRemover}.
  */
 public final class ReplicaManager {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaManager.class);
@@ -42,7 +41,7 @@ public final class ReplicaManager {
    */
   private static final long BUSY_STABLE_NANOS = TimeUnit.SECONDS.toNanos(15);
 
-  private static final long BUSY_TRANSFER_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
+  private static final long BUSY_TRANSFER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1300);
 
   /**
    * Under load, the mean time between a node's transfers for moves and drains. Each delays its
@@ -53,18 +52,18 @@ public final class ReplicaManager {
   private static final long BUSY_RECORDS_PER_TICK = 1000;
 
   /**
-   * How long the loop still counts as loaded after a tick with {@link #BUSY_RECORDS_PER_TICK},
+   * How long the node still counts as loaded after a tick with {@link #BUSY_RECORDS_PER_TICK},
    * because a fault also lowers the rate.
    */
   private static final long BUSY_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  /** A loop weighs the nodes' delays from this rate on. A new leader tells every node of itself. */
+  /** A node weighs the nodes' delays from this rate on. A new leader tells every node of itself. */
   private static final int MIN_BALANCED_RECORDS_PER_SECOND = 1000;
 
   private static final int MIN_BALANCED_RECORDS_PER_SECOND_AND_NODE = 20;
 
   private final LoopView view;
-  private final int loopCount;
+
   private final ReplicationHost host;
   private final PartitionMetrics partitionMetrics;
   private final Counters counters;
@@ -74,6 +73,7 @@ public final class ReplicaManager {
   private final int nodeId;
   private long reconciledVersion;
   private long publishedCount;
+  private long transferCount;
   private long nextReturnNanos;
   private long busyUntilNanos;
   private boolean isStopping;
@@ -81,13 +81,12 @@ public final class ReplicaManager {
 
   public ReplicaManager(
       LoopView view,
-      int loopCount,
       ReplicationHost host,
       PartitionMetrics partitionMetrics,
       LoopContext context,
       MoveDriver.Reporter moveReporter) {
     this.view = view;
-    this.loopCount = loopCount;
+
     this.host = host;
     this.partitionMetrics = partitionMetrics;
     counters = context.counters();
@@ -103,16 +102,11 @@ public final class ReplicaManager {
     view.getLoop().schedule(TICK_NANOS, this::onTick);
   }
 
-  NodeLoop getLoop() {
-    return view.getLoop();
-  }
-
   void reconcileReplicas() {
     ClusterMetadata metadata = view.getMetadata();
     for (Placement placement : metadata.placements()) {
       int groupId = placement.groupId();
-      if (placement.version() <= reconciledVersion
-          || MessageTargets.getLoopIndex(groupId, loopCount) != view.getLoop().getIndex()) {
+      if (placement.version() <= reconciledVersion) {
         continue;
       }
       if (placement.isHostedBy(nodeId)) {
@@ -174,7 +168,7 @@ public final class ReplicaManager {
     return isWaiting;
   }
 
-  NodeReport.LoopPart createReport() {
+  List<ReplicaReport> createReports() {
     List<ReplicaReport> replicas = new ArrayList<>();
     for (ReplicaStatus status : host.getStatuses()) {
       boolean isPartition = status.groupId() != MessageTargets.CONTROLLER_GROUP;
@@ -185,9 +179,7 @@ public final class ReplicaManager {
               isPartition ? partitionMetrics.getPublishedCount(status.groupId()) : 0,
               isPartition ? partitionMetrics.getClockMicros(status.groupId()) : 0));
     }
-    Map<String, Long> counts = new TreeMap<>();
-    counters.addTo(counts);
-    return new NodeReport.LoopPart(replicas, counts);
+    return replicas;
   }
 
   private void onTick() {
@@ -208,8 +200,7 @@ public final class ReplicaManager {
     // A draw, unlike a timer, also spreads the first transfers of nodes that are drained together.
     isTransferPermitted =
         isUnderLoad()
-            && view.getLoop().getRandom().nextLong(loopCount * BUSY_DRAIN_INTERVAL_NANOS)
-                < TICK_NANOS;
+            && view.getLoop().getRandom().nextLong(BUSY_DRAIN_INTERVAL_NANOS) < TICK_NANOS;
     for (ReplicaStatus status : statuses) {
       remover.checkReplica(status.groupId());
       if (status.isActiveLeader() && !moves.advanceMove(status) && !hasTransferred) {
@@ -236,7 +227,7 @@ public final class ReplicaManager {
         || (isUnderLoad() && (nowNanos - nextReturnNanos < 0 || view.isRecoveringFromFault()))) {
       return ClusterView.NO_NODE;
     }
-    // The jitter keeps the transfers of different loops and nodes apart.
+    // The jitter keeps the transfers of different nodes apart.
     nextReturnNanos =
         nowNanos
             + view.getLoop()
@@ -297,7 +288,7 @@ public final class ReplicaManager {
             MIN_BALANCED_RECORDS_PER_SECOND_AND_NODE * view.getNodeCount());
   }
 
-  /** Returns a voter that can take over now. Successors rotate by group, to spread the load. */
+  /** Returns a voter that can take over now. Successors take turns, to spread the load. */
   private int chooseSuccessor(ReplicaStatus status, long stableNanos) {
     List<Integer> candidates =
         new ArrayList<>(view.getMetadata().getPlacement(status.groupId()).target());
@@ -309,9 +300,10 @@ public final class ReplicaManager {
     if (candidates.stream().anyMatch(this::isEligibleLeader)) {
       candidates.removeIf(id -> !isEligibleLeader(id));
     }
+    Collections.sort(candidates);
     return candidates.isEmpty()
         ? ClusterView.NO_NODE
-        : candidates.get(status.groupId() % candidates.size());
+        : candidates.get(Math.floorMod(transferCount, candidates.size()));
   }
 
   private boolean isEligibleLeader(int memberId) {
@@ -324,6 +316,7 @@ public final class ReplicaManager {
     }
     ChangeResult result = host.transferLeadership(status.groupId(), successorId);
     if (result == ChangeResult.STARTED) {
+      transferCount++;
       counters.increment("cluster.leader_transfer_started");
     }
     return result;

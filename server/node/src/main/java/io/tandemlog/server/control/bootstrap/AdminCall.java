@@ -61,11 +61,11 @@ public final class AdminCall implements ConnectionHandler {
       Consumer<JsonObject> onResult,
       Consumer<ErrorDetail> onError) {
     AdminCall call = new AdminCall(services, address, command, arguments, onResult, onError);
-    services.getControlLoop().connect(address, call);
+    services.loop().connect(address, call);
     long timeoutSeconds =
         command.equals(JoinProtocol.REGISTER) ? REGISTER_TIMEOUT_SECONDS : TIMEOUT_SECONDS;
     services
-        .getControlLoop()
+        .loop()
         .schedule(
             TimeUnit.SECONDS.toNanos(timeoutSeconds),
             () -> call.onClosed("no answer in " + timeoutSeconds + " s"));
@@ -79,7 +79,7 @@ public final class AdminCall implements ConnectionHandler {
       return;
     }
     opened.setMaxFrameBytes(Messenger.MAX_MESSAGE_BYTES);
-    NodeLoop loop = services.getControlLoop();
+    NodeLoop loop = services.loop();
     byte[] identity = new byte[16];
     loop.getRandom().nextBytes(identity);
     ByteBuf output = loop.getAllocator().buffer();

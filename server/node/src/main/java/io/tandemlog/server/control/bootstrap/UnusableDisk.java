@@ -29,7 +29,7 @@ public final class UnusableDisk implements CommandHandler {
 
   public UnusableDisk(NodeServices services, String cause) {
     this.services = services;
-    loop = services.getControlLoop();
+    loop = services.loop();
     problem = "the data of " + services.self().address() + " cannot be opened: " + cause;
     services.joinAddresses().forEach(this::addAddress);
   }

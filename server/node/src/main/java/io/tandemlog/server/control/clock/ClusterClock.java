@@ -5,7 +5,6 @@ import io.tandemlog.server.control.context.ControlContext;
 import io.tandemlog.server.control.context.ControlSettings;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.routing.LoopView;
-import io.tandemlog.server.control.routing.LoopViews;
 import io.tandemlog.server.kernel.ClusterTime;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
@@ -30,7 +29,7 @@ public final class ClusterClock {
 
   private final ControlContext context;
   private final ClusterTime time;
-  private final LoopViews views;
+  private final LoopView view;
   private final IntPredicate reachabilityTest;
 
   /** A period is counted in ticks, so that a paused process cannot end one with few samples. */
@@ -53,11 +52,11 @@ public final class ClusterClock {
       ControlContext context,
       ControlSettings settings,
       ClusterTime time,
-      LoopViews views,
+      LoopView view,
       IntPredicate reachabilityTest) {
     this.context = context;
     this.time = time;
-    this.views = views;
+    this.view = view;
     this.reachabilityTest = reachabilityTest;
     ticksPerPeriod = settings.clockPeriod().toNanos() / TICK_NANOS;
     coldStartEndNanos = context.getNanos();
@@ -130,7 +129,7 @@ public final class ClusterClock {
 
   private void confirmTime() {
     isConfirmed = true;
-    views.publishUpdate(LoopView::confirmClusterTime);
+    view.confirmClusterTime();
   }
 
   private void onTick() {

@@ -11,21 +11,15 @@ import java.util.function.Supplier;
 /**
  * What a node has before it belongs to a cluster.
  *
- * @param counters one element for each loop
  * @param startId a random number, never 0, that tells this start of the node from all others
  * @param authenticator knows the tokens, and what this node presents to other nodes
  */
 public record NodeServices(
-    List<? extends NodeLoop> loops,
-    List<Counters> counters,
+    NodeLoop loop,
+    Counters counters,
     NodeStorage storage,
     NodeDescription self,
     List<String> joinAddresses,
     long startId,
     TokenAuthenticator authenticator,
-    Supplier<ScrubStatus> scrubStatus) {
-
-  public NodeLoop getControlLoop() {
-    return loops.getFirst();
-  }
-}
+    Supplier<ScrubStatus> scrubStatus) {}

@@ -11,7 +11,6 @@ import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageType;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -60,12 +59,12 @@ public final class StatusCollector {
     }
   }
 
-  /** {@code reporter} passes this node's report to its argument, on loop 0. */
+  /** {@code reporter} returns this node's report. */
   public StatusCollector(
       ControlContext context,
       MetadataService metadata,
       ProbeService probes,
-      Consumer<Consumer<NodeReport>> reporter) {
+      Supplier<NodeReport> reporter) {
     this.context = context;
     this.metadata = metadata;
     this.probes = probes;
@@ -75,13 +74,11 @@ public final class StatusCollector {
         .register(
             StatusRequest.TYPE,
             (sourceId, _, request) ->
-                reporter.accept(
-                    report ->
-                        context.sendMessage(
-                            sourceId,
-                            StatusReport.TYPE,
-                            new StatusReport(
-                                request.roundNumber, report, request.includesCounters))));
+                context.sendMessage(
+                    sourceId,
+                    StatusReport.TYPE,
+                    new StatusReport(
+                        request.roundNumber, reporter.get(), request.includesCounters)));
   }
 
   /** Has a worker run {@code evaluator} on the next round's reports, which may lack counters. */

@@ -273,7 +273,7 @@ public final class ConnectionCommits {
     for (int partitionId : partitions) {
       int nodeId = context.cluster().getLeader(partitionId);
       ByteBuf message = messenger.begin(nodeId, partitionId, CommitProtocol.PREPARE);
-      frame.writePrepare(message.writeByte(context.loop().getIndex()), partitionId, partitions);
+      frame.writePrepare(message, partitionId, partitions);
       messenger.end();
       touchedPartitions.set(partitionId);
     }

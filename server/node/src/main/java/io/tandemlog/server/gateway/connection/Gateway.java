@@ -16,7 +16,6 @@ import io.tandemlog.server.gateway.follow.ConnectionFollows;
 import io.tandemlog.server.gateway.follow.FollowMemory;
 import io.tandemlog.server.gateway.follow.FollowScan;
 import io.tandemlog.server.gateway.follow.FollowService;
-import io.tandemlog.server.gateway.output.Coalescer;
 import io.tandemlog.server.gateway.output.OutputMonitor;
 import io.tandemlog.server.gateway.request.ExplainRequests;
 import io.tandemlog.server.gateway.request.RequestServices;
@@ -35,7 +34,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The client connections of one loop. */
+/** The client connections of a node. */
 public final class Gateway {
 
   private static final String CUT_OFF_REASON =
@@ -50,7 +49,7 @@ public final class Gateway {
   final OutputMonitor outputMonitor;
   final PartialFrames partialFrames;
   final Budget requestBudget;
-  final Coalescer coalescer;
+
   @Nullable GatewayServices services;
   private final Long2ObjectLinkedOpenHashMap<ClientConnection> clients =
       new Long2ObjectLinkedOpenHashMap<>();
@@ -63,7 +62,7 @@ public final class Gateway {
     requestBudget = Budget.createRoot(bufferBytes, Budget.UNLIMITED);
     this.loop = loop;
     this.admin = admin;
-    coalescer = new Coalescer(loop);
+
     budget = new CommitBudget(budgetBytes, loop.getNanos());
   }
 

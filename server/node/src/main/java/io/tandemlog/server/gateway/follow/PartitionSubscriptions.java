@@ -1,10 +1,8 @@
 package io.tandemlog.server.gateway.follow;
 
-import io.tandemlog.server.kernel.CacheWarmer;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MalformedMessageException;
-import io.tandemlog.server.kernel.WarmableSet;
 import io.tandemlog.server.messages.FollowMessages;
 import io.tandemlog.server.messages.FollowMessages.Tail;
 import io.tandemlog.server.messages.StreamName;
@@ -12,13 +10,14 @@ import io.tandemlog.server.messages.UpstreamRequest;
 import io.tandemlog.server.messages.UpstreamRequests;
 import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.objects.ObjectArrayFIFOQueue;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One loop's subscriptions at one partition. They go to its leader in batches, a few at a time, so
- * that renewing all of them after an election is cheap and fills no iteration of either loop.
+ * A gateway's subscriptions at one partition. They go to its leader in batches, a few at a time, so
+ * that renewing all of them after an election is cheap and fills no cycle of either node.
  */
 final class PartitionSubscriptions {
   private static final int MAX_BATCH_SIZE = 128;
@@ -27,8 +26,8 @@ final class PartitionSubscriptions {
   private final LoopContext context;
   private final UpstreamRequests upstream;
   private final int partitionId;
-  private final WarmableSet<Subscription> subscriptions =
-      new WarmableSet<>(2, Hash.FAST_LOAD_FACTOR);
+  private final ObjectOpenHashSet<Subscription> subscriptions =
+      new ObjectOpenHashSet<>(2, Hash.FAST_LOAD_FACTOR);
 
   /** May hold subscriptions that have ended since. */
   private final ObjectArrayFIFOQueue<Subscription> unsent = new ObjectArrayFIFOQueue<>();
@@ -52,10 +51,6 @@ final class PartitionSubscriptions {
 
   boolean isEmpty() {
     return subscriptions.isEmpty();
-  }
-
-  void warmLookup(StreamName name, CacheWarmer warmer) {
-    subscriptions.warmLookup(name.hashCode(), warmer);
   }
 
   /** Adds a subscription. The caller links a follow to it in the same task. */

@@ -11,7 +11,6 @@ import io.tandemlog.server.kernel.Decoder;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MalformedMessageException;
 import io.tandemlog.server.kernel.MessageId;
-import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.messages.RequestType;
 import java.util.function.Consumer;
@@ -75,16 +74,12 @@ public final class CommitProtocol {
 
   /** A view of a PREPARE message. A loop reuses it for every message. */
   public static final class PrepareView {
-    private int replyLoopIndex;
+
     private long seenTimestamp;
     private @Nullable Prepare prepare;
     private ByteBuf payload = Unpooled.EMPTY_BUFFER;
 
     private PrepareView() {}
-
-    public int getReplyLoopIndex() {
-      return replyLoopIndex;
-    }
 
     public long getSeenTimestamp() {
       return seenTimestamp;
@@ -99,7 +94,7 @@ public final class CommitProtocol {
     }
 
     private PrepareView read(ByteBuf input) {
-      replyLoopIndex = MessageTargets.readLoopIndex(input);
+
       seenTimestamp = input.readLong();
       prepare = Prepare.read(input, 0);
       payload = input;
@@ -114,7 +109,7 @@ public final class CommitProtocol {
     }
 
     private void write(ByteBuf output) {
-      getPrepare().write(output.writeByte(replyLoopIndex).writeLong(seenTimestamp), 0);
+      getPrepare().write(output.writeLong(seenTimestamp), 0);
       output.writeBytes(payload);
     }
   }

@@ -11,7 +11,6 @@ import io.tandemlog.storage.disk.ContinuityFile;
 import io.tandemlog.storage.disk.DataDirectory;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -88,8 +87,8 @@ public final class Server implements AutoCloseable {
     return tls;
   }
 
-  public List<NodeLoop> getLoops() {
-    return requireNonNull(instance).loops.getLoops();
+  public NodeLoop getLoop() {
+    return requireNonNull(instance).threads.getLoop();
   }
 
   /** Hands over leadership and sends clients away, within the stop timeout, and then stops. */
@@ -111,7 +110,7 @@ public final class Server implements AutoCloseable {
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
       }
-      current.loops.close();
+      current.threads.close();
     }
     kill();
   }
@@ -122,8 +121,8 @@ public final class Server implements AutoCloseable {
       isClosed = true;
       Instance current = instance;
       if (current != null) {
-        current.loops.abort();
-        current.loops.close();
+        current.threads.abort();
+        current.threads.close();
       }
       tlsReloader.shutdown();
       directory.close();
@@ -147,11 +146,10 @@ public final class Server implements AutoCloseable {
 
   private synchronized void startInstance() throws IOException {
     CountDownLatch stopped = new CountDownLatch(1);
-    LoopGroup loops =
-        new LoopGroup(
+    NodeThreads threads =
+        new NodeThreads(
             settings.listenAddress(),
-            settings.loopCount(),
-            settings.loopCadence(),
+            settings.scheduler(),
             tls,
             failure -> {
               handleFailure(failure);
@@ -159,19 +157,15 @@ public final class Server implements AutoCloseable {
             });
     Node node;
     try {
-      node = new Node(loops.getLoops(), directory, continuityFile, settings.node());
+      node = new Node(threads.getLoop(), directory, continuityFile, settings.node());
     } catch (RuntimeException e) {
-      loops.close();
+      threads.close();
       throw e;
     }
-    instance = new Instance(loops, node, stopped);
+    instance = new Instance(threads, node, stopped);
     node.start();
-    loops.startAccepting(node::createConnectionHandler);
-    LOGGER.info(
-        "listening on {} with {} loops, data in {}",
-        settings.listenAddress(),
-        settings.loopCount(),
-        settings.dataDirectory());
+    threads.startAccepting(node::createConnectionHandler);
+    LOGGER.info("listening on {}, data in {}", settings.listenAddress(), settings.dataDirectory());
   }
 
   private void handleFailure(Throwable failure) {
@@ -202,7 +196,7 @@ public final class Server implements AutoCloseable {
       return;
     }
     try {
-      requireNonNull(instance).loops.close();
+      requireNonNull(instance).threads.close();
       directory.quarantine();
       nextQuarantineNanos = System.nanoTime() + MIN_QUARANTINE_INTERVAL.toNanos();
       startInstance();
@@ -227,7 +221,7 @@ public final class Server implements AutoCloseable {
                 + " repairs; replace the disk",
             cause);
       }
-      requireNonNull(instance).loops.close();
+      requireNonNull(instance).threads.close();
       directory.repairStore(new NodeSalvager());
       startInstance();
     } catch (IOException | RuntimeException e) {
@@ -238,7 +232,7 @@ public final class Server implements AutoCloseable {
   private void failPermanently(Throwable failure) {
     Instance current = instance;
     if (current != null) {
-      current.loops.abort();
+      current.threads.abort();
       current.stopped.countDown();
     }
     try {
@@ -258,5 +252,5 @@ public final class Server implements AutoCloseable {
     }
   }
 
-  private record Instance(LoopGroup loops, Node node, CountDownLatch stopped) {}
+  private record Instance(NodeThreads threads, Node node, CountDownLatch stopped) {}
 }

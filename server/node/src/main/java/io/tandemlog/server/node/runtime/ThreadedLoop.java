@@ -3,9 +3,11 @@ package io.tandemlog.server.node.runtime;
 import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.protocol.transport.netty.NettyEventLoop;
 import io.tandemlog.protocol.transport.netty.TlsContexts;
+import io.tandemlog.server.kernel.LoopScheduler;
 import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.Phase;
 import io.tandemlog.server.kernel.Priority;
-import java.time.Duration;
+import io.tandemlog.server.kernel.SchedulerSettings;
 import java.time.Instant;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -14,27 +16,55 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The production {@link NodeLoop}. */
-final class ThreadedLoop extends NettyEventLoop implements NodeLoop {
-  private final int index;
+final class ThreadedLoop extends NettyEventLoop implements NodeLoop, LoopScheduler.Runner {
+  private final LoopScheduler scheduler;
   private final Workers workers;
   private final Executor executor = this::execute;
   private final @Nullable TlsContexts tls;
 
   ThreadedLoop(
-      int index,
-      Duration cadence,
+      SchedulerSettings settings,
       @Nullable TlsContexts tls,
       Workers workers,
       Consumer<Throwable> failureHandler) {
-    super("tandem-loop-" + index, cadence.toNanos(), failureHandler);
-    this.index = index;
+    super("tandem-protocol", failureHandler);
+    scheduler = new LoopScheduler(this, settings);
     this.workers = workers;
     this.tls = tls;
   }
 
   @Override
-  public int getIndex() {
-    return index;
+  public LoopScheduler getScheduler() {
+    return scheduler;
+  }
+
+  @Override
+  public void deferWork(Runnable task) {
+    scheduler.runInPhase(Phase.HANDLE, task);
+  }
+
+  @Override
+  public void deferFlush(Runnable task) {
+    scheduler.runInPhase(Phase.FLUSH, task);
+  }
+
+  @Override
+  public long measureCycleNanos() {
+    return readClockNanos() - getNanos();
+  }
+
+  /** This thread runs code only within a cycle. */
+  @Override
+  public void requestCycle() {}
+
+  @Override
+  protected boolean hasDeferredTasks() {
+    return scheduler.hasReadyWork();
+  }
+
+  @Override
+  protected long runDeferredTasks() {
+    return scheduler.finishCycle();
   }
 
   @Override

@@ -13,7 +13,9 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** A node's threads for work outside its loops. They start on demand and end when idle. */
+/**
+ * A node's threads for work outside its protocol thread. They start on demand and end when idle.
+ */
 final class Workers {
   private static final long IDLE_SECONDS = 30;
   private static final int BACKGROUND_NICENESS = 8;
@@ -38,9 +40,9 @@ final class Workers {
 
   private record Job(Priority priority, Runnable task, Executor loop) {}
 
-  Workers(int loopCount, Consumer<Throwable> failureHandler) {
+  Workers(Consumer<Throwable> failureHandler) {
     this.failureHandler = failureHandler;
-    queue = new WorkQueue<>(loopCount);
+    queue = new WorkQueue<>();
   }
 
   /** {@code loop} is the caller's loop. */
@@ -133,7 +135,10 @@ final class Workers {
     return pool;
   }
 
-  /** A checkpoint, a replay or a plan keeps a core busy, and must not take it from a loop. */
+  /**
+   * A checkpoint, a replay or a plan keeps a core busy, and must not take it from the protocol
+   * thread.
+   */
   private static ThreadFactory createBackgroundFactory(String name) {
     ThreadFactory factory = new DefaultThreadFactory(name, true);
     return task ->

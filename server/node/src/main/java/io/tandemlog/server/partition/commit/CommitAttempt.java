@@ -30,7 +30,7 @@ final class CommitAttempt extends TransactionId implements CacheWarmer.Source {
 
   boolean isCoordinator;
   int gatewayNodeId = ClusterView.NO_NODE;
-  int gatewayLoopIndex;
+
   long startNanos;
   long recoveryNanos;
 

@@ -110,7 +110,7 @@ public final class CommitDriver {
     Prepare prepare = message.getPrepare();
     CommitAttempt attempt = getOrCreateAttempt(prepare.id());
     attempt.gatewayNodeId = gatewayNodeId;
-    attempt.gatewayLoopIndex = message.getReplyLoopIndex();
+
     if (attempt.transaction != null) {
       context.counters().increment("commit.prepare_repeated");
       attempt.isVoteSent = false;

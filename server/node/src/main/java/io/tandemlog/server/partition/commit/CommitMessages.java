@@ -170,7 +170,7 @@ final class CommitMessages {
     if (!attempt.isCoordinator || attempt.gatewayNodeId == ClusterView.NO_NODE) {
       return null;
     }
-    int target = MessageTargets.ofLoop(attempt.gatewayLoopIndex);
+    int target = MessageTargets.NODE;
     ByteBuf output = messenger.begin(attempt.gatewayNodeId, target, CommitProtocol.RESULT);
     attempt.writeId(output);
     attempt.gatewayNodeId = ClusterView.NO_NODE;

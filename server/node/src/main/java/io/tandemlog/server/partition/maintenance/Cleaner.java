@@ -69,7 +69,7 @@ public final class Cleaner {
         .messenger()
         .send(
             context.cluster().getLocalNodeId(),
-            MessageTargets.CONTROL_LOOP,
+            MessageTargets.NODE,
             GARBAGE_NOTICE,
             MessageType.Empty.BODY);
   }

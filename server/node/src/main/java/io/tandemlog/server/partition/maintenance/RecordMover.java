@@ -88,7 +88,7 @@ public final class RecordMover {
           .messenger()
           .send(
               context.cluster().getLocalNodeId(),
-              MessageTargets.CONTROL_LOOP,
+              MessageTargets.NODE,
               DamageNotice.TYPE,
               new DamageNotice(startPosition, damageEndPosition));
       damageEndPosition = 0;

@@ -2,11 +2,12 @@ package io.tandemlog.server.partition.publish;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
-import io.tandemlog.server.kernel.BulkWork;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.LoopScheduler;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.Messenger;
+import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.messages.FollowMessages.Tail;
 import io.tandemlog.server.messages.FollowMessages.TailChange;
 import io.tandemlog.server.messages.FollowMessages.Unsubscribe;
@@ -65,7 +66,7 @@ public final class LivePublisher {
     SubscribeReply reply = new SubscribeReply(responder);
     for (StreamName name : names) {
       Stream stream = streams.pin(name);
-      setLoopMask(stream, nodeId, stream.findLoopMask(nodeId) | 1 << responder.loopIndex());
+      setLoopMask(stream, nodeId, 1);
       reply.addStream(stream);
     }
     reply.run();
@@ -74,7 +75,7 @@ public final class LivePublisher {
   public void onUnsubscribe(int nodeId, Unsubscribe message) {
     Stream stream = streams.find(message.name());
     if (stream != null) {
-      setLoopMask(stream, nodeId, stream.findLoopMask(nodeId) & ~(1 << message.loopIndex()));
+      setLoopMask(stream, nodeId, 0);
     }
   }
 
@@ -92,7 +93,7 @@ public final class LivePublisher {
         sendTail(stream, nodeId);
         continue;
       }
-      int target = MessageTargets.ofLoopMask(stream.getSubscriberLoopMask(i));
+      int target = MessageTargets.NODE;
       ByteBuf output = messenger.begin(nodeId, target, LiveRecord.TYPE);
       LiveRecord.writeHeader(output, partitionId, stream, offset, timestamp);
       if (context.log().readCached(position, length, Wire.reserveBytes(output, length))) {
@@ -133,7 +134,12 @@ public final class LivePublisher {
           .loop()
           .schedule(
               SWEEP_DELAY_NANOS,
-              () -> context.bulkWork().submit(() -> sweep.visitStreams(BulkWork.ITEMS_PER_STEP)));
+              () ->
+                  context
+                      .scheduler()
+                      .submit(
+                          Priority.MAINTENANCE,
+                          () -> sweep.visitStreams(LoopScheduler.ITEMS_PER_STEP)));
     }
     staleStreamsByNode.remove(nodeId);
   }
@@ -177,7 +183,7 @@ public final class LivePublisher {
   private void sendTail(Stream stream, int nodeId) {
     messenger.send(
         nodeId,
-        MessageTargets.ofLoopMask(stream.findLoopMask(nodeId)),
+        MessageTargets.NODE,
         TailChange.TYPE,
         new TailChange(partitionId, stream, getTail(stream)));
   }

@@ -2,7 +2,6 @@ package io.tandemlog.server.partition.read;
 
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.messages.StreamMessages.ExplainResult;
-import io.tandemlog.server.messages.StreamMessages.Subscriber;
 import io.tandemlog.server.partition.commit.CommitDriver;
 import io.tandemlog.server.partition.state.Stream;
 import io.tandemlog.server.partition.state.Transaction;
@@ -30,9 +29,9 @@ public final class Explanation {
       describeBlocker(
           json.putObject("blocked_by"), blocker, cluster, commits.findMissingVoters(blocker));
     }
-    List<Subscriber> subscribers = new ArrayList<>();
+    List<Integer> subscribers = new ArrayList<>();
     for (int i = 0; i < stream.getSubscriberCount(); i++) {
-      subscribers.add(new Subscriber(stream.getSubscriberNode(i), stream.getSubscriberLoopMask(i)));
+      subscribers.add(stream.getSubscriberNode(i));
     }
     return new ExplainResult(json, subscribers);
   }

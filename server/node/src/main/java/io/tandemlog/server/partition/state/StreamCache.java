@@ -1,7 +1,7 @@
 package io.tandemlog.server.partition.state;
 
-import io.tandemlog.server.kernel.BulkWork;
 import io.tandemlog.server.kernel.CacheWarmer;
+import io.tandemlog.server.kernel.LoopScheduler;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.kernel.StoreKeys;
@@ -199,13 +199,14 @@ public final class StreamCache {
   }
 
   /** Evicts the clean streams above the capacity, in slices, even if no entry is applied. */
-  public void scheduleEviction(BulkWork bulkWork) {
+  public void scheduleEviction(LoopScheduler scheduler) {
     if (cachedBytes > getLimitBytes()) {
       int[] remainingSteps = {evictionOrder.size()};
-      bulkWork.submit(
+      scheduler.submit(
+          Priority.MAINTENANCE,
           () -> {
-            evictExcess(BulkWork.ITEMS_PER_STEP);
-            remainingSteps[0] -= BulkWork.ITEMS_PER_STEP;
+            evictExcess(LoopScheduler.ITEMS_PER_STEP);
+            remainingSteps[0] -= LoopScheduler.ITEMS_PER_STEP;
             return !isClosed && remainingSteps[0] > 0 && cachedBytes > getLimitBytes();
           });
     }

@@ -8,20 +8,16 @@ import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.ConnectionHandler;
 import org.jspecify.annotations.Nullable;
 
-/** Handles a peer's connection on the loop of its session, until the session takes it over. */
-final class InboundHandshakeHandler implements ConnectionHandler {
-  private final SessionShard shard;
-  private final @Nullable PeerHandshake validatedHandshake;
+/** Reads the HELLO of a tunnel that a peer has opened, and passes the tunnel to its session. */
+final class TunnelAcceptor implements ConnectionHandler {
+  private final SessionLayer layer;
   private @Nullable Connection connection;
   private boolean isAnswered;
 
-  /** {@code validatedHandshake} is null for a tunnel, whose first packet is still to be read. */
-  InboundHandshakeHandler(SessionShard shard, @Nullable PeerHandshake validatedHandshake) {
-    this.shard = shard;
-    this.validatedHandshake = validatedHandshake;
+  TunnelAcceptor(SessionLayer layer) {
+    this.layer = layer;
   }
 
-  /** Returns whether a tunnel's HELLO has been passed to its session. */
   boolean isAnswered() {
     return isAnswered;
   }
@@ -29,9 +25,6 @@ final class InboundHandshakeHandler implements ConnectionHandler {
   @Override
   public void onOpen(Connection opened) {
     connection = opened;
-    if (validatedHandshake != null) {
-      shard.accept(opened, validatedHandshake);
-    }
   }
 
   @Override
@@ -49,12 +42,12 @@ final class InboundHandshakeHandler implements ConnectionHandler {
               + tunnel.route.peerNodeId());
     }
     isAnswered = true;
-    shard.accept(tunnel, handshake);
+    layer.acceptPeer(tunnel, handshake);
   }
 
   @Override
   public void onMalformedFrame(String description) {
-    shard.counters.increment("session.malformed_frame");
+    layer.counters.increment("session.malformed_frame");
   }
 
   @Override

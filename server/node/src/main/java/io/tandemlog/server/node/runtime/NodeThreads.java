@@ -5,20 +5,18 @@ import io.tandemlog.protocol.transport.netty.Addresses;
 import io.tandemlog.protocol.transport.netty.NettyListener;
 import io.tandemlog.protocol.transport.netty.TlsContexts;
 import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.SchedulerSettings;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The threads and the listening socket of a node. The first failure stops all of them. */
-public final class LoopGroup implements AutoCloseable {
-  private final List<ThreadedLoop> loops = new ArrayList<>();
+public final class NodeThreads implements AutoCloseable {
   private final DescriptorBudget descriptors = DescriptorBudget.ofProcess();
+  private final ThreadedLoop loop;
   private final Workers workers;
   private final Consumer<Throwable> failureHandler;
   private final AtomicBoolean isAborted = new AtomicBoolean();
@@ -26,15 +24,15 @@ public final class LoopGroup implements AutoCloseable {
   private final @Nullable TlsContexts tls;
 
   /**
-   * Starts the loops, and binds {@code listenAddress} without accepting yet.
+   * Starts the protocol thread, and binds {@code listenAddress} without accepting yet.
    *
    * @param tls secures every accepted and dialed connection, unless it is null
-   * @param failureHandler gets the first exception that escapes a loop or a worker, on that thread
+   * @param failureHandler gets the first exception that escapes the loop or a worker, on that
+   *     thread
    */
-  public LoopGroup(
+  public NodeThreads(
       String listenAddress,
-      int loopCount,
-      Duration cadence,
+      SchedulerSettings scheduler,
       @Nullable TlsContexts tls,
       Consumer<Throwable> failureHandler)
       throws IOException {
@@ -47,43 +45,41 @@ public final class LoopGroup implements AutoCloseable {
     }
     this.tls = tls;
     this.failureHandler = failureHandler;
-    this.workers = new Workers(loopCount, this::fail);
-    for (int index = 0; index < loopCount; index++) {
-      loops.add(new ThreadedLoop(index, cadence, tls, workers, this::fail));
-    }
-    loops.forEach(ThreadedLoop::startThread);
+    workers = new Workers(this::fail);
+    loop = new ThreadedLoop(scheduler, tls, workers, this::fail);
+    loop.startThread();
     try {
-      this.listener = NettyListener.bind(loops, resolved);
+      listener = NettyListener.bind(loop, resolved);
     } catch (IOException e) {
       close();
       throw e;
     }
   }
 
-  public List<NodeLoop> getLoops() {
-    return List.copyOf(loops);
+  public NodeLoop getLoop() {
+    return loop;
   }
 
   public int getPort() {
     return listener.getPort();
   }
 
-  /** {@code handlerFactory} gets a loop's index, and is called on that loop for each connection. */
-  public void startAccepting(IntFunction<ConnectionHandler> handlerFactory) {
+  /** {@code handlerFactory} is called on the loop for each connection. */
+  public void startAccepting(Supplier<ConnectionHandler> handlerFactory) {
     listener.startAccepting(tls, descriptors.getMaxAcceptedCount(), handlerFactory);
   }
 
   /** Stops every thread after its running task, and returns whether this is the first such call. */
   public boolean abort() {
     workers.abort();
-    loops.forEach(ThreadedLoop::abort);
+    loop.abort();
     return !isAborted.getAndSet(true);
   }
 
   /** Closes all sockets, and waits until every thread has ended. */
   @Override
   public void close() {
-    loops.forEach(ThreadedLoop::close);
+    loop.close();
     workers.close();
   }
 
