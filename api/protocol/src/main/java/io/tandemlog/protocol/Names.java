@@ -58,9 +58,16 @@ public final class Names {
 
   /** Returns the name's hash: 64-bit FNV-1a, then the MurmurHash3 finalizer. It never changes. */
   public static long hashName(byte[] name) {
+    return hashName(name, 0, name.length);
+  }
+
+  /**
+   * Returns the hash of the name that is {@code length} bytes at {@code index} of {@code array}.
+   */
+  public static long hashName(byte[] array, int index, int length) {
     long hash = 0xCBF29CE484222325L;
-    for (byte next : name) {
-      hash = (hash ^ (next & 0xFF)) * 0x100000001B3L;
+    for (int i = index; i < index + length; i++) {
+      hash = (hash ^ (array[i] & 0xFF)) * 0x100000001B3L;
     }
     hash = (hash ^ (hash >>> 33)) * 0xFF51AFD7ED558CCDL;
     hash = (hash ^ (hash >>> 33)) * 0xC4CEB9FE1A85EC53L;
@@ -69,6 +76,16 @@ public final class Names {
 
   /** Returns the partition whose range of the hash's upper 32 bits contains the stream. */
   public static int getPartition(byte[] name, int partitionCount) {
-    return (int) (((hashName(name) >>> 32) * partitionCount) >>> 32);
+    return getPartitionOfHash(getRoutingHash(hashName(name)), partitionCount);
+  }
+
+  /** Returns the upper 32 bits of the name's hash, which alone decide its partition. */
+  public static int getRoutingHash(long nameHash) {
+    return (int) (nameHash >>> 32);
+  }
+
+  /** Returns the partition whose range contains the unsigned {@code routingHash}. */
+  public static int getPartitionOfHash(int routingHash, int partitionCount) {
+    return (int) ((Integer.toUnsignedLong(routingHash) * partitionCount) >>> 32);
   }
 }

@@ -1,6 +1,7 @@
 package io.tandemlog.server.kernel;
 
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** One loop's view of the cluster. It may be stale: safety never depends on it. */
 public interface ClusterView {
@@ -43,6 +44,11 @@ public interface ClusterView {
    */
   default int getHistoryEpoch(int partitionId) {
     return 0;
+  }
+
+  /** Returns the highest epoch of all partitions. A recovery with data loss must exceed it. */
+  default int getHighestHistoryEpoch() {
+    return IntStream.range(0, getPartitionCount()).map(this::getHistoryEpoch).max().orElse(0);
   }
 
   /** Returns whether the node was removed, replaced or declared lost. */

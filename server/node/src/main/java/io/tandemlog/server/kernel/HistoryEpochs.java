@@ -16,8 +16,9 @@ public final class HistoryEpochs {
     return (long) epoch << Integer.SIZE;
   }
 
-  /** Returns the byte by which clients know the epoch. It is never 0. */
-  public static byte getHistoryId(int epoch) {
-    return (byte) (epoch % 255 + 1);
+  /** Returns the byte by which clients know a partition's and a stream's epoch. It is never 0. */
+  public static byte getHistoryId(int partitionEpoch, byte streamEpoch) {
+    // A recovery raises partitionEpoch and can lower streamEpoch, so a plain sum could repeat.
+    return (byte) ((partitionEpoch + 101 * Byte.toUnsignedInt(streamEpoch)) % 255 + 1);
   }
 }

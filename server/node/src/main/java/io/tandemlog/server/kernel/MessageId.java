@@ -42,9 +42,6 @@ public enum MessageId {
   // The commit protocol.
   PREPARE(64),
   VOTE(65),
-  QUERY(66),
-  PUBLISHED(67),
-  SETTLED(68),
   RESULT(69),
   FINISH(70),
 

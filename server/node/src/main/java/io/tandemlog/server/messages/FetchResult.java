@@ -9,7 +9,8 @@ import io.tandemlog.protocol.Wire;
  * @param records {@code timestamp:i64 length stored_record} for each. The record that would exceed
  *     the request's {@code maxBytes} ends the result after its length.
  */
-public record FetchResult(long firstOffset, long nextOffset, boolean isDeleted, ByteBuf records) {
+public record FetchResult(
+    long firstOffset, long nextOffset, boolean isDeleted, int epoch, ByteBuf records) {
   /** Iterates over a result's records, and consumes them. */
   public static final class RecordCursor {
     private final ByteBuf input;
@@ -53,10 +54,10 @@ public record FetchResult(long firstOffset, long nextOffset, boolean isDeleted, 
 
   /** Starts a result. The caller appends the records, each after {@link #writeRecordHeader}. */
   public static void writeHeader(
-      ByteBuf output, long firstOffset, long nextOffset, boolean isDeleted) {
+      ByteBuf output, long firstOffset, long nextOffset, boolean isDeleted, int epoch) {
     Wire.writeVarint(output, firstOffset);
     Wire.writeVarint(output, nextOffset);
-    output.writeBoolean(isDeleted);
+    Wire.writeVarint(output.writeBoolean(isDeleted), epoch);
   }
 
   public static void writeRecordHeader(ByteBuf output, long timestamp, int length) {
@@ -69,7 +70,12 @@ public record FetchResult(long firstOffset, long nextOffset, boolean isDeleted, 
 
   static FetchResult read(ByteBuf input) {
     FetchResult result =
-        new FetchResult(Wire.readVarint(input), Wire.readVarint(input), input.readBoolean(), input);
+        new FetchResult(
+            Wire.readVarint(input),
+            Wire.readVarint(input),
+            input.readBoolean(),
+            Wire.readVarintAsInt(input),
+            input);
     int recordsIndex = input.readerIndex();
     RecordCursor cursor = result.openCursor();
     while (cursor.advance() && cursor.hasRecord) {
@@ -80,7 +86,7 @@ public record FetchResult(long firstOffset, long nextOffset, boolean isDeleted, 
   }
 
   void write(ByteBuf output) {
-    writeHeader(output, firstOffset, nextOffset, isDeleted);
+    writeHeader(output, firstOffset, nextOffset, isDeleted, epoch);
     output.writeBytes(records);
   }
 }

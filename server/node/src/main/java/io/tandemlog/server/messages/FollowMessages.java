@@ -21,16 +21,19 @@ public final class FollowMessages {
 
   private FollowMessages() {}
 
-  /** The end of a stream. */
-  public record Tail(long nextOffset, boolean isDeleted) {
-
+  /**
+   * The end of a stream.
+   *
+   * @param epoch how often a recovery with data loss may have changed offsets that were delivered
+   */
+  public record Tail(long nextOffset, boolean isDeleted, int epoch) {
     private static Tail read(ByteBuf input) {
-      return new Tail(Wire.readVarint(input), input.readBoolean());
+      return new Tail(Wire.readVarint(input), input.readBoolean(), Wire.readVarintAsInt(input));
     }
 
     private void write(ByteBuf output) {
       Wire.writeVarint(output, nextOffset);
-      output.writeBoolean(isDeleted);
+      Wire.writeVarint(output.writeBoolean(isDeleted), epoch);
     }
   }
 

@@ -15,6 +15,7 @@ public final class LiveRecord {
 
   private int partitionId;
   private StreamName name = new StreamName(new byte[0]);
+  private int epoch;
   private long offset;
   private long timestamp;
   private ByteBuf storedRecord = Unpooled.EMPTY_BUFFER;
@@ -23,9 +24,10 @@ public final class LiveRecord {
 
   /** Starts a body. The caller appends the {@link StoredRecord}. */
   public static void writeHeader(
-      ByteBuf output, int partitionId, StreamName name, long offset, long timestamp) {
+      ByteBuf output, int partitionId, StreamName name, int epoch, long offset, long timestamp) {
     Wire.writeVarint(output, partitionId);
     name.writeName(output);
+    Wire.writeVarint(output, epoch);
     Wire.writeVarint(output, offset);
     output.writeLong(timestamp);
   }
@@ -36,6 +38,10 @@ public final class LiveRecord {
 
   public StreamName getName() {
     return name;
+  }
+
+  public int getEpoch() {
+    return epoch;
   }
 
   public long getOffset() {
@@ -53,6 +59,7 @@ public final class LiveRecord {
   private LiveRecord read(ByteBuf input) {
     partitionId = Wire.readVarintAsInt(input);
     name = StreamName.read(input);
+    epoch = Wire.readVarintAsInt(input);
     offset = Wire.readVarint(input);
     timestamp = input.readLong();
     StoredRecord.checkLayout(input, input.readableBytes());
@@ -61,7 +68,7 @@ public final class LiveRecord {
   }
 
   private void write(ByteBuf output) {
-    writeHeader(output, partitionId, name, offset, timestamp);
+    writeHeader(output, partitionId, name, epoch, offset, timestamp);
     output.writeBytes(storedRecord);
   }
 }

@@ -1,8 +1,6 @@
 package io.tandemlog.server.messages;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.ByteBufUtil;
 import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.storage.SharedLog;
@@ -18,34 +16,24 @@ public final class StoredRecord {
 
   private StoredRecord() {}
 
-  /**
-   * Returns the bytes between the checksum and the headers, which a transaction's records share.
-   */
-  public static byte[] encodePrefix(
-      ByteBufAllocator allocator, long clientId, long sequence, StreamName sender) {
-    // A heap buffer here would make the accessors polymorphic on the hot path.
-    ByteBuf output = allocator.buffer();
-    Wire.writeVarint(output.writeLong(clientId), sequence);
-    sender.writeName(output);
-    byte[] prefix = ByteBufUtil.getBytes(output);
-    output.release();
-    return prefix;
+  /** Writes the bytes between the checksum and the headers, which a transaction's records share. */
+  public static void writePrefix(ArrayWriter output, long clientId, long sequence, byte[] sender) {
+    output.writeLong(clientId).writeVarint(sequence).writeBytes(sender);
   }
 
   /** Returns the checksum of a record whose encoded headers and data are {@code content}. */
-  public static int computeChecksum(byte[] prefix, ByteBuffer content) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(prefix);
-    checksum.update(content);
-    return (int) checksum.getValue();
+  public static int computeChecksum(CRC32C scratch, ArrayWriter prefix, ByteBuffer content) {
+    scratch.reset();
+    scratch.update(prefix.getArray(), 0, prefix.getSize());
+    scratch.update(content);
+    return (int) scratch.getValue();
   }
 
   /** Appends a record of {@code length} bytes, whose headers and data are next in {@code input}. */
-  public static void write(ByteBuf output, int checksum, byte[] prefix, ByteBuf input, int length) {
-    output
-        .writeInt(checksum)
-        .writeBytes(prefix)
-        .writeBytes(input, length - CHECKSUM_BYTES - prefix.length);
+  public static void write(
+      ByteBuf output, int checksum, ArrayWriter prefix, ByteBuf input, int length) {
+    prefix.copyTo(output.writeInt(checksum));
+    output.writeBytes(input, length - CHECKSUM_BYTES - prefix.getSize());
   }
 
   /** Appends a record from the log, and returns whether it is there and intact. Blocks. */

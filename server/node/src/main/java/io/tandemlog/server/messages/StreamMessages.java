@@ -49,15 +49,16 @@ public final class StreamMessages {
     }
   }
 
-  /** A stream's state and its partition's clock. */
-  public record StatResult(long clockMicros, StreamState state) {
-
+  /** A stream's state and epoch, and its partition's clock. */
+  public record StatResult(long clockMicros, StreamState state, int epoch) {
     private static StatResult read(ByteBuf input) {
-      return new StatResult(input.readLong(), StreamState.readCompact(input));
+      return new StatResult(
+          input.readLong(), StreamState.readCompact(input), Wire.readVarintAsInt(input));
     }
 
     private void write(ByteBuf output) {
       state.write(output.writeLong(clockMicros));
+      Wire.writeVarint(output, epoch);
     }
   }
 

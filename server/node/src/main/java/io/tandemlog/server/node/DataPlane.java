@@ -24,9 +24,7 @@ import io.tandemlog.server.partition.maintenance.RecordRepair;
 import io.tandemlog.server.partition.retention.RetentionCoordinator;
 import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.StateCodec;
-import io.tandemlog.server.partition.state.Transaction;
 import io.tandemlog.server.replication.StateMachine;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -95,13 +93,14 @@ public final class DataPlane implements PartitionMetrics {
 
   @Override
   public int getInDoubtCount(int partitionId) {
-    return (int)
-        streamUnfinished(partitionId).filter(transaction -> !transaction.isDecided()).count();
+    PartitionState state = findState(partitionId);
+    return state == null ? 0 : state.getTransactions().countUndecided();
   }
 
-  /** Returns the number of transactions that are neither aborted nor settled in a partition. */
+  /** Returns the number of transactions that are live in a partition. */
   public int getUnfinishedCount(int partitionId) {
-    return (int) streamUnfinished(partitionId).count();
+    PartitionState state = findState(partitionId);
+    return state == null ? 0 : state.getTransactions().getCount();
   }
 
   @Override
@@ -119,19 +118,13 @@ public final class DataPlane implements PartitionMetrics {
   /** Returns the submit time below which a partition's replica here has forgotten all ids. */
   public long getHorizonMicros(int partitionId) {
     PartitionState state = findState(partitionId);
-    return state == null ? 0 : state.getTransactions().getHorizonMicros();
+    return state == null ? 0 : state.getClients().getHorizonMicros();
   }
 
   /** Returns a hash of a partition's replicated state, equal on replicas at one applied index. */
   public long computeStateHash(int partitionId) {
     PartitionState state = findState(partitionId);
     return state == null ? 0 : Names.hashName(StateCodec.encode(state));
-  }
-
-  private java.util.stream.Stream<Transaction> streamUnfinished(int partitionId) {
-    PartitionState state = findState(partitionId);
-    return (state == null ? List.<Transaction>of() : state.getTransactions().getUnfinished())
-        .stream();
   }
 
   private @Nullable PartitionState findState(int partitionId) {

@@ -1,6 +1,5 @@
 package io.tandemlog.server.partition;
 
-import io.tandemlog.server.kernel.CacheWarmer;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
@@ -39,10 +38,12 @@ public final class PartitionHost
 
   private static final long MAX_UNDO_BYTES = 32 << 20;
 
+  /** Each checkpoint encodes a partition's idle clients on the loop. */
+  private static final long MAX_IDLE_CLIENT_BYTES = 256 << 10;
+
   private static final long MAX_FIRST_KEY_EXPIRY_NANOS = TimeUnit.MINUTES.toNanos(30);
 
   public final LoopContext context;
-  final CacheWarmer cacheWarmer = new CacheWarmer();
   final LeaderSettings leaderSettings;
   final UndoQueue undoQueue;
   private final DataSettings settings;
@@ -65,6 +66,9 @@ public final class PartitionHost
             (int) Math.min(256 << 10, settings.admissionBytes() / 16),
             settings.admissionBytes(),
             settings.clientBufferBytes(),
+            Math.min(
+                MAX_IDLE_CLIENT_BYTES,
+                settings.memory().streamCacheBytes() / 8 / context.cluster().getPartitionCount()),
             settings.maintenanceInterval().toNanos());
     undoQueue =
         new UndoQueue(
@@ -124,6 +128,15 @@ public final class PartitionHost
         replica.getExpiredTimestamp(leaderSettings.keyWindowMicros()),
         leaderSettings.keyWindowMicros(),
         getShare(settings.keyFilterBytes()));
+  }
+
+  /** An archived client expires once the horizon has passed its last submit time. */
+  KeyPolicy getArchivePolicy(PartitionState state) {
+    return new KeyPolicy(
+        context.cluster().getClusterMicros(),
+        Math.max(state.getClients().getHorizonMicros(), Long.MIN_VALUE + 1) - 1,
+        leaderSettings.retryWindowMicros(),
+        getShare(settings.keyFilterBytes()) / 8);
   }
 
   @Override
@@ -188,11 +201,7 @@ public final class PartitionHost
             delayNanos,
             () -> {
               for (PartitionMachine machine : machines.values()) {
-                if (machine
-                    .state
-                    .getKeys()
-                    .getStored()
-                    .hasExpiredKeys(getKeyPolicy(machine.replica))) {
+                if (machine.hasExpiredKeys()) {
                   machine.replica.requestCheckpoint();
                 }
               }

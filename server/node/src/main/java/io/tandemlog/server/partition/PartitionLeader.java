@@ -1,10 +1,7 @@
 package io.tandemlog.server.partition;
 
-import io.netty.buffer.ByteBuf;
-import io.tandemlog.server.kernel.CacheWarmer;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
-import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.messages.FollowMessages;
 import io.tandemlog.server.messages.FollowMessages.Unsubscribe;
 import io.tandemlog.server.messages.RequestResponder;
@@ -18,10 +15,9 @@ import io.tandemlog.server.messages.StreamMessages.Trim;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.operation.CommitProtocol;
 import io.tandemlog.server.messages.operation.CursorChange;
-import io.tandemlog.server.messages.operation.TransactionId;
 import io.tandemlog.server.partition.commit.CommitDriver;
-import io.tandemlog.server.partition.commit.EntryWriter;
 import io.tandemlog.server.partition.commit.LeaderSettings;
+import io.tandemlog.server.partition.commit.PublicationListener;
 import io.tandemlog.server.partition.publish.LivePublisher;
 import io.tandemlog.server.partition.read.Explanation;
 import io.tandemlog.server.partition.read.ListingQueue;
@@ -34,16 +30,16 @@ import io.tandemlog.server.partition.retention.RetentionEnforcer;
 import io.tandemlog.server.partition.retention.RetentionMessages;
 import io.tandemlog.server.partition.state.PartitionObserver;
 import io.tandemlog.server.partition.state.PartitionState;
+import io.tandemlog.server.partition.state.PendingWrite;
 import io.tandemlog.server.partition.state.Stream;
-import io.tandemlog.server.partition.state.Transaction;
 import io.tandemlog.server.replication.Replica;
 import java.util.List;
 
 /** Everything that a replica does only while it leads. One instance lives for one term. */
-public final class PartitionLeader implements PartitionObserver {
+public final class PartitionLeader implements PartitionObserver, PublicationListener {
   private final LoopContext context;
   private final PartitionState state;
-  private final EntryWriter entries;
+
   private final CommitDriver commits;
   private final LivePublisher publisher;
   private final StreamBarriers barriers;
@@ -60,19 +56,18 @@ public final class PartitionLeader implements PartitionObserver {
       UndoQueue undoQueue) {
     this.context = context;
     this.state = state;
-    entries = new EntryWriter(context, replica, settings.targetEntryBytes());
-    commits = new CommitDriver(context, replica, state, entries, settings);
+    commits = new CommitDriver(context, replica, state, settings, this);
     publisher = new LivePublisher(context, state, settings.deliveryBudgetBytes());
-    barriers = new StreamBarriers(state, context.counters());
-    history = new StreamHistory(context.loop(), undoQueue, state.getClock());
-    requests = new StreamRequests(context, replica, state, entries, barriers, history);
-    listings = new ListingQueue(context, replica, state.getStreams());
+    barriers = new StreamBarriers(state.getStreams(), commits.getClock(), context.counters());
+    history = new StreamHistory(context.loop(), undoQueue, commits.getClock().getMicros());
+    requests = new StreamRequests(context, replica, state, commits, barriers, history);
+    listings = new ListingQueue(context, replica, state.getStreams(), commits);
     long batchBytes = settings.deliveryBudgetBytes() / 2 / context.cluster().getPartitionCount();
     retention =
         new RetentionEnforcer(
             context,
             state.getRetentionIndex(),
-            new RetentionAdapter(replica, state, entries, batchBytes));
+            new RetentionAdapter(replica, state, commits.getEntries(), batchBytes));
   }
 
   public void start() {
@@ -83,15 +78,14 @@ public final class PartitionLeader implements PartitionObserver {
   public void close() {
     state.setObserver(PartitionObserver.NONE);
     commits.close();
-    entries.close();
     publisher.close();
     barriers.close();
     listings.close();
     retention.close();
   }
 
-  public EntryWriter getEntries() {
-    return entries;
+  public CommitDriver getCommits() {
+    return commits;
   }
 
   public StreamHistory getHistory() {
@@ -101,12 +95,11 @@ public final class PartitionLeader implements PartitionObserver {
   /** Sets the handlers of the messages that go to the leader of a partition. */
   static void registerHandlers(LeaderRouter router) {
     router.register(
-        CommitProtocol.PREPARE, (leader, source, view) -> leader.commits.onPrepare(source, view));
-    router.register(CommitProtocol.VOTE, (leader, _, body) -> leader.commits.onVote(body));
-    router.register(
-        CommitProtocol.PUBLISHED, (leader, _, body) -> leader.commits.onPublished(body));
-    router.register(CommitProtocol.SETTLED, (leader, _, body) -> leader.commits.onSettled(body));
-    router.register(CommitProtocol.QUERY, (leader, _, body) -> leader.commits.onQuery(body));
+        CommitProtocol.PREPARE,
+        (leader, source, view) ->
+            leader.commits.onPrepare(
+                source, view.getPrepare(), view.getSeenTimestamp(), view.getPayload()));
+    router.register(CommitProtocol.VOTE, (leader, _, vote) -> leader.commits.onVote(vote));
     router.register(CommitProtocol.FINISH, (leader, _, finish) -> leader.commits.onFinish(finish));
     router.register(
         RetentionMessages.Poll.TYPE,
@@ -129,40 +122,17 @@ public final class PartitionLeader implements PartitionObserver {
             (responder, _) -> responder.sendResult(Lane.DELIVERY, leader.commits.isAnyDiskFull()));
   }
 
-  public void warmMessage(MessageId id, ByteBuf body, CacheWarmer warmer) {
-    if (id == MessageId.PREPARE) {
-      commits.warmPrepare(body, warmer);
-    } else {
-      commits.warmAttempt(TransactionId.read(body), warmer);
-    }
-  }
-
   public void onRouteReset(int partitionId) {
-    commits.getInDoubtResolver().onRouteReset(partitionId);
+    commits.onRouteReset(partitionId);
   }
 
   public void onPeerReset(int nodeId) {
-    commits.getInDoubtResolver().onPeerReset(nodeId);
+    commits.onPeerReset(nodeId);
     publisher.onPeerReset(nodeId);
   }
 
   public void onDeliveryLaneDrained(int nodeId) {
     publisher.onDrained(nodeId);
-  }
-
-  @Override
-  public void onIgnored(TransactionId id) {
-    commits.onIgnored(id);
-  }
-
-  @Override
-  public void warmProgress(TransactionId id, CacheWarmer warmer) {
-    commits.warmAttempt(id, warmer);
-  }
-
-  @Override
-  public void onProgress(Transaction transaction) {
-    commits.onProgress(transaction);
   }
 
   @Override
@@ -177,19 +147,21 @@ public final class PartitionLeader implements PartitionObserver {
 
   @Override
   public void beforeTrim(Stream stream) {
-    history.recordTrim(stream, state.getClock());
+    history.recordTrim(stream, commits.getClock().getMicros());
   }
 
   @Override
-  public void onWriteResolved(Stream stream, Transaction transaction) {
-    barriers.onWriteResolved(stream, transaction);
+  public void onTailChanged(Stream stream) {
+    publisher.publishTail(stream);
+  }
+
+  @Override
+  public void onWriteResolved(PendingWrite write) {
+    barriers.onWriteResolved(write);
   }
 
   @Override
   public void onStreamAdvanced(Stream stream) {
-    if (stream.isDeleted()) {
-      publisher.publishDeletion(stream);
-    }
     barriers.onStreamAdvanced(stream);
   }
 

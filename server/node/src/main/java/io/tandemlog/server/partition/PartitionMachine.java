@@ -29,15 +29,22 @@ public final class PartitionMachine implements StateMachine {
     this.host = host;
     this.replica = replica;
     this.state = state;
-    applier =
-        new EntryApplier(
-            state, host.context.loop().getAllocator(), host.cacheWarmer, replica::resumeApply);
+    applier = new EntryApplier(state, replica::resumeApply);
   }
 
   /** Builds the missing filters of the stored keys, one per job, so checkpoints run in between. */
   void loadKeyFilters() {
-    KeyPolicy policy = host.getKeyPolicy(replica);
-    StoredKeys keys = state.getKeys().getStored();
+    loadFilter(state.getClients().getArchive().getStored(), host.getArchivePolicy(state));
+    loadFilter(state.getKeys().getStored(), host.getKeyPolicy(replica));
+  }
+
+  /** Returns whether a checkpoint would delete idempotency keys or archived clients. */
+  boolean hasExpiredKeys() {
+    return state.getKeys().getStored().hasExpiredKeys(host.getKeyPolicy(replica))
+        || state.getClients().getArchive().getStored().hasExpiredKeys(host.getArchivePolicy(state));
+  }
+
+  private void loadFilter(StoredKeys keys, KeyPolicy policy) {
     if (!isLoadingFilter && !isClosed && keys.needsFilter(policy)) {
       isLoadingFilter = true;
       host.context
@@ -73,7 +80,7 @@ public final class PartitionMachine implements StateMachine {
       return false;
     }
     if (leader != null) {
-      leader.getEntries().onEntryApplied();
+      leader.getCommits().onEntryApplied();
     }
     requestCheckpointIfDue();
     return true;
@@ -96,7 +103,7 @@ public final class PartitionMachine implements StateMachine {
   @Override
   public void onProposeReady() {
     if (leader != null) {
-      leader.getEntries().proposeSealed();
+      leader.getCommits().getEntries().proposeSealed();
     }
   }
 
@@ -108,6 +115,7 @@ public final class PartitionMachine implements StateMachine {
         state,
         host.context.store(),
         host.getKeyPolicy(replica),
+        host.getArchivePolicy(state),
         () -> Cleaner.reportGarbage(host.context),
         this::onCheckpointWritten);
   }

@@ -2,10 +2,10 @@ package io.tandemlog.server.partition;
 
 import io.tandemlog.server.kernel.RetentionRule;
 import io.tandemlog.server.messages.StreamName;
-import io.tandemlog.server.messages.operation.Operation;
 import io.tandemlog.server.partition.commit.EntryWriter;
 import io.tandemlog.server.partition.retention.RetainedPartition;
 import io.tandemlog.server.partition.state.PartitionState;
+import io.tandemlog.server.partition.state.Rows;
 import io.tandemlog.server.replication.Replica;
 import java.util.List;
 
@@ -25,12 +25,12 @@ record RetentionAdapter(
 
   @Override
   public void appendTrim(StreamName name, long firstOffset) {
-    entries.append(new Operation.Trim(name, firstOffset));
+    Rows.writeTrim(entries.addRow(), name, firstOffset);
   }
 
   @Override
   public void whenApplied(Runnable callback) {
-    entries.whenApplied(callback);
+    entries.commitEntry(callback);
   }
 
   @Override

@@ -223,7 +223,11 @@ final class EntryRepair {
       onLogRewritten();
       if (mayBeCommitted) {
         // Offsets will be used again, so follows must end, as after any recovery with data loss.
-        long term = HistoryEpochs.getFirstTerm(HistoryEpochs.getEpoch(state.hardState.term()) + 1);
+        int epoch =
+            Math.max(
+                HistoryEpochs.getEpoch(state.hardState.term()),
+                host.cluster.getHighestHistoryEpoch());
+        long term = HistoryEpochs.getFirstTerm(epoch + 1);
         requireNonNull(group.getMember()).raft.onMessage(Raft.NO_MEMBER, new Resignation(term));
       }
     }

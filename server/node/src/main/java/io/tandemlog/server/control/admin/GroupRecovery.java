@@ -174,7 +174,8 @@ public final class GroupRecovery {
                           .map(nodeId -> requireNonNull(status.getReport(nodeId)))
                           .allMatch(report -> report.metadataVersion() == metadata.version()))
               .toList();
-      return () -> readyGroups.forEach(group -> requestRestart(group, isLost));
+      int reportedEpoch = findHighestEpoch(status);
+      return () -> readyGroups.forEach(group -> requestRestart(group, isLost, reportedEpoch));
     } else if (isControllerLost) {
       // Every other node has answered, and none has a newer version.
       ClusterMetadata recovered = metadata.startEpochWithout(lostIds);
@@ -183,10 +184,19 @@ public final class GroupRecovery {
     return () -> controller.requestDeclareLost(lostIds);
   }
 
-  private void requestRestart(LostGroup group, IntPredicate isLost) {
+  private static int findHighestEpoch(ClusterStatus status) {
+    return status.getMetadata().placements().stream()
+        .flatMap(placement -> status.getReplicas(placement.groupId()).values().stream())
+        .mapToInt(replica -> HistoryEpochs.getEpoch(replica.term()))
+        .max()
+        .orElse(0);
+  }
+
+  private void requestRestart(LostGroup group, IntPredicate isLost, int reportedEpoch) {
     List<Integer> lostMemberIds =
         group.survivor().configuration().getMembers().stream().filter(isLost::test).toList();
-    int minEpoch = HistoryEpochs.getEpoch(routes.getTerm(group.groupId())) + 1;
+    // The epoch is also the commit protocol's recovery number, which all partitions share.
+    int minEpoch = Math.max(reportedEpoch, routes.getHighestEpoch()) + 1;
     context.sendMessage(
         group.survivorId(),
         RestartGroup.TYPE,

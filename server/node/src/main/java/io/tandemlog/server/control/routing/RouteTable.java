@@ -43,6 +43,11 @@ public final class RouteTable {
     return terms[ClusterMetadata.getGroupIndex(groupId, partitionCount)];
   }
 
+  /** Returns the highest history epoch in which this node has known a leader of any group. */
+  public int getHighestEpoch() {
+    return HistoryEpochs.getEpoch(Arrays.stream(terms).max().orElseThrow());
+  }
+
   public int countUnrouted() {
     return (int) Arrays.stream(leaders).filter(leaderId -> leaderId == NO_NODE).count();
   }

@@ -1,28 +1,31 @@
 package io.tandemlog.server.gateway.commit;
 
 import static io.tandemlog.server.gateway.output.InvalidRequestException.checkLimit;
-import static io.tandemlog.server.gateway.output.InvalidRequestException.readStreamName;
 import static io.tandemlog.server.gateway.output.InvalidRequestException.throwIfPresent;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.Names;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.gateway.output.InvalidRequestException;
 import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.kernel.security.Right;
+import io.tandemlog.server.messages.ArrayWriter;
 import io.tandemlog.server.messages.StoredRecord;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.operation.CursorChange;
 import io.tandemlog.server.messages.operation.IdempotencyKey;
 import io.tandemlog.server.messages.operation.Prepare;
+import io.tandemlog.server.messages.operation.PrepareHeader;
 import io.tandemlog.server.messages.operation.StreamWrite;
-import io.tandemlog.server.messages.operation.TransactionId;
+import io.tandemlog.server.messages.operation.WriteConditions;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,184 +35,285 @@ import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** A validated COMMIT frame, which it splits into one PREPARE message per partition. */
-final class CommitFrame {
-  private final ByteBuf body;
-  private final TransactionId id;
-  private final long previousDistance;
-  private final long watermarkDistance;
-  private final long submitMicros;
-  private final long seenTimestamp;
-  private final StreamName sender;
-  private final byte[] recordPrefix;
-  private final @Nullable IdempotencyKey key;
-  private final int coordinator;
+/**
+ * Validates a COMMIT frame, and splits it into one PREPARE message per partition. A gateway reuses
+ * one instance for all frames.
+ */
+public final class CommitFrame {
+  private final int partitionCount;
+  private final PrepareHeader header = new PrepareHeader();
+  private final CRC32C recordChecksum = new CRC32C();
+  private final ArrayWriter recordPrefix = new ArrayWriter();
+  private final ArrayWriter encodedWrites = new ArrayWriter();
+  private final ArrayWriter encodedPrepare = new ArrayWriter();
 
-  /** Sorted by partition. */
-  private final Part[] parts;
+  /** By stream index. Those from {@code streamCount} on are left from earlier frames. */
+  private final List<Part> parts = new ArrayList<>();
 
-  private int recordCount;
+  /** The partition id in the upper half and the stream index in the lower, ascending. */
+  private final long[] sortedParts = new long[Limits.MAX_TRANSACTION_STREAMS];
+
+  private final int[] routingHashes = new int[Limits.MAX_TRANSACTION_STREAMS];
+
+  // By record, in the order of the frame.
+  private final IntArrayList recordLengths = new IntArrayList();
+  private final IntArrayList checksums = new IntArrayList();
+
+  private ByteBuf body = Unpooled.EMPTY_BUFFER;
+  private long previousDistance;
+  private long seenTimestamp;
+  private @Nullable IdempotencyKey key;
+  private int senderHash;
+  private int coordinator;
+  private int participantCount;
+  private int streamCount;
   private int cursorCount;
   private long recordBytes;
 
   /** Covers all that the transmissions of one id must share. Payloads enter by their checksums. */
   private long contentDigest;
 
-  /** A stream's write, whose encoded records start at {@code recordsIndex} in the frame. */
-  @SuppressWarnings("ArrayRecordComponent")
-  private record Part(int partitionId, StreamWrite write, int recordsIndex, int[] checksums) {}
+  /** Where one stream's write is. */
+  private static final class Part {
+    byte[] name = {};
 
-  /** Parses {@code body} from the field after the sequence. */
-  CommitFrame(TransactionId id, ByteBuf body, int partitionCount, Access access)
+    // Its range in encodedWrites.
+    int startIndex;
+    int endIndex;
+
+    // Its range in recordLengths and checksums.
+    int firstRecord;
+    int endRecord;
+
+    /** Where its records start in the frame. */
+    int recordsIndex;
+
+    int payloadBytes;
+  }
+
+  public CommitFrame(int partitionCount) {
+    this.partitionCount = partitionCount;
+  }
+
+  /**
+   * Parses {@code frameBody} from the field after the sequence. It must stay valid while in use.
+   */
+  void parseBody(long clientId, long sequence, ByteBuf frameBody, Access access)
       throws InvalidRequestException {
-    this.body = body;
-    this.id = id;
+    body = frameBody;
+    header.clientId = clientId;
+    header.sequence = sequence;
     previousDistance = readDistance("previous_distance");
-    watermarkDistance = readDistance("watermark_distance");
-    submitMicros = Wire.readLong(body);
+    header.watermark = sequence - readDistance("watermark_distance");
+    header.submitMicros = Wire.readLong(body);
     seenTimestamp = Wire.readLong(body);
     byte[] keyName = Wire.readBytes(body);
     int contentIndex = body.readerIndex();
-    sender = readStreamName(body, access, Right.SENDER);
-    coordinator = sender.getPartition(partitionCount);
-    recordPrefix =
-        StoredRecord.encodePrefix(body.alloc(), id.getClientId(), id.getSequence(), sender);
-    addToDigest(submitMicros);
+    byte[] sender = readStreamName();
+    throwIfPresent(access.checkStream(Right.SENDER, sender));
+    StoredRecord.writePrefix(recordPrefix.clear(), clientId, sequence, sender);
+    contentDigest = 0;
+    addToDigest(header.submitMicros);
     addToDigest(Arrays.hashCode(keyName));
-    addToDigest(sender.hashCode());
-    int streamCount = Wire.readLength(body);
-    checkLimit("the transaction's stream count", streamCount, Limits.MAX_TRANSACTION_STREAMS);
-    if (streamCount == 0) {
-      throw new InvalidRequestException("the transaction has no append and no cursor");
-    }
-    parts = new Part[streamCount];
-    for (int i = 0; i < streamCount; i++) {
-      parts[i] = readPart(i, partitionCount, access);
-    }
-    checkDistinctStreams();
-    Arrays.sort(parts, Comparator.comparingInt(Part::partitionId));
+    senderHash = hashStreamName(sender);
+    coordinator = Names.getPartitionOfHash(senderHash, partitionCount);
+    readParts(access);
+    header.contentDigest = Long.hashCode(contentDigest);
+    key = null;
     if (keyName.length > 0) {
       throwIfPresent(Names.checkName("idempotency key", keyName));
+      key = IdempotencyKey.of(sender, keyName, computeKeyDigest(contentIndex));
     }
-    key =
-        keyName.length == 0
-            ? null
-            : IdempotencyKey.of(sender, keyName, computeKeyDigest(contentIndex));
   }
 
   long getSubmitMicros() {
-    return submitMicros;
+    return header.submitMicros;
   }
 
   /** Returns the touched partitions: the coordinator, and then the others in ascending order. */
   int[] listPartitions() {
-    int[] partitions = new int[parts.length + 1];
+    int[] partitions = new int[1 + participantCount];
     partitions[0] = coordinator;
-    int count = 1;
-    for (Part part : parts) {
-      if (part.partitionId != coordinator && part.partitionId != partitions[count - 1]) {
-        partitions[count++] = part.partitionId;
+    for (int i = 0, count = 1; i < streamCount; i++) {
+      if (startsParticipant(i)) {
+        partitions[count++] = getSortedPartition(i);
       }
     }
-    return Arrays.copyOf(partitions, count);
+    return partitions;
   }
 
-  /** Writes the PREPARE message for one of {@code partitions}, from {@link #listPartitions}. */
-  void writePrepare(ByteBuf output, int partitionId, int[] partitions) {
+  /** Writes the PREPARE message for one of the partitions from {@link #listPartitions}. */
+  void writePrepare(ByteBuf output, int partitionId, boolean survivesFailure) {
     int start = findFirstPart(partitionId);
     int end = findFirstPart(partitionId + 1);
-    StreamWrite[] writes = new StreamWrite[end - start];
+    header.writeCount = end - start;
+    header.payloadBytes = 0;
     for (int i = start; i < end; i++) {
-      writes[i - start] = parts[i].write;
+      header.payloadBytes += getSortedPart(i).payloadBytes;
     }
-    boolean isCoordinator = partitionId == coordinator;
-    long sequence = id.getSequence();
-    new Prepare(
-            id,
-            submitMicros,
-            Long.hashCode(contentDigest),
-            sequence - watermarkDistance,
-            isCoordinator,
-            isCoordinator
-                ? Arrays.copyOfRange(partitions, 1, partitions.length)
-                : new int[] {coordinator},
-            isCoordinator && previousDistance != 0 ? sequence - previousDistance : 0,
-            isCoordinator ? parts.length : 0,
-            isCoordinator ? key : null,
-            writes)
-        .write(output.writeLong(seenTimestamp), 0);
+    if (partitionId == coordinator) {
+      startCoordinatorPrepare(survivesFailure);
+    } else {
+      // With a predecessor, a withheld vote would make the sender's chain serial.
+      header.flags = participantCount == 1 && previousDistance == 0 ? Prepare.VOTES_LAST_FLAG : 0;
+      header.writeHeader(encodedPrepare.clear());
+      Prepare.writeRouting(encodedPrepare, senderHash, 0, routingHashes, 0);
+    }
     for (int i = start; i < end; i++) {
-      body.readerIndex(parts[i].recordsIndex);
-      int[] lengths = parts[i].write.recordLengths();
-      for (int j = 0; j < lengths.length; j++) {
-        StoredRecord.write(output, parts[i].checksums[j], recordPrefix, body, lengths[j]);
+      Part part = getSortedPart(i);
+      encodedPrepare.writeRange(encodedWrites.getArray(), part.startIndex, part.endIndex);
+    }
+    Wire.writeVarint(output.writeLong(seenTimestamp), encodedPrepare.getSize());
+    encodedPrepare.copyTo(output);
+    for (int i = start; i < end; i++) {
+      Part part = getSortedPart(i);
+      body.readerIndex(part.recordsIndex);
+      for (int j = part.firstRecord; j < part.endRecord; j++) {
+        StoredRecord.write(
+            output, checksums.getInt(j), recordPrefix, body, recordLengths.getInt(j));
       }
     }
   }
 
-  /** Returns the index of the first part whose partition is at least {@code partitionId}. */
-  private int findFirstPart(int partitionId) {
-    int low = 0;
-    int high = parts.length;
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (parts[middle].partitionId < partitionId) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
+  private void startCoordinatorPrepare(boolean survivesFailure) {
+    header.flags =
+        Prepare.COORDINATOR_FLAG
+            | (key == null ? 0 : Prepare.KEY_FLAG)
+            | (survivesFailure ? Prepare.SURVIVES_FAILURE_FLAG : 0);
+    header.writeHeader(encodedPrepare.clear());
+    Prepare.writeRouting(encodedPrepare, senderHash, previousDistance, routingHashes, streamCount);
+    if (key != null) {
+      key.write(encodedPrepare);
     }
-    return low;
+  }
+
+  private Part getSortedPart(int index) {
+    return parts.get((int) sortedParts[index]);
+  }
+
+  private int getSortedPartition(int index) {
+    return (int) (sortedParts[index] >> Integer.SIZE);
+  }
+
+  private boolean startsParticipant(int index) {
+    int partitionId = getSortedPartition(index);
+    return partitionId != coordinator
+        && (index == 0 || partitionId != getSortedPartition(index - 1));
+  }
+
+  /** Returns the index of the first sorted part whose partition is at least {@code partitionId}. */
+  private int findFirstPart(int partitionId) {
+    int index =
+        Arrays.binarySearch(sortedParts, 0, streamCount, (long) partitionId << Integer.SIZE);
+    return index < 0 ? -1 - index : index;
   }
 
   private long readDistance(String field) throws InvalidRequestException {
     long distance = Wire.readVarint(body);
-    if (distance < 0 || distance >= id.getSequence()) {
+    if (distance < 0 || distance >= header.sequence) {
       throw new InvalidRequestException(
-          field + " " + distance + " must be below the positive sequence " + id.getSequence());
+          field + " " + distance + " must be below the positive sequence " + header.sequence);
     }
     return distance;
   }
 
-  private Part readPart(int streamIndex, int partitionCount, Access access)
-      throws InvalidRequestException {
-    StreamName name = readStreamName(body);
-    long expectedOffset = Wire.readVarint(body) - 1;
-    List<CursorChange> cursors = readCursors();
-    int count = Wire.readLength(body);
-    recordCount += count;
-    checkLimit("the transaction's record count", recordCount, Limits.MAX_TRANSACTION_RECORDS);
-    if (expectedOffset < StreamWrite.ANY_OFFSET) {
-      throw new InvalidRequestException(
-          "the expected offset of stream \"" + name + "\" is negative");
-    }
-    if (count == 0 && (cursors.isEmpty() || expectedOffset != StreamWrite.ANY_OFFSET)) {
-      throw new InvalidRequestException("stream \"" + name + "\" needs a record");
-    }
-    if (count > 0) {
-      throwIfPresent(access.checkStream(Right.APPEND, name.getBytes()));
-    }
-    if (!cursors.isEmpty()) {
-      throwIfPresent(access.checkStream(Right.SENDER, name.getBytes()));
-    }
-    int recordsIndex = body.readerIndex();
-    int[] recordLengths = new int[count];
-    int[] checksums = new int[count];
-    addToDigest(name.hashCode());
-    addToDigest(expectedOffset);
-    for (int i = 0; i < count; i++) {
-      int index = body.readerIndex();
-      int length = skipRecord();
-      recordLengths[i] = StoredRecord.CHECKSUM_BYTES + recordPrefix.length + length;
-      checksums[i] = StoredRecord.computeChecksum(recordPrefix, body.nioBuffer(index, length));
-      addToDigest(checksums[i]);
-    }
-    StreamWrite write = new StreamWrite(streamIndex, name, expectedOffset, cursors, recordLengths);
-    return new Part(name.getPartition(partitionCount), write, recordsIndex, checksums);
+  private byte[] readStreamName() throws InvalidRequestException {
+    byte[] name = Wire.readBytes(body);
+    throwIfPresent(Names.checkStreamName(name));
+    return name;
+  }
+
+  /** Adds the name to the digest, and returns its routing hash. */
+  private int hashStreamName(byte[] name) {
+    long hash = Names.hashName(name);
+    addToDigest((int) hash);
+    return Names.getRoutingHash(hash);
   }
 
   private void addToDigest(long value) {
     contentDigest = HashCommon.mix(contentDigest + value);
+  }
+
+  private void readParts(Access access) throws InvalidRequestException {
+    streamCount = Wire.readLength(body);
+    checkLimit("the transaction's stream count", streamCount, Limits.MAX_TRANSACTION_STREAMS);
+    if (streamCount == 0) {
+      throw new InvalidRequestException("the transaction has no append and no cursor");
+    }
+    encodedWrites.clear();
+    recordLengths.clear();
+    checksums.clear();
+    cursorCount = 0;
+    recordBytes = 0;
+    for (int i = 0; i < streamCount; i++) {
+      if (i == parts.size()) {
+        parts.add(new Part());
+      }
+      readPart(i, access);
+      sortedParts[i] =
+          (long) Names.getPartitionOfHash(routingHashes[i], partitionCount) << Integer.SIZE | i;
+    }
+    Arrays.sort(sortedParts, 0, streamCount);
+    checkDistinctStreams();
+    participantCount = 0;
+    for (int i = 0; i < streamCount; i++) {
+      participantCount += startsParticipant(i) ? 1 : 0;
+    }
+  }
+
+  private void readPart(int streamIndex, Access access) throws InvalidRequestException {
+    byte[] name = readStreamName();
+    long expectedOffset = Wire.readVarint(body) - 1;
+    List<CursorChange> cursors = readCursors();
+    int count = Wire.readLength(body);
+    checkLimit(
+        "the transaction's record count",
+        (long) recordLengths.size() + count,
+        Limits.MAX_TRANSACTION_RECORDS);
+    if (expectedOffset < WriteConditions.ANY_OFFSET) {
+      throw new InvalidRequestException(
+          "the expected offset of stream \"" + new StreamName(name) + "\" is negative");
+    }
+    if (count == 0 && (cursors.isEmpty() || expectedOffset != WriteConditions.ANY_OFFSET)) {
+      throw new InvalidRequestException("stream \"" + new StreamName(name) + "\" needs a record");
+    }
+    if (count > 0) {
+      throwIfPresent(access.checkStream(Right.APPEND, name));
+    }
+    if (!cursors.isEmpty()) {
+      throwIfPresent(access.checkStream(Right.SENDER, name));
+    }
+    routingHashes[streamIndex] = hashStreamName(name);
+    addToDigest(expectedOffset);
+    Part part = parts.get(streamIndex);
+    part.name = name;
+    part.startIndex = encodedWrites.getSize();
+    boolean hasConditions = expectedOffset != WriteConditions.ANY_OFFSET || !cursors.isEmpty();
+    StreamWrite.writeStart(encodedWrites, name, streamIndex, count, hasConditions);
+    readRecords(part, count);
+    if (hasConditions) {
+      new WriteConditions(expectedOffset, cursors).write(encodedWrites);
+    }
+    part.endIndex = encodedWrites.getSize();
+  }
+
+  private void readRecords(Part part, int count) throws InvalidRequestException {
+    part.recordsIndex = body.readerIndex();
+    part.firstRecord = recordLengths.size();
+    part.endRecord = part.firstRecord + count;
+    part.payloadBytes = 0;
+    for (int i = 0; i < count; i++) {
+      int index = body.readerIndex();
+      int length = skipRecord();
+      int checksum =
+          StoredRecord.computeChecksum(recordChecksum, recordPrefix, viewBody(index, length));
+      int storedLength = StoredRecord.CHECKSUM_BYTES + recordPrefix.getSize() + length;
+      addToDigest(checksum);
+      checksums.add(checksum);
+      recordLengths.add(storedLength);
+      encodedWrites.writeVarint(storedLength);
+      part.payloadBytes += storedLength;
+    }
   }
 
   private List<CursorChange> readCursors() throws InvalidRequestException {
@@ -259,24 +363,32 @@ final class CommitFrame {
   }
 
   private void checkDistinctStreams() throws InvalidRequestException {
-    if (parts.length == 1 || (parts.length == 2 && parts[0].partitionId != parts[1].partitionId)) {
+    if (streamCount == 1 || (streamCount == 2 && routingHashes[0] != routingHashes[1])) {
       return;
     }
     Set<StreamName> names = new HashSet<>();
-    for (Part part : parts) {
-      if (!names.add(part.write.name())) {
-        throw new InvalidRequestException("stream \"" + part.write.name() + "\" appears twice");
+    for (Part part : parts.subList(0, streamCount)) {
+      StreamName name = new StreamName(part.name);
+      if (!names.add(name)) {
+        throw new InvalidRequestException("stream \"" + name + "\" appears twice");
       }
     }
   }
 
   /** Two checksums with different polynomials make 64 bits. Both are hardware-accelerated. */
   private long computeKeyDigest(int contentIndex) {
-    ByteBuffer content = body.nioBuffer(contentIndex, body.readerIndex() - contentIndex);
+    int length = body.readerIndex() - contentIndex;
     CRC32C upperHalf = new CRC32C();
     CRC32 lowerHalf = new CRC32();
-    upperHalf.update(content.duplicate());
-    lowerHalf.update(content);
+    upperHalf.update(viewBody(contentIndex, length));
+    lowerHalf.update(viewBody(contentIndex, length));
     return upperHalf.getValue() << Integer.SIZE | lowerHalf.getValue();
+  }
+
+  /** Returns a view that is valid until the next access to the frame. */
+  private ByteBuffer viewBody(int index, int length) {
+    return body.nioBufferCount() == 1
+        ? body.internalNioBuffer(index, length)
+        : body.nioBuffer(index, length);
   }
 }

@@ -17,8 +17,7 @@ import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.messages.operation.CommitProtocol;
-import io.tandemlog.server.messages.operation.Operation;
-import io.tandemlog.server.messages.operation.TransactionId;
+import io.tandemlog.server.messages.operation.Finish;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -43,6 +42,8 @@ public final class ConnectionCommits {
 
   private final LoopContext context;
   private final FullPartitions fullPartitions;
+  private final CommitFrame frame;
+  private final boolean survivesFailure;
   private final ClientOutput output;
   private final CommitBudget budget;
   private final long clientId;
@@ -54,7 +55,7 @@ public final class ConnectionCommits {
   /** The partitions for which a transaction was refused because they had no leader. */
   private final BitSet awaitedPartitions = new BitSet();
 
-  private Operation.@Nullable Finish unforwardedFinish;
+  private @Nullable Finish unforwardedFinish;
   private long highestSequence;
   private long inFlightBytes;
   private long grantedWindowBytes;
@@ -67,10 +68,14 @@ public final class ConnectionCommits {
   public ConnectionCommits(
       LoopContext context,
       FullPartitions fullPartitions,
+      CommitFrame frame,
       ClientOutput output,
       CommitBudget budget,
       long clientId,
+      boolean survivesFailure,
       Access access) {
+    this.frame = frame;
+    this.survivesFailure = survivesFailure;
     this.access = access;
     this.context = context;
     this.fullPartitions = fullPartitions;
@@ -91,8 +96,7 @@ public final class ConnectionCommits {
     long nowNanos = context.loop().getNanos();
     activeUntilNanos = nowNanos + ACTIVE_NANOS;
     try {
-      TransactionId id = new TransactionId(clientId, sequence);
-      CommitFrame frame = new CommitFrame(id, body, context.cluster().getPartitionCount(), access);
+      frame.parseBody(clientId, sequence, body, access);
       int[] partitions = frame.listPartitions();
       InvalidRequestException.throwIfPresent(findRefusal(partitions, chargedBytes));
       if (isFarAhead(frame.getSubmitMicros())) {
@@ -105,7 +109,7 @@ public final class ConnectionCommits {
       inFlight.put(sequence, new InFlight(sequence, chargedBytes, partitions, nowNanos));
       addInFlightBytes(chargedBytes);
       highestSequence = Math.max(highestSequence, sequence);
-      sendPrepares(frame, partitions);
+      sendPrepares(partitions);
     } catch (InvalidRequestException e) {
       context.counters().increment("commit.refused_by_gateway." + e.getError().code());
       e.getError().write(beginResult(sequence).writeByte(CommitStatus.REFUSED));
@@ -137,7 +141,7 @@ public final class ConnectionCommits {
   }
 
   public void onFinished(ByteBuf body) {
-    Operation.Finish finish = Operation.Finish.read(clientId, body);
+    Finish finish = Finish.readFrame(clientId, body);
     if (finish.exceptions().length > Limits.MAX_FINISHED_EXCEPTIONS) {
       throw new MalformedFrameException(
           finish.exceptions().length
@@ -268,12 +272,12 @@ public final class ConnectionCommits {
     return nodeId != ClusterView.NO_NODE && !context.cluster().isPeerSuspect(nodeId);
   }
 
-  private void sendPrepares(CommitFrame frame, int[] partitions) {
+  private void sendPrepares(int[] partitions) {
     Messenger messenger = context.messenger();
     for (int partitionId : partitions) {
       int nodeId = context.cluster().getLeader(partitionId);
       ByteBuf message = messenger.begin(nodeId, partitionId, CommitProtocol.PREPARE);
-      frame.writePrepare(message, partitionId, partitions);
+      frame.writePrepare(message, partitionId, survivesFailure);
       messenger.end();
       touchedPartitions.set(partitionId);
     }
@@ -281,7 +285,7 @@ public final class ConnectionCommits {
 
   /** Lets the touched partitions forget. If this is lost, their horizon does so later. */
   private void forwardFinish() {
-    Operation.Finish finish = unforwardedFinish;
+    Finish finish = unforwardedFinish;
     if (finish == null) {
       return;
     }

@@ -78,9 +78,11 @@ final class ClientConnection implements ConnectionHandler {
             : new ConnectionCommits(
                 services.context(),
                 services.fullPartitions(),
+                services.commitFrame(),
                 output,
                 gateway.budget,
                 clientId,
+                /* survivesFailure= */ false,
                 access);
     follows = services == null ? null : services.follows().createConnectionFollows(output, access);
     lastHeardNanos = gateway.loop.getNanos();

@@ -11,6 +11,7 @@ import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.Welcome;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.server.gateway.commit.CommitBudget;
+import io.tandemlog.server.gateway.commit.CommitFrame;
 import io.tandemlog.server.gateway.commit.FullPartitions;
 import io.tandemlog.server.gateway.follow.ConnectionFollows;
 import io.tandemlog.server.gateway.follow.FollowMemory;
@@ -74,7 +75,8 @@ public final class Gateway {
             context,
             follows,
             new RequestServices(context, upstream, new ExplainRequests(context)),
-            new FullPartitions(context, upstream));
+            new FullPartitions(context, upstream),
+            new CommitFrame(context.cluster().getPartitionCount()));
     context.messenger().register(CommitProtocol.RESULT, (_, _, body) -> onResult(body));
     context
         .cluster()

@@ -1,5 +1,6 @@
 package io.tandemlog.server.gateway.connection;
 
+import io.tandemlog.server.gateway.commit.CommitFrame;
 import io.tandemlog.server.gateway.commit.FullPartitions;
 import io.tandemlog.server.gateway.follow.FollowService;
 import io.tandemlog.server.gateway.request.RequestServices;
@@ -10,4 +11,5 @@ record GatewayServices(
     LoopContext context,
     FollowService follows,
     RequestServices requests,
-    FullPartitions fullPartitions) {}
+    FullPartitions fullPartitions,
+    CommitFrame commitFrame) {}

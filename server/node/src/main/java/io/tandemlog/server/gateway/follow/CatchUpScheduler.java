@@ -250,16 +250,9 @@ final class CatchUpScheduler {
       owner.completeRequest(follow);
       releaseBudget(this);
       backoffLevelsByPartition.remove(subscription.partitionId);
-      long firstOffset = result.firstOffset();
-      boolean isDeleted = result.isDeleted();
-      boolean hasRecords = result.records().isReadable();
-      offerRecords(result);
-      if (!hasRecords && !isDeleted && follow.nextOffset < firstOffset) {
-        owner.end(
-            follow, ErrorDetail.ofTrimmed(subscription.toString(), follow.nextOffset, firstOffset));
+      if (subscription.acceptEpoch(result.epoch()) && follow.getPhase() == Follow.Phase.FETCHING) {
+        deliverResult(result);
       }
-
-      subscription.updateTail(result.nextOffset(), isDeleted);
       if (follow.getPhase() == Follow.Phase.FETCHING) {
         follow.setPhase(Follow.Phase.IDLE);
         if (follow.nextOffset < subscription.tailOffset && isNextTurnUrgent()) {
@@ -268,6 +261,17 @@ final class CatchUpScheduler {
           owner.advanceFollow(follow);
         }
       }
+    }
+
+    private void deliverResult(FetchResult result) {
+      long firstOffset = result.firstOffset();
+      boolean hasRecords = result.records().isReadable();
+      offerRecords(result);
+      if (!hasRecords && !result.isDeleted() && follow.nextOffset < firstOffset) {
+        follow.owner.end(
+            follow, ErrorDetail.ofTrimmed(subscription.toString(), follow.nextOffset, firstOffset));
+      }
+      subscription.updateTail(result.nextOffset(), result.isDeleted());
     }
 
     /**

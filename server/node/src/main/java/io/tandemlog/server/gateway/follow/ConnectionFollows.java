@@ -278,7 +278,7 @@ public final class ConnectionFollows {
   void endWithHistoryChange(Follow follow, Subscription subscription) {
     service.context.counters().increment("follow.history_changed");
     String message =
-        "partition %d was recovered with data loss, so stream \"%s\" may now have other records at offsets that this follow has delivered"
+        "a recovery with data loss has affected partition %d, so stream \"%s\" may now have other records at offsets that this follow has delivered"
             .formatted(subscription.partitionId, subscription);
     end(
         follow,
@@ -296,7 +296,7 @@ public final class ConnectionFollows {
 
   private byte getHistoryId(Subscription subscription) {
     return HistoryEpochs.getHistoryId(
-        service.context.cluster().getHistoryEpoch(subscription.partitionId));
+        service.context.cluster().getHistoryEpoch(subscription.partitionId), subscription.epoch);
   }
 
   private boolean endIfHistoryChanged(Follow follow, Subscription subscription) {
@@ -373,6 +373,10 @@ public final class ConnectionFollows {
           @Override
           protected void onResult(StatResult result) {
             completeRequest(follow);
+            if (!subscription.acceptEpoch(result.epoch())) {
+              resolveStart(follow, startKind, startValue, cursorName);
+              return;
+            }
             if (endIfHistoryChanged(follow, subscription)) {
               return;
             }

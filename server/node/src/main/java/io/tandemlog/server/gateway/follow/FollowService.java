@@ -120,7 +120,7 @@ public final class FollowService {
   private void onLiveRecord(int sourceNodeId, LiveRecord live) {
     Subscription subscription =
         findOrUnsubscribe(sourceNodeId, live.getPartitionId(), live.getName());
-    if (subscription == null) {
+    if (subscription == null || !subscription.acceptEpoch(live.getEpoch())) {
       return;
     }
     long offset = live.getOffset();
@@ -134,7 +134,7 @@ public final class FollowService {
   private void onTail(int sourceNodeId, TailChange change) {
     Subscription subscription =
         findOrUnsubscribe(sourceNodeId, change.partitionId(), change.name());
-    if (subscription != null) {
+    if (subscription != null && subscription.acceptEpoch(change.tail().epoch())) {
       subscription.updateTail(change.tail().nextOffset(), change.tail().isDeleted());
     }
   }

@@ -145,8 +145,10 @@ final class PartitionSubscriptions {
       outstanding.remove(this);
       for (int i = 0; i < members.size(); i++) {
         Subscription subscription = members.get(i);
+        Tail tail = tails.get(i);
         // Follows that were behind while the partition had no leader can fetch again.
-        if (!subscription.updateTail(tails.get(i).nextOffset(), tails.get(i).isDeleted())) {
+        if (subscription.acceptEpoch(tail.epoch())
+            && !subscription.updateTail(tail.nextOffset(), tail.isDeleted())) {
           subscription.advanceFollows();
         }
       }

@@ -15,6 +15,9 @@ final class Subscription extends StreamName {
   boolean isDeleted;
   @Nullable Follow firstFollow;
 
+  /** The low bits of the highest epoch that a replica has reported for the stream. */
+  byte epoch;
+
   Subscription(StreamName name, int partitionId) {
     super(name);
     this.partitionId = (short) partitionId;
@@ -45,6 +48,22 @@ final class Subscription extends StreamName {
 
   boolean isEnded() {
     return firstFollow == null;
+  }
+
+  /**
+   * Returns false if a message with {@code reportedEpoch} is from a history that has been replaced.
+   * A newer epoch ends the follows that have opened.
+   */
+  boolean acceptEpoch(int reportedEpoch) {
+    byte distance = (byte) (reportedEpoch - epoch);
+    if (distance < 0 && tailOffset != UNKNOWN_TAIL) {
+      return false;
+    }
+    if (distance != 0) {
+      epoch = (byte) reportedEpoch;
+      discardHistory();
+    }
+    return true;
   }
 
   /** Records what a replica reported. On a change it advances every follow, and returns true. */

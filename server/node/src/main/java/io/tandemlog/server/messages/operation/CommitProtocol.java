@@ -12,6 +12,7 @@ import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MalformedMessageException;
 import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageType;
+import io.tandemlog.server.messages.ArrayReader;
 import io.tandemlog.server.messages.RequestType;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,45 +22,20 @@ import org.jspecify.annotations.Nullable;
  * the fields itself, after the decoder has checked that all are there.
  */
 public final class CommitProtocol {
-  /** To a partition: {@code reply_loop:u8 seen_timestamp:i64 prepare payload}. */
+  /** To a partition: {@code seen_timestamp:i64 prepare:bytes payload}. */
   public static final MessageType<PrepareView> PREPARE =
       MessageType.ofView(
           MessageId.PREPARE, Lane.COMMIT, () -> new PrepareView()::read, PrepareView::write);
 
-  /**
-   * To a partition: {@code id source_partition vote:i64}, then {@code content_digest:i32} for a yes
-   * or an error for a no.
-   */
-  public static final MessageType<ByteBuf> VOTE =
-      defineMessage(MessageId.VOTE, CommitProtocol::skipVote);
-
-  /**
-   * To a partition, to ask for its vote and offsets: {@code id source_partition submit:i64
-   * is_coordinator:u8 content_digest:i32}.
-   */
-  public static final MessageType<ByteBuf> QUERY =
-      defineMessage(
-          MessageId.QUERY, input -> skipSource(input).skipBytes(Long.BYTES + 1 + Integer.BYTES));
-
-  /** To a coordinator: {@code id source_partition submit:i64 [stream_index offset]}. */
-  public static final MessageType<ByteBuf> PUBLISHED =
-      defineMessage(MessageId.PUBLISHED, CommitProtocol::skipPublished);
-
-  /** To a participant: {@code id source_partition}. */
-  public static final MessageType<ByteBuf> SETTLED =
-      defineMessage(MessageId.SETTLED, CommitProtocol::skipSource);
+  public static final MessageType<VoteMessage> VOTE =
+      MessageType.of(MessageId.VOTE, Lane.COMMIT, VoteMessage::read, VoteMessage::write);
 
   /** To a gateway: {@code client_id:i64}, then the body of a COMMIT_RESULT frame. */
   public static final MessageType<ByteBuf> RESULT =
       defineMessage(MessageId.RESULT, CommitProtocol::skipResult);
 
-  /** To a partition: a {@code Finish} operation. */
-  public static final MessageType<Operation.Finish> FINISH =
-      MessageType.of(
-          MessageId.FINISH,
-          Lane.COMMIT,
-          input -> Operation.Finish.read(input.readLong(), input),
-          (finish, output) -> finish.write(output, 0));
+  public static final MessageType<Finish> FINISH =
+      MessageType.of(MessageId.FINISH, Lane.COMMIT, Finish::read, Finish::write);
 
   /** Asks a partition whether a replica's disk is nearly full. */
   public static final RequestType<MessageType.Empty, Boolean> CHECK_DISKS =
@@ -75,6 +51,8 @@ public final class CommitProtocol {
   /** A view of a PREPARE message. A loop reuses it for every message. */
   public static final class PrepareView {
 
+    private final ArrayReader reader = new ArrayReader();
+    private final StreamWrite write = new StreamWrite();
     private long seenTimestamp;
     private @Nullable Prepare prepare;
     private ByteBuf payload = Unpooled.EMPTY_BUFFER;
@@ -96,20 +74,23 @@ public final class CommitProtocol {
     private PrepareView read(ByteBuf input) {
 
       seenTimestamp = input.readLong();
-      prepare = Prepare.read(input, 0);
+      prepare = new Prepare(reader.wrap(Wire.readBytes(input), 0));
       payload = input;
-      if (input.readableBytes() != prepare.getPayloadBytes()) {
+      long recordBytes = 0;
+      for (int i = 0; i < prepare.writeCount; i++) {
+        write.read(reader);
+        recordBytes += write.getPayloadBytes();
+      }
+      if (recordBytes != prepare.payloadBytes || recordBytes != input.readableBytes()) {
         throw new MalformedMessageException(
-            "the payload has "
-                + input.readableBytes()
-                + " bytes, expected "
-                + prepare.getPayloadBytes());
+            "the payload has %d bytes, but the header expects %d and the writes %d"
+                .formatted(input.readableBytes(), prepare.payloadBytes, recordBytes));
       }
       return this;
     }
 
     private void write(ByteBuf output) {
-      getPrepare().write(output.writeLong(seenTimestamp), 0);
+      Wire.writeBytes(output.writeLong(seenTimestamp), getPrepare().getEncoded());
       output.writeBytes(payload);
     }
   }
@@ -129,27 +110,6 @@ public final class CommitProtocol {
   private static ByteBuf skipId(ByteBuf input) {
     Wire.readVarint(input.skipBytes(Long.BYTES));
     return input;
-  }
-
-  /** Skips {@code id source_partition}. */
-  private static ByteBuf skipSource(ByteBuf input) {
-    Wire.readVarintAsInt(skipId(input));
-    return input;
-  }
-
-  private static void skipVote(ByteBuf input) {
-    if (skipSource(input).readLong() == Operation.ABORT) {
-      ErrorDetail.read(input);
-    } else {
-      input.skipBytes(Integer.BYTES);
-    }
-  }
-
-  private static void skipPublished(ByteBuf input) {
-    for (int count = Wire.readLength(skipSource(input).skipBytes(Long.BYTES)); count > 0; count--) {
-      Wire.readVarintAsInt(input);
-      Wire.readVarint(input);
-    }
   }
 
   private static void skipResult(ByteBuf input) {

@@ -1,20 +1,22 @@
 package io.tandemlog.server.messages.operation;
 
-import io.netty.buffer.ByteBuf;
-import io.tandemlog.protocol.Wire;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tandemlog.server.messages.ArrayReader;
+import io.tandemlog.server.messages.ArrayWriter;
 
 /** A check of a cursor, an assignment, or both. The encoding is that of a COMMIT frame. */
 public record CursorChange(String name, int flags, long expectedValue, long newValue) {
   public static final int CHECK_FLAG = 1;
   public static final int SET_FLAG = 2;
 
-  static CursorChange read(ByteBuf input) {
+  static CursorChange read(ArrayReader input) {
     return new CursorChange(
-        Wire.readString(input), input.readByte(), input.readLong(), input.readLong());
+        new String(input.readBytes(), UTF_8), input.readByte(), input.readLong(), input.readLong());
   }
 
-  void write(ByteBuf output) {
-    Wire.writeString(output, name);
+  void write(ArrayWriter output) {
+    output.writeBytes(name.getBytes(UTF_8));
     output.writeByte(flags).writeLong(expectedValue).writeLong(newValue);
   }
 

@@ -1,124 +1,99 @@
 package io.tandemlog.server.messages.operation;
 
-import io.netty.buffer.ByteBuf;
-import io.tandemlog.protocol.Wire;
-import io.tandemlog.server.messages.Deltas;
+import io.tandemlog.protocol.Names;
+import io.tandemlog.server.messages.ArrayReader;
+import io.tandemlog.server.messages.ArrayWriter;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One partition's part of a transaction. Its records are in the entry's payload.
+ * One partition's part of a transaction, without its records. The gateway encodes it, and the
+ * leader logs the same bytes: the header, {@code sender_hash:u32 previous_distance stream_count
+ * stream_hashes:u32...}, the key if a flag says so, and the {@link StreamWrite}s.
  *
- * @param contentDigest a digest of the whole transaction. Parts with different digests never commit
- *     together, even if a client has sent them under one id.
- * @param peers for the coordinator the other partitions, ascending; otherwise the coordinator
- * @param previousSequence the sender's preceding transaction, or 0; for the coordinator only
- * @param streamCount the number of streams in the whole transaction; for the coordinator only
- * @param key for the coordinator only. The leader logs it only if it found no original.
+ * <p>Only a coordinator's part has a predecessor, stream hashes or a key. Routing hashes stand in
+ * for partition ids, so that a logged part stays valid if hash ranges change.
  */
-@SuppressWarnings("ArrayRecordComponent")
-public record Prepare(
-    TransactionId id,
-    long submitMicros,
-    int contentDigest,
-    long watermark,
-    boolean isCoordinator,
-    int[] peers,
-    long previousSequence,
-    int streamCount,
-    @Nullable IdempotencyKey key,
-    StreamWrite[] writes)
-    implements Operation {
-  private static final int COORDINATOR_FLAG = 1;
-  private static final int KEY_FLAG = 2;
-  private static final int FLAG_BITS = 2;
+public final class Prepare extends PrepareHeader {
+  private final byte[] encoded;
+  private final int senderHash;
+  private final long previousSequence;
+  private final int streamCount;
+  private final int hashesIndex;
+  private final @Nullable IdempotencyKey key;
+  private final int writesIndex;
 
-  public static Prepare read(ByteBuf input, long baseMicros) {
-    return readFields(input, baseMicros, input.readInt());
+  /** Reads all of {@code input}'s array up to the first write. The array must never change. */
+  public Prepare(ArrayReader input) {
+    encoded = input.getArray();
+    readHeader(input);
+    senderHash = input.readInt();
+    long previousDistance = input.readVarint();
+    previousSequence = previousDistance == 0 ? 0 : sequence - previousDistance;
+    streamCount = Objects.checkIndex(input.readVarintAsInt(), encoded.length);
+    hashesIndex = input.skipBytes(streamCount * Integer.BYTES);
+    key = hasFlag(KEY_FLAG) ? IdempotencyKey.read(input) : null;
+    writesIndex = input.getIndex();
   }
 
-  /** Reads only as far as the id. */
-  public static TransactionId readId(ByteBuf input) {
-    return TransactionId.read(input.skipBytes(Integer.BYTES));
-  }
-
-  /** Reads the encoding of data format 1. */
-  public static Prepare readWithoutDigest(ByteBuf input, long baseMicros) {
-    return readFields(input, baseMicros, 0);
-  }
-
-  private static Prepare readFields(ByteBuf input, long baseMicros, int contentDigest) {
-    TransactionId id = TransactionId.read(input);
-    long submitMicros = Deltas.read(input, baseMicros);
-    long watermark = id.getSequence() - Wire.readVarint(input);
-    int countAndFlags = Wire.readVarintAsInt(input);
-    int[] peers = new int[Objects.checkIndex(countAndFlags >> FLAG_BITS, input.readableBytes())];
-    for (int i = 0; i < peers.length; i++) {
-      peers[i] = Wire.readVarintAsInt(input);
-    }
-    boolean isCoordinator = (countAndFlags & COORDINATOR_FLAG) != 0;
-    long previousDistance = isCoordinator ? Wire.readVarint(input) : 0;
-    int streamCount = isCoordinator ? Wire.readVarintAsInt(input) : 0;
-    IdempotencyKey key =
-        (countAndFlags & KEY_FLAG) == 0
-            ? null
-            : new IdempotencyKey(Wire.readBytes(input), input.readLong());
-    StreamWrite[] writes = new StreamWrite[Wire.readLength(input)];
-    for (int i = 0; i < writes.length; i++) {
-      writes[i] = StreamWrite.read(input);
-    }
-    long previousSequence = previousDistance == 0 ? 0 : id.getSequence() - previousDistance;
-    return new Prepare(
-        id,
-        submitMicros,
-        contentDigest,
-        watermark,
-        isCoordinator,
-        peers,
-        previousSequence,
-        streamCount,
-        key,
-        writes);
-  }
-
-  @Override
-  public int getType() {
-    return PREPARE;
-  }
-
-  @Override
-  public void write(ByteBuf output, long baseMicros) {
-    id.writeId(output.writeInt(contentDigest));
-    Deltas.write(output, submitMicros, baseMicros);
-    Wire.writeVarint(output, id.getSequence() - watermark);
-    int flags = (isCoordinator ? COORDINATOR_FLAG : 0) | (key != null ? KEY_FLAG : 0);
-    Wire.writeVarint(output, (long) peers.length << FLAG_BITS | flags);
-    for (int peer : peers) {
-      Wire.writeVarint(output, peer);
-    }
-    if (isCoordinator) {
-      Wire.writeVarint(output, previousSequence == 0 ? 0 : id.getSequence() - previousSequence);
-      Wire.writeVarint(output, streamCount);
-    }
-    if (key != null) {
-      Wire.writeBytes(output, key.scopedName());
-      output.writeLong(key.contentDigest());
-    }
-    Wire.writeVarint(output, writes.length);
-    for (StreamWrite write : writes) {
-      write.write(output);
+  /** Writes the fields between the header and the key. */
+  public static void writeRouting(
+      ArrayWriter output,
+      int senderHash,
+      long previousDistance,
+      int[] streamHashes,
+      int streamCount) {
+    output.writeInt(senderHash).writeVarint(previousDistance).writeVarint(streamCount);
+    for (int i = 0; i < streamCount; i++) {
+      output.writeInt(streamHashes[i]);
     }
   }
 
-  public TransactionId getPreviousId() {
-    return new TransactionId(id.getClientId(), previousSequence);
+  /** Returns the encoding, which the caller must not change. */
+  public byte[] getEncoded() {
+    return encoded;
   }
 
-  public int getPayloadBytes() {
-    int total = 0;
-    for (StreamWrite write : writes) {
-      total += write.getPayloadBytes();
+  public boolean isCoordinator() {
+    return hasFlag(COORDINATOR_FLAG);
+  }
+
+  /** Returns the sequence of the sender's preceding transaction, or 0. */
+  public long getPreviousSequence() {
+    return previousSequence;
+  }
+
+  /** Returns the number of streams in the whole transaction, or 0 for a participant. */
+  public int getStreamCount() {
+    return streamCount;
+  }
+
+  public @Nullable IdempotencyKey getKey() {
+    return key;
+  }
+
+  public int getWritesIndex() {
+    return writesIndex;
+  }
+
+  /** Returns for the coordinator the other partitions, ascending, and otherwise the coordinator. */
+  public int[] findPeers(int partitionCount, ArrayReader reader) {
+    int coordinator = Names.getPartitionOfHash(senderHash, partitionCount);
+    if (!isCoordinator()) {
+      return new int[] {coordinator};
     }
-    return total;
+    reader.wrap(encoded, hashesIndex);
+    int[] peers = new int[streamCount];
+    int count = 0;
+    for (int i = 0; i < streamCount; i++) {
+      int partitionId = Names.getPartitionOfHash(reader.readInt(), partitionCount);
+      if (partitionId != coordinator) {
+        peers[count++] = partitionId;
+      }
+    }
+    return count <= 1
+        ? Arrays.copyOf(peers, count)
+        : Arrays.stream(peers, 0, count).sorted().distinct().toArray();
   }
 }

@@ -1,73 +1,83 @@
 package io.tandemlog.server.messages.operation;
 
-import io.netty.buffer.ByteBuf;
-import io.tandemlog.protocol.Wire;
-import io.tandemlog.server.messages.StreamName;
-import java.util.ArrayList;
-import java.util.List;
+import io.tandemlog.server.messages.ArrayReader;
+import io.tandemlog.server.messages.ArrayWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What one transaction does to one stream.
- *
- * @param streamIndex the stream's index in the transaction, and so in its result
- * @param expectedOffset the required next offset, or {@link #ANY_OFFSET}
- * @param recordLengths the lengths of the stored records, which are consecutive in the payload
+ * A reusable view of what one transaction does to one stream: {@code name:bytes index_and_flags
+ * record_lengths:varints}, and then the conditions if a flag says so. The records are consecutive
+ * in the transaction's payload.
  */
-@SuppressWarnings("ArrayRecordComponent")
-public record StreamWrite(
-    int streamIndex,
-    StreamName name,
-    long expectedOffset,
-    List<CursorChange> cursors,
-    int[] recordLengths) {
-  public static final long ANY_OFFSET = -1;
+public final class StreamWrite {
+  private static final int CONDITIONS_FLAG = 1;
 
-  static StreamWrite read(ByteBuf input) {
-    int indexAndFlag = Wire.readVarintAsInt(input);
-    StreamName name = StreamName.read(input);
-    long expectedOffset = ANY_OFFSET;
-    List<CursorChange> cursors = List.of();
-    if ((indexAndFlag & 1) != 0) {
-      expectedOffset = Wire.readVarint(input) - 1;
-      cursors = new ArrayList<>();
-      for (int remaining = Wire.readLength(input); remaining > 0; remaining--) {
-        cursors.add(CursorChange.read(input));
-      }
-    }
-    int[] recordLengths = new int[Wire.readLength(input)];
-    for (int i = 0; i < recordLengths.length; i++) {
-      recordLengths[i] = Wire.readVarintAsInt(input);
-    }
-    return new StreamWrite(indexAndFlag >> 1, name, expectedOffset, cursors, recordLengths);
+  /** Two flags are unused. */
+  private static final int FLAG_BITS = 3;
+
+  private int nameIndex;
+  private int nameLength;
+  private int streamIndex;
+  private int recordCount;
+  private int lengthsIndex;
+  private long payloadBytes;
+  private @Nullable WriteConditions conditions;
+
+  /** Starts a write. The caller adds each record's length, and then any {@code conditions}. */
+  public static void writeStart(
+      ArrayWriter output, byte[] name, int streamIndex, int recordCount, boolean hasConditions) {
+    output
+        .writeBytes(name)
+        .writeVarint(streamIndex << FLAG_BITS | (hasConditions ? CONDITIONS_FLAG : 0));
+    output.writeVarint(recordCount);
   }
 
-  void write(ByteBuf output) {
-    Wire.writeVarint(output, 2L * streamIndex + (hasConditionsOrCursors() ? 1 : 0));
-    name.writeName(output);
-    if (hasConditionsOrCursors()) {
-      Wire.writeVarint(output, expectedOffset + 1);
-      Wire.writeVarint(output, cursors.size());
-      cursors.forEach(cursor -> cursor.write(output));
+  public void read(ArrayReader input) {
+    nameLength = input.readVarintAsInt();
+    nameIndex = input.skipBytes(nameLength);
+    int indexAndFlags = input.readVarintAsInt();
+    streamIndex = indexAndFlags >> FLAG_BITS;
+    recordCount = input.readVarintAsInt();
+    lengthsIndex = input.getIndex();
+    payloadBytes = 0;
+    for (int i = 0; i < recordCount; i++) {
+      payloadBytes += input.readVarintAsInt();
     }
-    Wire.writeVarint(output, recordLengths.length);
-    for (int length : recordLengths) {
-      Wire.writeVarint(output, length);
-    }
+    conditions = hasConditions(indexAndFlags) ? WriteConditions.read(input) : null;
   }
 
-  public boolean hasConditionsOrCursors() {
-    return expectedOffset != ANY_OFFSET || !cursors.isEmpty();
+  /** Interprets the field that follows the name. */
+  public static boolean hasConditions(int indexAndFlags) {
+    return (indexAndFlags & CONDITIONS_FLAG) != 0;
   }
 
-  public boolean hasRecords() {
-    return recordLengths.length > 0;
+  public int getNameIndex() {
+    return nameIndex;
   }
 
-  public int getPayloadBytes() {
-    int total = 0;
-    for (int length : recordLengths) {
-      total += length;
-    }
-    return total;
+  public int getNameLength() {
+    return nameLength;
+  }
+
+  /** Returns the stream's index in the transaction, and so in its result. */
+  public int getStreamIndex() {
+    return streamIndex;
+  }
+
+  public int getRecordCount() {
+    return recordCount;
+  }
+
+  /** Returns the index of the first record's length, a varint. */
+  public int getLengthsIndex() {
+    return lengthsIndex;
+  }
+
+  public long getPayloadBytes() {
+    return payloadBytes;
+  }
+
+  public @Nullable WriteConditions getConditions() {
+    return conditions;
   }
 }

@@ -9,124 +9,170 @@ import io.tandemlog.protocol.Limits;
 import io.tandemlog.server.kernel.ClusterTime;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.LoopContext;
-import io.tandemlog.server.kernel.Priority;
+import io.tandemlog.server.kernel.LoopScheduler;
+import io.tandemlog.server.kernel.Phase;
+import io.tandemlog.server.messages.operation.AbortReason;
 import io.tandemlog.server.messages.operation.IdempotencyKey;
-import io.tandemlog.server.messages.operation.Operation;
 import io.tandemlog.server.messages.operation.Prepare;
-import io.tandemlog.server.partition.keys.KeyResult;
-import io.tandemlog.server.partition.keys.KeyTable;
-import io.tandemlog.server.partition.state.PartitionState;
-import io.tandemlog.server.replication.Replica;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import io.tandemlog.server.messages.operation.TransactionId;
+import io.tandemlog.server.messages.operation.Vote;
+import io.tandemlog.server.partition.state.PendingWrite;
+import io.tandemlog.server.partition.state.StreamCache;
+import io.tandemlog.server.partition.state.TransactionResult;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether a leader logs a new transaction's PREPARE, or a FENCE that refuses it.
+ * Executes a new transaction's PREPARE: logs a yes vote with a proposal, or a fence.
  *
- * <p>An idempotency key is new unless an unfinished transaction claims it, it settled recently, or
- * it is in the store. The store is read on a worker, and only if its filters pass the key. A
- * coordinator's transactions are logged in order of arrival, or a successor would not find its
- * predecessor.
+ * <p>A PREPARE is held in memory until its streams and its key are loaded, and the outcome of the
+ * sender's preceding transaction is known. Even a transaction that will fail waits, so that its
+ * successors cannot overtake that predecessor.
  */
 final class Admission {
-  private static final long NO_LOOKUP = -1;
+  private static final AbortReason PREDECESSOR_ABORTED =
+      new AbortReason.Refusal(
+          ErrorDetail.of(
+              ErrorCode.ABORTED, "the sender's preceding transaction did not commit in time"));
+  private static final long DISK_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  final Conditions conditions = new Conditions();
+
+  private final Overlay overlay;
   private final LoopContext context;
-  private final Replica replica;
-  private final PartitionState state;
-  private final EntryWriter entries;
-  private final LeaderSettings settings;
+  private final StreamCache streams;
+  private final KeyChecker keys;
+  private final AttemptDriver driver;
+  private final LoopScheduler.Task resumeTask;
+  private final Map<Attempt, Candidate> heldCandidates = new HashMap<>();
 
-  /**
-   * By hash of the key. A collision only causes a retryable refusal while the holder is unfinished.
-   */
-  private final Long2ObjectOpenHashMap<CommitAttempt> claims = new Long2ObjectOpenHashMap<>();
+  /** Held candidates to examine again. With a queue, a long chain needs no recursion. */
+  private final ArrayDeque<Candidate> resumedCandidates = new ArrayDeque<>();
 
-  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
-  private List<Waiter> nextLookup = new ArrayList<>();
-  private long waitingBytes;
+  /** The coordinators whose votes come so late that their PREPAREs would block other records. */
+  private final BitSet lateCoordinators = new BitSet();
+
+  private long heldBytes;
   private long diskCheckNanos;
   private boolean isDiskFull;
-  private boolean isClosed;
 
-  private static final class Waiter {
-    final CommitAttempt attempt;
-    final Prepare prepare;
+  /** A PREPARE that is not executed yet. Running it has it examined again. */
+  private final class Candidate implements Runnable {
+    final Attempt attempt;
     final long seenTimestamp;
-    final long keyHash;
     ByteBuf payload;
+    @Nullable Attempt predecessor;
+    KeyChecker.@Nullable Lookup keyLookup;
+    int loadCount;
+    boolean awaitsVote;
 
-    /** The {@link KeyTable#getStoreVersion} when the last lookup in the store was requested. */
-    long storeVersion = NO_LOOKUP;
-
-    boolean isLookupRunning;
-    boolean isKeyClaimed;
-    @Nullable KeyResult storedResult;
-
-    Waiter(CommitAttempt attempt, Prepare prepare, long seenTimestamp, ByteBuf payload) {
+    Candidate(Attempt attempt, long seenTimestamp, ByteBuf payload) {
       this.attempt = attempt;
-      this.prepare = prepare;
       this.seenTimestamp = seenTimestamp;
       this.payload = payload;
-      keyHash = prepare.key() == null ? 0 : KeyTable.hashKey(prepare.key().scopedName());
+    }
+
+    @Override
+    public void run() {
+      resumedCandidates.add(this);
+      resumeTask.markReady();
+    }
+
+    void onStreamLoaded() {
+      if (--loadCount == 0) {
+        run();
+      }
+    }
+
+    boolean isPredecessorUndecided() {
+      return predecessor != null && !predecessor.isDecided();
+    }
+
+    boolean isVoteMissing() {
+      return awaitsVote && !attempt.votes.allHaveAnyFlag(PeerVotes.VOTED);
+    }
+
+    long getHeapBytes() {
+      return (long) payload.readableBytes()
+          + attempt.getPrepare().getEncoded().length
+          + Limits.COMMIT_OVERHEAD_BYTES;
     }
   }
 
-  Admission(
-      LoopContext context,
-      Replica replica,
-      PartitionState state,
-      EntryWriter entries,
-      LeaderSettings settings) {
-    this.context = context;
-    this.replica = replica;
-    this.state = state;
-    this.entries = entries;
-    this.settings = settings;
-    diskCheckNanos = context.loop().getNanos();
+  Admission(Overlay overlay, KeyChecker keys, AttemptDriver driver) {
+    this.overlay = overlay;
+    this.keys = keys;
+    this.driver = driver;
+    context = overlay.context;
+    streams = overlay.state.getStreams();
+    resumeTask = context.scheduler().createTask(Phase.HANDLE, this::resumeCandidates);
+    diskCheckNanos = overlay.getNanos();
   }
 
-  /** Logs a PREPARE or a FENCE for the transaction, now or after its key's lookup. */
-  void admit(CommitAttempt attempt, Prepare prepare, long seenTimestamp, ByteBuf payload) {
-    attempt.localRefusal = findRefusal(seenTimestamp);
-    if (attempt.localRefusal != null) {
-      context.counters().increment("commit.refused_by_leader." + attempt.localRefusal.code());
-      entries.append(new Operation.Fence(prepare.id(), prepare.submitMicros()));
-    } else if (prepare.key() == null && (waiters.isEmpty() || !prepare.isCoordinator())) {
-      entries.appendPrepare(prepare, seenTimestamp, payload);
+  /**
+   * Executes the attempt's PREPARE, now or later. {@code payload} is valid only during the call.
+   */
+  void admit(Attempt attempt, long seenTimestamp, ByteBuf payload) {
+    Candidate candidate = new Candidate(attempt, seenTimestamp, payload);
+    ErrorDetail refusal = findRefusal(seenTimestamp);
+    if (refusal != null) {
+      overlay.countEvent("commit.refused_by_leader." + refusal.code());
+      driver.logFence(attempt, new AbortReason.Refusal(refusal));
+    } else if (!linkPredecessor(candidate)) {
+      driver.logFence(attempt, PREDECESSOR_ABORTED);
     } else {
-      Waiter waiter = new Waiter(attempt, prepare, seenTimestamp, payload);
-      if (!waiters.isEmpty() || !tryLog(waiter)) {
-        enqueue(waiter);
+      IdempotencyKey key = attempt.getPrepare().getKey();
+      candidate.keyLookup = key == null ? null : new KeyChecker.Lookup(key, candidate);
+      candidate.awaitsVote =
+          attempt.isLastVoter() && lateCoordinators.get(attempt.votes.getPartition(0));
+      loadStreams(candidate);
+      if (isReady(candidate)) {
+        executePrepare(candidate);
+      } else {
+        holdCandidate(candidate);
       }
     }
   }
 
-  void claimKey(CommitAttempt attempt, IdempotencyKey key) {
-    claimKey(attempt, KeyTable.hashKey(key.scopedName()));
+  /** Holds the coordinator's next PREPAREs until their votes arrive, as long as those are late. */
+  void markCoordinatorLate(int partitionId) {
+    lateCoordinators.set(partitionId);
   }
 
-  private void claimKey(CommitAttempt attempt, long keyHash) {
-    attempt.hasClaimedKey = true;
-    attempt.claimedKeyHash = keyHash;
-    claims.put(keyHash, attempt);
-  }
-
-  void releaseKey(CommitAttempt attempt) {
-    if (attempt.hasClaimedKey) {
-      claims.remove(attempt.claimedKeyHash);
+  /** Fences a held attempt that still waits for another partition, to free its other streams. */
+  void onHoldTimeout(Attempt attempt) {
+    Candidate candidate = requireNonNull(heldCandidates.get(attempt));
+    if (candidate.isPredecessorUndecided() || candidate.isVoteMissing()) {
+      overlay.countEvent("commit.hold_timed_out");
+      endHold(candidate);
+      driver.logFence(attempt, candidate.awaitsVote ? AbortReason.UNKNOWN : PREDECESSOR_ABORTED);
+      candidate.payload.release();
     }
   }
 
+  boolean isAnyDiskFull() {
+    long nowNanos = overlay.getNanos();
+    if (nowNanos - diskCheckNanos >= 0) {
+      diskCheckNanos = nowNanos + DISK_CHECK_INTERVAL_NANOS;
+      isDiskFull =
+          context.log().isNearlyFull()
+              || Arrays.stream(overlay.replica.getPeerVoters())
+                  .anyMatch(context.cluster()::isPeerDiskNearlyFull);
+    }
+    return isDiskFull;
+  }
+
   void close() {
-    isClosed = true;
-    waiters.forEach(waiter -> waiter.payload.release());
-    waiters.clear();
+    for (Candidate candidate : List.copyOf(heldCandidates.values())) {
+      endHold(candidate);
+      candidate.payload.release();
+    }
   }
 
   private @Nullable ErrorDetail findRefusal(long seenTimestamp) {
@@ -134,13 +180,13 @@ final class Admission {
     if (!cluster.isAcceptingWrites()) {
       return createRefusal(ErrorCode.UNAVAILABLE, "its leader is cut off or stopping");
     }
-    if (entries.getQueuedBytes() + waitingBytes > settings.maxQueuedBytes()) {
+    if (overlay.entries.getQueuedBytes() + heldBytes > overlay.settings.maxQueuedBytes()) {
       return createRefusal(ErrorCode.OVERLOADED, "its leader's queue is full");
     }
     if (isAnyDiskFull()) {
       return createRefusal(ErrorCode.DISK_FULL, "a replica's disk is nearly full");
     }
-    if (seenTimestamp > state.getClock()
+    if (seenTimestamp > overlay.clock.getMicros()
         && seenTimestamp > cluster.getClusterMicros() + ClusterTime.MAX_TIMESTAMP_LEAD_MICROS) {
       String problem = "the client's timestamp " + seenTimestamp + " is far ahead of cluster time";
       return createRefusal(ErrorCode.UNAVAILABLE, problem);
@@ -148,135 +194,140 @@ final class Admission {
     return null;
   }
 
-  boolean isAnyDiskFull() {
-    long nowNanos = context.loop().getNanos();
-    if (nowNanos - diskCheckNanos >= 0) {
-      diskCheckNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(20);
-      isDiskFull =
-          context.log().isNearlyFull()
-              || Arrays.stream(replica.getPeerVoters())
-                  .anyMatch(context.cluster()::isPeerDiskNearlyFull);
-    }
-    return isDiskFull;
-  }
-
   private ErrorDetail createRefusal(ErrorCode code, String problem) {
-    int partitionId = state.getPartitionId();
+    int partitionId = overlay.state.getPartitionId();
     return new ErrorDetail(
         code, "partition " + partitionId + " refuses writes: " + problem, "", "", partitionId);
   }
 
-  private void enqueue(Waiter waiter) {
-    ByteBuf payload = waiter.payload;
-    waiter.payload =
-        context.loop().getAllocator().buffer(payload.readableBytes()).writeBytes(payload);
-    waiters.add(waiter);
-    waitingBytes += waiter.payload.readableBytes() + Limits.COMMIT_OVERHEAD_BYTES;
-    // It would otherwise start only at the head of the queue, after the lookups before it.
-    if (waiter.prepare.key() != null && state.getKeys().getStored().mayContain(waiter.keyHash)) {
-      requestLookup(waiter);
-    }
-  }
-
-  private void requestLookup(Waiter waiter) {
-    if (waiter.isLookupRunning) {
-      return;
-    }
-    waiter.isLookupRunning = true;
-    waiter.storeVersion = state.getKeys().getStoreVersion();
-    if (nextLookup.isEmpty()) {
-      context.loop().deferWork(this::startLookup);
-    }
-    nextLookup.add(waiter);
-  }
-
-  private void startLookup() {
-    List<Waiter> batch = nextLookup;
-    nextLookup = new ArrayList<>();
-    context.loop().runBlocking(Priority.COMMIT, () -> readKeys(batch), this::finishLookup);
-  }
-
-  private List<Waiter> readKeys(List<Waiter> batch) {
-    for (Waiter waiter : batch) {
-      byte[] scopedName = requireNonNull(waiter.prepare.key()).scopedName();
-      waiter.storedResult =
-          state.getKeys().getStored().readResult(context.store(), scopedName, waiter.keyHash);
-    }
-    return batch;
-  }
-
-  private void finishLookup(List<Waiter> batch) {
-    for (Waiter waiter : batch) {
-      waiter.isLookupRunning = false;
-      context.counters().increment("commit.key_read_from_store");
-    }
-    while (!isClosed && !waiters.isEmpty()) {
-      Waiter waiter = waiters.remove();
-      int payloadBytes = waiter.payload.readableBytes();
-      if (!tryLog(waiter)) {
-        waiters.addFirst(waiter);
-        return;
-      }
-      waitingBytes -= payloadBytes + Limits.COMMIT_OVERHEAD_BYTES;
-      waiter.payload.release();
-    }
-  }
-
-  /** Logs a PREPARE or a FENCE, or returns false if that has to wait for a lookup in the store. */
-  private boolean tryLog(Waiter waiter) {
-    Prepare prepare = waiter.prepare;
-    IdempotencyKey key = prepare.key();
-    if (key != null && !tryCheckKey(waiter, key)) {
-      requestLookup(waiter);
-      return false;
-    }
-    if (key == null || waiter.isKeyClaimed) {
-      entries.appendPrepare(prepare, waiter.seenTimestamp, waiter.payload);
-    } else {
-      entries.append(new Operation.Fence(prepare.id(), prepare.submitMicros()));
-    }
-    return true;
-  }
-
-  /** Claims the key or records why that fails. Returns false if only the store can tell. */
-  private boolean tryCheckKey(Waiter waiter, IdempotencyKey key) {
-    CommitAttempt holder = claims.get(waiter.keyHash);
-    if (holder != null) {
-      refuseKey(waiter.attempt, key, null);
+  /** Returns false if the predecessor is unknown, or has finished with an abort that cascades. */
+  private boolean linkPredecessor(Candidate candidate) {
+    Prepare prepare = candidate.attempt.getPrepare();
+    if (prepare.getPreviousSequence() == 0) {
       return true;
     }
-    KeyTable keys = state.getKeys();
-    boolean mayBeStored = keys.getStored().mayContain(waiter.keyHash);
-    KeyResult result = keys.findRecent(key.scopedName(), waiter.keyHash);
-    if (result == null && mayBeStored) {
-      // A checkpoint during the lookup may have moved the key from memory to the store.
-      if (waiter.isLookupRunning || waiter.storeVersion != keys.getStoreVersion()) {
-        return false;
-      }
-      result = waiter.storedResult;
-      if (result != null) {
-        context.counters().increment("commit.key_found_in_store");
-      }
+    TransactionId previousId = new TransactionId(prepare.clientId, prepare.getPreviousSequence());
+    Attempt predecessor = overlay.findAttempt(previousId);
+    if (predecessor != null) {
+      candidate.predecessor = predecessor;
+      return predecessor.stage != Attempt.Stage.AWAITING_PREPARE;
     }
-    if (result != null
-        && result.timestamp() > replica.getExpiredTimestamp(settings.keyWindowMicros())) {
-      refuseKey(waiter.attempt, key, result);
-    } else {
-      claimKey(waiter.attempt, waiter.keyHash);
-      waiter.isKeyClaimed = true;
-    }
-    return true;
+    TransactionResult result = overlay.state.getClients().findResult(previousId);
+    return result != null
+        && (result.vote().value() != Vote.ABORT || survivesAbort(prepare, result.vote().reason()));
   }
 
-  private void refuseKey(CommitAttempt attempt, IdempotencyKey key, @Nullable KeyResult original) {
-    if (original != null) {
-      context.counters().increment("commit.duplicate_key");
-      attempt.original = original;
-      attempt.isKeyMismatch = original.contentDigest() != key.contentDigest();
-    } else {
-      context.counters().increment("commit.key_in_use");
-      String message = "a transaction with the same idempotency key is in progress";
-      attempt.localRefusal = new ErrorDetail(ErrorCode.CONFLICT, message, "", "idempotency_key", 0);
+  private static boolean survivesAbort(Prepare successor, AbortReason reason) {
+    return reason.isFinal() && successor.hasFlag(Prepare.SURVIVES_FAILURE_FLAG);
+  }
+
+  private void loadStreams(Candidate candidate) {
+    overlay.resolveWrites(candidate.attempt);
+    for (PendingWrite write : candidate.attempt.writes) {
+      if (!write.isStreamLoaded()) {
+        overlay.countEvent("commit.waited_for_stream");
+        candidate.loadCount++;
+        streams.loadForWrite(write, candidate::onStreamLoaded);
+      }
     }
+  }
+
+  /** The key comes first, so that its read overlaps the other waits. */
+  private boolean isReady(Candidate candidate) {
+    return (candidate.keyLookup == null || keys.tryResolve(candidate.keyLookup))
+        && candidate.loadCount == 0
+        && !candidate.isPredecessorUndecided()
+        && !candidate.isVoteMissing();
+  }
+
+  private void holdCandidate(Candidate candidate) {
+    Attempt attempt = candidate.attempt;
+    ByteBuf payload = candidate.payload;
+    candidate.payload =
+        context.loop().getAllocator().buffer(payload.readableBytes()).writeBytes(payload);
+    heldCandidates.put(attempt, candidate);
+    heldBytes += candidate.getHeapBytes();
+    for (PendingWrite write : attempt.writes) {
+      streams.pinForWrite(write.stream);
+    }
+    if (candidate.isPredecessorUndecided()) {
+      requireNonNull(candidate.predecessor).addListener(candidate);
+      overlay.timeouts.setDeadline(
+          attempt, overlay.getNanos() + Timeouts.getRecoveryNanos(attempt.getPrepare()));
+    } else if (candidate.isVoteMissing()) {
+      overlay.countEvent("commit.held_for_late_vote");
+      overlay.timeouts.setDeadline(attempt, overlay.getNanos() + Timeouts.MAX_RECOVERY_NANOS);
+    }
+  }
+
+  /** Reports that a held attempt has received a vote. */
+  void onVote(Attempt attempt) {
+    Candidate candidate = heldCandidates.get(attempt);
+    if (candidate != null && candidate.awaitsVote) {
+      candidate.run();
+    }
+  }
+
+  private void resumeCandidates() {
+    while (!resumedCandidates.isEmpty()) {
+      Candidate candidate = resumedCandidates.remove();
+      if (!overlay.isClosed()
+          && candidate.attempt.stage == Attempt.Stage.HELD
+          && isReady(candidate)) {
+        endHold(candidate);
+        executePrepare(candidate);
+        candidate.payload.release();
+      }
+    }
+  }
+
+  /** The caller releases the payload. */
+  private void endHold(Candidate candidate) {
+    heldCandidates.remove(candidate.attempt);
+    heldBytes -= candidate.getHeapBytes();
+    overlay.timeouts.cancelDeadline(candidate.attempt);
+    for (PendingWrite write : candidate.attempt.writes) {
+      streams.unpinForWrite(write.stream);
+    }
+  }
+
+  private void executePrepare(Candidate candidate) {
+    Attempt attempt = candidate.attempt;
+    if (candidate.awaitsVote
+        && overlay.getNanos() - attempt.startNanos < Timeouts.LATE_VOTE_NANOS / 2) {
+      lateCoordinators.clear(attempt.votes.getPartition(0));
+    }
+    if (candidate.predecessor != null && !candidate.predecessor.isAborted()) {
+      // The checks below, and the order of the two, rely on the timestamp.
+      driver.logTimestamp(candidate.predecessor);
+    }
+    AbortReason reason = findAbortReason(candidate);
+    if (reason == null) {
+      driver.logPrepare(
+          attempt, overlay.clock.takeProposal(candidate.seenTimestamp), candidate.payload);
+    } else {
+      driver.logFence(attempt, reason);
+    }
+  }
+
+  /** In any other order, a final reason could be false or could hide that the key has committed. */
+  private @Nullable AbortReason findAbortReason(Candidate candidate) {
+    Attempt attempt = candidate.attempt;
+    Attempt predecessor = candidate.predecessor;
+    if (predecessor != null
+        && predecessor.isAborted()
+        && !survivesAbort(attempt.getPrepare(), predecessor.abortReason)) {
+      return PREDECESSOR_ABORTED;
+    }
+    if (overlay.state.getClients().isObsolete(attempt, attempt.submitMicros)) {
+      return AbortReason.UNKNOWN;
+    }
+    AbortReason keyRefusal =
+        candidate.keyLookup == null ? null : keys.findRefusal(candidate.keyLookup);
+    if (keyRefusal != null) {
+      return keyRefusal;
+    }
+    ErrorDetail error = conditions.checkWrites(attempt.writes, overlay.getNanos());
+    return error != null ? new AbortReason.Refusal(error) : attempt.votes.getAbortReason();
   }
 }

@@ -1,450 +1,331 @@
 package io.tandemlog.server.partition.commit;
 
-import static java.util.Objects.requireNonNull;
-
 import io.netty.buffer.ByteBuf;
-import io.tandemlog.protocol.CommitStatus;
+import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
-import io.tandemlog.protocol.Wire;
-import io.tandemlog.server.kernel.CacheWarmer;
+import io.tandemlog.server.kernel.HistoryEpochs;
 import io.tandemlog.server.kernel.LoopContext;
-import io.tandemlog.server.kernel.WarmableSet;
-import io.tandemlog.server.messages.operation.CommitProtocol;
-import io.tandemlog.server.messages.operation.Operation;
+import io.tandemlog.server.messages.ArrayReader;
+import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.server.messages.operation.AbortReason;
+import io.tandemlog.server.messages.operation.Finish;
 import io.tandemlog.server.messages.operation.Prepare;
 import io.tandemlog.server.messages.operation.TransactionId;
+import io.tandemlog.server.messages.operation.Vote;
+import io.tandemlog.server.messages.operation.VoteMessage;
+import io.tandemlog.server.partition.state.ClientTable;
 import io.tandemlog.server.partition.state.PartitionState;
-import io.tandemlog.server.partition.state.Transaction;
-import io.tandemlog.server.partition.state.TransactionTable;
+import io.tandemlog.server.partition.state.PendingWrite;
+import io.tandemlog.server.partition.state.Rows;
+import io.tandemlog.server.partition.state.TransactionResult;
 import io.tandemlog.server.replication.Replica;
-import it.unimi.dsi.fastutil.Hash;
-import java.util.Arrays;
-import java.util.Objects;
-import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Drives a partition's transactions while this replica leads it: exchanges votes, logs decisions
- * and reports results. Everything it sends is a fact from the applied log, so a deposed leader that
- * keeps running can only repeat true statements.
+ * The commit protocol of one partition for one term of leadership, as {@code docs/architecture.md}
+ * describes it. This class matches each message with what the partition knows of its id. Everything
+ * that is sent follows from committed rows and votes, so a deposed leader can only repeat facts.
  */
 public final class CommitDriver {
-  private static final ErrorDetail RECOVERY_ABORT =
-      ErrorDetail.of(ErrorCode.ABORTED, "the transaction was aborted during recovery");
+  private static final AbortReason REUSED_ID =
+      new AbortReason.Refusal(
+          ErrorDetail.of(
+              ErrorCode.ABORTED, "the client sent this sequence with different contents"));
 
-  /** How long a client has to restore a lost PREPARE, by sending its transaction again. */
-  private static final long RESEND_GRACE_NANOS = TimeUnit.SECONDS.toNanos(10);
-
-  private final LoopContext context;
-  private final Replica replica;
-  private final long startNanos;
-  private final TransactionTable transactions;
+  private final Overlay overlay;
   private final EntryWriter entries;
+  private final ClientTable clients;
   private final CommitMessages messages;
+  private final AttemptDriver driver;
   private final Admission admission;
-  private final InDoubtResolver inDoubtResolver;
-  private final ExpiryDriver expiry;
-  private final WarmableSet<CommitAttempt> attempts =
-      new WarmableSet<>(64, Hash.VERY_FAST_LOAD_FACTOR);
+  private final InDoubtResolver resolver;
+  private final ClientArchiver archiver;
 
   public CommitDriver(
       LoopContext context,
       Replica replica,
       PartitionState state,
-      EntryWriter entries,
-      LeaderSettings settings) {
-    this.context = context;
-    this.replica = replica;
-    startNanos = context.loop().getNanos();
-    this.transactions = state.getTransactions();
-    this.entries = entries;
-    messages = new CommitMessages(context, state.getPartitionId());
-    admission = new Admission(context, replica, state, entries, settings);
-    inDoubtResolver = new InDoubtResolver(context, attempts, entries, messages);
-    expiry = new ExpiryDriver(context, replica, state, entries, settings);
+      LeaderSettings settings,
+      PublicationListener listener) {
+    overlay = new Overlay(context, replica, state, settings);
+    entries = overlay.entries;
+    clients = state.getClients();
+    messages = new CommitMessages(overlay);
+    KeyChecker keys = new KeyChecker(overlay);
+    driver = new AttemptDriver(overlay, keys, messages, listener);
+    admission = new Admission(overlay, keys, driver);
+    resolver = new InDoubtResolver(overlay, admission, driver, messages);
+    archiver = new ClientArchiver(overlay);
   }
 
-  /** Takes over the transactions that earlier leaders left unfinished. */
+  /** Takes over the transactions of earlier leaders. An entry of this term must be committed. */
   public void start() {
-    for (Transaction transaction : transactions.getUnfinished()) {
-      context.counters().increment("commit.inherited");
-      CommitAttempt attempt = getOrCreateAttempt(transaction);
-      Prepare prepare = transaction.getPrepare();
-      attempt.isAdmitted = true;
-      if (prepare.key() != null) {
-        admission.claimKey(attempt, prepare.key());
-      }
-      attempt.attach(transaction);
-      advanceTransaction(attempt, transaction);
-      inDoubtResolver.queryPeers(attempt);
-    }
-    expiry.start();
+    raiseRecoveryNumber(
+        Math.max(
+            HistoryEpochs.getEpoch(overlay.replica.getTerm()),
+            overlay.context.cluster().getHighestHistoryEpoch()));
+    driver.inheritTransactions();
+    overlay.watermarks.updateLocalWatermark();
+    resolver.scheduleTick();
+    new ExpiryDriver(overlay).start();
   }
 
   public void close() {
-    attempts.forEach(CommitAttempt::detach);
+    overlay.close();
     admission.close();
-    inDoubtResolver.close();
-    expiry.close();
+  }
+
+  public EntryWriter getEntries() {
+    return entries;
+  }
+
+  public LeaderClock getClock() {
+    return overlay.clock;
   }
 
   public boolean isAnyDiskFull() {
     return admission.isAnyDiskFull();
   }
 
-  public InDoubtResolver getInDoubtResolver() {
-    return inDoubtResolver;
+  /** Reports that the oldest proposed entry was applied. */
+  public void onEntryApplied() {
+    entries.onEntryApplied();
+    overlay.watermarks.updateLocalWatermark();
+    archiver.archiveIfDue();
   }
 
-  public void warmPrepare(ByteBuf body, CacheWarmer warmer) {
-    TransactionId id = Prepare.readId(body.skipBytes(1 + Long.BYTES));
-    warmAttempt(id, warmer);
-    transactions.warmClient(id, warmer);
+  public void onRouteReset(int partitionId) {
+    raiseRecoveryNumber(overlay.context.cluster().getHistoryEpoch(partitionId));
+    resolver.onRouteReset(partitionId);
   }
 
-  public void warmAttempt(TransactionId id, CacheWarmer warmer) {
-    attempts.warmLookup(id.hashCode(), warmer);
+  public void onPeerReset(int nodeId) {
+    resolver.onPeerReset(nodeId);
   }
 
-  public void onPrepare(int gatewayNodeId, CommitProtocol.PrepareView message) {
-    Prepare prepare = message.getPrepare();
-    CommitAttempt attempt = getOrCreateAttempt(prepare.id());
-    attempt.gatewayNodeId = gatewayNodeId;
-
-    if (attempt.transaction != null) {
-      context.counters().increment("commit.prepare_repeated");
-      attempt.isVoteSent = false;
-      advanceTransaction(attempt, attempt.transaction);
+  /** Handles a PREPARE, whose {@code payload} is valid only during the call. */
+  public void onPrepare(int gatewayNodeId, Prepare prepare, long seenTimestamp, ByteBuf payload) {
+    if (!archiver.isHistoryInMemory(prepare.clientId)) {
+      ByteBuf copy = Unpooled.copiedBuffer(payload);
+      archiver.deferMessage(
+          prepare.clientId,
+          prepare.getEncoded().length + prepare.payloadBytes,
+          () -> onPrepare(gatewayNodeId, prepare, seenTimestamp, copy));
       return;
     }
-    attempt.peers = prepare.peers();
-    attempt.isCoordinator = prepare.isCoordinator();
-    if (!attempt.isAdmitted
-        && !finishIfKnown(attempt, prepare.submitMicros(), prepare.contentDigest())) {
-      attempt.isAdmitted = true;
-      inDoubtResolver.startTimer(attempt, message.getPayload().readableBytes());
-      admission.admit(attempt, prepare, message.getSeenTimestamp(), message.getPayload());
+    TransactionId id = new TransactionId(prepare.clientId, prepare.sequence);
+    Attempt attempt = overlay.findAttempt(id);
+    if (attempt != null && attempt.stage != Attempt.Stage.AWAITING_PREPARE) {
+      onRepeatedPrepare(attempt, gatewayNodeId, prepare);
+    } else if (!answerFinishedPrepare(id, gatewayNodeId, prepare)) {
+      attempt = attempt != null ? attempt : createAttempt(id);
+      attempt.stage = Attempt.Stage.HELD;
+      attempt.gatewayNodeId = gatewayNodeId;
+      overlay.timeouts.cancelDeadline(attempt);
+      overlay.setPrepare(attempt, prepare);
+      attempt.runListeners();
+      admission.admit(attempt, seenTimestamp, payload);
     }
   }
 
-  public void onVote(ByteBuf body) {
-    TransactionId id = TransactionId.read(body);
-    int peer = Wire.readVarintAsInt(body);
-    long vote = body.readLong();
-    ErrorDetail refusal = vote == Operation.ABORT ? ErrorDetail.read(body) : null;
-    CommitAttempt attempt = attempts.get(id);
-    if (attempt == null) {
-      Transaction finished = transactions.find(id);
-      if (finished != null) {
-        if (finished.isAborted() && refusal == null) {
-          messages.sendNoVote(peer, id, getAbortReason(finished));
-        }
-        return;
-      }
-      // The vote overtook the PREPARE. If that never arrives, the timer drops the attempt.
-      attempt = getOrCreateAttempt(id);
+  public void onVote(VoteMessage message) {
+    raiseRecoveryNumber(message.recoveryNumber());
+    if (isCurrent(message)) {
+      overlay.watermarks.raisePeerWatermark(message.sourcePartition(), message.watermark());
     }
-    if (attempt.isForeignPartition(peer)) {
-      return;
-    }
-    if (refusal == null) {
-      attempt.addYesVote(peer, vote, body.readInt());
+    Attempt attempt = overlay.findAttempt(message.id());
+    if (attempt == null || attempt.stage == Attempt.Stage.AWAITING_PREPARE) {
+      onVoteWithoutPrepare(attempt, message);
+    } else if (attempt.stage == Attempt.Stage.FENCED) {
+      entries.whenApplied(() -> onVote(message));
     } else {
-      attempt.addNoVote(peer, refusal);
-    }
-    if (attempt.transaction != null) {
-      advanceTransaction(attempt, attempt.transaction);
+      onVoteForPrepare(attempt, message);
     }
   }
 
-  public void onQuery(ByteBuf body) {
-    TransactionId id = TransactionId.read(body);
-    int peer = Wire.readVarintAsInt(body);
-    long submitMicros = body.readLong();
-    boolean isFromCoordinator = body.readBoolean();
-    int contentDigest = body.readInt();
-    if (isOtherTransaction(id, peer, isFromCoordinator)) {
-      messages.sendNoVote(peer, id, RECOVERY_ABORT);
-      return;
-    }
-    CommitAttempt attempt = getOrCreateAttempt(id);
-    if (attempt.transaction != null) {
-      inDoubtResolver.repeatAnswer(attempt, attempt.transaction, peer);
-      return;
-    }
-    attempt.addPeer(peer);
-    if (!attempt.isAdmitted && !finishIfKnown(attempt, submitMicros, contentDigest)) {
-      context.counters().increment("commit.fenced");
-      attempt.isAdmitted = true;
-      entries.append(new Operation.Fence(id, submitMicros));
+  public void onFinish(Finish finish) {
+    if (clients.hasClient(finish.clientId())) {
+      Rows.writeFinish(entries.addRow(), finish);
     }
   }
 
-  public void onPublished(ByteBuf body) {
-    TransactionId id = TransactionId.read(body);
-    int peer = Wire.readVarintAsInt(body);
-    long submitMicros = body.readLong();
-    CommitAttempt attempt = attempts.get(id);
-    if (attempt == null || attempt.transaction == null) {
-      // A participant publishes only after this partition's PREPARE, so an obsolete id has settled.
-      if (transactions.find(id) != null || transactions.isObsolete(id, submitMicros)) {
-        context.counters().increment("commit.settle_repeated");
-        messages.sendSettled(peer, id);
-      } else {
-        settleIfLost(id, peer);
-      }
-      return;
-    }
-    if (!attempt.isCoordinator || attempt.isForeignPartition(peer)) {
-      // A client has reused the id after this partition forgot it, so the peer has no coordinator.
-      messages.sendSettled(peer, id);
-      return;
-    }
-    long[] offsets = attempt.collectOffsets(attempt.transaction);
-    for (int remaining = Wire.readLength(body); remaining > 0; remaining--) {
-      int streamIndex = Wire.readVarintAsInt(body);
-      long offset = Wire.readVarint(body);
-      // The index is out of range only if a client has sent one id with different contents.
-      if (streamIndex < offsets.length) {
-        offsets[streamIndex] = offset;
-      }
-    }
-    attempt.publishers = attempt.publishers != null ? attempt.publishers : new PartitionSet();
-    attempt.publishers.add(peer);
-    advanceTransaction(attempt, attempt.transaction);
+  /** Refuses new writes to the stream, retryably, until {@link #finishDeletion}. */
+  public void startDeletion(StreamName name) {
+    admission.conditions.deletingStreams.add(name);
   }
 
-  public void onSettled(ByteBuf body) {
-    CommitAttempt attempt = attempts.get(TransactionId.read(body));
-    if (attempt != null
-        && attempt.transaction != null
-        && attempt.transaction.isPublished()
-        && !attempt.isCoordinator) {
-      logSettle(attempt, attempt.transaction, new long[0]);
-    }
+  public void finishDeletion(StreamName name) {
+    admission.conditions.deletingStreams.remove(name);
   }
 
-  public void onFinish(Operation.Finish finish) {
-    if (transactions.hasClient(finish.clientId())) {
-      entries.appendLazily(finish);
-    }
+  /** Runs {@code callback} once the applied rows have all that any leader has published so far. */
+  public void whenPublicationsApplied(Runnable callback) {
+    driver.whenTakeoverFinished(() -> entries.commitRows(callback));
   }
 
-  /** Handles a PREPARE or FENCE that had no effect, because its id became obsolete meanwhile. */
-  public void onIgnored(TransactionId id) {
-    finishObsoleteAttempt(requireNonNull(attempts.get(id)));
+  /** Returns the partitions whose vote the transaction of a pending write still needs. */
+  public int[] findMissingVoters(PendingWrite write) {
+    Attempt attempt = (Attempt) write.transaction;
+    return IntStream.range(0, attempt.isDecided() ? 0 : attempt.votes.getCount())
+        .filter(index -> !attempt.votes.hasAnyFlag(index, PeerVotes.VOTED))
+        .map(attempt.votes::getPartition)
+        .toArray();
   }
 
-  public void onProgress(Transaction transaction) {
-    CommitAttempt attempt =
-        transaction.getLeaderState() instanceof CommitAttempt attached
-            ? attached
-            : requireNonNull(attempts.get(transaction));
-    if (transaction.isFinished()) {
-      finish(attempt, transaction);
-      return;
-    }
-    if (attempt.transaction == null) {
-      attempt.attach(transaction);
-    }
-    advanceTransaction(attempt, transaction);
+  public long getSubmitMicros(PendingWrite write) {
+    return ((Attempt) write.transaction).submitMicros;
   }
 
-  /** Returns the partitions whose vote an undecided transaction still needs. */
-  public int[] findMissingVoters(Transaction transaction) {
-    CommitAttempt attempt = requireNonNull(attempts.get(transaction));
-    return Arrays.stream(attempt.peers).filter(peer -> !attempt.voters.contains(peer)).toArray();
-  }
-
-  /**
-   * Returns whether what this partition knows under {@code id} cannot be the transaction that
-   * {@code peer} asks about. Either a client has reused the id, and without a no vote the peer
-   * would wait for ever, or the asking leader is deposed and can log nothing.
-   */
-  private boolean isOtherTransaction(TransactionId id, int peer, boolean isPeerCoordinator) {
-    CommitAttempt attempt = attempts.get(id);
-    if (attempt != null && attempt.transaction != null) {
-      return attempt.isForeignPartition(peer) || attempt.isCoordinator == isPeerCoordinator;
-    }
-    Transaction finished = transactions.find(id);
-    return isPeerCoordinator && finished != null && !finished.isAborted();
-  }
-
-  private CommitAttempt getOrCreateAttempt(TransactionId id) {
-    CommitAttempt attempt = attempts.get(id);
-    if (attempt == null) {
-      attempt = new CommitAttempt(id, context.loop().getNanos());
-      attempts.add(attempt);
-      inDoubtResolver.startTimer(attempt, 0);
-    }
+  private Attempt createAttempt(TransactionId id) {
+    Attempt attempt = overlay.createAttempt(id);
+    resolver.scheduleTick();
     return attempt;
   }
 
-  /** Takes every step that the transaction's state and the received messages allow. */
-  private void advanceTransaction(CommitAttempt attempt, Transaction transaction) {
-    if (attempt.peers.length == 0) {
-      return;
+  private void onRepeatedPrepare(Attempt attempt, int gatewayNodeId, Prepare prepare) {
+    overlay.countEvent("commit.prepare_repeated");
+    if (attempt.prepare == null) {
+      overlay.setPrepare(attempt, prepare);
     }
-    long vote = attempt.isVoteSent ? Transaction.UNDECIDED : attempt.getOutgoingVote(transaction);
-    if (vote != Transaction.UNDECIDED) {
-      attempt.isVoteSent = true;
-      for (int peer : attempt.peers) {
-        messages.sendYesVote(peer, transaction, vote);
-      }
-    }
-    if (!transaction.isDecided()) {
-      logDecisionIfKnown(attempt, transaction);
-    } else if (transaction.isPublished()) {
-      reportPublication(attempt, transaction);
+    attempt.gatewayNodeId = gatewayNodeId;
+    attempt.isPrepareRepeated = true;
+    attempt.isVoteSent = false;
+    attempt.isEndReported = false;
+    if (attempt.stage == Attempt.Stage.PREPARED) {
+      // Every peer of a commit has logged its PREPARE, so this query for offsets fences nothing.
+      attempt.needsQuery |= attempt.isDecided();
+      driver.advanceAttempt(attempt);
     }
   }
 
-  private void logDecisionIfKnown(CommitAttempt attempt, Transaction transaction) {
-    long remoteVote = attempt.getRemoteVote();
-    if (remoteVote == Transaction.UNDECIDED) {
-      return;
+  /** Answers for an id that has a result or is obsolete, and returns whether it is either. */
+  private boolean answerFinishedPrepare(TransactionId id, int gatewayNodeId, Prepare prepare) {
+    TransactionResult result = clients.findResult(id);
+    if (result == null && !clients.isObsolete(id, prepare.submitMicros)) {
+      return false;
     }
-    if (!attempt.isDecideLogged) {
-      attempt.isDecideLogged = true;
-      // A failed condition is reported only from here, where this partition's key check has passed.
-      transaction.setAbortReason(attempt.remoteRefusal);
-      entries.append(new Operation.Decide(transaction.getOrdinal(), remoteVote));
+    for (int peer :
+        prepare.findPeers(overlay.context.cluster().getPartitionCount(), new ArrayReader())) {
+      sendFinalVote(peer, id, result);
     }
-  }
-
-  private void reportPublication(CommitAttempt attempt, Transaction transaction) {
-    if (!attempt.isCoordinator) {
-      if (!attempt.isPublicationReported) {
-        attempt.isPublicationReported = true;
-        messages.sendPublished(attempt.peers[0], transaction);
-      }
-      return;
+    if (prepare.isCoordinator() && result != null) {
+      Vote vote = result.vote();
+      messages.sendResult(gatewayNodeId, id, vote.value(), result.offsets(), vote.reason());
+    } else if (prepare.isCoordinator()) {
+      messages.sendExpired(gatewayNodeId, id);
     }
-    long[] offsets = attempt.collectOffsets(transaction);
-    boolean isComplete = attempt.haveAllPeersPublished();
-    if (isComplete) {
-      messages.sendOffsets(attempt, CommitStatus.COMMITTED, transaction.getOutcome(), offsets);
-      logSettle(attempt, transaction, offsets);
-    } else if (attempt.remoteRefusal != null) {
-      // That peer will never publish, because it lost its part in a recovery. The result waits for
-      // the log.
-      logSettle(attempt, transaction, involvesRecoveredPartition(attempt) ? new long[0] : offsets);
-    }
-  }
-
-  private boolean involvesRecoveredPartition(CommitAttempt attempt) {
-    return isRecovered(replica.getGroupId())
-        || Arrays.stream(attempt.peers).anyMatch(this::isRecovered);
-  }
-
-  private boolean isRecovered(int partitionId) {
-    return context.cluster().getHistoryEpoch(partitionId) > 0;
+    overlay.countEvent(result == null ? "commit.obsolete_id" : "commit.answer_repeated");
+    return true;
   }
 
   /**
-   * Releases a participant whose coordinator's PREPARE was lost in a recovery. A deposed leader
-   * also lacks PREPAREs, so leadership is confirmed first.
+   * Without a {@code result} the id is obsolete. It may have committed and been forgotten, but only
+   * after each peer's result became durable, so no leader that can still commit lacks the outcome.
    */
-  private void settleIfLost(TransactionId id, int peer) {
-    if (isRecovered(replica.getGroupId())
-        && context.loop().getNanos() - startNanos > RESEND_GRACE_NANOS) {
-      replica.confirmLeadership(
-          () -> {
-            CommitAttempt attempt = attempts.get(id);
-            if (transactions.find(id) == null && (attempt == null || !attempt.isAdmitted)) {
-              context.counters().increment("commit.coordinator_lost");
-              messages.sendSettled(peer, id);
-            }
-          });
-    }
-  }
-
-  private void logSettle(CommitAttempt attempt, Transaction transaction, long[] offsets) {
-    if (!attempt.isSettleLogged) {
-      attempt.isSettleLogged = true;
-      entries.appendLazily(new Operation.Settle(transaction.getOrdinal(), offsets));
-    }
-  }
-
-  /** Answers for an id that has finished or is obsolete, and returns whether it is either. */
-  private boolean finishIfKnown(CommitAttempt attempt, long submitMicros, int contentDigest) {
-    Transaction finished = transactions.find(attempt);
-    if (finished != null) {
-      context.counters().increment("commit.answer_repeated");
-      if (!finished.isAborted()) {
-        voteOnSettled(attempt, finished, contentDigest);
-      }
-      finish(attempt, finished);
-      return true;
-    }
-    if (transactions.isObsolete(attempt, submitMicros)) {
-      finishObsoleteAttempt(attempt);
-      return true;
-    }
-    return false;
-  }
-
-  /**
-   * Every partition of a settled transaction has logged its decision, so a peer that still needs a
-   * vote has other content under the id, or a deposed leader. The exception is a participant that
-   * lost its part in a recovery, and now has it again from the client.
-   */
-  private void voteOnSettled(CommitAttempt attempt, Transaction settled, int contentDigest) {
-    for (int peer : attempt.peers) {
-      if (isRecovered(peer)) {
-        messages.sendYesVote(peer, settled, settled.getOutcome(), contentDigest);
-      } else {
-        messages.sendNoVote(peer, settled, RECOVERY_ABORT);
-      }
-    }
-  }
-
-  private void finish(CommitAttempt attempt, Transaction transaction) {
-    removeAttempt(attempt);
-    if (!transaction.isAborted()) {
-      long[] offsets = transaction.getSettledOffsets();
-      messages.sendOffsets(attempt, CommitStatus.COMMITTED, transaction.getOutcome(), offsets);
-      for (int i = 0; attempt.isCoordinator && i < attempt.peers.length; i++) {
-        messages.sendSettled(attempt.peers[i], transaction);
-      }
-      return;
-    }
-    context.counters().increment("commit.aborted");
-    if (attempt.localRefusal != null) {
-      transaction.setAbortReason(attempt.localRefusal);
-    }
-    ErrorDetail reason = getAbortReason(transaction);
-    for (int peer : attempt.peers) {
-      messages.sendNoVote(peer, transaction, reason);
-    }
-    if (attempt.original != null) {
-      int status = attempt.isKeyMismatch ? CommitStatus.KEY_MISMATCH : CommitStatus.DUPLICATE;
-      messages.sendOffsets(
-          attempt, status, attempt.original.timestamp(), attempt.original.offsets());
+  private void sendFinalVote(int peer, TransactionId id, @Nullable TransactionResult result) {
+    if (result == null) {
+      messages.sendFinalNoVote(peer, id);
     } else {
-      messages.sendAborted(attempt, reason);
+      messages.sendFinalVote(peer, id, result.vote());
+    }
+  }
+
+  private void onVoteWithoutPrepare(@Nullable Attempt placeholder, VoteMessage message) {
+    TransactionId id = message.id();
+    if (!archiver.isHistoryInMemory(id.getClientId())) {
+      archiver.deferMessage(id.getClientId(), 0, () -> onVote(message));
+      return;
+    }
+    TransactionResult result = clients.findResult(id);
+    if (result != null
+        || clients.isObsolete(id, message.isQuery() ? message.submitMicros() : Long.MAX_VALUE)) {
+      boolean isPeerWaiting =
+          result != null
+              && result.vote().value() == Vote.ABORT
+              && message.vote().value() > 0
+              && !message.isDurable();
+      if (message.isQuery() || isPeerWaiting) {
+        sendFinalVote(message.sourcePartition(), id, result);
+      }
+      return;
+    }
+    Attempt attempt = placeholder != null ? placeholder : createAttempt(id);
+    attempt.addListener(() -> onVote(message));
+    if (message.isQuery()) {
+      overlay.countEvent("commit.fenced");
+      attempt.submitMicros = message.submitMicros();
+      driver.logFence(attempt, AbortReason.UNKNOWN);
+    } else {
+      overlay.timeouts.setDeadline(attempt, overlay.getNanos() + Timeouts.RECOVERY_NANOS);
+    }
+  }
+
+  private void onVoteForPrepare(Attempt attempt, VoteMessage message) {
+    int peer = message.sourcePartition();
+    int peerIndex = attempt.votes.findIndex(peer);
+    Vote vote = message.vote();
+    boolean isOtherContent =
+        vote.value() != Vote.ABORT && vote.contentDigest() != attempt.getPrepare().contentDigest;
+    if (peerIndex >= 0 && isCurrent(message)) {
+      recordVote(
+          attempt,
+          peerIndex,
+          isOtherContent ? Vote.ofAbort(vote.recoveryNumber(), REUSED_ID) : vote,
+          message.isDurable());
+    } else if (peerIndex >= 0 && message.recoveryNumber() < entries.getRecoveryNumber()) {
+      overlay.countEvent("commit.stale_vote_discarded");
+      resolver.requestQuery(attempt);
+    }
+    if (message.isQuery() && overlay.isPrepareCommitted(attempt)) {
+      if (isOtherContent || peerIndex < 0) {
+        messages.sendFinalNoVote(peer, attempt);
+      } else {
+        messages.repeatVote(attempt, peer);
+      }
+    }
+  }
+
+  private void recordVote(Attempt attempt, int peerIndex, Vote vote, boolean isDurable) {
+    if (vote.value() == Vote.UNDECIDED) {
+      return;
+    }
+    attempt.votes.addVote(peerIndex, vote);
+    if (isDurable) {
+      attempt.votes.setFlag(peerIndex, PeerVotes.DURABLE);
+    }
+    long[] pairs = vote.offsets();
+    for (int i = 0; i + 1 < pairs.length; i += 2) {
+      // The index is out of range only if two contents of one id have the same digest.
+      if (Long.compareUnsigned(pairs[i], attempt.offsets.length) < 0) {
+        attempt.offsets[(int) pairs[i]] = pairs[i + 1];
+      }
+      attempt.votes.setFlag(peerIndex, PeerVotes.SENT_OFFSETS);
+    }
+    if (attempt.stage == Attempt.Stage.PREPARED) {
+      driver.advanceAttempt(attempt);
+    } else {
+      admission.onVote(attempt);
     }
   }
 
   /**
-   * An obsolete id can never be prepared here again, but it may have committed and been forgotten.
+   * A lower recovery number may come from a history that was lost. A higher one counts only once it
+   * is committed here, which a deposed leader cannot achieve.
    */
-  private void finishObsoleteAttempt(CommitAttempt attempt) {
-    context.counters().increment("commit.obsolete_id");
-    removeAttempt(attempt);
-    for (int peer : attempt.peers) {
-      messages.sendNoVote(peer, attempt, RECOVERY_ABORT);
+  private boolean isCurrent(VoteMessage message) {
+    return message.recoveryNumber() == entries.getRecoveryNumber()
+        && message.recoveryNumber() == overlay.state.getRecoveryNumber();
+  }
+
+  private void raiseRecoveryNumber(int number) {
+    if (number > entries.getRecoveryNumber()) {
+      overlay.countEvent("commit.recovery_number_raised");
+      entries.setRecoveryNumber(number);
+      overlay.watermarks.discardPeerWatermarks();
+      overlay.listAttempts().forEach(attempt -> attempt.votes.discardVotes());
+      entries.commitEntry(() -> overlay.listAttempts().forEach(resolver::requestQuery));
     }
-    messages.sendExpired(attempt);
-  }
-
-  private void removeAttempt(CommitAttempt attempt) {
-    attempts.remove(attempt);
-    attempt.detach();
-    admission.releaseKey(attempt);
-  }
-
-  private static ErrorDetail getAbortReason(Transaction transaction) {
-    return Objects.requireNonNullElse(transaction.getAbortReason(), RECOVERY_ABORT);
   }
 }

@@ -6,174 +6,201 @@ import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.ClusterView;
-import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MessageTargets;
-import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Messenger;
+import io.tandemlog.server.messages.operation.AbortReason;
 import io.tandemlog.server.messages.operation.CommitProtocol;
-import io.tandemlog.server.messages.operation.Operation;
 import io.tandemlog.server.messages.operation.TransactionId;
-import io.tandemlog.server.partition.state.PendingWrite;
-import io.tandemlog.server.partition.state.Transaction;
+import io.tandemlog.server.messages.operation.Vote;
+import io.tandemlog.server.messages.operation.VoteMessage;
 import java.util.ArrayDeque;
-import org.jspecify.annotations.Nullable;
+import java.util.BitSet;
 
-/** Sends a leader's messages of the commit protocol. The bodies are in {@link CommitProtocol}. */
+/** Sends a leader's votes, queries and results. The bodies are in {@link CommitProtocol}. */
 final class CommitMessages {
-  private static final ErrorDetail PARTLY_LOST =
-      ErrorDetail.of(
-          ErrorCode.HISTORY_CHANGED,
-          "the transaction committed, but one of its partitions was recovered with data loss, so some of its records may be missing");
+  private static final AbortReason PARTLY_LOST =
+      new AbortReason.Refusal(
+          ErrorDetail.of(
+              ErrorCode.HISTORY_CHANGED,
+              "the transaction committed, but one of its partitions was recovered with data loss, so some of its records may be missing"));
 
   /** The recovery timeout covers the no votes that exceed this. */
   private static final int MAX_RECENT_NO_VOTES = 1024;
 
-  private final LoopContext context;
+  private final Overlay overlay;
   private final Messenger messenger;
   private final ClusterView cluster;
-  private final int partitionId;
 
-  /** An abort ends its attempt, so only this can repeat a no vote that went to a stale route. */
+  /** A fence ends its attempt, so only this can repeat a no vote that went to a stale route. */
   private final ArrayDeque<NoVote> recentNoVotes = new ArrayDeque<>();
 
-  private record NoVote(int peer, TransactionId id, ErrorDetail reason, long sentNanos) {}
+  private record NoVote(int peer, TransactionId id, Vote vote, long sentNanos) {}
 
-  CommitMessages(LoopContext context, int partitionId) {
-    this.context = context;
-    this.messenger = context.messenger();
-    this.cluster = context.cluster();
-    this.partitionId = partitionId;
+  CommitMessages(Overlay overlay) {
+    this.overlay = overlay;
+    messenger = overlay.context.messenger();
+    cluster = overlay.context.cluster();
   }
 
-  void sendYesVote(int peer, Transaction unfinished, long timestamp) {
-    sendYesVote(peer, unfinished, timestamp, unfinished.getPrepare().contentDigest());
-  }
-
-  void sendYesVote(int peer, TransactionId id, long timestamp, int contentDigest) {
-    ByteBuf output = beginToPartition(peer, CommitProtocol.VOTE, id);
-    if (output != null) {
-      output.writeLong(timestamp).writeInt(contentDigest);
-      messenger.end();
+  /** Tells the peers what they have not been sent yet: the vote, the offsets or the abort. */
+  void sendNewVote(Attempt attempt) {
+    boolean hasEnded =
+        attempt.isAborted()
+            ? attempt.isEffective
+            : attempt.isPublished() && !attempt.isCoordinator();
+    if (attempt.votes.getCount() == 0 || (hasEnded ? attempt.isEndReported : attempt.isVoteSent)) {
+      return;
+    }
+    Vote vote = attempt.createVote();
+    if (vote.value() != Vote.UNDECIDED) {
+      attempt.isVoteSent = true;
+      attempt.isEndReported = hasEnded;
+      for (int i = 0; i < attempt.votes.getCount(); i++) {
+        if (!attempt.votes.hasAnyFlag(i, PeerVotes.VOTED_NO)) {
+          sendMessage(attempt.votes.getPartition(i), attempt, vote, 0, 0);
+        }
+      }
     }
   }
 
-  void sendNoVote(int peer, TransactionId id, ErrorDetail reason) {
-    dropOldNoVotes();
-    // The copy does not retain the attempt or transaction that id may be.
-    TransactionId idCopy = new TransactionId(id.getClientId(), id.getSequence());
-    NoVote vote = new NoVote(peer, idCopy, reason, context.loop().getNanos());
-    recentNoVotes.add(vote);
-    writeNoVote(vote);
+  /** Sends a peer all that it may know of an attempt whose PREPARE is committed. */
+  void repeatVote(Attempt attempt, int peer) {
+    Vote vote = attempt.createVote();
+    if (vote.value() != Vote.UNDECIDED) {
+      sendMessage(peer, attempt, vote, getDurableFlag(attempt), 0);
+    }
+  }
+
+  /** Like {@link #repeatVote}, and asks the peer for the same. */
+  void sendQuery(Attempt attempt, int peer) {
+    sendMessage(
+        peer,
+        attempt,
+        attempt.createVote(),
+        VoteMessage.QUERY_FLAG | getDurableFlag(attempt),
+        attempt.submitMicros);
+  }
+
+  /** Asks for the missing votes, and for the missing offsets that a client or a key waits for. */
+  void queryMissingAnswers(Attempt attempt) {
+    boolean needsOffsets =
+        attempt.isCoordinator()
+            && (attempt.gatewayNodeId != ClusterView.NO_NODE || attempt.needsKeyRow());
+    if (attempt.isAborted() || (attempt.isDecided() && !needsOffsets)) {
+      return;
+    }
+    PeerVotes votes = attempt.votes;
+    for (int i = 0; i < votes.getCount(); i++) {
+      if ((!attempt.isDecided() && !votes.hasAnyFlag(i, PeerVotes.VOTED))
+          || (needsOffsets && !votes.hasAnyFlag(i, PeerVotes.SENT_OFFSETS | PeerVotes.VOTED_NO))) {
+        overlay.countEvent("commit.query_sent");
+        sendQuery(attempt, votes.getPartition(i));
+      }
+    }
+  }
+
+  /** Sends the vote of an id that has no attempt, and that committed rows have settled for good. */
+  void sendFinalVote(int peer, TransactionId id, Vote vote) {
+    sendMessage(peer, id, vote, VoteMessage.DURABLE_FLAG, 0);
+  }
+
+  /** Sends a no vote for content that this partition will never prepare under {@code id}. */
+  void sendFinalNoVote(int peer, TransactionId id) {
+    sendFinalVote(peer, id, Vote.ofAbort(overlay.entries.getRecoveryNumber(), AbortReason.UNKNOWN));
   }
 
   /**
-   * Sends the recent no votes for {@code peer} to its new leader, whose queries can arrive before
-   * the route to it.
+   * Sends the recent no votes to new leaders, whose queries can arrive before the routes to them.
    */
-  void repeatNoVotes(int peer) {
+  void repeatNoVotes(BitSet peers) {
     dropOldNoVotes();
-    for (NoVote vote : recentNoVotes) {
-      if (vote.peer == peer) {
-        context.counters().increment("commit.no_vote_repeated");
-        writeNoVote(vote);
+    for (NoVote sent : recentNoVotes) {
+      if (peers.get(sent.peer)) {
+        overlay.countEvent("commit.no_vote_repeated");
+        writeMessage(sent.peer, sent.id, sent.vote, 0, 0);
       }
     }
   }
 
-  void sendQuery(int peer, Transaction transaction) {
-    ByteBuf output = beginToPartition(peer, CommitProtocol.QUERY, transaction);
-    if (output != null) {
-      output.writeLong(transaction.getSubmitMicros());
-      output.writeBoolean(transaction.getPrepare().isCoordinator());
-      output.writeInt(transaction.getPrepare().contentDigest());
-      messenger.end();
+  /** Answers the gateway that waits for a coordinator's finished attempt, if one does. */
+  void sendResult(Attempt attempt) {
+    long[] offsets = attempt.getResultOffsets();
+    // A client takes EXPIRED for an abort, unless it has sent the transaction more than once.
+    boolean isExpired = !attempt.isAborted() && offsets.length == 0 && !mayHaveLostData();
+    if (attempt.gatewayNodeId != ClusterView.NO_NODE && (!isExpired || attempt.isPrepareRepeated)) {
+      sendResult(attempt.gatewayNodeId, attempt, attempt.outcome, offsets, attempt.abortReason);
+      attempt.gatewayNodeId = ClusterView.NO_NODE;
     }
   }
 
-  void sendPublished(int coordinator, Transaction transaction) {
-    ByteBuf output = beginToPartition(coordinator, CommitProtocol.PUBLISHED, transaction);
-    if (output != null) {
-      Wire.writeVarint(
-          output.writeLong(transaction.getSubmitMicros()), transaction.getWrites().length);
-      for (PendingWrite write : transaction.getWrites()) {
-        Wire.writeVarint(output, write.getStreamIndex());
-        Wire.writeVarint(output, write.getOffset());
-      }
-      messenger.end();
+  /** A commit has no {@code offsets} if a participant has lost or forgotten its own. */
+  void sendResult(int nodeId, TransactionId id, long outcome, long[] offsets, AbortReason reason) {
+    ByteBuf output = beginResult(nodeId, id);
+    if (outcome == Vote.ABORT) {
+      boolean isOriginalLost =
+          reason instanceof AbortReason.UsedKey key && key.offsets().length == 0;
+      (isOriginalLost ? PARTLY_LOST : reason).write(output);
+    } else if (offsets.length > 0) {
+      Wire.writeVarints(output.writeByte(CommitStatus.COMMITTED).writeLong(outcome), offsets);
+    } else if (mayHaveLostData()) {
+      PARTLY_LOST.write(output);
+    } else {
+      output.writeByte(CommitStatus.EXPIRED);
     }
+    messenger.end();
   }
 
-  void sendSettled(int peer, TransactionId id) {
-    if (beginToPartition(peer, CommitProtocol.SETTLED, id) != null) {
-      messenger.end();
-    }
+  void sendExpired(int nodeId, TransactionId id) {
+    beginResult(nodeId, id).writeByte(CommitStatus.EXPIRED);
+    messenger.end();
   }
 
-  /** A coordinator has no {@code offsets} if a recovery with data loss has made them unknown. */
-  void sendOffsets(CommitAttempt attempt, int status, long timestamp, long[] offsets) {
-    if (offsets.length == 0) {
-      sendAborted(attempt, PARTLY_LOST);
-      return;
-    }
-    ByteBuf output = beginResult(attempt, status);
-    if (output != null) {
-      Wire.writeVarints(output.writeLong(timestamp), offsets);
-      messenger.end();
-    }
+  private boolean mayHaveLostData() {
+    return overlay.entries.getRecoveryNumber() > 0;
   }
 
-  void sendAborted(CommitAttempt attempt, ErrorDetail reason) {
-    ByteBuf output = beginResult(attempt, CommitStatus.ABORTED);
-    if (output != null) {
-      reason.write(output);
-      messenger.end();
-    }
+  private int getDurableFlag(Attempt attempt) {
+    return overlay.watermarks.isDurable(attempt) ? VoteMessage.DURABLE_FLAG : 0;
   }
 
-  void sendExpired(CommitAttempt attempt) {
-    if (beginResult(attempt, CommitStatus.EXPIRED) != null) {
-      messenger.end();
+  private void sendMessage(int peer, TransactionId id, Vote vote, int flags, long submitMicros) {
+    if (vote.value() == Vote.ABORT) {
+      dropOldNoVotes();
+      // The copy does not retain the attempt that id may be.
+      TransactionId idCopy = new TransactionId(id.getClientId(), id.getSequence());
+      recentNoVotes.add(new NoVote(peer, idCopy, vote, overlay.getNanos()));
     }
+    writeMessage(peer, id, vote, flags, submitMicros);
   }
 
-  private void writeNoVote(NoVote vote) {
-    ByteBuf output = beginToPartition(vote.peer, CommitProtocol.VOTE, vote.id);
-    if (output != null) {
-      vote.reason.write(output.writeLong(Operation.ABORT));
-      messenger.end();
+  /** Sends nothing if the peer has no leader. The route reset that follows starts recovery. */
+  private void writeMessage(int peer, TransactionId id, Vote vote, int flags, long submitMicros) {
+    int nodeId = cluster.getLeader(peer);
+    if (nodeId != ClusterView.NO_NODE) {
+      VoteMessage message =
+          new VoteMessage(
+              flags,
+              id,
+              overlay.state.getPartitionId(),
+              overlay.entries.getRecoveryNumber(),
+              overlay.watermarks.getLocalWatermark(),
+              submitMicros,
+              vote);
+      messenger.send(nodeId, peer, CommitProtocol.VOTE, message);
     }
   }
 
   private void dropOldNoVotes() {
-    long nowNanos = context.loop().getNanos();
     while (recentNoVotes.size() >= MAX_RECENT_NO_VOTES
         || (!recentNoVotes.isEmpty()
-            && nowNanos - recentNoVotes.element().sentNanos > InDoubtResolver.TIMEOUT_NANOS)) {
+            && overlay.getNanos() - recentNoVotes.element().sentNanos > Timeouts.RECOVERY_NANOS)) {
       recentNoVotes.remove();
     }
   }
 
-  /** Returns null if the peer has no leader. The route reset that follows starts recovery. */
-  private @Nullable ByteBuf beginToPartition(int peer, MessageType<?> type, TransactionId id) {
-    int nodeId = cluster.getLeader(peer);
-    if (nodeId == ClusterView.NO_NODE) {
-      return null;
-    }
-    ByteBuf output = messenger.begin(nodeId, peer, type);
+  private ByteBuf beginResult(int nodeId, TransactionId id) {
+    ByteBuf output = messenger.begin(nodeId, MessageTargets.NODE, CommitProtocol.RESULT);
     id.writeId(output);
-    Wire.writeVarint(output, partitionId);
     return output;
-  }
-
-  /** Returns null unless this is the coordinator and a gateway waits for the result. */
-  private @Nullable ByteBuf beginResult(CommitAttempt attempt, int status) {
-    if (!attempt.isCoordinator || attempt.gatewayNodeId == ClusterView.NO_NODE) {
-      return null;
-    }
-    int target = MessageTargets.NODE;
-    ByteBuf output = messenger.begin(attempt.gatewayNodeId, target, CommitProtocol.RESULT);
-    attempt.writeId(output);
-    attempt.gatewayNodeId = ClusterView.NO_NODE;
-    return output.writeByte(status);
   }
 }

@@ -3,56 +3,47 @@ package io.tandemlog.server.partition.commit;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.server.kernel.LoopContext;
-import io.tandemlog.server.messages.operation.Entry;
-import io.tandemlog.server.messages.operation.Operation;
-import io.tandemlog.server.messages.operation.Prepare;
+import io.tandemlog.server.kernel.LoopScheduler;
+import io.tandemlog.server.kernel.Phase;
+import io.tandemlog.server.messages.ArrayWriter;
+import io.tandemlog.server.partition.state.Rows;
 import io.tandemlog.server.replication.Replica;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects a leader's operations into log entries: at most one per loop iteration, or more if they
- * are large. Entries that the replica cannot take yet wait here in order.
+ * Collects a leader's rows into log entries: at most one per cycle, or more if they are large.
+ * Entries that the replica cannot take yet wait here in order. The entries of one term are numbered
+ * from 1, and the leader treats one as committed once it is applied.
  */
 public final class EntryWriter {
-  /** How long an operation that nobody waits for may wait for other traffic. */
-  private static final long LAZY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-
-  /**
-   * While an entry is in flight, the next is sealed at a multiple of this. An entry costs each
-   * replica as much as several operations, and entries that a loop seals together share their
-   * packets.
-   */
-  private static final long BUSY_SEAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  /** How long rows that nobody waits for, such as publications, stay out of the log when idle. */
+  private static final long FLUSH_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final LoopContext context;
   private final Replica replica;
+  private final LeaderClock clock;
   private final int targetEntryBytes;
-  private final ArrayDeque<Batch> sealedBatches = new ArrayDeque<>();
-  private final ArrayDeque<List<Runnable>> proposedCallbacks = new ArrayDeque<>();
-  private final Runnable sealTask = this::sealScheduled;
-  private final Runnable busyTimeoutTask = this::onBusyTimeout;
-  private @Nullable Batch openBatch;
+  private final LoopScheduler.Task sealTask;
+  private final Runnable flushTask = this::onFlushTimeout;
+  private final ArrayDeque<SealedEntry> unproposedEntries = new ArrayDeque<>();
+  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+
+  // The open entry.
+  private final ArrayWriter rows = new ArrayWriter();
+  private @Nullable ByteBuf payload;
+  private boolean isOpen;
+
+  private int recoveryNumber;
+  private long lastNumber;
+  private long appliedNumber;
+  private long unproposedBytes;
   private int payloadSizeHint;
-  private long lastSealPeriod;
-  private boolean isBusyTimerSet;
-  private long sealedBytes;
-  private boolean isSealScheduled;
-  private boolean isLazyTimerSet;
+  private boolean isFlushScheduled;
   private boolean isClosed;
 
-  private static final class Batch {
-    final ByteBuf operations;
-    ByteBuf payload = Unpooled.EMPTY_BUFFER;
-    List<Runnable> callbacks = List.of();
-
-    Batch(ByteBuf operations) {
-      this.operations = operations;
-    }
-
+  private record SealedEntry(ByteBuf operations, ByteBuf payload) {
     int getSize() {
       return operations.readableBytes() + payload.readableBytes();
     }
@@ -63,141 +54,171 @@ public final class EntryWriter {
     }
   }
 
-  public EntryWriter(LoopContext context, Replica replica, int targetEntryBytes) {
+  private record Waiter(long entryNumber, Runnable callback) {}
+
+  EntryWriter(
+      LoopContext context,
+      Replica replica,
+      LeaderClock clock,
+      int targetEntryBytes,
+      int recoveryNumber) {
     this.context = context;
     this.replica = replica;
+    this.clock = clock;
     this.targetEntryBytes = targetEntryBytes;
+    this.recoveryNumber = recoveryNumber;
+    sealTask = context.scheduler().createTask(Phase.SEAL, this::sealAndPropose);
+  }
+
+  /** Returns the output for one row. The row is logged with the next entry, or after a timeout. */
+  public ArrayWriter addRow() {
+    openEntry(0);
+    return rows;
+  }
+
+  /** Like {@link #addRow()}, for a row whose records are the readable bytes of {@code records}. */
+  ArrayWriter addRow(ByteBuf records) {
+    int length = records.readableBytes();
+    openEntry(length);
+    if (payload == null) {
+      payload = context.loop().getAllocator().buffer(Math.max(length, payloadSizeHint));
+    }
+    payload.writeBytes(records, records.readerIndex(), length);
+    return rows;
+  }
+
+  /**
+   * Logs an entry in this cycle, even an empty one, whose ceiling covers the clock. Runs {@code
+   * callback} once it is applied, unless leadership ends.
+   */
+  public void commitEntry(Runnable callback) {
+    if (!isOpen) {
+      openEntry(0);
+    }
+    commitRows(callback);
+  }
+
+  /**
+   * Like {@link #commitEntry}, but logs no empty entry, and so may run {@code callback} at once.
+   */
+  public void commitRows(Runnable callback) {
+    if (isOpen) {
+      sealTask.markReady();
+    }
+    whenApplied(callback);
+  }
+
+  /** Runs {@code callback} once the rows so far are applied, without logging them any sooner. */
+  void whenApplied(Runnable callback) {
+    if (appliedNumber == lastNumber) {
+      callback.run();
+    } else {
+      waiters.add(new Waiter(lastNumber, callback));
+    }
+  }
+
+  /** Returns the number of the entry that has the last row. */
+  long getLastNumber() {
+    return lastNumber;
+  }
+
+  boolean isApplied(long entryNumber) {
+    return entryNumber <= appliedNumber;
   }
 
   /** Returns the bytes that wait for the replica to accept them. */
   long getQueuedBytes() {
-    return sealedBytes;
+    return unproposedBytes;
   }
 
-  public void append(Operation operation) {
-    Entry.writeOperation(prepareBatch(0).operations, operation);
-    scheduleSeal();
+  /** Returns the recovery number under which rows are logged, and messages sent. */
+  int getRecoveryNumber() {
+    return recoveryNumber;
   }
 
-  /** Appends an operation that rides on the next entry, or goes by itself a little later. */
-  public void appendLazily(Operation operation) {
-    Entry.writeOperation(prepareBatch(0).operations, operation);
-    if (!isLazyTimerSet && !isSealScheduled) {
-      isLazyTimerSet = true;
-      context.loop().schedule(LAZY_DELAY_NANOS, this::onLazyTimeout);
-    }
-  }
-
-  /** Appends a PREPARE whose proposal will be above {@code seenTimestamp}. */
-  void appendPrepare(Prepare prepare, long seenTimestamp, ByteBuf payload) {
-    int length = payload.readableBytes();
-    Batch batch = prepareBatch(length);
-    Entry.raiseClockFloor(batch.operations, seenTimestamp);
-    Entry.writeOperation(batch.operations, prepare);
-    if (batch.payload.maxCapacity() == 0) {
-      batch.payload = context.loop().getAllocator().buffer(Math.max(length, payloadSizeHint));
-    }
-    batch.payload.writeBytes(payload);
-    scheduleSeal();
-  }
-
-  public void advanceClock(long timestamp) {
-    Entry.raiseClockFloor(prepareBatch(0).operations, timestamp);
-    scheduleSeal();
-  }
-
-  /** Runs {@code callback} once everything appended so far is applied, unless leadership ends. */
-  public void whenApplied(Runnable callback) {
-    Batch batch = prepareBatch(0);
-    batch.callbacks = batch.callbacks.isEmpty() ? new ArrayList<>() : batch.callbacks;
-    batch.callbacks.add(callback);
-    scheduleSeal();
+  void setRecoveryNumber(int number) {
+    sealOpenEntry();
+    sealTask.markReady();
+    recoveryNumber = number;
   }
 
   /** Reports that the oldest proposed entry was applied. */
-  public void onEntryApplied() {
-    proposedCallbacks.remove().forEach(Runnable::run);
+  void onEntryApplied() {
+    appliedNumber++;
+    while (!waiters.isEmpty() && waiters.element().entryNumber <= appliedNumber) {
+      waiters.remove().callback.run();
+    }
   }
 
   /** Passes waiting entries to the replica. */
   public void proposeSealed() {
-    while (!sealedBatches.isEmpty()) {
-      Batch batch = sealedBatches.element();
-      if (!replica.propose(batch.operations, batch.payload)) {
+    while (!unproposedEntries.isEmpty()) {
+      SealedEntry entry = unproposedEntries.element();
+      if (!replica.propose(entry.operations, entry.payload)) {
         return;
       }
-      sealedBatches.remove();
-      sealedBytes -= batch.getSize();
-      proposedCallbacks.add(batch.callbacks);
-      batch.release();
+      unproposedEntries.remove();
+      unproposedBytes -= entry.getSize();
+      entry.release();
     }
   }
 
-  public void close() {
+  void close() {
     isClosed = true;
-    sealOpenBatch();
-    sealedBatches.forEach(Batch::release);
-    sealedBatches.clear();
+    sealOpenEntry();
+    unproposedEntries.forEach(SealedEntry::release);
+    unproposedEntries.clear();
   }
 
-  private Batch prepareBatch(int payloadBytes) {
-    if (openBatch != null && openBatch.getSize() + payloadBytes > targetEntryBytes) {
-      sealOpenBatch();
-      scheduleSeal();
+  private void openEntry(int addedPayloadBytes) {
+    int size = rows.getSize() + (payload == null ? 0 : payload.readableBytes());
+    if (size > 0 && size + addedPayloadBytes > targetEntryBytes) {
+      sealOpenEntry();
+      sealTask.markReady();
     }
-    if (openBatch == null) {
-      openBatch = new Batch(context.loop().getAllocator().buffer(2048));
-      Entry.writeHeader(openBatch.operations, context.cluster().getClusterMicros());
-    }
-    return openBatch;
-  }
-
-  private void scheduleSeal() {
-    if (!isSealScheduled) {
-      isSealScheduled = true;
-      context.loop().deferWork(sealTask);
+    if (!isOpen) {
+      isOpen = true;
+      lastNumber++;
+      if (!isFlushScheduled) {
+        isFlushScheduled = true;
+        context.loop().schedule(FLUSH_TIMEOUT_NANOS, flushTask);
+      }
     }
   }
 
-  private void onBusyTimeout() {
-    isBusyTimerSet = false;
-    scheduleSeal();
+  private void onFlushTimeout() {
+    isFlushScheduled = false;
+    if (isOpen) {
+      sealTask.markReady();
+    }
   }
 
-  private void onLazyTimeout() {
-    isLazyTimerSet = false;
-    scheduleSeal();
+  private void sealAndPropose() {
+    if (!isClosed) {
+      sealOpenEntry();
+      proposeSealed();
+    }
   }
 
-  private void sealScheduled() {
-    isSealScheduled = false;
-    if (isClosed) {
+  private void sealOpenEntry() {
+    if (!isOpen) {
       return;
     }
-    long nowNanos = context.loop().getNanos();
-    long period = Math.floorDiv(nowNanos, BUSY_SEAL_NANOS);
-    if (proposedCallbacks.isEmpty() || period != lastSealPeriod) {
-      lastSealPeriod = period;
-      sealOpenBatch();
-    } else if (openBatch != null && !isBusyTimerSet) {
-      isBusyTimerSet = true;
-      context.loop().schedule((period + 1) * BUSY_SEAL_NANOS - nowNanos, busyTimeoutTask);
-    }
-    proposeSealed();
-  }
-
-  private void sealOpenBatch() {
-    if (openBatch == null) {
-      return;
-    }
-    Entry.raiseClockFloor(openBatch.operations, context.cluster().getClusterMicros());
+    ByteBuf operations = context.loop().getAllocator().buffer(Rows.HEADER_BYTES + rows.getSize());
+    long ceiling = clock.takeCeiling();
+    Rows.writeHeader(operations, clock.getMicros(), ceiling, recoveryNumber);
+    rows.copyTo(operations);
+    SealedEntry entry =
+        new SealedEntry(operations, payload == null ? Unpooled.EMPTY_BUFFER : payload);
     // The hint follows large entries at once and decays slowly, so that the buffer rarely grows.
     payloadSizeHint =
         Math.min(
             targetEntryBytes,
-            Math.max(openBatch.payload.readableBytes(), payloadSizeHint - payloadSizeHint / 64));
-    sealedBytes += openBatch.getSize();
-    sealedBatches.add(openBatch);
-    openBatch = null;
+            Math.max(entry.payload.readableBytes(), payloadSizeHint - payloadSizeHint / 64));
+    unproposedBytes += entry.getSize();
+    unproposedEntries.add(entry);
+    rows.clear();
+    payload = null;
+    isOpen = false;
   }
 }

@@ -1,154 +1,171 @@
 package io.tandemlog.server.partition.commit;
 
-import io.tandemlog.server.kernel.LoopContext;
-import io.tandemlog.server.messages.operation.Operation;
-import io.tandemlog.server.partition.state.Transaction;
-import java.util.Set;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.server.kernel.LoopScheduler;
+import io.tandemlog.server.kernel.Phase;
+import io.tandemlog.server.messages.operation.AbortReason;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Finishes the transactions whose messages may have been lost, by asking the other partitions. Its
+ * Finishes the transactions whose messages are late or lost, by asking the other partitions. Its
  * timeouts affect only how soon that happens, never the outcome's safety.
  */
-public final class InDoubtResolver {
-  /** Lost sessions and elections start recovery at once. This covers a gateway that only hangs. */
-  static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
+final class InDoubtResolver {
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final AbortReason LATE_COORDINATOR =
+      new AbortReason.Refusal(
+          ErrorDetail.of(ErrorCode.ABORTED, "the sender's partition did not vote in time"));
 
-  /** The interval between queries doubles up to this, so that they do not add to an overload. */
-  private static final long MAX_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
-
-  /** Allows for a large transaction's transfer at 10 MB/s. */
-  private static final long TIMEOUT_NANOS_PER_BYTE = 100;
-
-  private static final long SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
-  private final LoopContext context;
-  private final Set<CommitAttempt> attempts;
-  private final EntryWriter entries;
+  private final Overlay overlay;
+  private final Admission admission;
+  private final AttemptDriver driver;
   private final CommitMessages messages;
+  private final Forgetter forgetter;
+  private final LoopScheduler.Task resetTask;
 
-  /** No attempt is due before this, so a scan until then visits none. */
-  private long earliestDueNanos;
+  // A failed node resets many routes at once, and one pass over the attempts serves them all.
+  private final BitSet resetPartitions = new BitSet();
+  private final BitSet resetNodes = new BitSet();
 
-  private boolean isScanScheduled;
+  private boolean isTickScheduled;
 
   InDoubtResolver(
-      LoopContext context,
-      Set<CommitAttempt> attempts,
-      EntryWriter entries,
-      CommitMessages messages) {
-    this.context = context;
-    this.attempts = attempts;
-    this.entries = entries;
+      Overlay overlay, Admission admission, AttemptDriver driver, CommitMessages messages) {
+    this.overlay = overlay;
+    this.admission = admission;
+    this.driver = driver;
     this.messages = messages;
-    earliestDueNanos = context.loop().getNanos();
+    forgetter = new Forgetter(overlay);
+    resetTask = overlay.context.scheduler().createTask(Phase.HANDLE, this::recoverAfterResets);
   }
 
-  void close() {
-    attempts.clear();
+  /** Makes sure that ticks run. They stop when the overlay is empty. */
+  void scheduleTick() {
+    if (!isTickScheduled && overlay.hasAttempts()) {
+      isTickScheduled = true;
+      overlay.context.loop().schedule(TICK_NANOS, this::runTick);
+    }
   }
 
   /** Recovers the transactions that involve a partition whose messages may have been lost. */
-  public void onRouteReset(int partitionId) {
-    messages.repeatNoVotes(partitionId);
-    for (CommitAttempt attempt : attempts) {
-      if (attempt.hasPeer(partitionId)) {
-        queryPeers(attempt);
-      }
-    }
+  void onRouteReset(int partitionId) {
+    resetPartitions.set(partitionId);
+    resetTask.markReady();
   }
 
   /** Recovers the transactions whose gateway may have died before it reached every partition. */
-  public void onPeerReset(int nodeId) {
-    for (CommitAttempt attempt : attempts) {
-      if (attempt.gatewayNodeId == nodeId) {
-        queryPeers(attempt);
-      }
+  void onPeerReset(int nodeId) {
+    resetNodes.set(nodeId);
+    resetTask.markReady();
+  }
+
+  /** Asks the peers for what the attempt lacks, as soon as its PREPARE is committed. */
+  void requestQuery(Attempt attempt) {
+    if (overlay.isPrepareCommitted(attempt)) {
+      messages.queryMissingAnswers(attempt);
+    } else {
+      attempt.needsQuery = true;
     }
   }
 
-  void startTimer(CommitAttempt attempt, int payloadBytes) {
-    attempt.recoveryNanos =
-        context.loop().getNanos() + TIMEOUT_NANOS + TIMEOUT_NANOS_PER_BYTE * payloadBytes;
-    if (!isScanScheduled) {
-      isScanScheduled = true;
-      context.loop().schedule(SCAN_INTERVAL_NANOS, this::scanAttempts);
-    }
-  }
-
-  /** Asks each peer for what is missing, and repeats what that peer may be missing. */
-  void queryPeers(CommitAttempt attempt) {
-    Transaction transaction = attempt.transaction;
-    if (transaction == null) {
-      // Its PREPARE is not applied yet. The next scan after that asks.
-      if (attempt.isAdmitted) {
-        attempt.recoveryNanos = context.loop().getNanos();
-        earliestDueNanos = attempt.recoveryNanos;
-      }
+  private void recoverAfterResets() {
+    if (overlay.isClosed()) {
       return;
     }
-    for (int peer : attempt.peers) {
-      boolean needsVote = !transaction.isDecided() && !attempt.voters.contains(peer);
-      boolean needsOffsets = attempt.isCoordinator && !attempt.hasPublished(peer);
-      if (needsOffsets || !attempt.isCoordinator) {
-        repeatAnswer(attempt, transaction, peer);
-      }
-      if (needsVote || needsOffsets) {
-        context.counters().increment("commit.query_sent");
-        messages.sendQuery(peer, transaction);
-      }
-    }
-  }
-
-  /** Sends this partition's vote and offsets again, as far as they are known. */
-  void repeatAnswer(CommitAttempt attempt, Transaction transaction, int peer) {
-    long vote = attempt.getOutgoingVote(transaction);
-    if (vote != Transaction.UNDECIDED) {
-      messages.sendYesVote(peer, transaction, vote);
-    }
-    if (!attempt.isCoordinator && transaction.isPublished()) {
-      messages.sendPublished(peer, transaction);
-    }
-  }
-
-  private void scanAttempts() {
-    isScanScheduled = false;
-    long nowNanos = context.loop().getNanos();
-    if (nowNanos - earliestDueNanos >= 0) {
-      recoverDueAttempts(nowNanos);
-    }
-    if (!attempts.isEmpty()) {
-      isScanScheduled = true;
-      context.loop().schedule(SCAN_INTERVAL_NANOS, this::scanAttempts);
-    }
-  }
-
-  private void recoverDueAttempts(long nowNanos) {
-    // An attempt that starts later is due after this.
-    long minRemainingNanos = TIMEOUT_NANOS;
-    attempts.removeIf(attempt -> !attempt.isAdmitted && nowNanos - attempt.recoveryNanos >= 0);
-    for (CommitAttempt attempt : attempts) {
-      Transaction transaction = attempt.transaction;
-      if (transaction != null && nowNanos - attempt.recoveryNanos >= 0) {
-        long ageNanos = nowNanos - attempt.startNanos;
-        attempt.recoveryNanos = nowNanos + Math.clamp(ageNanos, TIMEOUT_NANOS, MAX_TIMEOUT_NANOS);
-        // A decided transaction usually only waits for its turn in a stream.
-        if (!transaction.isDecided() || ageNanos >= MAX_TIMEOUT_NANOS) {
-          context.counters().increment("commit.recovery_timeout");
-          releaseIfStuck(transaction, ageNanos);
-          queryPeers(attempt);
+    messages.repeatNoVotes(resetPartitions);
+    for (Attempt attempt : overlay.listAttempts()) {
+      boolean isAffected = resetNodes.get(attempt.gatewayNodeId);
+      for (int i = 0; i < attempt.votes.getCount(); i++) {
+        if (resetPartitions.get(attempt.votes.getPartition(i))) {
+          isAffected = true;
+          // The answer to a new leader's query may have taken the old route.
+          if (overlay.isPrepareCommitted(attempt)
+              && (attempt.outcome <= 0 || !overlay.watermarks.isDurableAtPeer(attempt, i))) {
+            messages.repeatVote(attempt, attempt.votes.getPartition(i));
+          }
         }
       }
-      minRemainingNanos = Math.min(minRemainingNanos, attempt.recoveryNanos - nowNanos);
+      if (isAffected) {
+        requestQuery(attempt);
+      }
     }
-    earliestDueNanos = nowNanos + minRemainingNanos;
+    resetPartitions.clear();
+    resetNodes.clear();
   }
 
-  /** A successor of a stuck transaction would otherwise hold up its receivers' streams. */
-  private void releaseIfStuck(Transaction transaction, long ageNanos) {
-    if (transaction.isWaiting() && ageNanos >= TIMEOUT_NANOS) {
-      context.counters().increment("commit.successor_released");
-      entries.append(new Operation.Release(transaction.getOrdinal()));
+  private void runTick() {
+    isTickScheduled = false;
+    if (overlay.isClosed()) {
+      return;
+    }
+    long nowNanos = overlay.getNanos();
+    forgetter.advanceMark(nowNanos - Timeouts.LATE_VOTE_NANOS);
+    for (Attempt attempt = overlay.timeouts.pollDue(nowNanos);
+        attempt != null;
+        attempt = overlay.timeouts.pollDue(nowNanos)) {
+      switch (attempt.stage) {
+        case AWAITING_PREPARE -> overlay.removeAttempt(attempt);
+        case HELD -> admission.onHoldTimeout(attempt);
+        case PREPARED -> reviewKeptAttempt(attempt, nowNanos);
+        case FENCED, REMOVED ->
+            throw new IllegalStateException(
+                "attempt " + attempt + " has a deadline in stage " + attempt.stage);
+      }
+    }
+    forgetter.logMark();
+    scheduleTick();
+  }
+
+  private void reviewKeptAttempt(Attempt attempt, long nowNanos) {
+    if (forgetter.tryForget(attempt, /* mayLogResult= */ true)) {
+      return;
+    }
+    boolean mayAbort = !attempt.isDecided() && attempt.isLastVoter();
+    if (mayAbort && overlay.isPrepareCommitted(attempt) && blocksOtherWrites(attempt)) {
+      overlay.countEvent("commit.aborted_by_last_voter");
+      admission.markCoordinatorLate(attempt.votes.getPartition(0));
+      driver.logAbort(attempt, LATE_COORDINATOR);
+    }
+    boolean isDurable = overlay.watermarks.isDurable(attempt);
+    boolean isQueryDue = nowNanos - attempt.nextQueryNanos >= 0;
+    if (isQueryDue) {
+      attempt.nextQueryNanos =
+          nowNanos
+              + Math.clamp(
+                  nowNanos - attempt.startNanos,
+                  Timeouts.RECOVERY_NANOS,
+                  Timeouts.MAX_RECOVERY_NANOS);
+    }
+    if (isDurable && (isQueryDue || (attempt.isCoordinator() && !attempt.hasAskedForDurability))) {
+      // The coordinator asks first. Its query also answers the participant's.
+      queryDurability(attempt);
+    } else if (isQueryDue) {
+      overlay.countEvent("commit.recovery_timeout");
+      requestQuery(attempt);
+    }
+    boolean isChangeExpected = mayAbort || (attempt.hasAllRows() && !isDurable);
+    overlay.timeouts.setDeadline(attempt, isChangeExpected ? nowNanos + 1 : attempt.nextQueryNanos);
+  }
+
+  private static boolean blocksOtherWrites(Attempt attempt) {
+    return Arrays.stream(attempt.writes)
+        .anyMatch(write -> write.stream.getOverlay().hasCommitAbove(attempt.proposal));
+  }
+
+  /** A peer's watermark stays behind if it sends nothing, or has another transaction in doubt. */
+  private void queryDurability(Attempt attempt) {
+    attempt.hasAskedForDurability = true;
+    for (int i = 0; i < attempt.votes.getCount(); i++) {
+      boolean lacksOffsets =
+          attempt.isCoordinator()
+              && !attempt.votes.hasAnyFlag(i, PeerVotes.SENT_OFFSETS | PeerVotes.VOTED_NO);
+      if (lacksOffsets || !overlay.watermarks.isDurableAtPeer(attempt, i)) {
+        overlay.countEvent("commit.durability_queried");
+        messages.sendQuery(attempt, attempt.votes.getPartition(i));
+      }
     }
   }
 }

@@ -3,9 +3,10 @@ package io.tandemlog.server.partition.commit;
 /**
  * The settings of a partition's leader.
  *
- * @param targetEntryBytes the size at which an entry is sealed before its iteration ends
+ * @param targetEntryBytes the size at which an entry is sealed before its cycle ends
  * @param maxQueuedBytes the backlog above which a leader refuses transactions
- * @param deliveryBudgetBytes one loop's budget for records that are not yet delivered to gateways
+ * @param deliveryBudgetBytes the node's budget for records that are not yet delivered to gateways
+ * @param idleClientBytes the heap for one partition's idle clients; the others are archived
  */
 public record LeaderSettings(
     long retryWindowMicros,
@@ -13,4 +14,5 @@ public record LeaderSettings(
     int targetEntryBytes,
     long maxQueuedBytes,
     long deliveryBudgetBytes,
+    long idleClientBytes,
     long maintenanceIntervalNanos) {}

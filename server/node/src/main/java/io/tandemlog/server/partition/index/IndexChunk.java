@@ -36,6 +36,13 @@ public final class IndexChunk {
     return chunk;
   }
 
+  /** Returns a copy with room for the entries up to {@code endOffset}. */
+  public IndexChunk copyWithEnd(long endOffset) {
+    IndexChunk copy = new IndexChunk(firstOffset, Math.toIntExact(endOffset - firstOffset));
+    System.arraycopy(fields, 0, copy.fields, 0, fields.length);
+    return copy;
+  }
+
   /** Stores the entries. */
   public void store(KeyValueStore.Batch batch, int partitionId, StreamName name) {
     for (long start = firstOffset; start < getEndOffset(); start += MAX_STORED_RECORDS) {

@@ -17,7 +17,7 @@ public final class PartitionKeys {
   /** One value: where the payloads of the unpublished transactions are in the log. */
   public static final int PAYLOAD_TABLE = STATE_TABLE + 1;
 
-  /** Stream name to {@code StreamState}. */
+  /** Stream name to {@code StreamState}, followed by the stream's epoch unless that is 0. */
   public static final int STREAM_TABLE = STATE_TABLE + 2;
 
   /** Stream name, a zero byte and end offset to {@link IndexChunk}. It sorts like the names. */
@@ -28,7 +28,7 @@ public final class PartitionKeys {
    */
   public static final int VERSION_1_KEY_TABLE = STATE_TABLE + 4;
 
-  /** One value: the generations of idempotency keys. */
+  /** Two values: the generations of idempotency keys, and those of archived clients. */
   public static final int KEY_GENERATION_TABLE = STATE_TABLE + 5;
 
   /** Generation, bucket and ordinal to a page of idempotency keys with their results. */

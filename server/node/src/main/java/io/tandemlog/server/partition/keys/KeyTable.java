@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * by the partition's loop.
  */
 public final class KeyTable {
+  private static final int FIRST_ARCHIVE_GENERATION_ID = 1 << 30;
+
   private final BlockPool pool;
   private final StoredKeys stored;
 
@@ -24,9 +26,18 @@ public final class KeyTable {
   private long storeVersion;
 
   public KeyTable(int partitionId, BlockPool pool) {
+    this(pool, new StoredKeys(partitionId, 0));
+  }
+
+  private KeyTable(BlockPool pool, StoredKeys stored) {
     this.pool = pool;
-    stored = new StoredKeys(partitionId);
+    this.stored = stored;
     recent = new RecentKeys(pool);
+  }
+
+  /** Creates the partition's second, independent table, whose keys are client ids. */
+  public static KeyTable createClientArchive(int partitionId, BlockPool pool) {
+    return new KeyTable(pool, new StoredKeys(partitionId, FIRST_ARCHIVE_GENERATION_ID));
   }
 
   public static long hashKey(byte[] scopedName) {

@@ -23,11 +23,14 @@ public final class StoredKeys {
   private static final int MIN_GENERATION_CHECKPOINTS = 4;
 
   private final int partitionId;
+  private final int firstGenerationId;
 
   /** Oldest first. A list is never changed, but replaced. */
   private volatile List<KeyGeneration> generations = List.of();
 
-  StoredKeys(int partitionId) {
+  /** Instances with distant values of {@code firstGenerationId} can share the store's tables. */
+  StoredKeys(int partitionId, int firstGenerationId) {
+    this.firstGenerationId = firstGenerationId;
     this.partitionId = partitionId;
   }
 
@@ -43,9 +46,10 @@ public final class StoredKeys {
       for (ByteBuf input = Unpooled.wrappedBuffer(value); input.isReadable(); ) {
         restored.add(KeyGeneration.read(partitionId, input));
       }
-    } else if (store.containsAny(
-        StoreKeys.getTableStart(partitionId, PartitionKeys.VERSION_1_KEY_TABLE),
-        StoreKeys.getTableStart(partitionId, PartitionKeys.VERSION_1_KEY_TABLE + 1))) {
+    } else if (firstGenerationId == 0
+        && store.containsAny(
+            StoreKeys.getTableStart(partitionId, PartitionKeys.VERSION_1_KEY_TABLE),
+            StoreKeys.getTableStart(partitionId, PartitionKeys.VERSION_1_KEY_TABLE + 1))) {
       restored.add(new KeyGeneration(partitionId, 0, 0, 0, clock, clock, null));
     }
     generations = restored;
@@ -143,7 +147,7 @@ public final class StoredKeys {
         return;
       }
     }
-    int id = list.isEmpty() ? 0 : list.getLast().id() + 1;
+    int id = list.isEmpty() ? firstGenerationId : list.getLast().id() + 1;
     KeyGeneration generation =
         new KeyGeneration(
             partitionId,
@@ -199,6 +203,11 @@ public final class StoredKeys {
   }
 
   private byte[] getListKey() {
-    return StoreKeys.getTableStart(partitionId, PartitionKeys.KEY_GENERATION_TABLE);
+    int table = PartitionKeys.KEY_GENERATION_TABLE;
+    return firstGenerationId == 0
+        ? StoreKeys.getTableStart(partitionId, table)
+        : StoreKeys.allocateKey(partitionId, table, Integer.BYTES)
+            .putInt(firstGenerationId)
+            .array();
   }
 }

@@ -66,7 +66,9 @@ public final class LivePublisher {
     SubscribeReply reply = new SubscribeReply(responder);
     for (StreamName name : names) {
       Stream stream = streams.pin(name);
-      setLoopMask(stream, nodeId, 1);
+      if (stream.addSubscriber(nodeId)) {
+        streamCountByNode.addTo(nodeId, 1);
+      }
       reply.addStream(stream);
     }
     reply.run();
@@ -75,7 +77,7 @@ public final class LivePublisher {
   public void onUnsubscribe(int nodeId, Unsubscribe message) {
     Stream stream = streams.find(message.name());
     if (stream != null) {
-      setLoopMask(stream, nodeId, 0);
+      removeSubscriber(stream, nodeId);
     }
   }
 
@@ -93,9 +95,8 @@ public final class LivePublisher {
         sendTail(stream, nodeId);
         continue;
       }
-      int target = MessageTargets.NODE;
-      ByteBuf output = messenger.begin(nodeId, target, LiveRecord.TYPE);
-      LiveRecord.writeHeader(output, partitionId, stream, offset, timestamp);
+      ByteBuf output = messenger.begin(nodeId, MessageTargets.NODE, LiveRecord.TYPE);
+      LiveRecord.writeHeader(output, partitionId, stream, stream.getEpoch(), offset, timestamp);
       if (context.log().readCached(position, length, Wire.reserveBytes(output, length))) {
         messenger.end();
       } else {
@@ -106,7 +107,7 @@ public final class LivePublisher {
     }
   }
 
-  public void publishDeletion(Stream stream) {
+  public void publishTail(Stream stream) {
     for (int i = 0; i < stream.getSubscriberCount(); i++) {
       if (!deferIfCongested(stream, stream.getSubscriberNode(i))) {
         sendTail(stream, stream.getSubscriberNode(i));
@@ -152,11 +153,9 @@ public final class LivePublisher {
     }
   }
 
-  private void setLoopMask(Stream stream, int nodeId, int loopMask) {
-    int countBefore = stream.getSubscriberCount();
-    stream.setLoopMask(nodeId, loopMask);
-    streamCountByNode.addTo(nodeId, stream.getSubscriberCount() - countBefore);
-    if (loopMask == 0) {
+  private void removeSubscriber(Stream stream, int nodeId) {
+    if (stream.removeSubscriber(nodeId)) {
+      streamCountByNode.addTo(nodeId, -1);
       Set<Stream> staleStreams = staleStreamsByNode.get(nodeId);
       if (staleStreams != null) {
         staleStreams.remove(stream);
@@ -189,7 +188,7 @@ public final class LivePublisher {
   }
 
   private static Tail getTail(Stream stream) {
-    return new Tail(stream.getNextOffset(), stream.isDeleted());
+    return new Tail(stream.getNextOffset(), stream.isDeleted(), stream.getEpoch());
   }
 
   /** Answers a SUBSCRIBE once all its streams are loaded. It runs once more than it has streams. */
@@ -237,11 +236,7 @@ public final class LivePublisher {
         snapshot = streams.copyStreams();
       }
       for (int i = 0; i < maxCount && nextIndex < snapshot.length && !isClosed; i++) {
-        Stream stream = snapshot[nextIndex++];
-        // A stream without this subscriber may have been evicted and replaced.
-        if (stream.findLoopMask(nodeId) != 0) {
-          setLoopMask(stream, nodeId, 0);
-        }
+        removeSubscriber(snapshot[nextIndex++], nodeId);
       }
       if (nextIndex < snapshot.length && !isClosed) {
         return true;

@@ -3,8 +3,8 @@ package io.tandemlog.server.partition.read;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.messages.StreamMessages.ExplainResult;
 import io.tandemlog.server.partition.commit.CommitDriver;
+import io.tandemlog.server.partition.state.PendingWrite;
 import io.tandemlog.server.partition.state.Stream;
-import io.tandemlog.server.partition.state.Transaction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,13 +21,12 @@ public final class Explanation {
     json.put("first_offset", stream.getFirstOffset());
     json.put("next_offset", stream.getNextOffset());
     json.put("deleted", stream.isDeleted());
-    json.put("unpublished_transactions", stream.getPendingCount());
-    Transaction blocker = stream.getFirstPending();
+    json.put("unpublished_transactions", stream.getOverlay().getPendingCount());
+    PendingWrite blocker = stream.getFirstPending();
     if (blocker == null) {
       json.putNull("blocked_by");
     } else {
-      describeBlocker(
-          json.putObject("blocked_by"), blocker, cluster, commits.findMissingVoters(blocker));
+      describeBlocker(json.putObject("blocked_by"), blocker, cluster, commits);
     }
     List<Integer> subscribers = new ArrayList<>();
     for (int i = 0; i < stream.getSubscriberCount(); i++) {
@@ -37,9 +36,12 @@ public final class Explanation {
   }
 
   private static void describeBlocker(
-      ObjectNode json, Transaction blocker, ClusterView cluster, int[] missingVoters) {
-    json.put("transaction", blocker.toString());
-    json.put("age_ms", Math.max(0, cluster.getClusterMicros() - blocker.getSubmitMicros()) / 1000);
+      ObjectNode json, PendingWrite blocker, ClusterView cluster, CommitDriver commits) {
+    int[] missingVoters = commits.findMissingVoters(blocker);
+    json.put("transaction", blocker.transaction.toString());
+    json.put(
+        "age_ms",
+        Math.max(0, cluster.getClusterMicros() - commits.getSubmitMicros(blocker)) / 1000);
     Arrays.stream(missingVoters).forEach(json.putArray("waiting_for_partitions")::add);
     int[] leaderless =
         Arrays.stream(missingVoters)
@@ -48,12 +50,10 @@ public final class Explanation {
     String reason;
     if (leaderless.length > 0) {
       reason = "partitions " + Arrays.toString(leaderless) + " have no reachable leader";
-    } else if (blocker.isWaiting()) {
-      reason = "the sender's preceding transaction is undecided";
     } else if (missingVoters.length > 0) {
       reason = "partitions " + Arrays.toString(missingVoters) + " have not voted";
     } else {
-      reason = "its decision is being replicated";
+      reason = "its rows are being replicated";
     }
     json.put("reason", reason);
   }

@@ -24,6 +24,7 @@ final class Fetch {
   boolean isReduced;
 
   StreamState state = new StreamState(0, 0, false, Map.of());
+  int epoch;
   IndexChunk recent = new IndexChunk(0, 0);
 
   Fetch(RequestResponder<FetchResult> responder, FetchRequest request) {
@@ -41,7 +42,8 @@ final class Fetch {
   }
 
   void writeHeader(ByteBuf output) {
-    FetchResult.writeHeader(output, state.firstOffset(), state.nextOffset(), state.isDeleted());
+    FetchResult.writeHeader(
+        output, state.firstOffset(), state.nextOffset(), state.isDeleted(), epoch);
   }
 
   static void writeRecordHeader(ByteBuf output, IndexChunk chunk, long offset) {

@@ -50,6 +50,7 @@ public final class FetchServer {
         stream,
         () -> {
           fetch.state = stream.getState();
+          fetch.epoch = stream.getEpoch();
           if (isReadable(fetch, stream, history)) {
             serve(fetch, partition, stream);
           } else {

@@ -7,6 +7,7 @@ import io.tandemlog.server.kernel.LoopScheduler;
 import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.messages.RequestResponder;
 import io.tandemlog.server.messages.StreamMessages.ListEntry;
+import io.tandemlog.server.partition.commit.CommitDriver;
 import io.tandemlog.server.partition.state.ChangedStreamView;
 import io.tandemlog.server.partition.state.StreamCache;
 import io.tandemlog.server.replication.Replica;
@@ -21,6 +22,7 @@ public final class ListingQueue {
   private final LoopContext context;
   private final Replica replica;
   private final StreamCache streams;
+  private final CommitDriver commits;
   private final ArrayDeque<Request> confirmedRequests = new ArrayDeque<>();
   private int runningCount;
   private int unansweredCount;
@@ -28,7 +30,9 @@ public final class ListingQueue {
 
   private record Request(StreamListing listing, RequestResponder<List<ListEntry>> responder) {}
 
-  public ListingQueue(LoopContext context, Replica replica, StreamCache streams) {
+  public ListingQueue(
+      LoopContext context, Replica replica, StreamCache streams, CommitDriver commits) {
+    this.commits = commits;
     this.context = context;
     this.replica = replica;
     this.streams = streams;
@@ -41,11 +45,13 @@ public final class ListingQueue {
       return;
     }
     unansweredCount++;
-    replica.confirmLeadership(
+    Runnable start =
         () -> {
           confirmedRequests.add(new Request(listing, responder));
           startListings();
-        });
+        };
+    // A stream whose first record is only in the overlay is neither stored nor listed as changed.
+    replica.confirmLeadership(() -> commits.whenPublicationsApplied(start));
   }
 
   /** Drops the unanswered listings. Their gateways send them to the next leader. */

@@ -2,10 +2,10 @@ package io.tandemlog.server.partition.read;
 
 import io.tandemlog.server.kernel.Counters;
 import io.tandemlog.server.messages.StreamName;
-import io.tandemlog.server.partition.state.PartitionState;
+import io.tandemlog.server.partition.commit.LeaderClock;
+import io.tandemlog.server.partition.state.PendingWrite;
 import io.tandemlog.server.partition.state.Stream;
 import io.tandemlog.server.partition.state.StreamCache;
-import io.tandemlog.server.partition.state.Transaction;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,17 +16,17 @@ import java.util.function.Consumer;
 public final class StreamBarriers {
   private static final int MAX_BARRIER_COUNT = 100_000;
 
-  private final PartitionState state;
+  private final LeaderClock clock;
   private final StreamCache streams;
   private final Counters counters;
   private final Map<Stream, List<Barrier>> barriersByStream = new HashMap<>();
   private int barrierCount;
   private boolean isClosed;
 
-  /** Waits for the pending writes below an ordinal, and for those at or below a timestamp. */
+  /** Waits for the pending writes up to a proposal, and for those at or below a timestamp. */
   private static final class Barrier {
     final Consumer<Stream> callback;
-    long ordinalLimit;
+    long lastProposal;
     int remainingCount;
     long timestamp;
 
@@ -35,14 +35,14 @@ public final class StreamBarriers {
     }
 
     boolean isPassed(Stream stream) {
-      Transaction first = stream.getFirstPending();
-      return remainingCount == 0 && (first == null || first.getOrderTimestamp() > timestamp);
+      PendingWrite first = stream.getFirstPending();
+      return remainingCount == 0 && (first == null || first.getTimestamp() > timestamp);
     }
   }
 
-  public StreamBarriers(PartitionState state, Counters counters) {
-    this.state = state;
-    this.streams = state.getStreams();
+  public StreamBarriers(StreamCache streams, LeaderClock clock, Counters counters) {
+    this.streams = streams;
+    this.clock = clock;
     this.counters = counters;
   }
 
@@ -69,8 +69,8 @@ public final class StreamBarriers {
         name,
         stream -> {
           Barrier barrier = new Barrier(callback);
-          barrier.ordinalLimit = state.getTransactions().getNextOrdinal();
-          barrier.remainingCount = stream.getPendingCount();
+          barrier.lastProposal = clock.getMicros();
+          barrier.remainingCount = stream.getOverlay().getPendingCount();
           await(stream, barrier);
         });
   }
@@ -82,10 +82,10 @@ public final class StreamBarriers {
     whenLoaded(name, stream -> await(stream, barrier));
   }
 
-  public void onWriteResolved(Stream stream, Transaction transaction) {
+  public void onWriteResolved(PendingWrite write) {
     if (barrierCount > 0) {
-      for (Barrier barrier : barriersByStream.getOrDefault(stream, List.of())) {
-        barrier.remainingCount -= transaction.getOrdinal() < barrier.ordinalLimit ? 1 : 0;
+      for (Barrier barrier : barriersByStream.getOrDefault(write.stream, List.of())) {
+        barrier.remainingCount -= write.getProposal() <= barrier.lastProposal ? 1 : 0;
       }
     }
   }

@@ -11,11 +11,12 @@ import io.tandemlog.server.messages.StreamMessages.StatAt;
 import io.tandemlog.server.messages.StreamMessages.StatResult;
 import io.tandemlog.server.messages.StreamMessages.Trim;
 import io.tandemlog.server.messages.StreamName;
-import io.tandemlog.server.messages.operation.Operation;
+import io.tandemlog.server.partition.commit.CommitDriver;
 import io.tandemlog.server.partition.commit.EntryWriter;
 import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.server.partition.state.PartitionState;
+import io.tandemlog.server.partition.state.Rows;
 import io.tandemlog.server.partition.state.Stream;
 import io.tandemlog.server.replication.Replica;
 import java.util.Optional;
@@ -28,6 +29,7 @@ public final class StreamRequests {
   private final LoopContext context;
   private final Replica replica;
   private final PartitionState state;
+  private final CommitDriver commits;
   private final EntryWriter entries;
   private final StreamBarriers barriers;
   private final StreamHistory history;
@@ -36,13 +38,14 @@ public final class StreamRequests {
       LoopContext context,
       Replica replica,
       PartitionState state,
-      EntryWriter entries,
+      CommitDriver commits,
       StreamBarriers barriers,
       StreamHistory history) {
     this.context = context;
     this.replica = replica;
     this.state = state;
-    this.entries = entries;
+    this.commits = commits;
+    this.entries = commits.getEntries();
     this.barriers = barriers;
     this.history = history;
   }
@@ -57,7 +60,10 @@ public final class StreamRequests {
             history.expectSnapshot();
           }
           StreamState current = stream.getState();
-          sendState(responder, current, new StatResult(state.getClock(), current));
+          sendState(
+              responder,
+              current,
+              new StatResult(commits.getClock().getMicros(), current, stream.getEpoch()));
         });
   }
 
@@ -72,11 +78,12 @@ public final class StreamRequests {
                 name,
                 timestamp,
                 stream -> sendStateAt(responder, stream, timestamp, knownNextOffset));
-    if (state.getClock() >= timestamp) {
+    // This leader then proposes above the timestamp, and by the ceiling so does every later one.
+    commits.getClock().raiseTo(timestamp);
+    if (state.getCeiling() >= timestamp) {
       awaitEarlierProposals.run();
     } else {
-      entries.advanceClock(timestamp);
-      entries.whenApplied(awaitEarlierProposals);
+      entries.commitEntry(awaitEarlierProposals);
     }
   }
 
@@ -95,16 +102,25 @@ public final class StreamRequests {
                     name, offset, stream.getNextOffset()));
             return;
           }
-          entries.append(new Operation.Trim(name, offset));
-          entries.whenApplied(
+          Rows.writeTrim(entries.addRow(), name, offset);
+          entries.commitRows(
               () -> barriers.whenLoaded(name, trimmed -> sendState(responder, trimmed)));
         });
   }
 
+  /** Logs the delete after the stream's last publication, so a deleted stream never changes. */
   public void onDelete(RequestResponder<StreamState> responder, StreamName name) {
-
-    entries.append(new Operation.Delete(name));
-    entries.whenApplied(() -> barriers.awaitPending(name, stream -> sendState(responder, stream)));
+    commits.startDeletion(name);
+    barriers.awaitPending(
+        name,
+        _ -> {
+          Rows.writeDelete(entries.addRow(), name);
+          entries.commitRows(
+              () -> {
+                commits.finishDeletion(name);
+                barriers.whenLoaded(name, deleted -> sendState(responder, deleted));
+              });
+        });
   }
 
   private void readLinearizably(

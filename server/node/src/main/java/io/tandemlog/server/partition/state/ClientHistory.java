@@ -1,27 +1,72 @@
 package io.tandemlog.server.partition.state;
 
-import static java.util.Objects.requireNonNull;
-
-import io.tandemlog.server.kernel.CacheWarmer;
-import java.util.ArrayList;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.messages.operation.Finish;
+import io.tandemlog.server.messages.operation.Vote;
+import io.tandemlog.server.partition.keys.KeyResult;
+import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What a partition knows of one client: its promises, and its transactions that are not obsolete.
- * Sequences arrive in order and become obsolete in order, so a sorted array serves as the index.
- */
-final class ClientHistory implements CacheWarmer.Source {
-  long watermark;
-  long finishedBound;
-  long[] exceptions = Transaction.NO_OFFSETS;
+/** What a partition knows of one client: its promises, and its results that are not obsolete. */
+final class ClientHistory {
+  private static final int OVERHEAD_BYTES = 96;
+
+  private long watermark;
+  private long finishedBound;
+  private long[] exceptions = Vote.NO_OFFSETS;
+
+  /** By sequence. A busy client has none: its ids are obsolete before they stop being live. */
+  private @Nullable Long2ObjectAVLTreeMap<TransactionResult> results;
+
+  private long resultBytes;
   long lastSubmitMicros = Long.MIN_VALUE;
 
-  private long[] sequences = new long[4];
-  private @Nullable Transaction[] transactions = new Transaction[4];
-  private int head;
-  private int tail;
+  /** The partition's clock at the client's last row. */
+  long lastActiveMicros;
+
+  static ClientHistory read(ByteBuf input) {
+    ClientHistory client = new ClientHistory();
+    client.watermark = Wire.readVarint(input);
+    client.finishedBound = Wire.readVarint(input);
+    client.lastSubmitMicros = input.readLong();
+    client.lastActiveMicros = input.readLong();
+    client.exceptions = Wire.readVarints(input);
+    for (int remaining = Wire.readLength(input); remaining > 0; remaining--) {
+      client.addResult(TransactionResult.read(input));
+    }
+    return client;
+  }
+
+  void write(ByteBuf output) {
+    Wire.writeVarint(output, watermark);
+    Wire.writeVarint(output, finishedBound);
+    Wire.writeVarints(output.writeLong(lastSubmitMicros).writeLong(lastActiveMicros), exceptions);
+    Wire.writeVarint(output, results == null ? 0 : results.size());
+    if (results != null) {
+      results.values().forEach(result -> result.write(output));
+    }
+  }
+
+  static ClientHistory fromArchived(KeyResult archived) {
+    return read(Unpooled.copyLong(archived.offsets()));
+  }
+
+  /** Returns the encoding as a value of a key table, which expires by {@code lastSubmitMicros}. */
+  KeyResult toArchived() {
+    ByteBuf encoded = Unpooled.buffer();
+    write(encoded);
+    long[] words = new long[Math.ceilDiv(encoded.readableBytes(), Long.BYTES)];
+    encoded.writeZero(Long.BYTES);
+    Arrays.setAll(words, index -> encoded.getLong(index * Long.BYTES));
+    return new KeyResult(lastSubmitMicros, 0, words);
+  }
+
+  long getHeapBytes() {
+    return OVERHEAD_BYTES + (long) Long.BYTES * exceptions.length + resultBytes;
+  }
 
   /** Returns whether the client has promised not to send {@code sequence} again. */
   boolean hasFinished(long sequence) {
@@ -29,90 +74,48 @@ final class ClientHistory implements CacheWarmer.Source {
         || (sequence < finishedBound && Arrays.binarySearch(exceptions, sequence) < 0);
   }
 
-  @Nullable Transaction find(long sequence) {
-    int index = search(sequence);
-    return index >= 0 ? transactions[index] : null;
-  }
-
-  /** Returns the transactions in order of sequence. */
-  List<Transaction> listTransactions() {
-    List<Transaction> list = new ArrayList<>(tail - head);
-    for (int i = head; i < tail; i++) {
-      list.add(requireNonNull(transactions[i]));
-    }
-    return list;
+  @Nullable TransactionResult findResult(long sequence) {
+    return results == null ? null : results.get(sequence);
   }
 
   long getOldestSubmitMicros() {
-    return head == tail ? lastSubmitMicros : requireNonNull(transactions[head]).submitMicros;
+    return results == null ? lastSubmitMicros : results.values().iterator().next().submitMicros();
   }
 
-  /** Adds a transaction whose sequence is absent. */
-  void add(Transaction transaction) {
-    if (tail == sequences.length) {
-      reallocate();
-    }
-    int index = -1 - search(transaction.getSequence());
-    if (index < tail) {
-      System.arraycopy(sequences, index, sequences, index + 1, tail - index);
-      System.arraycopy(transactions, index, transactions, index + 1, tail - index);
-    }
-    sequences[index] = transaction.getSequence();
-    transactions[index] = transaction;
-    tail++;
+  void addResult(TransactionResult result) {
+    results = results != null ? results : new Long2ObjectAVLTreeMap<>();
+    TransactionResult replaced = results.put(result.sequence(), result);
+    resultBytes += result.getHeapBytes() - (replaced == null ? 0 : replaced.getHeapBytes());
   }
 
   void raiseWatermark(long newWatermark) {
     watermark = Math.max(watermark, newWatermark);
-    while (head < tail && sequences[head] < watermark) {
-      transactions[head++] = null;
-    }
-    if (head == tail) {
-      head = 0;
-      tail = 0;
+    while (results != null && results.firstLongKey() < watermark) {
+      resultBytes -= results.remove(results.firstLongKey()).getHeapBytes();
+      results = results.isEmpty() ? null : results;
     }
   }
 
-  /** Drops the transactions that a new bound or {@code horizonMicros} has made obsolete. */
+  void applyFinish(Finish finish, long horizonMicros) {
+    if (finish.bound() >= finishedBound) {
+      // A delayed row must not make an obsolete id current again.
+      exceptions =
+          Arrays.stream(finish.exceptions()).filter(next -> !hasFinished(next)).sorted().toArray();
+      finishedBound = finish.bound();
+      lastSubmitMicros = Math.max(lastSubmitMicros, finish.submitMicros());
+      removeObsolete(horizonMicros);
+    }
+  }
+
+  /** Drops the results that a new bound or {@code horizonMicros} has made obsolete. */
   void removeObsolete(long horizonMicros) {
-    int end = head;
-    for (int i = head; i < tail; i++) {
-      if (!hasFinished(sequences[i])
-          && requireNonNull(transactions[i]).submitMicros >= horizonMicros) {
-        sequences[end] = sequences[i];
-        transactions[end++] = transactions[i];
-      }
+    if (results != null) {
+      results
+          .values()
+          .removeIf(
+              result -> hasFinished(result.sequence()) || result.submitMicros() < horizonMicros);
+      resultBytes = results.values().stream().mapToLong(TransactionResult::getHeapBytes).sum();
+      results = results.isEmpty() ? null : results;
     }
-    Arrays.fill(transactions, end, tail, null);
-    tail = end;
-    reallocate();
-  }
-
-  private int search(long sequence) {
-    return head == tail || sequence > sequences[tail - 1]
-        ? -1 - tail
-        : Arrays.binarySearch(sequences, head, tail, sequence);
-  }
-
-  /** Moves the elements to the front, and leaves as much room again. */
-  private void reallocate() {
-    int count = tail - head;
-    int capacity = Math.max(4, 2 * count);
-    if (capacity <= sequences.length && capacity >= sequences.length / 8) {
-      System.arraycopy(sequences, head, sequences, 0, count);
-      System.arraycopy(transactions, head, transactions, 0, count);
-      Arrays.fill(transactions, count, tail, null);
-    } else {
-      sequences = Arrays.copyOfRange(sequences, head, head + capacity);
-      transactions = Arrays.copyOfRange(transactions, head, head + capacity);
-    }
-    head = 0;
-    tail = count;
-  }
-
-  @Override
-  public void addReferences(CacheWarmer warmer) {
-    warmer.consume(sequences[Math.max(0, tail - 1)]);
-    warmer.addLeaf(transactions);
   }
 }

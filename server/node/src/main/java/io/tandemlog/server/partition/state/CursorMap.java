@@ -1,6 +1,9 @@
 package io.tandemlog.server.partition.state;
 
+import io.tandemlog.server.messages.operation.CursorChange;
+import java.util.List;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** A stream's cursors, with an estimate of their heap use. Only {@link #setCursor} changes it. */
 @SuppressWarnings("serial")
@@ -27,6 +30,22 @@ final class CursorMap extends TreeMap<String, Long> {
     CursorMap placeholder = new CursorMap();
     placeholder.omittedBytes = storedBytes;
     return placeholder;
+  }
+
+  /**
+   * Returns a copy of {@code source} with the sets among {@code changes}, or else {@code source}.
+   */
+  static @Nullable CursorMap applyChanges(@Nullable CursorMap source, List<CursorChange> changes) {
+    CursorMap changed = null;
+    for (CursorChange change : changes) {
+      if (change.isSet()) {
+        if (changed == null) {
+          changed = source == null ? new CursorMap() : new CursorMap(source);
+        }
+        changed.setCursor(change.name(), change.newValue());
+      }
+    }
+    return changed != null ? changed : source;
   }
 
   boolean isPlaceholder() {

@@ -1,12 +1,16 @@
 package io.tandemlog.server.partition.state;
 
-import io.netty.buffer.ByteBufAllocator;
-import io.tandemlog.server.kernel.CacheWarmer;
-import io.tandemlog.server.messages.StreamName;
-import io.tandemlog.server.messages.operation.Entry;
-import io.tandemlog.server.messages.operation.Operation;
-import io.tandemlog.server.messages.operation.Prepare;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.messages.ArrayReader;
+import io.tandemlog.server.messages.operation.Finish;
+import io.tandemlog.server.messages.operation.IdempotencyKey;
+import io.tandemlog.server.messages.operation.PrepareHeader;
 import io.tandemlog.server.messages.operation.StreamWrite;
+import io.tandemlog.server.messages.operation.Vote;
+import io.tandemlog.server.messages.operation.WriteConditions;
+import io.tandemlog.server.partition.keys.KeyResult;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -14,26 +18,27 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Applies entries once their streams are in memory. No disk read happens on the loop: an entry with
- * a cold stream waits, while one batch loads the cold streams of the entries that are queued, up to
- * the cache's limit of pending loads.
+ * Stores the {@link Rows} of committed entries, once their streams are in memory. No disk read
+ * happens on the loop: an entry with a cold stream waits, while one batch loads the cold streams of
+ * the entries that are queued, up to the cache's limit of pending loads.
  */
 public final class EntryApplier {
   private final PartitionState state;
   private final Runnable resumeApply;
-  private final ByteBufAllocator allocator;
-  private final CacheWarmer warmer;
   private final ArrayDeque<byte[]> upcomingEntries = new ArrayDeque<>();
+  private final ArrayReader input = new ArrayReader();
+  private final PrepareHeader header = new PrepareHeader();
+  private final StreamWrite write = new StreamWrite();
+
+  /** The stream of each row that names one, in order. */
   private final List<Stream> resolved = new ArrayList<>();
-  private final Set<StreamName> loadingNames = new HashSet<>();
+
+  private final Set<Stream> loadingStreams = new HashSet<>();
 
   /** The number of queued entries whose streams have been loaded for them. */
   private int preloadedEntryCount;
 
-  public EntryApplier(
-      PartitionState state, ByteBufAllocator allocator, CacheWarmer warmer, Runnable resumeApply) {
-    this.warmer = warmer;
-    this.allocator = allocator;
+  public EntryApplier(PartitionState state, Runnable resumeApply) {
     this.state = state;
     this.resumeApply = resumeApply;
   }
@@ -42,21 +47,21 @@ public final class EntryApplier {
     upcomingEntries.add(operations);
   }
 
-  /** Applies the entry, or returns false and calls {@code resumeApply} later. */
+  /**
+   * Applies the entry and retains its array, or returns false and calls {@code resumeApply} later.
+   */
   public boolean apply(byte[] operations, long payloadPosition) {
-    if (!loadingNames.isEmpty()) {
+    if (!loadingStreams.isEmpty()) {
       return false;
     }
     dropAnnouncements(operations);
-    Entry entry = Entry.decode(operations, allocator);
-    EntryWarmer.warmEntry(entry, state, warmer);
-    resolveStreams(entry, false);
-    if (!loadingNames.isEmpty()) {
+    resolveStreams(operations, /* isPreload= */ false);
+    if (!loadingStreams.isEmpty()) {
       preloadStreams();
       resolved.clear();
       return false;
     }
-    state.apply(entry, resolved.iterator(), payloadPosition);
+    applyRows(operations, payloadPosition);
     preloadedEntryCount = Math.max(0, preloadedEntryCount - 1);
     state.streams.onEntryApplied(resolved.size(), preloadedEntryCount > 0);
     resolved.clear();
@@ -66,8 +71,8 @@ public final class EntryApplier {
   private void preloadStreams() {
     long maxLoadCount = state.streams.getMaxLoadCount();
     preloadedEntryCount = Math.max(1, preloadedEntryCount);
-    while (!upcomingEntries.isEmpty() && loadingNames.size() < maxLoadCount) {
-      resolveStreams(Entry.decode(upcomingEntries.remove(), allocator), true);
+    while (!upcomingEntries.isEmpty() && loadingStreams.size() < maxLoadCount) {
+      resolveStreams(upcomingEntries.remove(), /* isPreload= */ true);
       preloadedEntryCount++;
     }
   }
@@ -83,35 +88,147 @@ public final class EntryApplier {
     }
   }
 
-  private void resolveStreams(Entry entry, boolean isPreload) {
-    for (Operation operation : entry.operations()) {
-      if (operation instanceof Prepare prepare) {
-        for (StreamWrite write : prepare.writes()) {
-          resolveStream(write.name(), write.hasConditionsOrCursors(), isPreload);
+  /** A pass of only lookups lets the processor overlap their cache misses. */
+  private void resolveStreams(byte[] operations, boolean isPreload) {
+    if (operations[0] != Rows.FORMAT) {
+      throw new IllegalStateException(
+          "an entry has format " + operations[0] + ", expected " + Rows.FORMAT);
+    }
+    input.wrap(operations, Rows.HEADER_BYTES);
+    while (input.isReadable()) {
+      int type = input.readByte();
+      int endIndex = input.readVarintAsInt() + input.getIndex();
+      if (type <= Rows.LAST_STREAM_TYPE) {
+        int nameLength = input.readVarintAsInt();
+        Stream stream =
+            state.streams.getForWrite(operations, input.skipBytes(nameLength), nameLength);
+        boolean needsCursors =
+            type == Rows.PUBLISH && StreamWrite.hasConditions(input.readVarintAsInt());
+        resolved.add(stream);
+        if (!stream.isLoaded(needsCursors) && loadingStreams.add(stream)) {
+          state.streams.loadForEntry(stream, needsCursors, isPreload, () -> onLoadFinished(stream));
         }
-      } else if (operation instanceof Operation.Trim trim) {
-        resolveStream(trim.name(), false, isPreload);
-      } else if (operation instanceof Operation.Delete delete) {
-        resolveStream(delete.name(), false, isPreload);
       }
+      input.setIndex(endIndex);
     }
   }
 
-  private void resolveStream(StreamName name, boolean needsCursors, boolean isPreload) {
-    Stream stream = state.streams.findForWrite(name, needsCursors);
-    if (stream != null) {
-      resolved.add(stream);
-    } else if (loadingNames.add(name)) {
-      state.streams.loadForWrite(
-          name,
-          needsCursors,
-          isPreload,
-          () -> {
-            loadingNames.remove(name);
-            if (loadingNames.isEmpty()) {
-              resumeApply.run();
-            }
-          });
+  private void onLoadFinished(Stream stream) {
+    loadingStreams.remove(stream);
+    if (loadingStreams.isEmpty()) {
+      resumeApply.run();
+    }
+  }
+
+  private void applyRows(byte[] operations, long payloadPosition) {
+    input.wrap(operations, 1);
+    state.clock = Math.max(state.clock, input.readLong());
+    state.ceiling = Math.max(state.ceiling, input.readLong());
+    state.recoveryNumber = input.readInt();
+    int streamIndex = 0;
+    while (input.isReadable()) {
+      int type = input.readByte();
+      int endIndex = input.readVarintAsInt() + input.getIndex();
+      switch (type) {
+        case Rows.PREPARE -> payloadPosition += applyPrepare(endIndex, payloadPosition);
+        case Rows.PUBLISH -> applyPublish(resolved.get(streamIndex++));
+        case Rows.TRIM -> {
+          input.skipBytes(input.readVarintAsInt());
+          state.trimStream(resolved.get(streamIndex++), input.readVarint());
+        }
+        case Rows.DELETE -> state.deleteStream(resolved.get(streamIndex++));
+        case Rows.EPOCH -> state.raiseEpoch(resolved.get(streamIndex++));
+        case Rows.DECIDE -> applyDecide(state.transactions.get(input.readVarint()));
+        case Rows.KEY -> applyKey(state.transactions.get(input.readVarint()));
+        case Rows.MARK ->
+            state.transactions.applyMark(
+                input.readVarint(), input.readVarints(), input.readVarints());
+        default ->
+            applyRareRow(
+                type, Unpooled.wrappedBuffer(operations).setIndex(input.getIndex(), endIndex));
+      }
+      input.setIndex(endIndex);
+    }
+  }
+
+  /** Returns the length of the PREPARE's payload. */
+  private int applyPrepare(int endIndex, long payloadPosition) {
+    long proposal = input.readLong();
+    int startIndex = input.getIndex();
+    header.readHeader(input);
+    LoggedTransaction transaction = state.transactions.append();
+    transaction.initialize(header, input.getArray(), startIndex, endIndex, proposal);
+    transaction.recoveryNumber = state.recoveryNumber;
+    transaction.payloadPosition = payloadPosition;
+    state.clients.recordPrepare(header, state.clock);
+    return header.payloadBytes;
+  }
+
+  private void applyPublish(Stream stream) {
+    write.read(input);
+    LoggedTransaction transaction = state.transactions.get(input.readVarint());
+    int writeIndex = input.readVarintAsInt();
+    long position = transaction.payloadPosition + input.readVarint();
+    long offset = input.readVarint();
+    if (offset != stream.nextOffset) {
+      throw new IllegalStateException(
+          "a row publishes offset %d of stream \"%s\", expected %d"
+              .formatted(offset, stream, stream.nextOffset));
+    }
+    transaction.outcome = input.readLong();
+    transaction.setOffset(writeIndex, offset);
+    input.setIndex(write.getLengthsIndex());
+    for (int i = 0; i < write.getRecordCount(); i++) {
+      int length = input.readVarintAsInt();
+      state.appendRecord(stream, position, length, transaction.outcome);
+      position += length;
+    }
+    WriteConditions conditions = write.getConditions();
+    if (conditions != null) {
+      state.streams.setCursors(stream, conditions.cursors());
+    }
+    if (stream.overlay != null) {
+      stream.overlay.onPublicationApplied();
+    }
+    if (stream.isSealed) {
+      // Earlier formats sealed a stream before its pending writes were published.
+      state.deleteStream(stream);
+    }
+  }
+
+  private void applyDecide(LoggedTransaction transaction) {
+    transaction.outcome = input.readLong();
+    if (input.readByte() != 0) {
+      transaction.recoveryNumber = Vote.MIXED;
+    }
+  }
+
+  private void applyKey(LoggedTransaction transaction) {
+    transaction.hasKeyRow = true;
+    IdempotencyKey key = IdempotencyKey.read(input);
+    state.keys.add(
+        key.scopedName(),
+        new KeyResult(input.readLong(), key.contentDigest(), input.readVarints()));
+  }
+
+  private void applyRareRow(int type, ByteBuf body) {
+    ClientTable clients = state.clients;
+    switch (type) {
+      case Rows.ABORT -> {
+        LoggedTransaction transaction = state.transactions.get(Wire.readVarint(body));
+        Vote vote = Vote.read(body);
+        transaction.outcome = Vote.ABORT;
+        transaction.recoveryNumber = vote.recoveryNumber();
+        transaction.abortReason = vote.reason();
+      }
+      case Rows.RESULT ->
+          clients.addResult(body.readLong(), TransactionResult.read(body), state.clock);
+      case Rows.FINISH -> clients.applyFinish(Finish.read(body));
+      case Rows.HORIZON -> clients.advanceHorizon(body.readLong());
+      case Rows.ARCHIVE_CLIENT -> clients.archiveClient(body.readLong());
+      case Rows.RESTORE_CLIENT ->
+          clients.restoreClient(body.readLong(), ClientHistory.read(body), state.clock);
+      default -> throw new IllegalStateException("unknown row type " + type);
     }
   }
 }

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.StreamState;
+import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.PartitionKeys;
@@ -44,6 +45,7 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
       PartitionState state,
       KeyValueReader store,
       KeyPolicy keyPolicy,
+      KeyPolicy archivePolicy,
       Runnable onTrimsStored,
       Runnable onReleased) {
     this.onReleased = onReleased;
@@ -53,13 +55,19 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
     this.store = store;
     encodedState = StateCodec.encode(state);
     index = state.recentIndex.createView();
-    keyWriter = state.keys.startCheckpoint(keyPolicy);
-    for (Transaction transaction : state.transactions.getUnfinished()) {
-      if (transaction.unpublishedCount > 0) {
-        int length = transaction.getPrepare().getPayloadBytes();
-        payloads.add(new PayloadLocation(transaction.ordinal, transaction.payloadPosition, length));
-      }
-    }
+    keyWriter =
+        state
+            .keys
+            .startCheckpoint(keyPolicy)
+            .andThen(state.clients.getArchive().startCheckpoint(archivePolicy));
+    state.transactions.forEach(
+        (transaction, ordinal) -> {
+          if (transaction.needsPayload()) {
+            payloads.add(
+                new PayloadLocation(
+                    ordinal, transaction.payloadPosition, transaction.payloadBytes));
+          }
+        });
     changes = state.streams.startCheckpoint();
     retentionUpdater = state.retentionIndex.startCheckpoint(store);
   }
@@ -77,6 +85,7 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
   public void onWritten() {
     state.recentIndex.discard(index);
     state.keys.finishCheckpoint();
+    state.clients.getArchive().finishCheckpoint();
     state.streams.finishCheckpoint();
     state.retentionIndex.finishCheckpoint();
     onStored.run();
@@ -95,6 +104,9 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
         stream = addStoredCursors(stream, key);
       }
       stream.write(scratch.clear());
+      if (changes.getEpoch(slot) > 0) {
+        Wire.writeVarint(scratch, changes.getEpoch(slot));
+      }
       batch.put(key, ByteBufUtil.getBytes(scratch));
     }
     IndexUpdate retention = retentionUpdater.apply(batch);

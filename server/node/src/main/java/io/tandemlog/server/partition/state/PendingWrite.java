@@ -1,41 +1,119 @@
 package io.tandemlog.server.partition.state;
 
-import io.tandemlog.server.kernel.CacheWarmer;
+import io.tandemlog.server.messages.ArrayReader;
+import io.tandemlog.server.messages.operation.Prepare;
 import io.tandemlog.server.messages.operation.StreamWrite;
+import io.tandemlog.server.messages.operation.TransactionId;
+import io.tandemlog.server.messages.operation.WriteConditions;
+import org.jspecify.annotations.Nullable;
 
-/** A prepared transaction's write to one stream, until the transaction finishes. */
-public final class PendingWrite implements CacheWarmer.Source {
-  static final long UNPUBLISHED = -1;
+/** A transaction's write to one stream, in a leader's overlay. */
+public final class PendingWrite {
+  public static final long UNPUBLISHED = -1;
 
-  final Transaction transaction;
-  final StreamWrite write;
-  final Stream stream;
+  public final TransactionId transaction;
+  public final Stream stream;
+  public final @Nullable WriteConditions conditions;
+
+  /** The stream's index in the transaction, and so in its result. */
+  public final int streamIndex;
+
+  public final int recordCount;
+
+  /** The log position of the transaction's payload, once its PREPARE is applied. */
+  public long payloadPosition;
+
+  /** The offset of the first record, once the write is published. */
+  public long offset = UNPUBLISHED;
 
   /** The distance of the first record from the start of the transaction's payload. */
-  final int payloadIndex;
+  int payloadIndex;
 
-  long offset = UNPUBLISHED;
+  // The encoded PREPARE, the write's index among its writes, and indexes into the encoding.
+  final byte[] encoded;
+  private final int lengthsIndex;
+  int writeIndex;
+  int startIndex;
+  int endIndex;
+
+  long proposal;
+
+  /** The proposal, until the commit timestamp takes effect. */
+  long timestamp;
+
   int heapIndex;
 
-  PendingWrite(Transaction transaction, StreamWrite write, Stream stream, int payloadIndex) {
+  @Nullable PendingWrite nextPublished;
+
+  /** Receives published records. */
+  public interface RecordVisitor {
+    /** The record is {@code length} bytes at {@code position} in the log. */
+    void onRecord(Stream stream, long offset, long timestamp, long position, int length);
+  }
+
+  private PendingWrite(TransactionId transaction, Stream stream, byte[] encoded, StreamWrite view) {
+    this.encoded = encoded;
     this.transaction = transaction;
-    this.write = write;
     this.stream = stream;
-    this.payloadIndex = payloadIndex;
+    conditions = view.getConditions();
+    streamIndex = view.getStreamIndex();
+    recordCount = view.getRecordCount();
+    lengthsIndex = view.getLengthsIndex();
   }
 
-  public int getStreamIndex() {
-    return write.streamIndex();
+  /** Decodes the writes of PREPAREs, and resolves their streams, which may not be loaded. */
+  public static final class Parser {
+    private final ArrayReader input = new ArrayReader();
+    private final StreamWrite view = new StreamWrite();
+    private final StreamCache streams;
+
+    public Parser(StreamCache streams) {
+      this.streams = streams;
+    }
+
+    public PendingWrite[] parseWrites(TransactionId transaction, Prepare prepare) {
+      byte[] encoded = prepare.getEncoded();
+      input.wrap(encoded, prepare.getWritesIndex());
+      PendingWrite[] writes = new PendingWrite[prepare.writeCount];
+      int payloadIndex = 0;
+      for (int i = 0; i < writes.length; i++) {
+        int startIndex = input.getIndex();
+        view.read(input);
+        Stream stream = streams.getForWrite(encoded, view.getNameIndex(), view.getNameLength());
+        PendingWrite write = new PendingWrite(transaction, stream, encoded, view);
+        write.writeIndex = i;
+        write.startIndex = startIndex;
+        write.endIndex = input.getIndex();
+        write.payloadIndex = payloadIndex;
+        payloadIndex += (int) view.getPayloadBytes();
+        writes[i] = write;
+      }
+      return writes;
+    }
   }
 
-  /** Returns the offset of the first record, once the write is published. */
-  public long getOffset() {
-    return offset;
+  /** Visits the records of this published write. {@code reader} is scratch space. */
+  public void visitRecords(ArrayReader reader, RecordVisitor visitor) {
+    reader.wrap(encoded, lengthsIndex);
+    long position = payloadPosition + payloadIndex;
+    for (int i = 0; i < recordCount; i++) {
+      int length = reader.readVarintAsInt();
+      visitor.onRecord(stream, offset + i, timestamp, position, length);
+      position += length;
+    }
   }
 
-  @Override
-  public void addReferences(CacheWarmer warmer) {
-    warmer.addLeaf(write);
-    warmer.add(stream);
+  public long getProposal() {
+    return proposal;
+  }
+
+  /** Returns the commit timestamp, or a lower bound of it. */
+  public long getTimestamp() {
+    return timestamp;
+  }
+
+  /** Returns whether the stream has all in memory that this write reads or changes. */
+  public boolean isStreamLoaded() {
+    return stream.isLoaded(conditions != null);
   }
 }

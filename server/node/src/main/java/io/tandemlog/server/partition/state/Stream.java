@@ -1,8 +1,10 @@
 package io.tandemlog.server.partition.state;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.StreamState;
-import io.tandemlog.server.kernel.CacheWarmer;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.operation.CursorChange;
 import io.tandemlog.server.partition.index.RecentIndex;
@@ -11,9 +13,12 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A stream's state while it is in memory. */
-public final class Stream extends StreamName implements CacheWarmer.Source {
-  private static final long[] NO_SUBSCRIBERS = {};
+/**
+ * A stream's state while it is in memory. The fields follow the applied rows. On a leader, the
+ * public methods also include the overlay.
+ */
+public final class Stream extends StreamName {
+  private static final int[] NO_SUBSCRIBERS = {};
 
   /** This object, the header of its name's array, and its slots in the cache's tables. */
   static final int OVERHEAD_BYTES = 112;
@@ -21,7 +26,7 @@ public final class Stream extends StreamName implements CacheWarmer.Source {
   long firstOffset;
   long nextOffset;
   boolean isSealed;
-  @Nullable PendingWrites pending;
+  int epoch;
 
   /** Immutable, so that a checkpoint can share it. Null if there is no cursor. */
   private @Nullable CursorMap cursors;
@@ -34,16 +39,16 @@ public final class Stream extends StreamName implements CacheWarmer.Source {
   // The remaining fields are local to this replica.
   boolean isLoaded;
 
+  @Nullable StreamOverlay overlay;
   boolean isCached;
   int pinCount;
 
   /** The number of its latest slot in {@link ChangedStreams}. */
   long changeNumber = -1;
 
-  /** Each subscriber is a node id in the upper half and a mask of its loops in the lower. */
-  private long firstSubscriber;
-
-  private long[] otherSubscribers = NO_SUBSCRIBERS;
+  // The ids of the nodes that subscribe.
+  private int firstSubscriber = ClusterView.NO_NODE;
+  private int[] otherSubscribers = NO_SUBSCRIBERS;
 
   Stream(StreamName name) {
     super(name);
@@ -54,21 +59,36 @@ public final class Stream extends StreamName implements CacheWarmer.Source {
   }
 
   public long getNextOffset() {
-    return nextOffset;
+    return overlay == null ? nextOffset : nextOffset + overlay.unappliedRecordCount;
+  }
+
+  /** Returns how often a recovery with data loss may have changed offsets that were delivered. */
+  public int getEpoch() {
+    return epoch;
+  }
+
+  /** Returns whether no further transaction can be prepared. */
+  public boolean isSealed() {
+    return isSealed;
   }
 
   /** Returns whether the stream is sealed and its last pending transaction has finished. */
   public boolean isDeleted() {
-    return isSealed && pending == null;
+    return isSealed && overlay == null;
   }
 
-  public int getPendingCount() {
-    return pending == null ? 0 : pending.size();
+  /** Returns the overlay. If there is none, the result is empty and must not be changed. */
+  public StreamOverlay getOverlay() {
+    return overlay == null ? StreamOverlay.EMPTY : overlay;
   }
 
-  /** Returns the unpublished transaction that is first in the stream's order. */
-  public @Nullable Transaction getFirstPending() {
-    return pending == null ? null : pending.peek().transaction;
+  public void dropOverlay() {
+    overlay = null;
+  }
+
+  /** Returns the unpublished write that is first in the stream's order. */
+  public @Nullable PendingWrite getFirstPending() {
+    return overlay == null ? null : overlay.peekWrite();
   }
 
   boolean isLoaded(boolean needsCursors) {
@@ -83,11 +103,12 @@ public final class Stream extends StreamName implements CacheWarmer.Source {
     return cursors;
   }
 
-  Map<String, Long> getCursors() {
+  public Map<String, Long> getCursors() {
     if (hasOmittedCursors()) {
       throw new IllegalStateException("the cursors of stream \"" + this + "\" are not loaded");
     }
-    return cursors == null ? Map.of() : cursors;
+    CursorMap current = overlay != null && overlay.cursors != null ? overlay.cursors : cursors;
+    return current == null ? Map.of() : current;
   }
 
   int getCursorBytes() {
@@ -100,22 +121,12 @@ public final class Stream extends StreamName implements CacheWarmer.Source {
   }
 
   void setCursors(List<CursorChange> changes) {
-    CursorMap changed = null;
-    for (CursorChange change : changes) {
-      if (change.isSet()) {
-        if (changed == null) {
-          changed =
-              getCursors() instanceof CursorMap current ? new CursorMap(current) : new CursorMap();
-        }
-        changed.setCursor(change.name(), change.newValue());
-      }
-    }
-    cursors = changed != null ? changed : cursors;
+    cursors = CursorMap.applyChanges(cursors, changes);
   }
 
   /** Returns the state that clients see. The cursors must be loaded. */
   public StreamState getState() {
-    return new StreamState(firstOffset, nextOffset, isDeleted(), getCursors());
+    return new StreamState(firstOffset, getNextOffset(), isDeleted(), getCursors());
   }
 
   /**
@@ -124,11 +135,13 @@ public final class Stream extends StreamName implements CacheWarmer.Source {
    */
   void load(byte @Nullable [] stored, int maxBytes) {
     if (stored != null && !isLoaded(true)) {
-      StreamState state = StreamState.readCompact(Unpooled.wrappedBuffer(stored));
+      ByteBuf input = Unpooled.wrappedBuffer(stored);
+      StreamState state = StreamState.readCompact(input);
       if (!isLoaded) {
         firstOffset = state.firstOffset();
         nextOffset = state.nextOffset();
         isSealed = state.isDeleted();
+        epoch = input.isReadable() ? Wire.readVarintAsInt(input) : 0;
       }
       if (state.cursors().isEmpty()) {
         cursors = null;
@@ -159,37 +172,38 @@ public final class Stream extends StreamName implements CacheWarmer.Source {
   }
 
   public int getSubscriberCount() {
-    return firstSubscriber == 0 ? 0 : 1 + otherSubscribers.length;
+    return firstSubscriber == ClusterView.NO_NODE ? 0 : 1 + otherSubscribers.length;
   }
 
   public int getSubscriberNode(int index) {
-    return (int) (getSubscriber(index) >>> Integer.SIZE);
+    return index == 0 ? firstSubscriber : otherSubscribers[index - 1];
   }
 
-  public int getSubscriberLoopMask(int index) {
-    return (int) getSubscriber(index);
+  /** Returns false if the node subscribes already. */
+  public boolean addSubscriber(int nodeId) {
+    int count = getSubscriberCount();
+    if (findSubscriber(nodeId) < count) {
+      return false;
+    }
+    resizeSubscribers(count + 1);
+    setSubscriber(count, nodeId);
+    return true;
   }
 
-  /** Returns the mask of the node's loops that subscribe to this stream. */
-  public int findLoopMask(int nodeId) {
-    int index = findSubscriber(nodeId);
-    return index < getSubscriberCount() ? getSubscriberLoopMask(index) : 0;
-  }
-
-  public void setLoopMask(int nodeId, int loopMask) {
+  /** Returns false if the node does not subscribe. */
+  public boolean removeSubscriber(int nodeId) {
     int count = getSubscriberCount();
     int index = findSubscriber(nodeId);
-    if (loopMask != 0) {
-      resizeSubscribers(Math.max(count, index + 1));
-      setSubscriber(index, (long) nodeId << Integer.SIZE | loopMask);
-    } else if (index < count) {
-      setSubscriber(index, count == 1 ? 0 : getSubscriber(count - 1));
-      resizeSubscribers(count - 1);
+    if (index == count) {
+      return false;
     }
+    setSubscriber(index, count == 1 ? ClusterView.NO_NODE : getSubscriberNode(count - 1));
+    resizeSubscribers(count - 1);
+    return true;
   }
 
   public void clearSubscribers() {
-    firstSubscriber = 0;
+    firstSubscriber = ClusterView.NO_NODE;
     otherSubscribers = NO_SUBSCRIBERS;
   }
 
@@ -207,22 +221,11 @@ public final class Stream extends StreamName implements CacheWarmer.Source {
     }
   }
 
-  private long getSubscriber(int index) {
-    return index == 0 ? firstSubscriber : otherSubscribers[index - 1];
-  }
-
-  private void setSubscriber(int index, long subscriber) {
+  private void setSubscriber(int index, int subscriber) {
     if (index == 0) {
       firstSubscriber = subscriber;
     } else {
       otherSubscribers[index - 1] = subscriber;
     }
-  }
-
-  @Override
-  public void addReferences(CacheWarmer warmer) {
-    warmer.addLeaf(getBytes());
-    warmer.addLeaf(pending);
-    warmer.addLeaf(otherSubscribers);
   }
 }

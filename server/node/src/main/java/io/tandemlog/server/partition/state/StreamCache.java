@@ -1,17 +1,15 @@
 package io.tandemlog.server.partition.state;
 
-import io.tandemlog.server.kernel.CacheWarmer;
+import io.tandemlog.protocol.Names;
 import io.tandemlog.server.kernel.LoopScheduler;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.kernel.StoreKeys;
-import io.tandemlog.server.kernel.WarmableSet;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.operation.CursorChange;
 import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
-import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.objects.ObjectArrayFIFOQueue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -47,7 +45,7 @@ public final class StreamCache {
   private final NodeLoop loop;
   private final KeyValueStore store;
   private final LongSupplier capacityBytes;
-  private final WarmableSet<Stream> streams = new WarmableSet<>(4, Hash.FAST_LOAD_FACTOR);
+  private final StreamTable streams = new StreamTable();
   private final ArrayDeque<Stream> evictionOrder = new ArrayDeque<>();
   private final ObjectArrayFIFOQueue<Load> writeLoads = new ObjectArrayFIFOQueue<>();
   private final ObjectArrayFIFOQueue<Load> readLoads = new ObjectArrayFIFOQueue<>();
@@ -101,11 +99,7 @@ public final class StreamCache {
   }
 
   public @Nullable Stream find(StreamName name) {
-    return streams.get(name);
-  }
-
-  void warmLookup(StreamName name, CacheWarmer warmer) {
-    streams.warmLookup(name.hashCode(), warmer);
+    return streams.find(name);
   }
 
   /** Returns the stream, which may not be loaded yet, and keeps it until {@link #unpin}. */
@@ -148,42 +142,67 @@ public final class StreamCache {
     }
   }
 
-  /** Returns the stream if it is loaded, for a write. It stays until {@link #evictExcess}. */
-  @Nullable Stream findForWrite(StreamName name, boolean needsCursors) {
-    Stream stream = getOrCreate(name);
-    if (!stream.isCached) {
-      stream.isCached = true;
-      cachedBytes += stream.getHeapBytes();
-      evictionOrder.add(stream);
+  /**
+   * Returns the stream whose name is in the given range of {@code array}. It may not be loaded, and
+   * stays in memory until {@link #evictExcess}.
+   */
+  Stream getForWrite(byte[] array, int nameIndex, int nameLength) {
+    Stream stream =
+        streams.find(
+            array, nameIndex, nameLength, (int) Names.hashName(array, nameIndex, nameLength));
+    if (stream == null) {
+      stream =
+          getOrCreate(new StreamName(Arrays.copyOfRange(array, nameIndex, nameIndex + nameLength)));
     }
-    return stream.isLoaded(needsCursors) ? stream : null;
+    addToCache(stream);
+    return stream;
+  }
+
+  /** Keeps the stream of a write in memory until {@link #unpinForWrite}. */
+  public void pinForWrite(Stream stream) {
+    stream.pinCount++;
+  }
+
+  /** Releases a pin. The stream stays in memory until {@link #evictExcess}. */
+  public void unpinForWrite(Stream stream) {
+    stream.pinCount--;
+    addToCache(stream);
+  }
+
+  /** Loads what a leader's {@code write} needs, ahead of the loads for reads. */
+  public void loadForWrite(PendingWrite write, Runnable callback) {
+    enqueueWriteLoad(write.stream, write.conditions != null, /* isOptional= */ false, callback);
   }
 
   /**
-   * Loads a stream that {@link #findForWrite} did not return, ahead of the loads for reads. With
-   * {@code isOptional} it is skipped if the earlier states of its batch are large.
+   * Loads a stream for an entry that waits. With {@code isOptional} it is skipped if the earlier
+   * states of its batch are large.
    */
-  void loadForWrite(StreamName name, boolean needsCursors, boolean isOptional, Runnable callback) {
+  void loadForEntry(Stream stream, boolean needsCursors, boolean isOptional, Runnable callback) {
     hasWaitingEntry = true;
     hasPreloadedStreams = true;
-    Stream stream = pin(name);
+    enqueueWriteLoad(stream, needsCursors, isOptional, callback);
+  }
+
+  private void enqueueWriteLoad(
+      Stream stream, boolean needsCursors, boolean isOptional, Runnable callback) {
+    pinForWrite(stream);
     Runnable completion =
         () -> {
-          unpin(stream);
+          unpinForWrite(stream);
           callback.run();
         };
     enqueueLoad(writeLoads, new Load(stream, needsCursors, isOptional, completion));
   }
 
-  /** Loads a stream on the calling worker, before the loop uses this cache. */
-  Stream loadBlocking(StreamName name, boolean needsCursors, KeyValueReader reader) {
-    if (findForWrite(name, needsCursors) == null) {
-      loadStream(
-          getOrCreate(name),
-          needsCursors,
-          reader.get(PartitionKeys.getStreamKey(partitionId, name)));
+  private void addToCache(Stream stream) {
+    if (!stream.isCached) {
+      stream.isCached = true;
+      cachedBytes += stream.getHeapBytes();
+      evictionOrder.add(stream);
+      // A stream of a transaction that aborts is in no row, and must be evicted too.
+      extraEvictionSteps++;
     }
-    return getOrCreate(name);
   }
 
   public void evictIfUnused(Stream stream) {
@@ -226,7 +245,7 @@ public final class StreamCache {
     extraEvictionSteps = 0;
     for (int step = 0; step < maxSteps && cachedBytes > limitBytes; step++) {
       Stream stream = evictionOrder.remove();
-      if (stream.changeNumber >= oldestChanges.getFirstNumber() || stream.pending != null) {
+      if (stream.changeNumber >= oldestChanges.getFirstNumber() || stream.overlay != null) {
         evictionOrder.add(stream);
       } else {
         stream.isCached = false;
@@ -246,7 +265,7 @@ public final class StreamCache {
     changes.updateStream(stream);
   }
 
-  /** Changes the cursors of a stream that has a pending write. */
+  /** Changes the cursors of a cached stream. */
   void setCursors(Stream stream, List<CursorChange> cursorChanges) {
     cachedBytes -= stream.getCursorBytes();
     stream.setCursors(cursorChanges);
@@ -278,12 +297,14 @@ public final class StreamCache {
 
   /** Returns all streams in memory. It reads none of them, so it is fast. */
   public Stream[] copyStreams() {
-    return streams.toArray(new Stream[0]);
+    return streams.toArray();
   }
 
   /** Returns a copy of the set of streams that have subscribers. */
   public List<Stream> listSubscribed() {
-    return streams.stream().filter(stream -> stream.getSubscriberCount() > 0).toList();
+    return Arrays.stream(streams.toArray())
+        .filter(stream -> stream.getSubscriberCount() > 0)
+        .toList();
   }
 
   public void close() {
@@ -307,7 +328,7 @@ public final class StreamCache {
   }
 
   private Stream getOrCreate(StreamName name) {
-    Stream stream = streams.get(name);
+    Stream stream = streams.find(name);
     if (stream == null) {
       stream = new Stream(name);
       stream.isLoaded = hasAllStreams;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.tandemlog.server.messages.ArrayWriter;
 import io.tandemlog.server.messages.StoredRecord;
 import io.tandemlog.storage.SharedLog;
 import io.tandemlog.storage.StorageSettings;
@@ -14,6 +15,7 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 
 class ChunkReaderTest {
@@ -145,16 +147,16 @@ class ChunkReaderTest {
   }
 
   private byte[] encodeRecord() {
-    byte[] prefix = new byte[16];
+    ArrayWriter prefix = new ArrayWriter().writeLong(0).writeLong(0);
     ByteBuf content = Unpooled.copiedBuffer("record " + records.size(), UTF_8);
     ByteBuf output = Unpooled.buffer();
-    int checksum = StoredRecord.computeChecksum(prefix, content.nioBuffer());
+    int checksum = StoredRecord.computeChecksum(new CRC32C(), prefix, content.nioBuffer());
     StoredRecord.write(
         output,
         checksum,
         prefix,
         content,
-        prefix.length + StoredRecord.CHECKSUM_BYTES + content.readableBytes());
+        prefix.getSize() + StoredRecord.CHECKSUM_BYTES + content.readableBytes());
     return ByteBufUtil.getBytes(output);
   }
 }

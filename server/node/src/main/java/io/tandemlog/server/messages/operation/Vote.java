@@ -1,0 +1,59 @@
+package io.tandemlog.server.messages.operation;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
+
+/**
+ * What one partition knows of a transaction.
+ *
+ * @param value a proposal or the commit timestamp, {@link #ABORT}, or {@link #UNDECIDED} for none
+ * @param recoveryNumber the number under which {@code value} was logged, or {@link #MIXED}
+ * @param offsets pairs of stream index and offset, once a participant has published all its writes
+ * @param reason meaningful only with {@link #ABORT}
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record Vote(
+    long value, int recoveryNumber, int contentDigest, long[] offsets, AbortReason reason) {
+  /** The vote or outcome that stands for an abort. Every timestamp is above it. */
+  public static final long ABORT = -1;
+
+  public static final long UNDECIDED = 0;
+
+  /** The recovery number of an outcome whose votes were logged under different numbers. */
+  public static final int MIXED = -1;
+
+  @SuppressWarnings("MutablePublicArray") // It is empty.
+  public static final long[] NO_OFFSETS = {};
+
+  public static Vote ofAbort(int recoveryNumber, AbortReason reason) {
+    return new Vote(ABORT, recoveryNumber, 0, NO_OFFSETS, reason);
+  }
+
+  public static Vote read(ByteBuf input) {
+    long value = input.readLong();
+    int recoveryNumber = Wire.readVarintAsInt(input) + MIXED;
+    return value == ABORT
+        ? ofAbort(
+            recoveryNumber, input.readBoolean() ? AbortReason.read(input) : AbortReason.UNKNOWN)
+        : new Vote(
+            value, recoveryNumber, input.readInt(), Wire.readVarints(input), AbortReason.UNKNOWN);
+  }
+
+  public void write(ByteBuf output) {
+    Wire.writeVarint(output.writeLong(value), recoveryNumber - MIXED);
+    if (value != ABORT) {
+      Wire.writeVarints(output.writeInt(contentDigest), offsets);
+    } else if (reason.equals(AbortReason.UNKNOWN)) {
+      output.writeBoolean(false);
+    } else {
+      reason.write(output.writeBoolean(true));
+    }
+  }
+
+  /** Returns this vote as the log has it: without a retryable reason. */
+  public Vote toLogged() {
+    return value == ABORT && !reason.isFinal()
+        ? ofAbort(recoveryNumber, AbortReason.UNKNOWN)
+        : this;
+  }
+}

@@ -1,0 +1,192 @@
+package io.tandemlog.server.partition.commit;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.messages.operation.AbortReason;
+import io.tandemlog.server.messages.operation.Prepare;
+import io.tandemlog.server.messages.operation.TransactionId;
+import io.tandemlog.server.messages.operation.Vote;
+import io.tandemlog.server.partition.state.PendingWrite;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One transaction in a leader's overlay, from its first message until the leader forgets it. */
+final class Attempt extends TransactionId {
+  static final PendingWrite[] NO_WRITES = {};
+
+  enum Stage {
+    /** A vote has overtaken the PREPARE. */
+    AWAITING_PREPARE,
+    /** The PREPARE is only in memory. */
+    HELD,
+    /** A row votes yes. The transaction can still abort. */
+    PREPARED,
+    /** A row votes no. */
+    FENCED,
+    REMOVED
+  }
+
+  Stage stage = Stage.AWAITING_PREPARE;
+  @Nullable Prepare prepare;
+  long submitMicros;
+  PeerVotes votes = PeerVotes.NONE;
+  PendingWrite[] writes = NO_WRITES;
+  int unpublishedCount;
+
+  long ordinal;
+  long proposal;
+
+  /** The number under which the PREPARE was logged, or {@link Vote#MIXED}. */
+  int recoveryNumber;
+
+  /** Whether an earlier leader logged the PREPARE. */
+  boolean isInherited;
+
+  /** The commit timestamp, {@link Vote#ABORT} or {@link Vote#UNDECIDED}. */
+  long outcome = Vote.UNDECIDED;
+
+  AbortReason abortReason = AbortReason.UNKNOWN;
+
+  /** Whether the outcome is in a row, which need not be committed. */
+  boolean hasLoggedOutcome;
+
+  /** Whether the outcome has taken effect, because {@code outcomeEntry} is committed. */
+  boolean isEffective;
+
+  boolean hasKeyRow;
+
+  // Numbers of entries. Those of earlier leaders count as 0.
+  long prepareEntry;
+  long outcomeEntry;
+  long lastRowEntry;
+
+  /** For the coordinator, the offsets in all streams, as far as they are known. */
+  long[] offsets = Vote.NO_OFFSETS;
+
+  /** The node that sent the PREPARE, until a coordinator has answered it. */
+  int gatewayNodeId = ClusterView.NO_NODE;
+
+  boolean isPrepareRepeated;
+  boolean isVoteSent;
+  boolean hasAskedForDurability;
+
+  /** Whether the peers were sent the abort, or a participant's offsets. */
+  boolean isEndReported;
+
+  /** Whether the peers must be asked as soon as the PREPARE is committed. */
+  boolean needsQuery;
+
+  /**
+   * Run once: when the PREPARE arrives, if it is missing, and otherwise when the outcome is known.
+   */
+  private @Nullable List<Runnable> listeners;
+
+  long startNanos;
+  long nextQueryNanos;
+
+  /** Whether the low-water mark has passed it, so that only a MARK row keeps it live. */
+  boolean isKept;
+
+  Timeouts.@Nullable Timeout timeout;
+
+  Attempt(TransactionId id, long nowNanos) {
+    super(id);
+    startNanos = nowNanos;
+  }
+
+  void setPrepare(Prepare newPrepare, int[] peers) {
+    prepare = newPrepare;
+    submitMicros = newPrepare.submitMicros;
+    votes = peers.length == 0 ? PeerVotes.NONE : new PeerVotes(peers);
+    offsets = newPrepare.isCoordinator() ? new long[newPrepare.getStreamCount()] : Vote.NO_OFFSETS;
+  }
+
+  Prepare getPrepare() {
+    return requireNonNull(prepare);
+  }
+
+  boolean isCoordinator() {
+    return prepare != null && prepare.isCoordinator();
+  }
+
+  /** Returns whether no vote has left while it is undecided, so that this leader may abort it. */
+  boolean isLastVoter() {
+    return !isInherited && !isCoordinator() && getPrepare().hasFlag(Prepare.VOTES_LAST_FLAG);
+  }
+
+  boolean isDecided() {
+    return outcome != Vote.UNDECIDED;
+  }
+
+  boolean isAborted() {
+    return outcome == Vote.ABORT;
+  }
+
+  /** Returns whether it is committed and visible in all its streams in this partition. */
+  boolean isPublished() {
+    return isEffective && !isAborted() && unpublishedCount == 0;
+  }
+
+  /** For the coordinator, returns whether it is published, and no peer will send more offsets. */
+  boolean isComplete() {
+    return isPublished() && votes.allHaveAnyFlag(PeerVotes.SENT_OFFSETS | PeerVotes.VOTED_NO);
+  }
+
+  /** Returns the offsets of a complete commit, or none if a peer has lost or forgotten its own. */
+  long[] getResultOffsets() {
+    return !isAborted() && votes.allHaveAnyFlag(PeerVotes.SENT_OFFSETS) ? offsets : Vote.NO_OFFSETS;
+  }
+
+  boolean needsKeyRow() {
+    return !hasKeyRow && getPrepare().getKey() != null;
+  }
+
+  /** Returns whether no further row will name it. */
+  boolean hasAllRows() {
+    return hasLoggedOutcome
+        && isEffective
+        && (isAborted() || (unpublishedCount == 0 && !needsKeyRow()));
+  }
+
+  /** Records the offset of one of its writes. */
+  void onWritePublished(PendingWrite write) {
+    unpublishedCount--;
+    if (write.streamIndex < offsets.length) {
+      offsets[write.streamIndex] = write.offset;
+    }
+  }
+
+  /** Returns what the peers may know, once the PREPARE or the fence is committed. */
+  Vote createVote() {
+    if (isEffective && isAborted()) {
+      return Vote.ofAbort(recoveryNumber, abortReason);
+    }
+    // Each of several participants needs all other votes, and so waits for the outcome.
+    boolean sendsProposal = !isDecided() && votes.getCount() == 1 && !isLastVoter();
+    long value = isEffective ? outcome : sendsProposal ? proposal : Vote.UNDECIDED;
+    long[] pairs = Vote.NO_OFFSETS;
+    if (isPublished() && !isCoordinator()) {
+      pairs = new long[2 * writes.length];
+      for (int i = 0; i < writes.length; i++) {
+        pairs[2 * i] = writes[i].streamIndex;
+        pairs[2 * i + 1] = writes[i].offset;
+      }
+    }
+    return new Vote(value, recoveryNumber, getPrepare().contentDigest, pairs, AbortReason.UNKNOWN);
+  }
+
+  void addListener(Runnable listener) {
+    listeners = listeners != null ? listeners : new ArrayList<>(2);
+    listeners.add(listener);
+  }
+
+  void runListeners() {
+    List<Runnable> current = listeners;
+    if (current != null) {
+      listeners = null;
+      current.forEach(Runnable::run);
+    }
+  }
+}

@@ -1,0 +1,266 @@
+package io.tandemlog.server.partition.commit;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.server.messages.ArrayReader;
+import io.tandemlog.server.messages.operation.AbortReason;
+import io.tandemlog.server.messages.operation.IdempotencyKey;
+import io.tandemlog.server.messages.operation.Prepare;
+import io.tandemlog.server.messages.operation.TransactionId;
+import io.tandemlog.server.messages.operation.Vote;
+import io.tandemlog.server.partition.state.LoggedTransaction;
+import io.tandemlog.server.partition.state.PendingWrite;
+import io.tandemlog.server.partition.state.Rows;
+import io.tandemlog.server.partition.state.StreamOverlay;
+import io.tandemlog.server.partition.state.TransactionResult;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Takes attempts from their first row to their outcome, and reports each step that is safe. */
+final class AttemptDriver {
+  private final Overlay overlay;
+  private final EntryWriter entries;
+  private final KeyChecker keys;
+  private final CommitMessages messages;
+  private final WritePublisher publisher;
+  private final List<Runnable> takeoverCallbacks = new ArrayList<>();
+  private long nextOrdinal;
+  private int unresolvedInheritedCount;
+
+  AttemptDriver(
+      Overlay overlay, KeyChecker keys, CommitMessages messages, PublicationListener listener) {
+    this.overlay = overlay;
+    this.keys = keys;
+    this.messages = messages;
+    entries = overlay.entries;
+    publisher = new WritePublisher(overlay, listener, this::onResolved);
+    nextOrdinal = overlay.state.getTransactions().getNextOrdinal();
+  }
+
+  /** Rebuilds the overlay from the live transactions, and goes on with the unfinished ones. */
+  void inheritTransactions() {
+    List<Attempt> attempts = new ArrayList<>();
+    overlay
+        .state
+        .getTransactions()
+        .forEach((logged, ordinal) -> attempts.add(inheritTransaction(logged, ordinal)));
+    unresolvedInheritedCount = attempts.size();
+    attempts.sort(Comparator.comparingLong(attempt -> attempt.proposal));
+    attempts.forEach(overlay.watermarks::addPrepared);
+    // Only now does each stream have all the writes that could sort first.
+    attempts.forEach(this::advanceAttempt);
+  }
+
+  void logPrepare(Attempt attempt, long proposal, ByteBuf payload) {
+    Rows.writePrepare(entries.addRow(payload), proposal, attempt.getPrepare());
+    attempt.recoveryNumber = entries.getRecoveryNumber();
+    attempt.prepareEntry = entries.getLastNumber();
+    attempt.startNanos = overlay.getNanos();
+    addPrepared(attempt, nextOrdinal++, proposal);
+    overlay.watermarks.addPrepared(attempt);
+    keys.claimKey(attempt);
+    awaitOutcomeRow(attempt);
+    // With the votes at hand, a successor can follow in the same entry.
+    decideIfPossible(attempt);
+  }
+
+  /** Logs a no vote for an attempt that has no row. */
+  void logFence(Attempt attempt, AbortReason reason) {
+    attempt.stage = Attempt.Stage.FENCED;
+    attempt.outcome = Vote.ABORT;
+    attempt.abortReason = reason;
+    attempt.recoveryNumber = entries.getRecoveryNumber();
+    attempt.writes = Attempt.NO_WRITES;
+    overlay.timeouts.cancelDeadline(attempt);
+    Vote vote = Vote.ofAbort(attempt.recoveryNumber, reason);
+    Rows.writeResult(
+        entries.addRow(),
+        attempt.getClientId(),
+        new TransactionResult(attempt.getSequence(), attempt.submitMicros, vote, Vote.NO_OFFSETS));
+    entries.commitRows(
+        () -> {
+          attempt.isEffective = true;
+          onResolved(attempt);
+          overlay.removeAttempt(attempt);
+        });
+    attempt.runListeners();
+  }
+
+  /** Logs the abort of a prepared attempt. It takes effect once the row is committed. */
+  void logAbort(Attempt attempt, AbortReason reason) {
+    attempt.outcome = Vote.ABORT;
+    attempt.abortReason = reason;
+    Rows.writeAbort(
+        entries.addRow(), attempt.ordinal, Vote.ofAbort(attempt.recoveryNumber, reason));
+    WritePublisher.markOutcomeLogged(attempt);
+    keys.releaseKey(attempt);
+    awaitOutcomeRow(attempt);
+    attempt.runListeners();
+  }
+
+  /** Logs the timestamp of a committed attempt, unless a row has it. */
+  void logTimestamp(Attempt attempt) {
+    publisher.logTimestamp(attempt);
+  }
+
+  /** Takes every step that a prepared attempt's votes and committed rows allow. */
+  void advanceAttempt(Attempt attempt) {
+    decideIfPossible(attempt);
+    if (!overlay.isPrepareCommitted(attempt)) {
+      return;
+    }
+    if (attempt.isDecided() && !attempt.isEffective && entries.isApplied(attempt.outcomeEntry)) {
+      publisher.applyOutcome(attempt);
+    }
+    sendReports(attempt);
+    if (attempt.needsQuery) {
+      attempt.needsQuery = false;
+      messages.queryMissingAnswers(attempt);
+    }
+  }
+
+  private Attempt inheritTransaction(LoggedTransaction logged, long ordinal) {
+    Prepare prepare = new Prepare(new ArrayReader().wrap(logged.copyPrepare(), 0));
+    Attempt attempt = overlay.createAttempt(new TransactionId(prepare.clientId, prepare.sequence));
+    overlay.setPrepare(attempt, prepare);
+    attempt.isInherited = true;
+    attempt.needsQuery = true;
+    attempt.recoveryNumber = logged.getRecoveryNumber();
+    attempt.outcome = logged.getOutcome();
+    attempt.abortReason = logged.getAbortReason();
+    attempt.hasKeyRow = logged.hasKeyRow();
+    if (!attempt.isAborted()) {
+      overlay.resolveWrites(attempt);
+      for (int i = 0; i < attempt.writes.length; i++) {
+        attempt.writes[i].offset = logged.getOffset(i);
+        if (logged.getOffset(i) != PendingWrite.UNPUBLISHED) {
+          attempt.onWritePublished(attempt.writes[i]);
+        }
+      }
+      if (attempt.needsKeyRow()) {
+        keys.claimKey(attempt);
+      }
+    }
+    addPrepared(attempt, ordinal, logged.getProposal());
+    if (attempt.isDecided()) {
+      WritePublisher.markOutcomeLogged(attempt);
+      // The earlier leader has most likely sent them, and a peer that lacks them asks.
+      attempt.isVoteSent = true;
+      attempt.isEndReported = !attempt.isAborted() && attempt.unpublishedCount == 0;
+    } else {
+      overlay.countEvent("commit.inherited");
+    }
+    return attempt;
+  }
+
+  private void addPrepared(Attempt attempt, long ordinal, long proposal) {
+    attempt.stage = Attempt.Stage.PREPARED;
+    attempt.ordinal = ordinal;
+    attempt.proposal = proposal;
+    attempt.nextQueryNanos = attempt.startNanos + Timeouts.getRecoveryNanos(attempt.getPrepare());
+    attempt.isKept = ordinal < overlay.state.getTransactions().getMark();
+    if (attempt.isKept) {
+      overlay.timeouts.setDeadline(attempt, attempt.nextQueryNanos);
+    } else {
+      overlay.recentAttempts.add(attempt);
+    }
+    for (PendingWrite write : attempt.writes) {
+      if (write.offset == PendingWrite.UNPUBLISHED) {
+        StreamOverlay.addWrite(write, proposal);
+      }
+    }
+  }
+
+  /** The outcome takes no effect until the row that was just added is committed. */
+  private void awaitOutcomeRow(Attempt attempt) {
+    attempt.outcomeEntry = entries.getLastNumber();
+    attempt.lastRowEntry = attempt.outcomeEntry;
+    entries.commitRows(() -> advanceAttempt(attempt));
+  }
+
+  private void decideIfPossible(Attempt attempt) {
+    PeerVotes votes = attempt.votes;
+    AbortReason abortReason = votes.getAbortReason();
+    if (attempt.isDecided() || (abortReason == null && !votes.allHaveAnyFlag(PeerVotes.VOTED))) {
+      return;
+    }
+    boolean isMixed = votes.isMixedWith(attempt.recoveryNumber);
+    if (isMixed) {
+      markMixed(attempt);
+    }
+    if (abortReason != null) {
+      logAbort(attempt, abortReason);
+      return;
+    }
+    attempt.outcome = Math.max(attempt.proposal, votes.getHighestVote());
+    overlay.clock.raiseTo(attempt.outcome);
+    if (isMixed) {
+      publisher.logTimestamp(attempt);
+      awaitOutcomeRow(attempt);
+    } else if (votes.getCount() == 0) {
+      // The PREPARE row alone determines the outcome.
+      WritePublisher.markOutcomeLogged(attempt);
+    }
+    attempt.runListeners();
+  }
+
+  /**
+   * A recovery with data loss may have changed a vote. An earlier leader may then have delivered
+   * the records under the other outcome, so the follows of their streams must end.
+   */
+  private void markMixed(Attempt attempt) {
+    overlay.countEvent("commit.mixed_outcome");
+    attempt.recoveryNumber = Vote.MIXED;
+    for (int i = 0; attempt.isInherited && i < attempt.writes.length; i++) {
+      Rows.writeEpoch(entries.addRow(), attempt.writes[i].stream);
+    }
+  }
+
+  private void onResolved(Attempt attempt) {
+    if (attempt.isAborted()) {
+      overlay.countEvent("commit.aborted");
+    }
+    sendReports(attempt);
+    if (attempt.isInherited && --unresolvedInheritedCount == 0) {
+      takeoverCallbacks.forEach(Runnable::run);
+      takeoverCallbacks.clear();
+    }
+  }
+
+  /**
+   * Runs {@code callback} once all that an earlier leader may have published is published again.
+   */
+  void whenTakeoverFinished(Runnable callback) {
+    if (unresolvedInheritedCount == 0) {
+      callback.run();
+    } else {
+      takeoverCallbacks.add(callback);
+    }
+  }
+
+  private void sendReports(Attempt attempt) {
+    messages.sendNewVote(attempt);
+    if (attempt.isCoordinator()
+        && attempt.isEffective
+        && (attempt.isAborted() || attempt.isComplete())) {
+      if (!attempt.isAborted() && attempt.needsKeyRow()) {
+        logKey(attempt);
+      }
+      messages.sendResult(attempt);
+    }
+    if (attempt.isKept) {
+      overlay.timeouts.setDeadline(attempt, overlay.getNanos());
+    }
+  }
+
+  private void logKey(Attempt attempt) {
+    IdempotencyKey key = requireNonNull(attempt.getPrepare().getKey());
+    Rows.writeKey(
+        entries.addRow(), attempt.ordinal, key, attempt.outcome, attempt.getResultOffsets());
+    attempt.hasKeyRow = true;
+    attempt.lastRowEntry = entries.getLastNumber();
+    entries.whenApplied(() -> keys.releaseKey(attempt));
+  }
+}

@@ -1,0 +1,188 @@
+package io.tandemlog.server.partition.commit;
+
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.Limits;
+import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.server.messages.operation.CursorChange;
+import io.tandemlog.server.messages.operation.WriteConditions;
+import io.tandemlog.server.partition.state.PendingWrite;
+import io.tandemlog.server.partition.state.Stream;
+import io.tandemlog.server.partition.state.StreamOverlay;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks a transaction's streams, expected offsets and cursors against the overlay. A check never
+ * waits: a clash with a write whose outcome is not logged is a retryable no vote.
+ */
+final class Conditions {
+  /** Bounds the queue behind a transaction in doubt. */
+  private static final int MAX_PENDING_PER_STREAM = 100_000;
+
+  /** Longer than a client's backoff, so that the retry of a refused set finds its intent. */
+  private static final long INTENT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private static final String OFFSET_CONDITION = "expected_offset";
+
+  /** The streams whose delete waits for their pending writes, or for its row to commit. */
+  final Set<StreamName> deletingStreams = new HashSet<>();
+
+  /**
+   * When a set of each cursor last clashed with a check, oldest first. Until that expires, plain
+   * checks of the cursor are refused.
+   */
+  private final LinkedHashMap<Intent, Long> intents = new LinkedHashMap<>();
+
+  private record Intent(StreamName stream, String cursorName) {}
+
+  /** Returns why {@code writes} cannot be prepared, or null. A final reason has precedence. */
+  @Nullable ErrorDetail checkWrites(PendingWrite[] writes, long nowNanos) {
+    while (!intents.isEmpty() && nowNanos - intents.firstEntry().getValue() > INTENT_NANOS) {
+      intents.pollFirstEntry();
+    }
+    ErrorDetail error = null;
+    for (int i = 0; error == null && i < writes.length; i++) {
+      error = findFailure(writes[i].stream, writes[i].conditions);
+    }
+    for (int i = 0; error == null && i < writes.length; i++) {
+      error = findConflict(writes[i], nowNanos);
+    }
+    for (int i = 0; error == null && !intents.isEmpty() && i < writes.length; i++) {
+      clearIntents(writes[i]);
+    }
+    return error;
+  }
+
+  private void clearIntents(PendingWrite write) {
+    if (write.conditions != null) {
+      write.conditions.cursors().stream()
+          .filter(CursorChange::isSet)
+          .forEach(cursor -> intents.remove(new Intent(write.stream, cursor.name())));
+    }
+  }
+
+  /** A mismatch is final only if no open write changes the value. */
+  private static @Nullable ErrorDetail findFailure(
+      Stream stream, @Nullable WriteConditions conditions) {
+    if (stream.isSealed()) {
+      return ErrorDetail.ofDeleted(stream.toString());
+    }
+    if (conditions == null) {
+      return null;
+    }
+    StreamOverlay overlay = stream.getOverlay();
+    long nextOffset = stream.getNextOffset() + overlay.getDecidedRecordCount();
+    if (conditions.checksOffset()
+        && !overlay.hasOpenAppend()
+        && conditions.expectedOffset() != nextOffset) {
+      return createMismatch(
+          stream, OFFSET_CONDITION, "next offset", conditions.expectedOffset(), nextOffset);
+    }
+    for (CursorChange cursor : conditions.cursors()) {
+      StreamOverlay.CursorUses uses = overlay.getCursorUses(cursor.name());
+      long value = uses.getDecidedValue(stream.getCursors().getOrDefault(cursor.name(), 0L));
+      if (cursor.isCheck() && !uses.hasOpenSet() && cursor.expectedValue() != value) {
+        String subject = "cursor \"" + cursor.name() + "\" at";
+        return createMismatch(
+            stream, getConditionName(cursor), subject, cursor.expectedValue(), value);
+      }
+    }
+    int count = countCursorsAfter(stream, conditions, Set.of());
+    if (count > Limits.MAX_CURSORS_PER_STREAM) {
+      String problem =
+          "would have "
+              + count
+              + " cursors, which exceeds the limit of "
+              + Limits.MAX_CURSORS_PER_STREAM;
+      return createError(ErrorCode.LIMIT_EXCEEDED, stream, problem, "", count);
+    }
+    return null;
+  }
+
+  private @Nullable ErrorDetail findConflict(PendingWrite write, long nowNanos) {
+    Stream stream = write.stream;
+    StreamOverlay overlay = stream.getOverlay();
+    if (overlay.getPendingCount() >= MAX_PENDING_PER_STREAM) {
+      String problem = "has " + overlay.getPendingCount() + " unpublished transactions";
+      return createError(ErrorCode.OVERLOADED, stream, problem, "", overlay.getPendingCount());
+    }
+    if (!deletingStreams.isEmpty() && deletingStreams.contains(stream)) {
+      return createError(ErrorCode.ABORTED, stream, "is being deleted", "", 0);
+    }
+    if (write.recordCount > 0 && overlay.hasOpenOffsetCheck()) {
+      return createConflict(stream, OFFSET_CONDITION);
+    }
+    WriteConditions conditions = write.conditions;
+    if (conditions == null) {
+      return null;
+    }
+    if (conditions.checksOffset() && overlay.hasOpenAppend()) {
+      return createConflict(stream, OFFSET_CONDITION);
+    }
+    ErrorDetail conflict = null;
+    for (CursorChange cursor : conditions.cursors()) {
+      if (detectCursorConflict(stream, cursor, nowNanos) && conflict == null) {
+        conflict = createConflict(stream, getConditionName(cursor));
+      }
+    }
+    if (conflict == null
+        && countCursorsAfter(stream, conditions, overlay.getCursorNames())
+            > Limits.MAX_CURSORS_PER_STREAM) {
+      return createConflict(stream, "cursor count");
+    }
+    return conflict;
+  }
+
+  /** Also records the intent of a set that clashes with a check. */
+  private boolean detectCursorConflict(Stream stream, CursorChange cursor, long nowNanos) {
+    StreamOverlay.CursorUses uses = stream.getOverlay().getCursorUses(cursor.name());
+    if (cursor.isSet() && uses.hasOpenCheck()) {
+      intents.putLast(new Intent(stream, cursor.name()), nowNanos);
+      return true;
+    }
+    return (cursor.isCheck() && uses.hasOpenSet())
+        || (!cursor.isSet() && intents.containsKey(new Intent(stream, cursor.name())));
+  }
+
+  /** {@code pendingNames} count only if {@code conditions} add a cursor. */
+  private static int countCursorsAfter(
+      Stream stream, WriteConditions conditions, Set<String> pendingNames) {
+    Set<String> existing = stream.getCursors().keySet();
+    Set<String> added = new HashSet<>();
+    for (CursorChange cursor : conditions.cursors()) {
+      if (cursor.isSet() && !existing.contains(cursor.name())) {
+        added.add(cursor.name());
+      }
+    }
+    if (!added.isEmpty()) {
+      pendingNames.stream().filter(name -> !existing.contains(name)).forEach(added::add);
+    }
+    return existing.size() + added.size();
+  }
+
+  private static String getConditionName(CursorChange cursor) {
+    return "cursor:" + cursor.name();
+  }
+
+  private static ErrorDetail createMismatch(
+      Stream stream, String condition, String subject, long expectedValue, long actualValue) {
+    String problem = "has " + subject + " " + actualValue + ", expected " + expectedValue;
+    return createError(ErrorCode.CONDITION_FAILED, stream, problem, condition, actualValue);
+  }
+
+  private static ErrorDetail createConflict(Stream stream, String condition) {
+    String problem = "has an unpublished transaction that clashes on " + condition;
+    return createError(ErrorCode.CONFLICT, stream, problem, condition, 0);
+  }
+
+  private static ErrorDetail createError(
+      ErrorCode code, Stream stream, String problem, String condition, long actualValue) {
+    String name = stream.toString();
+    return new ErrorDetail(
+        code, "stream \"" + name + "\" " + problem, name, condition, actualValue);
+  }
+}

@@ -1,0 +1,70 @@
+package io.tandemlog.server.partition.commit;
+
+import io.tandemlog.server.messages.operation.Prepare;
+import java.util.PriorityQueue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** At most one deadline per attempt. Only the attempts that are held or slow have one. */
+final class Timeouts {
+  /** Lost sessions and elections start recovery at once. This covers a gateway that only hangs. */
+  static final long RECOVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
+
+  /** The interval between queries doubles up to this, so that they do not add to an overload. */
+  static final long MAX_RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** A participant that votes last blocks other records for this long, and at most a tick more. */
+  static final long LATE_VOTE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** Allows for a large transaction's transfer at 10 MB/s. */
+  private static final long NANOS_PER_BYTE = 100;
+
+  private final PriorityQueue<Timeout> queue =
+      new PriorityQueue<>((left, right) -> Long.signum(left.dueNanos - right.dueNanos));
+
+  static final class Timeout {
+    private final long dueNanos;
+
+    /** Null once it is cancelled. */
+    private @Nullable Attempt attempt;
+
+    private Timeout(long dueNanos, Attempt attempt) {
+      this.dueNanos = dueNanos;
+      this.attempt = attempt;
+    }
+  }
+
+  /** Returns how long the parts of {@code prepare}'s transaction may take to be logged. */
+  static long getRecoveryNanos(Prepare prepare) {
+    return RECOVERY_NANOS + NANOS_PER_BYTE * prepare.payloadBytes;
+  }
+
+  /** Sets the attempt's deadline, unless it has an earlier one. */
+  void setDeadline(Attempt attempt, long dueNanos) {
+    if (attempt.timeout == null || dueNanos - attempt.timeout.dueNanos < 0) {
+      cancelDeadline(attempt);
+      attempt.timeout = new Timeout(dueNanos, attempt);
+      queue.add(attempt.timeout);
+    }
+  }
+
+  void cancelDeadline(Attempt attempt) {
+    if (attempt.timeout != null) {
+      attempt.timeout.attempt = null;
+      attempt.timeout = null;
+    }
+  }
+
+  /** Removes and returns an attempt whose deadline has passed, if there is one. */
+  @Nullable Attempt pollDue(long nowNanos) {
+    while (!queue.isEmpty()
+        && (queue.element().attempt == null || nowNanos - queue.element().dueNanos >= 0)) {
+      Attempt attempt = queue.remove().attempt;
+      if (attempt != null) {
+        attempt.timeout = null;
+        return attempt;
+      }
+    }
+    return null;
+  }
+}

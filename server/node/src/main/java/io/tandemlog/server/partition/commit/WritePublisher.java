@@ -1,0 +1,142 @@
+package io.tandemlog.server.partition.commit;
+
+import io.tandemlog.server.messages.ArrayReader;
+import io.tandemlog.server.messages.operation.Vote;
+import io.tandemlog.server.partition.state.PendingWrite;
+import io.tandemlog.server.partition.state.Rows;
+import io.tandemlog.server.partition.state.Stream;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Gives committed writes their offsets, in each stream's order, without waiting for their rows. */
+final class WritePublisher {
+  private final Overlay overlay;
+  private final EntryWriter entries;
+  private final PublicationListener listener;
+  private final Consumer<Attempt> onResolved;
+  private final ArrayReader reader = new ArrayReader();
+
+  /** The streams whose first write waits for a committed ceiling, or for a load. */
+  private final Set<Stream> waitingStreams = new HashSet<>();
+
+  /** {@code onResolved} gets each attempt once, when its last write is published or aborted. */
+  WritePublisher(Overlay overlay, PublicationListener listener, Consumer<Attempt> onResolved) {
+    this.overlay = overlay;
+    this.listener = listener;
+    this.onResolved = onResolved;
+    entries = overlay.entries;
+  }
+
+  /** Records that a row has the attempt's outcome, so that conditions may rely on it. */
+  static void markOutcomeLogged(Attempt attempt) {
+    if (!attempt.hasLoggedOutcome) {
+      attempt.hasLoggedOutcome = true;
+      for (PendingWrite write : attempt.writes) {
+        if (write.offset == PendingWrite.UNPUBLISHED) {
+          write.stream.getOverlay().closeWrite(write, attempt.outcome);
+        }
+      }
+    }
+  }
+
+  /** Logs the timestamp of a committed attempt, unless a row has it. */
+  void logTimestamp(Attempt attempt) {
+    if (!attempt.hasLoggedOutcome) {
+      Rows.writeDecide(
+          entries.addRow(), attempt.ordinal, attempt.outcome, attempt.recoveryNumber == Vote.MIXED);
+      attempt.lastRowEntry = entries.getLastNumber();
+      markOutcomeLogged(attempt);
+    }
+  }
+
+  /** Lets the attempt's outcome take effect, and publishes all that then can be. */
+  void applyOutcome(Attempt attempt) {
+    attempt.isEffective = true;
+    for (PendingWrite write : attempt.writes) {
+      if (attempt.isAborted()) {
+        write.stream.getOverlay().discardWrite(write);
+        listener.onWriteResolved(write);
+      } else if (write.offset == PendingWrite.UNPUBLISHED) {
+        moveToTimestamp(attempt, write);
+      }
+    }
+    if (attempt.isAborted() || attempt.unpublishedCount == 0) {
+      // A coordinator without writes has no PUBLISH row that would make its timestamp durable.
+      logTimestamp(attempt);
+      onResolved.accept(attempt);
+    }
+    for (PendingWrite write : attempt.writes) {
+      publishStream(write.stream);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void moveToTimestamp(Attempt attempt, PendingWrite write) {
+    write.stream.getOverlay().setTimestamp(write, attempt.outcome);
+    if (attempt.outcome > attempt.proposal && write.stream.getFirstPending() != write) {
+      // A record may overtake the proposal. If a peer then lost its vote, the next leader could
+      // decide on a timestamp below that record's.
+      logTimestamp(attempt);
+    }
+  }
+
+  /** Publishes the stream's committed writes that no other write can precede. */
+  private void publishStream(Stream stream) {
+    for (PendingWrite write = stream.getFirstPending();
+        write != null;
+        write = stream.getFirstPending()) {
+      Attempt attempt = (Attempt) write.transaction;
+      if (!attempt.isEffective) {
+        break;
+      }
+      if (attempt.outcome > overlay.state.getCeiling() || !write.isStreamLoaded()) {
+        resumeLater(write);
+        break;
+      }
+      publishWrite(attempt, write);
+    }
+    listener.onStreamAdvanced(stream);
+  }
+
+  private void resumeLater(PendingWrite write) {
+    Stream stream = write.stream;
+    if (!waitingStreams.add(stream)) {
+      return;
+    }
+    Runnable resume =
+        () -> {
+          waitingStreams.remove(stream);
+          if (!overlay.isClosed()) {
+            publishStream(stream);
+          }
+          overlay.state.getStreams().unpinForWrite(stream);
+        };
+    overlay.state.getStreams().pinForWrite(stream);
+    if (write.isStreamLoaded()) {
+      overlay.countEvent("commit.waited_for_ceiling");
+      entries.commitEntry(resume);
+    } else {
+      // A follower loads a stream only for its PUBLISH row, so an inherited write can lack it.
+      overlay.state.getStreams().loadForWrite(write, resume);
+    }
+  }
+
+  private void publishWrite(Attempt attempt, PendingWrite write) {
+    markOutcomeLogged(attempt);
+    if (write.conditions != null) {
+      listener.beforeCursorChanges(write.stream, attempt.outcome, write.conditions.cursors());
+    }
+    write.stream.getOverlay().publishWrite(write);
+    write.payloadPosition =
+        overlay.state.getTransactions().get(attempt.ordinal).getPayloadPosition();
+    Rows.writePublish(entries.addRow(), attempt.ordinal, write);
+    attempt.lastRowEntry = entries.getLastNumber();
+    attempt.onWritePublished(write);
+    write.visitRecords(reader, listener);
+    listener.onWriteResolved(write);
+    if (attempt.unpublishedCount == 0) {
+      onResolved.accept(attempt);
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package io.tandemlog.server.partition.state;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.messages.ArrayWriter;
+import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.server.messages.operation.Finish;
+import io.tandemlog.server.messages.operation.IdempotencyKey;
+import io.tandemlog.server.messages.operation.Prepare;
+import io.tandemlog.server.messages.operation.Vote;
+import io.tandemlog.server.partition.keys.KeyResult;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The format of the operations section of a partition's entries: {@code format:u8 clock:i64
+ * ceiling:i64 recovery_number:i32}, and then rows of {@code type:u8 body:bytes}. A prepared
+ * transaction is named by its ordinal, the number of PREPARE rows before its own. {@link
+ * EntryApplier} reads what the methods here write.
+ */
+public final class Rows {
+  /** The entries of earlier formats start with a zero byte. */
+  static final int FORMAT = 1;
+
+  public static final int HEADER_BYTES = 1 + 2 * Long.BYTES + Integer.BYTES;
+
+  // The bodies of these types start with a stream's name.
+  static final int PUBLISH = 1;
+  static final int TRIM = 2;
+  static final int DELETE = 3;
+  static final int EPOCH = 4;
+
+  /** The unused types up to this one are reserved for other changes of one stream. */
+  static final int LAST_STREAM_TYPE = 15;
+
+  static final int PREPARE = 16;
+  static final int DECIDE = 17;
+  static final int ABORT = 18;
+  static final int KEY = 19;
+  static final int MARK = 20;
+  static final int RESULT = 21;
+  static final int FINISH = 22;
+  static final int HORIZON = 23;
+  static final int ARCHIVE_CLIENT = 24;
+  static final int RESTORE_CLIENT = 25;
+
+  private Rows() {}
+
+  /** No leader publishes above a committed {@code ceiling}, or proposes below an inherited one. */
+  public static void writeHeader(ByteBuf output, long clock, long ceiling, int recoveryNumber) {
+    output.writeByte(FORMAT).writeLong(clock).writeLong(ceiling).writeInt(recoveryNumber);
+  }
+
+  /** A yes vote. Its records follow those of the entry's earlier PREPARE rows in the payload. */
+  public static void writePrepare(ArrayWriter output, long proposal, Prepare prepare) {
+    byte[] encoded = prepare.getEncoded();
+    output.writeByte(PREPARE).writeVarint(Long.BYTES + (long) encoded.length);
+    output.writeLong(proposal).writeRange(encoded, 0, encoded.length);
+  }
+
+  /** A commit timestamp that has to be in the log before the transaction is published. */
+  public static void writeDecide(
+      ArrayWriter output, long ordinal, long timestamp, boolean isMixed) {
+    int startIndex = beginRow(output, DECIDE);
+    output
+        .writeVarint(ordinal)
+        .writeLong(timestamp)
+        .writeByte(isMixed ? 1 : 0)
+        .endSection(startIndex);
+  }
+
+  /** The abort of a prepared transaction. */
+  public static void writeAbort(ArrayWriter output, long ordinal, Vote vote) {
+    writeRow(
+        output,
+        ABORT,
+        body -> {
+          Wire.writeVarint(body, ordinal);
+          vote.toLogged().write(body);
+        });
+  }
+
+  /** One stream's part of a commit. It repeats the write, so that applying it reads no PREPARE. */
+  public static void writePublish(ArrayWriter output, long ordinal, PendingWrite write) {
+    int startIndex = beginRow(output, PUBLISH);
+    output.writeRange(write.encoded, write.startIndex, write.endIndex);
+    output.writeVarint(ordinal).writeVarint(write.writeIndex).writeVarint(write.payloadIndex);
+    output.writeVarint(write.offset).writeLong(write.timestamp).endSection(startIndex);
+  }
+
+  /** An idempotency key with the offsets in all streams, or none if a recovery has lost some. */
+  public static void writeKey(
+      ArrayWriter output, long ordinal, IdempotencyKey key, long timestamp, long[] offsets) {
+    int startIndex = beginRow(output, KEY);
+    key.write(output.writeVarint(ordinal));
+    output.writeLong(timestamp).writeVarints(offsets).endSection(startIndex);
+  }
+
+  /**
+   * Raises the low-water mark. The ordinals that it passes stop being live, except for {@code
+   * keptOrdinals}, and so do {@code releasedOrdinals}, which this or an earlier row has kept.
+   */
+  public static void writeMark(
+      ArrayWriter output, long mark, long[] keptOrdinals, long[] releasedOrdinals) {
+    int startIndex = beginRow(output, MARK);
+    output
+        .writeVarint(mark)
+        .writeVarints(keptOrdinals)
+        .writeVarints(releasedOrdinals)
+        .endSection(startIndex);
+  }
+
+  /** The answer to repeats of an id that is not live. For an id without a PREPARE it is a fence. */
+  public static void writeResult(ArrayWriter output, long clientId, TransactionResult result) {
+    writeRow(output, RESULT, body -> result.write(body.writeLong(clientId)));
+  }
+
+  public static void writeFinish(ArrayWriter output, Finish finish) {
+    writeRow(output, FINISH, finish::write);
+  }
+
+  /** Ids that were first submitted before {@code horizonMicros} become obsolete. */
+  public static void writeHorizon(ArrayWriter output, long horizonMicros) {
+    writeRow(output, HORIZON, body -> body.writeLong(horizonMicros));
+  }
+
+  /** Moves a client's history from memory to the store. */
+  public static void writeArchiveClient(ArrayWriter output, long clientId) {
+    writeRow(output, ARCHIVE_CLIENT, body -> body.writeLong(clientId));
+  }
+
+  /** Returns a client's history to memory. With a null {@code archived} the history is empty. */
+  public static void writeRestoreClient(
+      ArrayWriter output, long clientId, @Nullable KeyResult archived) {
+    ClientHistory history =
+        archived == null ? new ClientHistory() : ClientHistory.fromArchived(archived);
+    writeRow(output, RESTORE_CLIENT, body -> history.write(body.writeLong(clientId)));
+  }
+
+  /** Raises a stream's first offset. */
+  public static void writeTrim(ArrayWriter output, StreamName name, long firstOffset) {
+    int startIndex = beginRow(output, TRIM);
+    output.writeBytes(name.getBytes()).writeVarint(firstOffset).endSection(startIndex);
+  }
+
+  /** Seals a stream, and trims all of it. */
+  public static void writeDelete(ArrayWriter output, StreamName name) {
+    int startIndex = beginRow(output, DELETE);
+    output.writeBytes(name.getBytes()).endSection(startIndex);
+  }
+
+  /** Counts an event after which the offsets that an earlier leader delivered may differ. */
+  public static void writeEpoch(ArrayWriter output, StreamName name) {
+    int startIndex = beginRow(output, EPOCH);
+    output.writeBytes(name.getBytes()).endSection(startIndex);
+  }
+
+  private static int beginRow(ArrayWriter output, int type) {
+    return output.writeByte(type).beginSection();
+  }
+
+  private static void writeRow(ArrayWriter output, int type, Consumer<ByteBuf> encoder) {
+    ByteBuf body = Unpooled.buffer(64);
+    encoder.accept(body);
+    output.writeByte(type).writeBytes(ByteBufUtil.getBytes(body));
+  }
+}

@@ -1,0 +1,210 @@
+package io.tandemlog.server.partition.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tandemlog.server.messages.ArrayReader;
+import io.tandemlog.server.messages.operation.CursorChange;
+import io.tandemlog.server.messages.operation.TransactionId;
+import io.tandemlog.server.messages.operation.Vote;
+import io.tandemlog.server.partition.index.IndexChunk;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a leader knows of a stream beyond the applied rows: its unpublished writes, and the
+ * publications whose rows are not applied yet. It exists only while there are any.
+ *
+ * <p>A write is <em>open</em> until its outcome is in a row. Conditions conflict with open writes,
+ * and are checked against the effects of the committed others.
+ */
+public final class StreamOverlay extends WriteHeap {
+  /** Stands for the overlay of a stream that has none. It never changes. */
+  static final StreamOverlay EMPTY = new StreamOverlay();
+
+  private int openAppendCount;
+  private int openOffsetCheckCount;
+
+  /** The records of the unpublished writes whose commit timestamp is logged. */
+  private long decidedRecordCount;
+
+  private @Nullable Map<String, CursorUses> cursorUses;
+
+  // The publications whose rows are not applied.
+  private @Nullable PendingWrite firstUnapplied;
+  private @Nullable PendingWrite lastUnapplied;
+  long unappliedRecordCount;
+
+  /** The cursors after all publications, or null if none has set one. */
+  @Nullable CursorMap cursors;
+
+  /** The unpublished writes that name one cursor. */
+  public static final class CursorUses {
+    private static final CursorUses NONE = new CursorUses();
+
+    private int writeCount;
+    private int openCheckCount;
+    private int openSetCount;
+
+    /** The last in the stream's order of the sets whose commit timestamp is logged. */
+    private @Nullable TransactionId lastSet;
+
+    private long lastSetTimestamp;
+
+    private long lastSetValue;
+
+    public boolean hasOpenCheck() {
+      return openCheckCount > 0;
+    }
+
+    public boolean hasOpenSet() {
+      return openSetCount > 0;
+    }
+
+    /** Returns the value after all writes that are not open. */
+    public long getDecidedValue(long publishedValue) {
+      return lastSet == null ? publishedValue : lastSetValue;
+    }
+  }
+
+  /** Adds an open write to its stream's overlay. */
+  public static void addWrite(PendingWrite write, long proposal) {
+    Stream stream = write.stream;
+    if (stream.overlay == null) {
+      stream.overlay = new StreamOverlay();
+    }
+    write.proposal = proposal;
+    write.timestamp = proposal;
+    stream.overlay.pushWrite(write);
+    stream.overlay.countCursorNames(write, 1);
+    stream.overlay.countOpenWrite(write, 1);
+  }
+
+  public boolean hasOpenAppend() {
+    return openAppendCount > 0;
+  }
+
+  public boolean hasOpenOffsetCheck() {
+    return openOffsetCheckCount > 0;
+  }
+
+  public long getDecidedRecordCount() {
+    return decidedRecordCount;
+  }
+
+  public CursorUses getCursorUses(String name) {
+    return cursorUses == null ? CursorUses.NONE : cursorUses.getOrDefault(name, CursorUses.NONE);
+  }
+
+  public Set<String> getCursorNames() {
+    return cursorUses == null ? Set.of() : cursorUses.keySet();
+  }
+
+  /** Records that a row has the {@code outcome} of an open write. */
+  public void closeWrite(PendingWrite write, long outcome) {
+    countOpenWrite(write, -1);
+    if (outcome == Vote.ABORT) {
+      return;
+    }
+    decidedRecordCount += write.recordCount;
+    if (write.conditions == null) {
+      return;
+    }
+    for (CursorChange cursor : write.conditions.cursors()) {
+      CursorUses uses = getCursorUses(cursor.name());
+      if (cursor.isSet()
+          && (uses.lastSet == null
+              || outcome > uses.lastSetTimestamp
+              || (outcome == uses.lastSetTimestamp
+                  && write.transaction.compareTo(uses.lastSet) > 0))) {
+        uses.lastSet = write.transaction;
+        uses.lastSetTimestamp = outcome;
+        uses.lastSetValue = cursor.newValue();
+      }
+    }
+  }
+
+  /** Removes an aborted write that is not open. */
+  public void discardWrite(PendingWrite write) {
+    removeWrite(write);
+    countCursorNames(write, -1);
+    detachIfEmpty(write.stream);
+  }
+
+  /** Gives the first write, which is not open, its offset, and sets its cursors. */
+  public void publishWrite(PendingWrite write) {
+    write.offset = write.stream.getNextOffset();
+    if (lastUnapplied == null) {
+      firstUnapplied = write;
+    } else {
+      lastUnapplied.nextPublished = write;
+    }
+    lastUnapplied = write;
+    unappliedRecordCount += write.recordCount;
+    decidedRecordCount -= write.recordCount;
+    if (write.conditions != null) {
+      cursors =
+          CursorMap.applyChanges(
+              cursors != null ? cursors : write.stream.getCursorMap(), write.conditions.cursors());
+    }
+    removeWrite(write);
+    countCursorNames(write, -1);
+  }
+
+  /** Sets the entries of {@code chunk} for the publications whose rows are not applied. */
+  void fillChunk(IndexChunk chunk) {
+    ArrayReader reader = new ArrayReader();
+    PendingWrite write = firstUnapplied;
+    for (; write != null && write.offset < chunk.getEndOffset(); write = write.nextPublished) {
+      write.visitRecords(
+          reader,
+          (_, offset, timestamp, position, length) -> {
+            if (offset >= chunk.getFirstOffset() && offset < chunk.getEndOffset()) {
+              chunk.set(offset, position, length, timestamp);
+            }
+          });
+    }
+  }
+
+  /** Drops the oldest publication, whose row is being applied. */
+  void onPublicationApplied() {
+    PendingWrite write = requireNonNull(firstUnapplied);
+    firstUnapplied = write.nextPublished;
+    lastUnapplied = firstUnapplied == null ? null : lastUnapplied;
+    write.nextPublished = null;
+    unappliedRecordCount -= write.recordCount;
+    detachIfEmpty(write.stream);
+  }
+
+  private void detachIfEmpty(Stream stream) {
+    if (firstUnapplied == null && getPendingCount() == 0) {
+      stream.dropOverlay();
+    }
+  }
+
+  private void countOpenWrite(PendingWrite write, int change) {
+    openAppendCount += write.recordCount > 0 ? change : 0;
+    if (write.conditions != null) {
+      openOffsetCheckCount += write.conditions.checksOffset() ? change : 0;
+      for (CursorChange cursor : write.conditions.cursors()) {
+        CursorUses uses = getCursorUses(cursor.name());
+        uses.openCheckCount += cursor.isCheck() ? change : 0;
+        uses.openSetCount += cursor.isSet() ? change : 0;
+      }
+    }
+  }
+
+  private void countCursorNames(PendingWrite write, int change) {
+    if (write.conditions != null) {
+      for (CursorChange cursor : write.conditions.cursors()) {
+        cursorUses = cursorUses != null ? cursorUses : new HashMap<>();
+        CursorUses uses = cursorUses.computeIfAbsent(cursor.name(), _ -> new CursorUses());
+        uses.writeCount += change;
+        if (uses.writeCount == 0) {
+          cursorUses.remove(cursor.name());
+        }
+      }
+    }
+  }
+}
