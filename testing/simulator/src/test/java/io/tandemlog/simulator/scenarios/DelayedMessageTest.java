@@ -144,9 +144,11 @@ class DelayedMessageTest {
 
   @Test
   void snapshotWaitsForATransactionThatIsVisibleInAnotherStream() {
+    // Only with a predecessor does the participant vote before it has the coordinator's vote.
+    rawClient.commit(Commit.of(1, "predecessor", scenario.findStream(coordinator, "other")));
     scenario.holdMessages(coordinator, participant);
     scenario.holdMessages(gateway, coordinator);
-    rawClient.sendCommit(first);
+    rawClient.sendCommit(Commit.of(2, "first", sender, receiver).withPredecessor());
     scenario.runFor(STEP_NANOS);
     // The coordinator prepares late, so the timestamp is above the clocks of the streams in the
     // read.

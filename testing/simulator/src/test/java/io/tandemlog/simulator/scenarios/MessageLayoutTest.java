@@ -144,15 +144,17 @@ class MessageLayoutTest {
                   .mapToObj(i -> Array.get(array, i))
                   .toList());
       case Object object when object.getClass().getName().startsWith("io.tandemlog.") ->
-          describeValue(listFieldValues(object));
+          describeValue(listFieldValues(object, object.getClass()));
       default -> value.toString();
     };
   }
 
-  private static List<Object> listFieldValues(Object object) {
-    List<Object> values = new ArrayList<>();
-    for (Field field : object.getClass().getDeclaredFields()) {
-      if (!Modifier.isStatic(field.getModifiers())) {
+  /** Includes inherited fields. A transient field is a decoder's scratch space. */
+  private static List<Object> listFieldValues(Object object, Class<?> type) {
+    List<Object> values =
+        type == Object.class ? new ArrayList<>() : listFieldValues(object, type.getSuperclass());
+    for (Field field : type.getDeclaredFields()) {
+      if (!Modifier.isStatic(field.getModifiers()) && !Modifier.isTransient(field.getModifiers())) {
         field.setAccessible(true);
         try {
           values.add(field.get(object));

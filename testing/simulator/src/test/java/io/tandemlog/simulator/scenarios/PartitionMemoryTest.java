@@ -82,12 +82,12 @@ class PartitionMemoryTest {
     List<String> streams = createNames("stream-", STREAM_COUNT / 2);
     scenario.commit(client, appendToAll("text", streams.toArray(String[]::new)));
     scenario.cluster.waitUntilQuiescent();
-    long waitCount = scenario.getCount("partition.apply_waited_for_streams");
+    long waitCount = countStreamLoads();
 
     scenario.commit(client, appendToAll("text", streams.toArray(String[]::new)));
     scenario.cluster.waitUntilQuiescent();
 
-    assertThat(scenario.getCount("partition.apply_waited_for_streams"))
+    assertThat(countStreamLoads())
         .as("without their cursors, all streams fit into the cache")
         .isEqualTo(waitCount);
     String cursor = formatCursorName(7);
@@ -128,17 +128,23 @@ class PartitionMemoryTest {
 
   private void assertCursorCommitLoadsStream(String stream, long expectedNextOffset) {
     scenario.cluster.waitUntilQuiescent();
-    long waitCount = scenario.getCount("partition.apply_waited_for_streams");
+    long waitCount = countStreamLoads();
     scenario.commit(
         client, appendToAll("second", stream).setCursor(stream, formatCursorName(0), 0));
     scenario.cluster.waitUntilQuiescent();
 
-    assertThat(scenario.getCount("partition.apply_waited_for_streams") - waitCount)
+    assertThat(countStreamLoads() - waitCount)
         .as("the replicas that loaded %s", stream)
         .isEqualTo(3);
     var state = scenario.cluster.waitFor(client.stat(stream));
     assertThat(state.nextOffset()).isEqualTo(expectedNextOffset);
     assertThat(state.cursors()).hasSize(CURSOR_COUNT);
+  }
+
+  /** A leader loads a stream for the PREPARE, and a follower for the PUBLISH row. */
+  private long countStreamLoads() {
+    return scenario.getCount("commit.waited_for_stream")
+        + scenario.getCount("partition.apply_waited_for_streams");
   }
 
   private void writeStreamsWithCursors() {

@@ -51,8 +51,8 @@ public final class CommitProtocol {
   /** A view of a PREPARE message. A loop reuses it for every message. */
   public static final class PrepareView {
 
-    private final ArrayReader reader = new ArrayReader();
-    private final StreamWrite write = new StreamWrite();
+    private final transient ArrayReader reader = new ArrayReader();
+    private final transient StreamWrite write = new StreamWrite();
     private long seenTimestamp;
     private @Nullable Prepare prepare;
     private ByteBuf payload = Unpooled.EMPTY_BUFFER;

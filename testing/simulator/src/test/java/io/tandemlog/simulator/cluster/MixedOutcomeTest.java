@@ -1,0 +1,127 @@
+package io.tandemlog.simulator.cluster;
+
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tandemlog.client.FollowHandler;
+import io.tandemlog.client.FollowOptions;
+import io.tandemlog.client.Position;
+import io.tandemlog.client.StreamRecord;
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.TandemException;
+import io.tandemlog.client.Transaction;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.Names;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An intact partition delivers a record on a vote that a recovery with data loss then revokes. */
+class MixedOutcomeTest {
+  private static final int PARTITION_COUNT = 10;
+
+  private final ControlFixture fixture = ControlFixture.startCluster(1, 5, PARTITION_COUNT);
+  private final SimulatedCluster cluster = fixture.cluster;
+
+  private static final class Follower implements FollowHandler {
+    final List<String> texts = new ArrayList<>();
+    final List<ErrorCode> errors = new ArrayList<>();
+
+    @Override
+    public void onRecord(StreamRecord record) {
+      texts.add(record.getText());
+    }
+
+    @Override
+    public void onError(String stream, TandemException failure) {
+      errors.add(failure.getCode());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revokedDeliveryEndsOnlyTheFollowsOfItsStream(boolean isFollowResumed) {
+    SimulatedNode stale = cluster.getNode(0);
+    List<SimulatedNode> lostNodes = cluster.getNodes().subList(1, 3);
+    List<SimulatedNode> intactNodes = cluster.getNodes().subList(3, 5);
+    int intactPartition = findPartitionOn(intactNodes);
+    String sender = findStream("sender", findPartitionOn(cluster.getNodes().subList(0, 3)));
+    String inbox = findStream("inbox", intactPartition);
+    String bystander = findStream("bystander", intactPartition);
+    stale.kill();
+    fixture.runFor(3 * SECOND);
+    SimulatedNode leader = requireNonNull(cluster.findLeader(intactPartition));
+    SimulatedNode gateway = intactNodes.get(intactNodes.getFirst().equals(leader) ? 1 : 0);
+    SimulatedClient reader = connectClient(gateway);
+    Follower inboxFollower = followStream(reader, inbox);
+    Follower bystanderFollower = followStream(reader, bystander);
+    fixture.runFor(SECOND);
+
+    TandemClient writer = connectClient(gateway).client();
+    var revoked =
+        writer.commit(
+            Transaction.builder().append(sender, "revoked").append(inbox, "revoked").build());
+    assertThat(cluster.getScheduler().runUntil(() -> !inboxFollower.texts.isEmpty(), SECOND))
+        .isTrue();
+    // The leader has not logged the offset yet.
+    leader.kill();
+    leader.start();
+    lostNodes.forEach(SimulatedNode::powerOff);
+    writer.abort();
+    if (isFollowResumed) {
+      reader.process().pause();
+      cluster.getNetwork().resetConnections(reader.process().getHost(), gateway.getHost());
+    }
+    stale.start();
+    fixture.runFor(5 * SECOND);
+    fixture.pollCommand(
+        gateway, "recover", "{\"lost\":[\"2\",\"3\"],\"accept_data_loss\":true}", "done");
+    cluster.waitFor(
+        connectClient(gateway)
+            .client()
+            .commit(Transaction.builder().append(inbox, "new").append(bystander, "new").build()));
+    if (isFollowResumed) {
+      reader.process().resume();
+    }
+    Follower newFollower = followStream(reader, inbox);
+    fixture.runFor(5 * SECOND);
+
+    assertThat(revoked).isDone();
+    assertThat(inboxFollower.texts).containsExactly("revoked");
+    assertThat(inboxFollower.errors).containsExactly(ErrorCode.HISTORY_CHANGED);
+    for (Follower follower : List.of(newFollower, bystanderFollower)) {
+      assertThat(follower.texts).containsExactly("new");
+      assertThat(follower.errors).isEmpty();
+    }
+  }
+
+  private int findPartitionOn(List<SimulatedNode> voters) {
+    ReplicaStatuses statuses = new ReplicaStatuses(cluster);
+    return IntStream.range(0, PARTITION_COUNT)
+        .filter(partitionId -> statuses.getVoterNodes(partitionId).containsAll(voters))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static String findStream(String prefix, int partitionId) {
+    return IntStream.range(0, 1000)
+        .mapToObj(index -> prefix + "-" + index)
+        .filter(name -> Names.getPartition(name.getBytes(UTF_8), PARTITION_COUNT) == partitionId)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private SimulatedClient connectClient(SimulatedNode gateway) {
+    return cluster.addClient(builder -> builder.servers(gateway.getAddress()).pinGateway(true));
+  }
+
+  private static Follower followStream(SimulatedClient reader, String stream) {
+    Follower follower = new Follower();
+    reader.client().follow(stream, FollowOptions.from(Position.earliest()), follower);
+    return follower;
+  }
+}

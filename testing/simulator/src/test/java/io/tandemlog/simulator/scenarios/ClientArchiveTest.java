@@ -1,0 +1,71 @@
+package io.tandemlog.simulator.scenarios;
+
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tandemlog.protocol.CommitStatus;
+import io.tandemlog.server.partition.DataSettings;
+import io.tandemlog.simulator.cluster.ClusterSettings;
+import io.tandemlog.simulator.cluster.SimulatedCluster;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Clients that leave without a FINISHED frame, on one partition with room for none of them. */
+class ClientArchiveTest {
+  private static final int CLIENT_COUNT = 20;
+
+  private final Scenario scenario = new Scenario(1, createSettings());
+  private final SimulatedCluster cluster = scenario.cluster;
+  private final RawClient.Commit finished = RawClient.Commit.of(1, "finished", "inbox");
+  private final RawClient.Commit last =
+      RawClient.Commit.of(2, "last", "inbox").withEarlierSequencesFinished();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void archivedClientKeepsItsResultsAndItsPromises(boolean restartsCluster) {
+    List<RawClient> clients = new ArrayList<>();
+    for (int i = 0; i < CLIENT_COUNT; i++) {
+      clients.add(new RawClient(scenario, cluster.getNode(0)));
+      clients.getLast().commit(finished);
+      clients.getLast().commit(last);
+    }
+    scenario.runFor(5 * SECOND);
+    scenario.commit(scenario.connectClient(), appendToAll("", "other"));
+    assertThat(scenario.getCount("commit.client_archived")).isEqualTo(CLIENT_COUNT);
+    if (restartsCluster) {
+      // A checkpoint moves the archive to the store meanwhile.
+      scenario.runFor(60 * SECOND);
+      cluster.getNodes().forEach(scenario::restartNode);
+      cluster.waitUntilReplicated();
+    }
+
+    for (int i = 0; i < CLIENT_COUNT; i++) {
+      RawClient client = clients.get(i);
+      client.connectTo(cluster.getNode(1));
+      assertThat(client.commit(last)).isEqualTo(RawClient.Result.ofCommitted(2L * i + 1));
+      assertThat(client.commit(finished).status()).isEqualTo(CommitStatus.EXPIRED);
+    }
+
+    assertThat(scenario.getCount("commit.client_restored")).isEqualTo(CLIENT_COUNT);
+    assertThat(scenario.readTexts("inbox")).hasSize(2 * CLIENT_COUNT);
+    cluster.waitUntilQuiescent();
+  }
+
+  private static ClusterSettings createSettings() {
+    ClusterSettings settings = ClusterSettings.createDefault(3, 1);
+    DataSettings data = settings.data();
+    return settings.withData(
+        new DataSettings(
+            data.retryWindow(),
+            data.keyWindow(),
+            data.admissionBytes(),
+            data.clientBufferBytes(),
+            data.followBytes(),
+            data.memory().withCounts(1, data.memory().getRecentRecordCount()),
+            data.keyFilterBytes(),
+            data.maintenanceInterval()));
+  }
+}

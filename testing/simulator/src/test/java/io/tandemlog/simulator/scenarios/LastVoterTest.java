@@ -1,0 +1,115 @@
+package io.tandemlog.simulator.scenarios;
+
+import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+import static io.tandemlog.simulator.scenarios.Scenario.STEP_NANOS;
+import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.simulator.cluster.SimulatedCluster;
+import io.tandemlog.simulator.cluster.SimulatedNode;
+import org.junit.jupiter.api.Test;
+
+/** A receiver that votes last frees its stream from a slow sender, but only before it has voted. */
+class LastVoterTest {
+  private final Scenario scenario = Scenario.startUnreplicated(4, 4);
+  private final SimulatedCluster cluster = scenario.cluster;
+  private final SimulatedNode coordinator = cluster.getNode(0);
+  private final SimulatedNode participant = cluster.getNode(1);
+  private final SimulatedNode gateway = cluster.getNode(3);
+  private final String sender = scenario.findStream(coordinator, "sender");
+  private final String inbox = scenario.findStream(participant, "inbox");
+  private final RawClient rawClient = new RawClient(scenario, gateway);
+  private final TandemClient otherClient = scenario.connectClient(gateway);
+  private final RawClient.Commit slow = RawClient.Commit.of(2, "slow", sender, inbox);
+
+  /** Opens the sessions, so that a held link delays a message and not a handshake. */
+  LastVoterTest() {
+    rawClient.commit(
+        RawClient.Commit.of(
+            1,
+            "",
+            scenario.findStream(coordinator, "warmup"),
+            scenario.findStream(participant, "warmup")));
+  }
+
+  @Test
+  void silentSenderDoesNotBlockTheInbox() {
+    scenario.holdMessages(coordinator, participant);
+    rawClient.sendCommit(slow);
+    scenario.runFor(10 * MILLISECOND);
+    long startNanos = scenario.getNanos();
+
+    assertThat(scenario.commit(otherClient, appendToAll("other", inbox)).getOffsets())
+        .containsExactly(0);
+
+    assertThat(scenario.getNanos() - startNanos).isLessThan(350 * MILLISECOND);
+    scenario.network.heal();
+    assertThat(rawClient.awaitOutcome(slow)).isEqualTo(RawClient.Result.ABORTED);
+    assertThat(scenario.readTexts(sender, inbox)).containsExactly("other");
+  }
+
+  @Test
+  void lateVoteCommitsIfNoRecordWaits() {
+    scenario.holdMessages(coordinator, participant);
+    rawClient.sendCommit(slow);
+    scenario.runFor(4 * STEP_NANOS);
+    scenario.network.heal();
+
+    assertThat(rawClient.awaitOutcome(slow)).isEqualTo(RawClient.Result.ofCommitted(0L, 0L));
+  }
+
+  @Test
+  void retryOfASlowSenderCommitsWithoutBlockingTheInbox() {
+    scenario.holdMessages(coordinator, participant);
+    rawClient.sendCommit(slow);
+    scenario.runFor(10 * MILLISECOND);
+    scenario.commit(otherClient, appendToAll("other", inbox));
+    scenario.network.heal();
+    assertThat(rawClient.awaitOutcome(slow)).isEqualTo(RawClient.Result.ABORTED);
+    scenario.runFor(SECOND);
+
+    RawClient.Commit retry = RawClient.Commit.of(3, "slow", sender, inbox);
+    scenario.holdMessages(coordinator, participant);
+    rawClient.sendCommit(retry);
+    scenario.runFor(10 * MILLISECOND);
+    var unblocked = otherClient.commit(appendToAll("unblocked", inbox).build());
+    scenario.runFor(STEP_NANOS);
+    assertThat(unblocked).isCompleted();
+    scenario.runFor(3 * STEP_NANOS);
+    scenario.network.heal();
+
+    assertThat(rawClient.awaitOutcome(retry)).isEqualTo(RawClient.Result.ofCommitted(0L, 2L));
+  }
+
+  @Test
+  void receiverThatHasVotedWaitsForTheSender() {
+    RawClient.Commit successor = slow.withPredecessor();
+    scenario.holdMessages(coordinator, participant);
+    rawClient.sendCommit(successor);
+    scenario.runFor(10 * MILLISECOND);
+    var other = otherClient.commit(appendToAll("other", inbox).build());
+    scenario.runFor(5 * STEP_NANOS);
+    scenario.network.heal();
+
+    cluster.waitFor(other);
+    assertThat(scenario.readTexts(sender, inbox)).containsExactly("slow", "slow", "other");
+  }
+
+  @Test
+  void receiverThatInheritedThePrepareWaitsForTheSender() {
+    scenario.runFor(SECOND);
+    assertThat(rawClient.commit(slow)).isEqualTo(RawClient.Result.ofCommitted(0L, 0L));
+    // The participant has voted and delivered, but has not logged the offset yet.
+    coordinator.getProcess().pause();
+    scenario.restartNode(participant);
+    var other = otherClient.commit(appendToAll("other", inbox).build());
+    cluster.waitUntil("the takeover", () -> scenario.getCount("commit.inherited") > 0);
+    scenario.runFor(2 * SECOND);
+    coordinator.getProcess().resume();
+
+    cluster.waitFor(other);
+    assertThat(scenario.readTexts(sender, inbox)).containsExactly("slow", "slow", "other");
+  }
+}
