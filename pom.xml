@@ -116,6 +116,11 @@
       </dependency>
       <dependency>
         <groupId>io.tandemlog</groupId>
+        <artifactId>tandem-examples</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tandemlog</groupId>
         <artifactId>tandem-simulator</artifactId>
         <version>${project.version}</version>
       </dependency>

@@ -5,8 +5,8 @@ source "$(dirname "${BASH_SOURCE[0]}")/aot-cache.sh"
 
 # Prints the build's input files, relative to the current directory and separated by NUL.
 list_sources() {
-  find pom.xml examples/pom.xml ./*/*/pom.xml ./*/*/src/main .mvn bin/build.sh bin/aot-cache.sh \
-    -type f -print0 | LC_ALL=C sort -z
+  find pom.xml examples/pom.xml ./*/*/pom.xml examples/src/main ./*/*/src/main .mvn \
+    bin/build.sh bin/aot-cache.sh -type f -print0 | LC_ALL=C sort -z
 }
 
 # Prints a hash of the names and contents of the sources in the project directory $1.

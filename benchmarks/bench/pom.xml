@@ -25,6 +25,10 @@
       <artifactId>tandem-checker</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.tandemlog</groupId>
+      <artifactId>tandem-examples</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>
       <scope>runtime</scope>

@@ -4,16 +4,27 @@ Usage: python agent_host.py HOST:PORT[,HOST:PORT...] INBOX...
 
 An agent's state is two cursors on its inbox. `position` moves in the same transaction as the
 reply, so a crash can neither lose nor repeat one. `epoch` is raised by each new owner and checked
-by every reply, so a replaced owner cannot write, however long it was paused.
+by every reply, so a replaced owner cannot write, however long it was paused. Replies are pipelined
+in one series, so none can move `position` past a reply that has timed out.
 """
 
 import asyncio
 import sys
 from collections.abc import Callable
 
-from tandemlog import Client, ErrorCode, Position, TandemError, Transaction, connect
+from tandemlog import (
+    Client,
+    CommitResult,
+    ErrorCode,
+    Position,
+    TandemError,
+    Transaction,
+    TransactionSeries,
+    connect,
+)
 
 IN_REPLY_TO_HEADER = "in-reply-to"
+MAX_PENDING_REPLIES = 1024
 
 
 async def commit_until_known(client: Client, transaction: Transaction) -> None:
@@ -28,41 +39,78 @@ async def commit_until_known(client: Client, transaction: Transaction) -> None:
                 raise
 
 
+async def raise_epoch(client: Client, inbox: str, epoch: int) -> bool:
+    """Raises the epoch from `epoch - 1` to `epoch`. Returns False if it has another value."""
+    claim = Transaction().expect_cursor(inbox, "epoch", epoch - 1).set_cursor(inbox, "epoch", epoch)
+    try:
+        await commit_until_known(client, claim)
+    except TandemError as error:
+        if error.code != ErrorCode.CONDITION_FAILED:
+            raise
+        return False
+    return True
+
+
 async def claim_inbox(client: Client, inbox: str) -> int:
     """Raises the epoch by one, and returns it. After a failed guess, it reads the actual value."""
-    epoch = 0
-    while True:
-        claim = Transaction().expect_cursor(inbox, "epoch", epoch)
+    epoch = 1
+    while not await raise_epoch(client, inbox, epoch):
+        epoch = (await client.stat(inbox)).cursors.get("epoch", 0) + 1
+    return epoch
+
+
+async def answer_inputs(
+    client: Client, inbox: str, epoch: int, respond: Callable[[str], str]
+) -> None:
+    """Answers the inputs under `epoch`. Raises the first errors in an `ExceptionGroup`."""
+    replies = TransactionSeries(inbox)
+    window = asyncio.Semaphore(MAX_PENDING_REPLIES)
+
+    async def await_reply(result: asyncio.Future[CommitResult]) -> None:
         try:
-            await commit_until_known(client, claim.set_cursor(inbox, "epoch", epoch + 1))
-            return epoch + 1
+            await result
         except TandemError as error:
-            if error.code != ErrorCode.CONDITION_FAILED:
+            if error.code != ErrorCode.STREAM_DELETED:
                 raise
-            epoch = (await client.stat(inbox)).cursors.get("epoch", 0)
+        window.release()
+
+    # The position is resolved after the claim, when no predecessor can move it any more.
+    with client.follow(inbox, Position.cursor("position")) as inputs:
+        async with asyncio.TaskGroup() as tasks:
+            async for record in inputs:
+                reply = (
+                    replies.create_transaction()
+                    .expect_cursor(inbox, "epoch", epoch)
+                    .set_cursor(inbox, "position", record.offset + 1)
+                )
+                # A reply gets no reply, or two agents would answer each other forever.
+                if IN_REPLY_TO_HEADER not in record.headers:
+                    headers = {IN_REPLY_TO_HEADER: str(record.offset)}
+                    reply.append(record.sender, respond(record.text), headers=headers)
+                await window.acquire()
+                await client.wait_writable()
+                tasks.create_task(await_reply(client.commit(reply)))
 
 
 async def run_agent(client: Client, inbox: str, epoch: int, respond: Callable[[str], str]) -> None:
     """Serves `inbox`, and returns when it finds that it was replaced."""
-    # The position is resolved after the claim, when no predecessor can move it any more.
-    with client.follow(inbox, Position.cursor("position")) as inputs:
-        async for record in inputs:
-            step = (
-                Transaction(sender=inbox)
-                .expect_cursor(inbox, "epoch", epoch)
-                .expect_cursor(inbox, "position", record.offset)
-                .set_cursor(inbox, "position", record.offset + 1)
-            )
-            # A reply gets no reply, or two agents would answer each other forever.
-            if IN_REPLY_TO_HEADER not in record.headers:
-                headers = {IN_REPLY_TO_HEADER: str(record.offset)}
-                step.append(record.sender, respond(record.text), headers=headers)
-            try:
-                await commit_until_known(client, step)
-            except TandemError as error:
-                if error.code == ErrorCode.CONDITION_FAILED:
-                    return
+    while True:
+        try:
+            await answer_inputs(client, inbox, epoch, respond)
+            return
+        except ExceptionGroup as errors:
+            if not all(map(needs_new_epoch, errors.exceptions)):
                 raise
+        # The new epoch fences the replies that are still pending. A replaced owner gets none.
+        epoch += 1
+        if not await raise_epoch(client, inbox, epoch):
+            return
+
+
+def needs_new_epoch(error: Exception) -> bool:
+    return isinstance(error, TandemError) and (
+        error.is_retryable or error.code in (ErrorCode.EXPIRED, ErrorCode.CONDITION_FAILED)
+    )
 
 
 async def run_host(servers: str, inboxes: list[str]) -> None:

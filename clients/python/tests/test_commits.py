@@ -4,7 +4,7 @@ import asyncio
 
 from assertions import assert_error
 from fake_gateway import encode_error, wait_until
-from tandemlog import ErrorCode, Transaction
+from tandemlog import ErrorCode, Transaction, TransactionSeries
 from tandemlog._commits import ABORTED, DUPLICATE, EXPIRED, KEY_MISMATCH, REFUSED, RESEND
 
 
@@ -110,15 +110,72 @@ async def test_reports_failed_at_the_deadline_only_if_nothing_can_commit(cluster
     await assert_error(client.commit(keyed, timeout=0.05), ErrorCode.TIMEOUT, False)
 
 
-async def test_sends_a_condition_only_after_its_predecessor_has_finished(cluster, client):
+async def test_pipelines_a_condition_on_the_sender_past_a_final_failure(cluster, client):
     commit_texts(client, "x")
     future = client.commit(Transaction().append("a", "y", expected_offset=1))
-    (first,) = await cluster.take_commits(1)
-    await assert_nothing_sent(cluster, client)
-    first.answer_offset()
-    (second,) = await cluster.take_commits(1)
-    second.answer(ABORTED, encode_error(ErrorCode.CONDITION_FAILED, 9))
+    commit_texts(client, "z")
+    commits = await cluster.take_commits(3)
+    assert describe_commits(commits) == [("x", 1, 0), ("y", 2, 1), ("z", 3, 2)]
+    commits[1].answer(ABORTED, encode_error(ErrorCode.CONDITION_FAILED, 9))
     assert (await assert_error(future, ErrorCode.CONDITION_FAILED)).actual_value == 9
+    commit_texts(client, "w")
+    assert describe_commits(await cluster.take_commits(1)) == [("w", 4, 3)]
+
+
+async def test_separates_a_condition_on_another_stream_from_its_changes(cluster, client):
+    client.commit(create_transaction("w", "b", sender="a"))
+    client.commit(Transaction(sender="a").append("b", "x", expected_offset=1))
+    commit_texts(client, "y")
+    client.commit(create_transaction("z", "b", sender="a"))
+    for expected in [("w", 1, 0)], [("x", 2, 0), ("y", 3, 2)], [("z", 4, 3)]:
+        commits = await cluster.take_commits(len(expected))
+        assert describe_commits(commits) == expected
+        await assert_nothing_sent(cluster, client)
+        commits[0].answer_offset()
+
+
+def commit_in_series(client, series, text, timeout=None):
+    return client.commit(series.create_transaction().append("b", text), timeout=timeout)
+
+
+async def test_stops_a_series_at_an_expired_transaction_but_not_a_final_failure(cluster, client):
+    series = TransactionSeries("a")
+    futures = [commit_in_series(client, series, text) for text in "xyz"]
+    first, second, third = await cluster.take_commits(3)
+    first.answer(ABORTED, encode_error(ErrorCode.STREAM_DELETED))
+    second.answer(RESEND)
+    (copy,) = await cluster.take_commits(1)
+    await assert_error(futures[0], ErrorCode.STREAM_DELETED)
+    assert not series.is_stopped
+
+    copy.answer(EXPIRED)
+    third.answer(RESEND)
+    await assert_error(futures[1], ErrorCode.EXPIRED, False)
+    await assert_error(futures[2], ErrorCode.EXPIRED, False)
+    await assert_error(commit_in_series(client, series, "w"), ErrorCode.ABORTED)
+    await assert_nothing_sent(cluster, client)
+
+
+async def test_stops_a_series_at_a_timeout(cluster, client):
+    cluster.on_commit = lambda commit: commit.answer(REFUSED, encode_error(ErrorCode.DISK_FULL))
+    commit_texts(client, "w")
+    await wait_until(lambda: client.statistics.refusals)
+    series = TransactionSeries("a")
+    first = commit_in_series(client, series, "x", 0.05)
+    second = commit_in_series(client, series, "y")
+    await assert_error(first, ErrorCode.DISK_FULL)
+    cluster.on_commit = lambda commit: commit.answer_offset()
+    await assert_error(second, ErrorCode.ABORTED)
+
+
+async def test_stops_a_series_at_a_full_submission_buffer(cluster, create_client):
+    client = await create_client(submission_buffer_bytes=500)
+    cluster.on_commit = lambda commit: commit.answer_offset()
+    series = TransactionSeries("a")
+    first = commit_in_series(client, series, "x")
+    await assert_error(commit_in_series(client, series, "y"), ErrorCode.OVERLOADED)
+    await first
+    await assert_error(commit_in_series(client, series, "z"), ErrorCode.ABORTED)
 
 
 async def test_reports_the_original_result_of_a_mismatched_key(cluster, client):

@@ -4,7 +4,7 @@ from .client import Client, connect
 from .errors import ErrorCode, TandemError
 from .follow import Follow, FollowSet
 from .settings import Settings
-from .transaction import Transaction
+from .transaction import Transaction, TransactionSeries
 from .values import (
     CaughtUp,
     CommitResult,
@@ -36,5 +36,6 @@ __all__ = [
     "StreamSummary",
     "TandemError",
     "Transaction",
+    "TransactionSeries",
     "connect",
 ]

@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from ._sequences import SequenceTable
+from ._stream_uses import StreamUses
 from .errors import ErrorCode, TandemError, copy_error
 from .transaction import EncodedTransaction
 from .values import CommitResult
@@ -37,6 +38,7 @@ class PendingCommit:
         "chain",
         "charged_bytes",
         "content",
+        "is_cancelled",
         "is_retransmitted",
         "next",
         "outcome",
@@ -57,6 +59,8 @@ class PendingCommit:
         self.submit_micros = 0
         self.charged_bytes = 0
         self.is_retransmitted = False
+        # Whether its series stopped at an earlier transaction, so that it must not be sent again.
+        self.is_cancelled = content.series is not None and content.series.is_stopped
         self.outcome: CommitResult | TandemError | None = None
         self.waiters: list[Waiter] = []
         self.previous: PendingCommit | None = None
@@ -73,6 +77,11 @@ class PendingCommit:
         """Returns whether a final error shows that no copy of the transaction was written."""
         is_key_unchecked = self.content.is_keyed and code in _KEY_UNCHECKED_CODES
         return code != ErrorCode.HISTORY_CHANGED and not is_key_unchecked
+
+    def create_cancellation_error(self) -> TandemError:
+        """An earlier transmission can have committed only if an expired predecessor has."""
+        code = ErrorCode.EXPIRED if self.state == UNRESOLVED else ErrorCode.ABORTED
+        return self.create_abandon_error(TandemError(code, "the transaction's series has stopped"))
 
     def create_abandon_error(self, cause: TandemError) -> TandemError:
         """A keyed transaction stays unknown, because an earlier run may have committed its key."""
@@ -91,6 +100,7 @@ class SenderChain:
         "_send_cursor",
         "_sequences",
         "_state_counts",
+        "_stream_uses",
         "_tail",
         "failure_count",
         "head",
@@ -118,6 +128,8 @@ class SenderChain:
         # Everything before this transaction is in flight or aborted.
         self._send_cursor: PendingCommit | None = None
         self._state_counts = [0, 0, 0, 0]
+        # None until a transaction checks a stream other than the sender.
+        self._stream_uses: StreamUses | None = None
 
     def __iter__(self) -> Iterator[PendingCommit]:
         commit = self.head
@@ -139,11 +151,16 @@ class SenderChain:
         self._send_cursor = self._send_cursor or commit
 
     def poll_sendable(self) -> PendingCommit | None:
-        """Returns the next transaction that may be sent now, marked as in flight."""
+        """Returns the next transaction that may be sent now, marked as in flight.
+
+        A cancelled one is returned unchanged, and the caller removes it.
+        """
         commit = self._send_cursor
         while commit and commit.state in (IN_FLIGHT, ABORTED):
             commit = commit.next
         self._send_cursor = commit
+        if commit and commit.is_cancelled:
+            return commit
         if commit is None or self.is_backing_off:
             return None
         # The head ignores the window, because the transactions that fill it may be waiting for it.
@@ -151,10 +168,11 @@ class SenderChain:
             return None
         if commit.state == UNRESOLVED:
             commit.is_retransmitted = True
-        elif self.has_aborted() or (commit.content.is_conditional and commit is not self.head):
+        elif self.has_aborted() or self._conflicts_with_predecessor(commit):
             return None
         else:
             self._sequences.assign_sequence(commit)
+            self._count_stream_uses(commit, 1)
         self._set_state(commit, IN_FLIGHT)
         return commit
 
@@ -184,6 +202,32 @@ class SenderChain:
         commit.previous = commit.next = None
         self._renumber_if_resolved()
 
+    def stop_series(self, commit: PendingCommit) -> None:
+        """Stops the series of `commit`, if it has one, and cancels its later transactions."""
+        series = commit.content.series
+        if series and not commit.is_cancelled:
+            series._is_stopped = True
+            later = commit.next
+            while later:
+                later.is_cancelled |= later.content.series is series
+                later = later.next
+
+    def _conflicts_with_predecessor(self, commit: PendingCommit) -> bool:
+        """All the predecessors of `commit` have a sequence."""
+        if self._stream_uses is None:
+            if not commit.content.checked_streams:
+                return False
+            self._stream_uses = StreamUses()
+            earlier = commit.previous
+            while earlier:
+                self._count_stream_uses(earlier, 1)
+                earlier = earlier.previous
+        return self._stream_uses.conflicts_with(commit.content)
+
+    def _count_stream_uses(self, commit: PendingCommit, delta: int) -> None:
+        if self._stream_uses:
+            self._stream_uses.count_transaction(commit.content, delta)
+
     def _renumber_if_resolved(self) -> None:
         counts = self._state_counts
         if counts[ABORTED] and not counts[IN_FLIGHT] and not counts[UNRESOLVED]:
@@ -197,6 +241,7 @@ class SenderChain:
     def _release_sequence(self, commit: PendingCommit) -> None:
         if commit.state != UNSENT:
             self._sequences.finish_sequence(commit.sequence)
+            self._count_stream_uses(commit, -1)
             self._set_state(commit, UNSENT)
 
     def _set_state(self, commit: PendingCommit, state: int) -> None:

@@ -73,6 +73,8 @@ class CommitPipeline:
         if self._close_reason:
             raise copy_error(self._close_reason, is_outcome_known=not content.is_keyed)
         if not self.writable.is_set():
+            if content.series:
+                content.series._is_stopped = True
             message = f"submission_buffer_bytes ({self._buffer_limit_bytes}) are in use"
             raise TandemError(ErrorCode.OVERLOADED, message, is_outcome_known=not content.is_keyed)
         self._buffer_bytes += len(content.body) + COMMIT_OVERHEAD_BYTES
@@ -219,6 +221,10 @@ class CommitPipeline:
         self._finish_commit(commit, outcome)
 
     def _finish_commit(self, commit: PendingCommit, outcome: CommitResult | TandemError) -> None:
+        if isinstance(outcome, TandemError) and (
+            outcome.is_retryable or not outcome.is_outcome_known
+        ):
+            commit.chain.stop_series(commit)
         commit.chain.remove_commit(commit)
         if commit.chain.head is None:
             del self._chains[commit.chain.key]
@@ -243,7 +249,10 @@ class CommitPipeline:
             commit = chain.poll_sendable()
             if commit is None:
                 return False
-            self._write_commit(commit)
+            if commit.is_cancelled:
+                self._finish_commit(commit, commit.create_cancellation_error())
+            else:
+                self._write_commit(commit)
             if not self._can_send():
                 break
         return True

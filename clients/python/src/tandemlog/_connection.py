@@ -26,6 +26,7 @@ _STABLE_SECONDS = 5
 _CLOSE_TIMEOUT_SECONDS = 1
 _FAILURES_WITHOUT_BACKOFF = 2
 _ACCEPTS_MOVE_FEATURE = 1
+_SURVIVES_FAILURE_FEATURE = 2
 # A client that cannot reach the advertised addresses would lose a second with every move.
 _FAILED_MOVE_DELAY_SECONDS = 600
 _MAX_BATCH_BYTES = 256 << 10
@@ -204,6 +205,7 @@ class GatewayConnection:
     def on_opened(self) -> None:
         self.clock.on_hello_sent()
         features = 0 if self._settings.pin_gateway else _ACCEPTS_MOVE_FEATURE
+        features |= _SURVIVES_FAILURE_FEATURE
         credential = self._settings.credential
         hello = wire.encode_hello(self.cluster_id, credential, self._identity, features)
         self.send_frame(wire.HELLO, hello)

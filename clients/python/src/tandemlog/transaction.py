@@ -20,8 +20,11 @@ class EncodedTransaction(NamedTuple):
     sender: str
     is_ordered: bool
     is_keyed: bool
-    # An expected offset or a cursor clashes with an unfinished predecessor.
-    is_conditional: bool
+    series: TransactionSeries | None
+    # The streams, other than the sender, that get a record or a new value of a cursor.
+    changed_streams: list[bytes]
+    # The streams, other than the sender, with an expected offset or an expected cursor value.
+    checked_streams: list[bytes]
     stream_count: int
     # For each append, the index of its stream and its index among that stream's records.
     append_locations: list[tuple[int, int]]
@@ -40,6 +43,15 @@ class _StreamPart:
         self.expected_offset_plus_one = 0
         self.cursors: dict[str, dict[str, int]] = {}
         self.records: list[tuple[bytes, bytes]] = []
+
+    def is_changed(self) -> bool:
+        return bool(self.records) or self._has_cursor_operation("set")
+
+    def is_checked(self) -> bool:
+        return self.expected_offset_plus_one > 0 or self._has_cursor_operation("expect")
+
+    def _has_cursor_operation(self, operation: str) -> bool:
+        return bool(self.cursors) and any(operation in cursor for cursor in self.cursors.values())
 
     def write_fields(self, fields: list[bytes]) -> None:
         fields += (
@@ -69,7 +81,16 @@ class Transaction:
         ordered: False exempts the transaction from its sender's order.
     """
 
-    __slots__ = ("_content", "_is_ordered", "_key", "_locations", "_parts", "_pending", "_sender")
+    __slots__ = (
+        "_content",
+        "_is_ordered",
+        "_key",
+        "_locations",
+        "_parts",
+        "_pending",
+        "_sender",
+        "_series",
+    )
 
     def __init__(
         self, *, idempotency_key: str | None = None, sender: str | None = None, ordered: bool = True
@@ -78,6 +99,7 @@ class Transaction:
         self._key = b"" if key is None else encode_name("idempotency key", key)
         self._sender = None if sender is None else encode_stream_name(sender)
         self._is_ordered = ordered
+        self._series: TransactionSeries | None = None
         self._parts: dict[str, _StreamPart] = {}
         self._locations: list[tuple[int, int]] = []
         self._content: EncodedTransaction | None = None
@@ -148,11 +170,9 @@ class Transaction:
         sender = self._sender or parts[0].name
         fields = [encode_bytes(self._key), encode_bytes(sender), encode_varint(len(parts))]
         payload_bytes = cursor_count = 0
-        has_expected_offset = False
         for part in parts:
             part.write_fields(fields)
             cursor_count += len(part.cursors)
-            has_expected_offset |= part.expected_offset_plus_one > 0
             for headers, data in part.records:
                 payload_bytes += len(headers) + len(data)
         check_limit("transaction size in bytes", payload_bytes, limits.MAX_TRANSACTION_BYTES)
@@ -164,12 +184,40 @@ class Transaction:
             sender.decode(),
             self._is_ordered,
             bool(self._key),
-            has_expected_offset or cursor_count > 0,
+            self._series,
+            [part.name for part in parts if part.name != sender and part.is_changed()],
+            [part.name for part in parts if part.name != sender and part.is_checked()],
             len(parts),
             self._locations,
         )
         self._parts.clear()
         return self._content
+
+
+class TransactionSeries:
+    """Pipelined transactions of `sender`, none of which commits if an earlier one was given up.
+
+    The series stops when one of its transactions ends with a retryable error or an unknown outcome:
+    it timed out, expired, or did not fit in the submission buffer. The client then sends none of
+    the later ones. A final failure, such as a deleted receiver, does not stop the series. Commit
+    all its transactions through one client.
+    """
+
+    __slots__ = ("_is_stopped", "_sender")
+
+    def __init__(self, sender: str) -> None:
+        self._sender = sender
+        self._is_stopped = False
+
+    @property
+    def is_stopped(self) -> bool:
+        return self._is_stopped
+
+    def create_transaction(self, *, idempotency_key: str | None = None) -> Transaction:
+        """Starts a transaction of this series. Its position is that of its `commit` call."""
+        transaction = Transaction(idempotency_key=idempotency_key, sender=self._sender)
+        transaction._series = self
+        return transaction
 
 
 def _encode_headers(headers: Mapping[str, str]) -> bytes:

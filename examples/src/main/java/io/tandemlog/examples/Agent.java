@@ -11,9 +11,11 @@ import io.tandemlog.client.StreamRecord;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
+import io.tandemlog.client.TransactionSeries;
 import io.tandemlog.protocol.ErrorCode;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 
 /**
@@ -21,42 +23,34 @@ import java.util.function.UnaryOperator;
  *
  * <p>Its state is two cursors on the inbox. {@code position} moves in the same transaction as the
  * reply, so a crash can neither lose nor repeat one. {@code epoch} is raised by each new owner and
- * checked by every reply, so a replaced owner cannot write, however long it was paused.
+ * checked by every reply, so a replaced owner cannot write, however long it was paused. Replies are
+ * pipelined in one series, so none can move {@code position} past a reply that has timed out.
  */
-public final class Agent implements FollowHandler {
+public final class Agent {
   public static final String POSITION_CURSOR = "position";
   public static final String EPOCH_CURSOR = "epoch";
 
   /** The header that holds the offset of the input that a reply answers. */
   public static final String IN_REPLY_TO_HEADER = "in-reply-to";
 
+  private static final int MAX_PENDING_REPLIES = 1024;
+
   private final TandemClient client;
   private final String inbox;
   private final UnaryOperator<String> responder;
-  private final long epoch;
   private final CompletableFuture<Void> fenced = new CompletableFuture<>();
-  private final Follow follow;
 
-  private Agent(TandemClient client, String inbox, UnaryOperator<String> responder, long epoch) {
+  private Agent(TandemClient client, String inbox, UnaryOperator<String> responder) {
     this.client = client;
     this.inbox = inbox;
     this.responder = responder;
-    this.epoch = epoch;
-    // The position is resolved after the claim, when no predecessor can move it any more.
-    FollowOptions options = FollowOptions.from(Position.cursor(POSITION_CURSOR));
-    follow = client.follow(inbox, options.withManualDemand(0), this);
   }
 
   /** Takes {@code inbox} over from whoever serves it, and returns the running agent. */
   public static CompletableFuture<Agent> start(
       TandemClient client, String inbox, UnaryOperator<String> responder) {
-    return claimEpoch(client, inbox, 0)
-        .thenApply(
-            epoch -> {
-              Agent agent = new Agent(client, inbox, responder, epoch);
-              agent.follow.request(1);
-              return agent;
-            });
+    Agent agent = new Agent(client, inbox, responder);
+    return agent.claimInbox(0).thenApply(unused -> agent);
   }
 
   /** Completes when the agent finds that it was replaced, and fails on any other error. */
@@ -64,70 +58,104 @@ public final class Agent implements FollowHandler {
     return fenced.copy();
   }
 
-  @Override
-  public void onRecord(StreamRecord input) {
-    Transaction.Builder step =
-        Transaction.builder()
-            .sender(inbox)
-            .expectCursor(inbox, EPOCH_CURSOR, epoch)
-            .expectCursor(inbox, POSITION_CURSOR, input.getOffset())
-            .setCursor(inbox, POSITION_CURSOR, input.getOffset() + 1);
-    // A reply gets no reply, or two agents would answer each other forever.
-    if (!input.getHeaders().containsKey(IN_REPLY_TO_HEADER)) {
-      step.append(
-          input.getSender(),
-          responder.apply(input.getText()).getBytes(UTF_8),
-          Map.of(IN_REPLY_TO_HEADER, Long.toString(input.getOffset())));
+  /** Answers the inputs under one epoch. */
+  private final class InputHandler implements FollowHandler {
+    private final long epoch;
+    private final TransactionSeries replies = new TransactionSeries(inbox);
+    private final AtomicBoolean hasEnded = new AtomicBoolean();
+    private final CompletableFuture<Follow> follow = new CompletableFuture<>();
+
+    InputHandler(long epoch) {
+      this.epoch = epoch;
     }
-    var unused =
-        commitUntilKnown(client, step.build())
-            .whenComplete(
-                (result, error) -> {
-                  if (error == null) {
-                    follow.request(1);
-                  } else {
-                    onError(inbox, TandemException.unwrap(error));
-                  }
-                });
+
+    /** The position is resolved after the claim, when no predecessor can move it any more. */
+    void followInbox() {
+      FollowOptions options = FollowOptions.from(Position.cursor(POSITION_CURSOR));
+      follow.complete(client.follow(inbox, options.withManualDemand(MAX_PENDING_REPLIES), this));
+    }
+
+    @Override
+    public void onRecord(StreamRecord input) {
+      Transaction.Builder reply =
+          replies
+              .createBuilder()
+              .expectCursor(inbox, EPOCH_CURSOR, epoch)
+              .setCursor(inbox, POSITION_CURSOR, input.getOffset() + 1);
+      // A reply gets no reply, or two agents would answer each other forever.
+      if (!input.getHeaders().containsKey(IN_REPLY_TO_HEADER)) {
+        reply.append(
+            input.getSender(),
+            responder.apply(input.getText()).getBytes(UTF_8),
+            Map.of(IN_REPLY_TO_HEADER, Long.toString(input.getOffset())));
+      }
+      var unused =
+          client
+              .commit(reply.build())
+              .whenComplete(
+                  (result, error) -> {
+                    if (error == null || hasCode(error, ErrorCode.STREAM_DELETED)) {
+                      follow.join().request(1);
+                    } else {
+                      onError(inbox, TandemException.unwrap(error));
+                    }
+                  });
+    }
+
+    @Override
+    public void onError(String stream, TandemException error) {
+      if (hasEnded.getAndSet(true)) {
+        return;
+      }
+      follow.join().close();
+      // The new epoch fences the replies that are still pending.
+      CompletableFuture<Void> restart =
+          error.isRetryable() || error.getCode() == ErrorCode.EXPIRED
+              ? startEpoch(epoch + 1)
+              : CompletableFuture.failedFuture(error);
+      var unused =
+          restart.whenComplete(
+              (result, cause) -> {
+                if (cause != null) {
+                  finishAgent(cause);
+                }
+              });
+    }
   }
 
-  @Override
-  public void onError(String stream, TandemException error) {
-    follow.close();
-    if (error.getCode() == ErrorCode.CONDITION_FAILED) {
+  private void finishAgent(Throwable error) {
+    if (hasCode(error, ErrorCode.CONDITION_FAILED)) {
       fenced.complete(null);
     } else {
-      fenced.completeExceptionally(error);
+      fenced.completeExceptionally(TandemException.unwrap(error));
     }
   }
 
-  /** Raises the epoch by one. After a failed guess of its value, it reads the actual value. */
-  private static CompletableFuture<Long> claimEpoch(
-      TandemClient client, String inbox, long expectedEpoch) {
+  /** Starts the epoch after {@code expectedEpoch}, or after the actual one if that has changed. */
+  private CompletableFuture<Void> claimInbox(long expectedEpoch) {
+    return startEpoch(expectedEpoch + 1)
+        .exceptionallyCompose(
+            error ->
+                hasCode(error, ErrorCode.CONDITION_FAILED)
+                    ? client
+                        .stat(inbox)
+                        .thenCompose(
+                            state -> claimInbox(state.cursors().getOrDefault(EPOCH_CURSOR, 0L)))
+                    : CompletableFuture.failedFuture(error));
+  }
+
+  /** Raises the epoch cursor from {@code epoch - 1} to {@code epoch}, and follows the inbox. */
+  private CompletableFuture<Void> startEpoch(long epoch) {
     Transaction claim =
         Transaction.builder()
-            .expectCursor(inbox, EPOCH_CURSOR, expectedEpoch)
-            .setCursor(inbox, EPOCH_CURSOR, expectedEpoch + 1)
+            .expectCursor(inbox, EPOCH_CURSOR, epoch - 1)
+            .setCursor(inbox, EPOCH_CURSOR, epoch)
             .build();
-    return commitUntilKnown(client, claim)
-        .thenApply(result -> expectedEpoch + 1)
-        .exceptionallyCompose(
-            error -> {
-              TandemException cause = TandemException.unwrap(error);
-              return cause.getCode() == ErrorCode.CONDITION_FAILED
-                  ? client
-                      .stat(inbox)
-                      .thenCompose(
-                          state ->
-                              claimEpoch(
-                                  client, inbox, state.cursors().getOrDefault(EPOCH_CURSOR, 0L)))
-                  : CompletableFuture.failedFuture(cause);
-            });
+    return commitUntilKnown(claim).thenRun(new InputHandler(epoch)::followInbox);
   }
 
   /** Committing the same object again is a retry, never a second copy. */
-  private static CompletableFuture<CommitResult> commitUntilKnown(
-      TandemClient client, Transaction transaction) {
+  private CompletableFuture<CommitResult> commitUntilKnown(Transaction transaction) {
     return client
         .commit(transaction)
         .exceptionallyCompose(
@@ -135,7 +163,11 @@ public final class Agent implements FollowHandler {
                 TandemException.unwrap(error).isRetryable()
                     ? client
                         .whenWritable()
-                        .thenComposeAsync(writable -> commitUntilKnown(client, transaction))
+                        .thenCompose(writable -> commitUntilKnown(transaction))
                     : CompletableFuture.failedFuture(error));
+  }
+
+  private static boolean hasCode(Throwable error, ErrorCode code) {
+    return TandemException.unwrap(error).getCode() == code;
   }
 }

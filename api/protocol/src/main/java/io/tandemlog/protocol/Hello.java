@@ -26,6 +26,9 @@ public record Hello(
   /** The feature bit of a client that takes MOVE frames. */
   public static final long ACCEPTS_MOVE = 1;
 
+  /** The feature bit of a client whose transactions survive a predecessor's final failure. */
+  public static final long SURVIVES_FAILURE = 2;
+
   public static final int ROLE_CLIENT = 0;
   public static final int ROLE_PEER = 1;
 

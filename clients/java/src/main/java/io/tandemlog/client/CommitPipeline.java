@@ -74,6 +74,7 @@ final class CommitPipeline {
       chains.put(key, chain);
     }
     commit.ordinal = submissionCount++;
+    commit.isCancelled = commit.content.series != null && commit.content.series.isStopped;
     chain.append(commit);
     addWaiter(commit, waiter);
     queueToSend(chain);
@@ -254,6 +255,9 @@ final class CommitPipeline {
 
   private void finishCommit(PendingCommit commit, @Nullable TandemException error) {
     SenderChain chain = requireNonNull(commit.chain);
+    if (error != null && (error.isRetryable() || !error.isOutcomeKnown())) {
+      chain.stopSeries(commit);
+    }
     chain.remove(commit);
     if (chain.getHead() == null) {
       chains.remove(chain.key);
@@ -335,7 +339,11 @@ final class CommitPipeline {
       if (commit == null) {
         return false;
       }
-      writeCommit(commit);
+      if (commit.isCancelled) {
+        finishCommit(commit, commit.createCancellationError());
+      } else {
+        writeCommit(commit);
+      }
     }
     return true;
   }

@@ -3,6 +3,7 @@ package io.tandemlog.client;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.MalformedFrameException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction's immutable content: the end of its COMMIT frame, or why it is invalid. */
@@ -16,8 +17,13 @@ final class EncodedTransaction {
   final boolean isOrdered;
   final boolean isKeyed;
 
-  /** Whether it has an expected offset or a cursor, which clash with an unfinished predecessor. */
-  final boolean isConditional;
+  final @Nullable TransactionSeries series;
+
+  /** The streams, other than the sender, that get a record or a new value of a cursor. */
+  final List<String> changedStreams;
+
+  /** The streams, other than the sender, with an expected offset or an expected cursor value. */
+  final List<String> checkedStreams;
 
   final int streamCount;
 
@@ -31,7 +37,9 @@ final class EncodedTransaction {
     this.error = error;
     this.isOrdered = source.isOrdered;
     this.isKeyed = source.key != null;
-    this.isConditional = source.isConditional();
+    this.series = source.series;
+    this.changedStreams = source.listChangedStreams();
+    this.checkedStreams = source.listCheckedStreams();
     this.streamCount = source.getStreamCount();
     this.appendLocations = appendLocations;
   }

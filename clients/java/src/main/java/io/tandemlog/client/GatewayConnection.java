@@ -308,7 +308,7 @@ final class GatewayConnection {
       silentTickCount = 0;
       clock.onHelloSent();
       Hello.ofClient(clusterId, secret, identity)
-          .withFeatures(addresses.isPinned() ? 0 : Hello.ACCEPTS_MOVE)
+          .withFeatures(Hello.SURVIVES_FAILURE | (addresses.isPinned() ? 0 : Hello.ACCEPTS_MOVE))
           .writeFrame(getOutput());
     }
 

@@ -46,6 +46,9 @@ final class PendingCommit {
   long submitMicros;
   boolean isRetransmitted;
 
+  /** Whether its series stopped at an earlier transaction, so that it must not be sent again. */
+  boolean isCancelled;
+
   /** What the transmission in flight is charged against the commit window. */
   int chargedBytes;
 
@@ -78,6 +81,12 @@ final class PendingCommit {
   /** These final errors precede the check of the key, which an earlier copy may have committed. */
   private boolean isKeyUnchecked(ErrorCode code) {
     return content.isKeyed && (code == ErrorCode.EXPIRED || code == ErrorCode.PERMISSION_DENIED);
+  }
+
+  /** An earlier transmission can have committed only if an expired predecessor has. */
+  TandemException createCancellationError() {
+    ErrorCode code = mayCommit() ? ErrorCode.EXPIRED : ErrorCode.ABORTED;
+    return createAbandonError(ErrorDetail.of(code, "the transaction's series has stopped"));
   }
 
   /**

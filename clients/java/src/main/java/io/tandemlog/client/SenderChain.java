@@ -41,6 +41,9 @@ final class SenderChain {
   /** Everything before this transaction is in flight or aborted. */
   private @Nullable PendingCommit sendCursor;
 
+  /** Null until a transaction checks a stream other than the sender. */
+  private @Nullable StreamUses streamUses;
+
   private int inFlightCount;
   private int unresolvedCount;
   private int abortedCount;
@@ -77,22 +80,29 @@ final class SenderChain {
     }
   }
 
-  /** Returns the next transaction that may be sent now, marked as in flight, or null. */
+  /**
+   * Returns the next transaction that may be sent now, marked as in flight, or null. A cancelled
+   * one is returned unchanged, and the caller removes it.
+   */
   @Nullable PendingCommit pollSendable() {
     PendingCommit commit = sendCursor;
     while (commit != null && (commit.state == State.IN_FLIGHT || commit.state == State.ABORTED)) {
       commit = commit.next;
     }
     sendCursor = commit;
+    if (commit != null && commit.isCancelled) {
+      return commit;
+    }
     // The head ignores the window, because the transactions that fill it may be waiting for it.
     if (commit == null || isBackingOff || (inFlightCount >= window && commit != head)) {
       return null;
     }
     if (commit.state == State.UNSENT) {
-      if (abortedCount > 0 || (commit.content.isConditional && commit != head)) {
+      if (abortedCount > 0 || conflictsWithPredecessor(commit)) {
         return null;
       }
       sequences.assign(commit);
+      countStreamUses(commit, 1);
     } else {
       commit.isRetransmitted = true;
     }
@@ -144,6 +154,34 @@ final class SenderChain {
     window = 1;
   }
 
+  /** Stops the series of {@code commit}, if it has one, and cancels its later transactions. */
+  void stopSeries(PendingCommit commit) {
+    TransactionSeries series = commit.content.series;
+    if (series != null && !commit.isCancelled) {
+      series.isStopped = true;
+      for (PendingCommit later = commit.next; later != null; later = later.next) {
+        later.isCancelled |= series.equals(later.content.series);
+      }
+    }
+  }
+
+  /** All the predecessors of {@code commit} have a sequence. */
+  private boolean conflictsWithPredecessor(PendingCommit commit) {
+    if (streamUses == null && !commit.content.checkedStreams.isEmpty()) {
+      streamUses = new StreamUses();
+      for (PendingCommit earlier = commit.previous; earlier != null; earlier = earlier.previous) {
+        countStreamUses(earlier, 1);
+      }
+    }
+    return streamUses != null && streamUses.conflictsWith(commit.content);
+  }
+
+  private void countStreamUses(PendingCommit commit, int delta) {
+    if (streamUses != null) {
+      streamUses.countTransaction(commit.content, delta);
+    }
+  }
+
   private void renumberIfResolved() {
     if (abortedCount > 0 && inFlightCount + unresolvedCount == 0) {
       for (PendingCommit commit = head; abortedCount > 0; commit = commit.next) {
@@ -157,6 +195,7 @@ final class SenderChain {
   private void releaseSequence(PendingCommit commit) {
     if (commit.state != State.UNSENT) {
       sequences.finishCommit(commit);
+      countStreamUses(commit, -1);
       setState(commit, State.UNSENT);
     }
   }

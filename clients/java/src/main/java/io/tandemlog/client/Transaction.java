@@ -97,6 +97,11 @@ public final class Transaction {
       return this;
     }
 
+    Builder series(TransactionSeries series) {
+      encoder.series = series;
+      return sender(series.sender);
+    }
+
     public Transaction build() {
       return new Transaction(encoder.encode());
     }

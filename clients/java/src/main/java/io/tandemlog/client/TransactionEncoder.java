@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Groups a transaction's operations by stream, checks the limits and encodes the result. */
@@ -25,13 +26,13 @@ final class TransactionEncoder {
 
   @Nullable String key;
   @Nullable String sender;
+  @Nullable TransactionSeries series;
   boolean isOrdered = true;
 
   private final Map<String, StreamPart> parts = new LinkedHashMap<>(4);
   private final List<Append> appends = new ArrayList<>(2);
   private long payloadBytes;
   private int cursorCount;
-  private boolean hasExpectedOffset;
   private @Nullable ErrorDetail firstError;
 
   private static final class StreamPart {
@@ -41,6 +42,9 @@ final class TransactionEncoder {
     final List<Append> appends = new ArrayList<>(1);
     final Map<String, Cursor> cursors = new TreeMap<>();
     long expectedOffsetPlusOne;
+
+    /** The union of the flags of {@code cursors}. */
+    int cursorFlags;
 
     StreamPart(String name, byte[] nameBytes, int index) {
       this.name = name;
@@ -94,7 +98,6 @@ final class TransactionEncoder {
               .formatted(offset, append.indexInStream, part.name));
     }
     part.expectedOffsetPlusOne = valuePlusOne;
-    hasExpectedOffset = true;
   }
 
   void expectCursor(String stream, String name, long value) {
@@ -115,8 +118,26 @@ final class TransactionEncoder {
     return parts.isEmpty() ? "" : parts.keySet().iterator().next();
   }
 
-  boolean isConditional() {
-    return hasExpectedOffset || cursorCount > 0;
+  List<String> listChangedStreams() {
+    return listOtherStreams(
+        part -> !part.appends.isEmpty() || (part.cursorFlags & CURSOR_SET_FLAG) != 0);
+  }
+
+  List<String> listCheckedStreams() {
+    return listOtherStreams(
+        part -> part.expectedOffsetPlusOne != 0 || (part.cursorFlags & CURSOR_EXPECT_FLAG) != 0);
+  }
+
+  /** Returns the names of the parts that pass {@code filter}, without the sender. */
+  private List<String> listOtherStreams(Predicate<StreamPart> filter) {
+    String senderName = getSender();
+    List<String> names = new ArrayList<>(0);
+    for (StreamPart part : parts.values()) {
+      if (filter.test(part) && !part.name.equals(senderName)) {
+        names.add(part.name);
+      }
+    }
+    return names;
   }
 
   int getStreamCount() {
@@ -138,6 +159,10 @@ final class TransactionEncoder {
     }
     if (sender != null) {
       addError(NameChecks.checkStreamName(sender));
+    }
+    if (series != null && !(isOrdered && series.sender.equals(sender))) {
+      addInvalidRequest(
+          "a transaction of this series must be ordered, with sender \"" + series.sender + "\"");
     }
     if (firstError != null) {
       return new EncodedTransaction(this, EMPTY, new int[0], firstError);
@@ -226,7 +251,9 @@ final class TransactionEncoder {
   }
 
   private Cursor addCursorOperation(String stream, String name, int flag) {
-    Cursor cursor = getPart(stream).cursors.computeIfAbsent(name, unused -> new Cursor());
+    StreamPart part = getPart(stream);
+    part.cursorFlags |= flag;
+    Cursor cursor = part.cursors.computeIfAbsent(name, unused -> new Cursor());
     if (cursor.flags == 0) {
       addError(NameChecks.checkName("cursor name", name));
       cursorCount++;

@@ -97,7 +97,7 @@ class ArchitectureTest {
     "localcluster, localcluster client protocol",
     "cli, cli localcluster http json client server protocol raft storage",
     "testkit, testkit client server protocol",
-    "bench, bench cli localcluster client protocol storage checker"
+    "bench, bench cli localcluster client protocol storage checker examples"
   })
   void moduleDependsOnlyOnLowerModules(String module, String allowedModules) {
     String[] allowedPackages =

@@ -45,7 +45,12 @@ import picocli.CommandLine.Option;
       "Run a workload, check every record, and print a JSON report.",
       "Exits 1 if the check finds a violation. docs/benchmark.md describes the fields."
     },
-    subcommands = {FollowsCommand.class, MergeCommand.class, SampleCommand.class},
+    subcommands = {
+      FollowsCommand.class,
+      MergeCommand.class,
+      SampleCommand.class,
+      SenderCommand.class
+    },
     footer = "%nExample:%n  tandem bench --workload workloads/peak.json --nodes 3 --rate 50000")
 public final class BenchCommand implements Callable<Integer> {
   private static final int MAX_WORKLOAD_BYTES = 16 << 20;

@@ -1,16 +1,13 @@
 package io.tandemlog.bench.command;
 
-import io.tandemlog.bench.fault.DisposableCluster;
 import io.tandemlog.bench.follows.FollowBenchmark;
 import io.tandemlog.bench.follows.FollowBenchmark.Scenario;
 import io.tandemlog.cli.admin.ByteSizes;
 import io.tandemlog.cli.io.BadInputException;
 import io.tandemlog.cli.io.Console;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -24,7 +21,6 @@ import picocli.CommandLine.Option;
     footer =
         "%nExample:%n  tandem bench follows --follows 40000 --scenarios stalled --backlog 10GB")
 final class FollowsCommand implements Callable<Integer> {
-  private static final int NODE_COUNT = 3;
   private static final int MAX_FOLLOW_COUNT = 50_000_000;
 
   private final Console console;
@@ -51,22 +47,7 @@ final class FollowsCommand implements Callable<Integer> {
           "Records to add behind the stalled follows. Each node stores them. Default: none.")
   private long backlogBytes;
 
-  @Option(
-      names = "--server-cpus",
-      paramLabel = "LIST",
-      description = "CPUs to split among the nodes, such as 0-11.")
-  private @Nullable String serverCpus;
-
-  @Option(
-      names = "--dir",
-      paramLabel = "DIR",
-      description = "Where to create the cluster's directory. Default: the temporary directory.")
-  private @Nullable Path directory;
-
-  @Option(names = "--keep-files", description = "Leave the nodes' data and logs.")
-  private boolean keepsFiles;
-
-  @Mixin private final BasePortOption portOption = new BasePortOption();
+  @Mixin private final ThreeNodeOptions clusterOptions = new ThreeNodeOptions();
 
   FollowsCommand(Console console) {
     this.console = console;
@@ -82,13 +63,7 @@ final class FollowsCommand implements Callable<Integer> {
     }
     FollowBenchmark.runOnNewCluster(
         new FollowBenchmark.Settings(followCounts, scenarios, backlogBytes),
-        new DisposableCluster.Settings(
-            NODE_COUNT,
-            directory,
-            BenchCommand.parseCpus(serverCpus),
-            portOption.getBasePort(NODE_COUNT),
-            keepsFiles,
-            false),
+        clusterOptions.createSettings(),
         result -> console.printResult(result.toString()),
         console::printNotice);
     return ExitCode.OK;

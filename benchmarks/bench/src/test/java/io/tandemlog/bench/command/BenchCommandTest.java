@@ -14,6 +14,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 @ExtendWith(SharedCluster.Resolver.class)
@@ -53,6 +54,17 @@ class BenchCommandTest {
         .containsExactly("server_heap", "server_direct", "client_heap", "client_direct");
     assertThat(results.get(2).get("resume_on_other_node_s")).hasSize(5);
     assertThat(directory).isEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"failures", "agent", "contention"})
+  void measuresAndChecksOneSender(String scenario) {
+    String command = "bench sender --rate 200 --warmup 0 --duration 5 --scenario " + scenario;
+    JsonNode report =
+        CommandResult.runCommand(command.split(" ", -1)).assertExitCode(0).parseJson();
+
+    assertThat(report.get("violation").isNull()).isTrue();
+    assertThat(report.get("committed_per_s").asLong()).isPositive();
   }
 
   @Test

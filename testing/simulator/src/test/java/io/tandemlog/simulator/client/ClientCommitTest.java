@@ -147,25 +147,36 @@ class ClientCommitTest extends ScriptedClientFixture {
   }
 
   @Test
-  void sendsAConditionOnlyAfterItsPredecessorHasFinished() {
+  void pipelinesAConditionOnTheSenderPastAFinalFailure() {
     commitAll("a");
     CompletableFuture<CommitResult> conditional =
         client.commit(createAppend("s", "b").expectOffset(5).build());
     commitAll("c");
-    expectCommits("a:1<0").getFirst().answerCommitted(0);
-
-    List<ReceivedCommit> sent = expectCommits("b:2<0", "c:3<2");
+    List<ReceivedCommit> sent = expectCommits("a:1<0", "b:2<1", "c:3<2");
     ErrorDetail detail =
         new ErrorDetail(ErrorCode.CONDITION_FAILED, "is 1", "s", "expected_offset", 1);
-    sent.get(0).answer(CommitStatus.ABORTED, detail::write);
-    sent.get(1).answerAborted(ErrorCode.ABORTED);
-    expectCommits("c:4<0");
+    sent.get(1).answer(CommitStatus.ABORTED, detail::write);
+    runUntilQuiet();
+    commitAll("d");
+    expectCommits("d:4<3");
     assertThat(awaitError(conditional))
         .returns("s", TandemException::getStream)
         .returns("expected_offset", TandemException::getCondition)
         .returns(1L, TandemException::getActualValue)
         .returns(true, TandemException::isOutcomeKnown)
         .returns(false, TandemException::isRetryable);
+  }
+
+  @Test
+  void separatesAConditionOnAnotherStreamFromItsChanges() {
+    client.commit(createAppend("other", "a").sender("s").build());
+    client.commit(createAppend("other", "b").expectOffset(1).sender("s").build());
+    commitAll("c");
+    client.commit(createAppend("other", "d").sender("s").build());
+    expectCommits("a:1<0").getFirst().answerCommitted(0);
+    expectCommits("b:2<0", "c:3<2").forEach(commit -> commit.answerAborted(ErrorCode.CONFLICT));
+    expectCommits("b:4<0").getFirst().answerCommitted(1);
+    expectCommits("c:5<0", "d:6<5");
   }
 
   @Test
@@ -283,9 +294,9 @@ class ClientCommitTest extends ScriptedClientFixture {
 
   @Test
   void distinguishesSentFromUnsentTransactionsOnClose() {
-    Transaction transaction = createAppend("s", "a").build();
+    Transaction transaction = createAppend("other", "a").sender("s").build();
     var sent = client.commit(transaction);
-    var unsent = client.commit(createAppend("s", "b").expectOffset(1).build());
+    var unsent = client.commit(createAppend("other", "b").expectOffset(1).sender("s").build());
     expectCommits("a:1<0");
     client.close();
     assertThat(awaitError(sent).isOutcomeKnown()).isFalse();

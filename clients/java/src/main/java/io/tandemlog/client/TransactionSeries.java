@@ -1,0 +1,27 @@
+package io.tandemlog.client;
+
+/**
+ * Pipelined transactions of one sender, none of which commits if the client gave up an earlier one.
+ *
+ * <p>The series stops when one of its transactions ends with a retryable error or an unknown
+ * outcome: it timed out, expired, or did not fit in the submission buffer. The client then sends
+ * none of the later ones. A final failure, such as a deleted receiver, does not stop the series.
+ * Commit all its transactions through one client.
+ */
+public final class TransactionSeries {
+  final String sender;
+  volatile boolean isStopped;
+
+  public TransactionSeries(String sender) {
+    this.sender = sender;
+  }
+
+  /** Starts a transaction of this series. Its position is that of its {@code commit} call. */
+  public Transaction.Builder createBuilder() {
+    return Transaction.builder().series(this);
+  }
+
+  public boolean isStopped() {
+    return isStopped;
+  }
+}
