@@ -30,6 +30,10 @@
       <artifactId>tandem-checker</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.tandemlog</groupId>
+      <artifactId>tandem-examples</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

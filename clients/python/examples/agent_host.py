@@ -39,24 +39,23 @@ async def commit_until_known(client: Client, transaction: Transaction) -> None:
                 raise
 
 
-async def raise_epoch(client: Client, inbox: str, epoch: int) -> bool:
-    """Raises the epoch from `epoch - 1` to `epoch`. Returns False if it has another value."""
-    claim = Transaction().expect_cursor(inbox, "epoch", epoch - 1).set_cursor(inbox, "epoch", epoch)
-    try:
-        await commit_until_known(client, claim)
-    except TandemError as error:
-        if error.code != ErrorCode.CONDITION_FAILED:
-            raise
-        return False
-    return True
-
-
-async def claim_inbox(client: Client, inbox: str) -> int:
-    """Raises the epoch by one, and returns it. After a failed guess, it reads the actual value."""
-    epoch = 1
-    while not await raise_epoch(client, inbox, epoch):
-        epoch = (await client.stat(inbox)).cursors.get("epoch", 0) + 1
-    return epoch
+async def claim_inbox(client: Client, inbox: str, owned_epoch: int = 0) -> int | None:
+    """Raises the epoch, and returns it. Returns None if a successor has replaced `owned_epoch`."""
+    epoch = owned_epoch
+    while True:
+        claim = Transaction().expect_cursor(inbox, "epoch", epoch)
+        try:
+            await commit_until_known(client, claim.set_cursor(inbox, "epoch", epoch + 1))
+            return epoch + 1
+        except TandemError as error:
+            if error.code == ErrorCode.EXPIRED:
+                # The outcome is unknown, so only a new claim can tell who the owner is.
+                owned_epoch = 0
+            elif error.code != ErrorCode.CONDITION_FAILED:
+                raise
+            elif owned_epoch:
+                return None
+        epoch = (await client.stat(inbox)).cursors.get("epoch", 0)
 
 
 async def answer_inputs(
@@ -92,9 +91,11 @@ async def answer_inputs(
                 tasks.create_task(await_reply(client.commit(reply)))
 
 
-async def run_agent(client: Client, inbox: str, epoch: int, respond: Callable[[str], str]) -> None:
+async def run_agent(
+    client: Client, inbox: str, epoch: int | None, respond: Callable[[str], str]
+) -> None:
     """Serves `inbox`, and returns when it finds that it was replaced."""
-    while True:
+    while epoch is not None:
         try:
             await answer_inputs(client, inbox, epoch, respond)
             return
@@ -102,9 +103,7 @@ async def run_agent(client: Client, inbox: str, epoch: int, respond: Callable[[s
             if not all(map(needs_new_epoch, errors.exceptions)):
                 raise
         # The new epoch fences the replies that are still pending. A replaced owner gets none.
-        epoch += 1
-        if not await raise_epoch(client, inbox, epoch):
-            return
+        epoch = await claim_inbox(client, inbox, epoch)
 
 
 def needs_new_epoch(error: Exception) -> bool:

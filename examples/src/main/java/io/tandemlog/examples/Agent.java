@@ -151,7 +151,14 @@ public final class Agent {
             .expectCursor(inbox, EPOCH_CURSOR, epoch - 1)
             .setCursor(inbox, EPOCH_CURSOR, epoch)
             .build();
-    return commitUntilKnown(claim).thenRun(new InputHandler(epoch)::followInbox);
+    // If the claim expires, its outcome is unknown, so only a new claim can tell who the owner is.
+    return commitUntilKnown(claim)
+        .thenRun(new InputHandler(epoch)::followInbox)
+        .exceptionallyCompose(
+            error ->
+                hasCode(error, ErrorCode.EXPIRED)
+                    ? claimInbox(epoch)
+                    : CompletableFuture.failedFuture(error));
   }
 
   /** Committing the same object again is a retry, never a second copy. */
@@ -161,9 +168,7 @@ public final class Agent {
         .exceptionallyCompose(
             error ->
                 TandemException.unwrap(error).isRetryable()
-                    ? client
-                        .whenWritable()
-                        .thenCompose(writable -> commitUntilKnown(transaction))
+                    ? client.whenWritable().thenCompose(writable -> commitUntilKnown(transaction))
                     : CompletableFuture.failedFuture(error));
   }
 

@@ -74,7 +74,7 @@ final class CommitPipeline {
       chains.put(key, chain);
     }
     commit.ordinal = submissionCount++;
-    commit.isCancelled = commit.content.series != null && commit.content.series.isStopped;
+    commit.isCancelled |= commit.content.series != null && commit.content.series.hasAbandoned;
     chain.append(commit);
     addWaiter(commit, waiter);
     queueToSend(chain);

@@ -53,7 +53,7 @@ final class CommitSubmitter {
   /** Returns the future of a transaction that this call did not submit. */
   static CompletableFuture<CommitResult> refuse(Transaction transaction, ErrorDetail cause) {
     if (transaction.content.series != null) {
-      transaction.content.series.isStopped = true;
+      transaction.content.series.hasRefusal = true;
     }
     return CompletableFuture.failedFuture(
         new TandemException(cause, !transaction.content.isKeyed, null));

@@ -60,6 +60,7 @@ final class PendingCommit {
   PendingCommit(long clientId, EncodedTransaction content) {
     this.clientId = clientId;
     this.content = content;
+    isCancelled = content.series != null && content.series.hasRefusal;
   }
 
   boolean mayCommit() {

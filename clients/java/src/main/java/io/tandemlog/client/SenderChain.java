@@ -158,7 +158,7 @@ final class SenderChain {
   void stopSeries(PendingCommit commit) {
     TransactionSeries series = commit.content.series;
     if (series != null && !commit.isCancelled) {
-      series.isStopped = true;
+      series.hasAbandoned = true;
       for (PendingCommit later = commit.next; later != null; later = later.next) {
         later.isCancelled |= series.equals(later.content.series);
       }

@@ -10,7 +10,12 @@ package io.tandemlog.client;
  */
 public final class TransactionSeries {
   final String sender;
-  volatile boolean isStopped;
+
+  /** Whether a {@code commit} call was refused. That affects only the later calls. */
+  volatile boolean hasRefusal;
+
+  /** Whether the loop gave one up. That also affects the calls that have not reached the loop. */
+  volatile boolean hasAbandoned;
 
   public TransactionSeries(String sender) {
     this.sender = sender;
@@ -22,6 +27,6 @@ public final class TransactionSeries {
   }
 
   public boolean isStopped() {
-    return isStopped;
+    return hasRefusal || hasAbandoned;
   }
 }

@@ -15,6 +15,7 @@ import io.tandemlog.simulator.runtime.Scheduler;
 import io.tandemlog.simulator.runtime.SimulatedHost;
 import io.tandemlog.simulator.runtime.SimulatedProcess;
 import io.tandemlog.simulator.runtime.TrackingAllocator;
+import io.tandemlog.simulator.workload.AgentWorkload;
 import io.tandemlog.simulator.workload.ExpiryWorkload;
 import io.tandemlog.simulator.workload.RetentionWorkload;
 import io.tandemlog.simulator.workload.Workload;
@@ -105,6 +106,10 @@ public final class SeedRun {
         workloadSettings.features().contains(WorkloadSettings.Feature.RETENTION_CHANGES)
             ? RetentionWorkload.startWorkload(cluster, counts)
             : null;
+    AgentWorkload agent =
+        workloadSettings.features().contains(WorkloadSettings.Feature.AGENTS)
+            ? AgentWorkload.startWorkload(cluster, counts)
+            : null;
     injector.runFaults(random.nextLong(2 * SECOND, 12 * SECOND));
 
     scheduler.trace(() -> "faults have ended");
@@ -114,6 +119,9 @@ public final class SeedRun {
     }
     if (retention != null) {
       retention.stop();
+    }
+    if (agent != null) {
+      agent.stop();
     }
     List<SeenState> finalStates;
     try {
@@ -137,6 +145,9 @@ public final class SeedRun {
     }
     if (retention != null) {
       retention.finish();
+    }
+    if (agent != null) {
+      agent.finish();
     }
     cluster.waitUntilNoProblem(administrator::findStatusProblem);
     cluster.waitUntilQuiescent();

@@ -13,6 +13,7 @@ public final class SimulatedHost {
   private long clockOffsetMicros;
   boolean isPoweredOn = true;
   double loopUtilization;
+  long hiddenFeatures;
 
   SimulatedHost(SimulatedNetwork network, int index, String name) {
     this.network = network;
@@ -53,6 +54,11 @@ public final class SimulatedHost {
   /** Sets the utilization that the host's loops report. Their tasks still take no time. */
   public void setLoopUtilization(double loopUtilization) {
     this.loopUtilization = loopUtilization;
+  }
+
+  /** Clears the bits {@code features} in every HELLO of this host, as if its client were older. */
+  public void hideFeatures(long features) {
+    hiddenFeatures = features;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tandemlog.simulator.workload;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.client.CommitResult;
@@ -12,17 +13,21 @@ import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.storage.SharedLog;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +39,10 @@ public final class RecoveryWorkload {
   private static final Duration LONG_TIMEOUT = Duration.ofHours(1);
   private static final List<String> STREAMS =
       IntStream.range(0, 8).mapToObj(index -> "recovered-" + index).toList();
+  private static final Comparator<StreamRecord> COMMIT_ORDER =
+      Comparator.comparingLong(StreamRecord::getTimestamp)
+          .thenComparingLong(StreamRecord::getClientId)
+          .thenComparingLong(StreamRecord::getSequence);
   private static final Set<ErrorCode> EXPECTED_ERRORS =
       Set.of(ErrorCode.HISTORY_CHANGED, ErrorCode.EXPIRED);
 
@@ -43,6 +52,7 @@ public final class RecoveryWorkload {
 
   private final TandemClient client;
   private final TandemClient abortedClient;
+  private final List<Exchange> allExchanges = new ArrayList<>();
   private final List<Exchange> durableExchanges = new ArrayList<>();
   private final List<Exchange> pendingExchanges = new ArrayList<>();
   private final Map<String, List<String>> followedTexts = new TreeMap<>();
@@ -157,7 +167,45 @@ public final class RecoveryWorkload {
       }
     }
     followErrors.forEach(this::checkError);
+    checkStreamOrder();
+    checkIntactExchanges(texts);
     client.close();
+  }
+
+  /** P3 holds even in a recovered partition. */
+  private void checkStreamOrder() {
+    Map<String, StreamRecord> lastRecords = new TreeMap<>();
+    for (StreamRecord record : cluster.waitFor(client.readAll(STREAMS, Position.earliest()))) {
+      StreamRecord previous = lastRecords.put(record.getStream(), record);
+      if (previous != null && COMMIT_ORDER.compare(previous, record) >= 0) {
+        throw new AssertionError("after the recovery, " + previous + " sorts after " + record);
+      }
+    }
+  }
+
+  /** An exchange that touches no recovered partition keeps P1, P2 and P5. */
+  private void checkIntactExchanges(Map<String, List<String>> texts) {
+    for (Exchange exchange : allExchanges) {
+      if (exchange.streams.stream().anyMatch(this::isRecovered)) {
+        continue;
+      }
+      List<Integer> copyCounts =
+          exchange.streams.stream()
+              .map(
+                  stream -> Collections.frequency(requireNonNull(texts.get(stream)), exchange.text))
+              .toList();
+      boolean mayBeAbsent = exchange.result.state() != Future.State.SUCCESS;
+      if (!copyCounts.equals(List.of(1, 1)) && !(mayBeAbsent && copyCounts.equals(List.of(0, 0)))) {
+        throw new AssertionError(
+            "after the recovery, intact partitions have " + copyCounts + " copies of " + exchange);
+      }
+    }
+  }
+
+  private boolean isRecovered(String stream) {
+    ClusterView view = requireNonNull(cluster.getNode(0).getNode().getClusterView());
+    int partitionId = new StreamName(stream.getBytes(UTF_8)).getPartition(view.getPartitionCount());
+    return view.getHistoryEpoch(partitionId) > 0;
   }
 
   /** The result of a commit that completed just before the loss can arrive at any later time. */
@@ -186,8 +234,9 @@ public final class RecoveryWorkload {
     String text = "t" + exchangeCount++;
     Transaction transaction =
         Transaction.builder().append(sender, text).append(receiver, text).build();
-    return new Exchange(
-        text, List.of(sender, receiver), submitter.commit(transaction, LONG_TIMEOUT));
+    allExchanges.add(
+        new Exchange(text, List.of(sender, receiver), submitter.commit(transaction, LONG_TIMEOUT)));
+    return allExchanges.getLast();
   }
 
   private void checkError(String subject, TandemException error) {

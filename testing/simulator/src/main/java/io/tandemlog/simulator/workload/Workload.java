@@ -18,9 +18,12 @@ import io.tandemlog.client.StreamSummary;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
+import io.tandemlog.protocol.Hello;
 import io.tandemlog.server.kernel.ClusterTime;
 import io.tandemlog.simulator.cluster.ClusterSettings;
+import io.tandemlog.simulator.cluster.SimulatedClient;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
+import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.simulator.runtime.Scheduler;
 import io.tandemlog.simulator.workload.WorkloadSettings.Feature;
 import java.time.Duration;
@@ -43,6 +46,7 @@ public final class Workload {
   private static final long UNLIMITED = Long.MAX_VALUE;
   private static final int MAX_PENDING_CALLS_PER_CLIENT = 100;
   private static final int MAX_FOLLOWS_PER_CLIENT = 8;
+  private static final int MAX_PINNED_FOLLOWERS = 5;
 
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
@@ -52,6 +56,7 @@ public final class Workload {
   private final ContentGenerator generator;
   private final Map<String, Long> counts = new TreeMap<>();
   private final List<RecordingClient> clients = new ArrayList<>();
+  private final List<RecordingClient> pinnedFollowers = new ArrayList<>();
   private final List<TandemClient> stalledClients = new ArrayList<>();
   private final List<Content> keyedContents = new ArrayList<>();
 
@@ -78,7 +83,7 @@ public final class Workload {
         || settings.has(Feature.TRIM_AFTER_COMMIT)
         || settings.has(Feature.DELETE)
         || random.nextBoolean()) {
-      generator.getStreams().forEach(this::auditStream);
+      generator.getStreams().forEach(stream -> auditStream(auditor, stream));
     }
     if (generator.isChosen(Feature.DELETE, 2)) {
       // This delete races the stream's first commit.
@@ -86,6 +91,9 @@ public final class Workload {
     }
     if (settings.has(Feature.STALLED_CLIENT)) {
       startStalledClient();
+    }
+    if (settings.has(Feature.PINNED_FOLLOWERS)) {
+      cluster.getNodes().stream().limit(MAX_PINNED_FOLLOWERS).forEach(this::startPinnedFollower);
     }
   }
 
@@ -160,6 +168,8 @@ public final class Workload {
 
   public void stop() {
     isStopped = true;
+    // Their nodes may have left the cluster.
+    pinnedFollowers.forEach(follower -> follower.end(true));
   }
 
   /** Describes a call that has not returned, or returns null. */
@@ -238,8 +248,20 @@ public final class Workload {
   }
 
   private RecordingClient createClient() {
-    return new RecordingClient(
-        cluster.addClient(this::configureClient), scheduler, history, generator, counts);
+    SimulatedClient client = cluster.addClient(this::configureClient);
+    if (generator.isChosen(Feature.RELEASED_CLIENTS, 2)) {
+      client.process().getHost().hideFeatures(Hello.SURVIVES_FAILURE);
+    }
+    return new RecordingClient(client, scheduler, history, generator, counts);
+  }
+
+  /** Records what the leaders on {@code node} deliver, even after other clients have left it. */
+  private void startPinnedFollower(SimulatedNode node) {
+    SimulatedClient client =
+        cluster.addClient(builder -> builder.servers(node.getAddress()).pinGateway(true));
+    RecordingClient follower = new RecordingClient(client, scheduler, history, generator, counts);
+    pinnedFollowers.add(follower);
+    generator.getStreams().forEach(stream -> auditStream(follower, stream));
   }
 
   private void configureClient(ClientBuilder builder) {
@@ -269,8 +291,9 @@ public final class Workload {
         .add(generator.getStreams(), FollowOptions.from(Position.earliest()));
   }
 
-  private void auditStream(String stream) {
-    auditor.follow(stream, new Start.Earliest(), UNLIMITED, false, () -> auditStream(stream));
+  private static void auditStream(RecordingClient client, String stream) {
+    client.follow(
+        stream, new Start.Earliest(), UNLIMITED, false, () -> auditStream(client, stream));
   }
 
   private void issueOperation(int clientIndex, String stream) {

@@ -68,11 +68,9 @@ class ClientSeriesTest extends ScriptedClientFixture {
   @Test
   void stopsAtAFullSubmissionBufferAndCompletesTheEarlierTransactions() {
     List.of("a", "b", "c").forEach(data -> client.commit(createReply(data)));
-    expectCommits("a:1<0", "b:2<1", "c:3<2");
     assertThat(awaitError(client.commit(createReply("d"))).getCode())
         .isEqualTo(ErrorCode.OVERLOADED);
     assertThat(series.isStopped()).isTrue();
-    cluster.getGateway().close();
     expectCommits("a:1<0", "b:2<1", "c:3<2");
   }
 
