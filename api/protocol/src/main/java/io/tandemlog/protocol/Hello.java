@@ -44,6 +44,10 @@ public record Hello(
     return new Hello(minVersion, maxVersion, newFeatures, role, clusterId, credential, identity);
   }
 
+  public boolean hasFeature(long feature) {
+    return (features & feature) != 0;
+  }
+
   /** Reads the body of a HELLO frame. */
   public static Hello read(ByteBuf body) {
     int magic = Wire.readInt(body);

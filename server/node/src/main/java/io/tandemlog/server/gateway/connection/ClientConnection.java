@@ -1,9 +1,11 @@
 package io.tandemlog.server.gateway.connection;
 
 import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.ClientIds;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.FrameType;
+import io.tandemlog.protocol.Hello;
 import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.Welcome;
 import io.tandemlog.protocol.Wire;
@@ -42,7 +44,7 @@ final class ClientConnection implements ConnectionHandler {
   final @Nullable ConnectionFollows follows;
 
   /** Whether the client takes a MOVE frame. It gets at most one. */
-  boolean acceptsMove;
+  private boolean acceptsMove;
 
   @Nullable Welcome unsentWelcome;
 
@@ -53,11 +55,12 @@ final class ClientConnection implements ConnectionHandler {
   private boolean usesStreams;
   private boolean isClosed;
 
-  ClientConnection(Gateway gateway, Connection connection, long clientId, Access access) {
+  ClientConnection(Gateway gateway, Connection connection, Hello hello, Access access) {
     this.access = access;
     this.gateway = gateway;
     this.connection = connection;
-    this.clientId = clientId;
+    clientId = ClientIds.deriveClientId(hello.identity());
+    acceptsMove = hello.hasFeature(Hello.ACCEPTS_MOVE);
     GatewayServices services = gateway.services;
     output =
         new ClientOutput(
@@ -82,7 +85,7 @@ final class ClientConnection implements ConnectionHandler {
                 output,
                 gateway.budget,
                 clientId,
-                /* survivesFailure= */ false,
+                hello.hasFeature(Hello.SURVIVES_FAILURE),
                 access);
     follows = services == null ? null : services.follows().createConnectionFollows(output, access);
     lastHeardNanos = gateway.loop.getNanos();

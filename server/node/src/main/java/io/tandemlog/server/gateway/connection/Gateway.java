@@ -3,7 +3,6 @@ package io.tandemlog.server.gateway.connection;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
-import io.tandemlog.protocol.ClientIds;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Hello;
@@ -115,9 +114,7 @@ public final class Gateway {
   }
 
   public void acceptClient(Connection connection, Hello hello, Access access) {
-    ClientConnection client =
-        new ClientConnection(this, connection, ClientIds.deriveClientId(hello.identity()), access);
-    client.acceptsMove = (hello.features() & Hello.ACCEPTS_MOVE) != 0;
+    ClientConnection client = new ClientConnection(this, connection, hello, access);
     ClientConnection replaced = clients.get(client.clientId);
     if (replaced != null) {
       replaced.closeWithError(
