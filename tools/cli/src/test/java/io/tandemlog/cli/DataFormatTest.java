@@ -16,8 +16,6 @@ import io.tandemlog.server.node.runtime.Server;
 import io.tandemlog.server.node.runtime.ServerSettings;
 import io.tandemlog.testkit.LoopbackAddresses;
 import java.io.IOException;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -163,16 +161,13 @@ class DataFormatTest {
     }
     String output = System.getProperty("tandem.fixture.output");
     if (output != null) {
-      saveFixture(Path.of(output));
+      DataArchives.createArchive(fixture, Path.of(output));
     }
     checkFixture();
   }
 
   private void extractFixture(String archiveName) throws IOException {
-    try (FileSystem archive =
-        FileSystems.newFileSystem(Path.of("src/test/resources", archiveName))) {
-      copyTree(archive.getPath("/"), fixture);
-    }
+    DataArchives.extractArchive(Path.of("src/test/resources", archiveName), fixture);
   }
 
   private List<String> listRulePrefixes() {
@@ -312,25 +307,5 @@ class DataFormatTest {
     List<String> arguments = new ArrayList<>(List.of(command.split(" ", -1)));
     arguments.addAll(List.of("--servers=" + address, "--secret-file=" + secretFile));
     return CommandResult.runCommand(arguments.toArray(String[]::new)).assertExitCode(0);
-  }
-
-  private void saveFixture(Path archivePath) throws IOException {
-    try (FileSystem archive = FileSystems.newFileSystem(archivePath, Map.of("create", true))) {
-      copyTree(fixture, archive.getPath("/"));
-    }
-  }
-
-  /** Skips RocksDB's diagnostic logs, which hold the writer's host name and paths. */
-  private static void copyTree(Path source, Path target) throws IOException {
-    try (Stream<Path> paths = Files.walk(source)) {
-      for (Path path : paths.toList()) {
-        Path copy = target.resolve(source.relativize(path).toString());
-        if (Files.isDirectory(path)) {
-          Files.createDirectories(copy);
-        } else if (!path.getFileName().toString().startsWith("LOG")) {
-          Files.copy(path, copy);
-        }
-      }
-    }
   }
 }

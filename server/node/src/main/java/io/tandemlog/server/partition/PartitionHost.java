@@ -20,8 +20,8 @@ import io.tandemlog.server.partition.retention.IndexBuilder;
 import io.tandemlog.server.partition.snapshot.PartitionExporter;
 import io.tandemlog.server.partition.snapshot.PartitionImporter;
 import io.tandemlog.server.partition.state.PartitionState;
-import io.tandemlog.server.partition.state.StateCodec;
 import io.tandemlog.server.partition.state.StreamCache;
+import io.tandemlog.server.partition.upgrade.PartitionUpgrade;
 import io.tandemlog.server.replication.Replica;
 import io.tandemlog.server.replication.StateMachine;
 import io.tandemlog.storage.KeyValueReader;
@@ -149,9 +149,9 @@ public final class PartitionHost
             () -> getShare(settings.memory().streamCacheBytes()));
     PartitionState state = new PartitionState(groupId, streams, blocks);
     streams.inspectStore(store);
-    StateCodec.restore(state, store);
+    PartitionUpgrade upgrade = PartitionUpgrade.restoreState(state, store);
     return replica -> {
-      PartitionMachine machine = new PartitionMachine(this, replica, state);
+      PartitionMachine machine = new PartitionMachine(this, replica, state, upgrade);
       machines.put(groupId, machine);
       // The shares of the other partitions have become smaller.
       machines.values().forEach(PartitionMachine::releaseExcessMemory);

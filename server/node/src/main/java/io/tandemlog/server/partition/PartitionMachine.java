@@ -6,8 +6,11 @@ import io.tandemlog.server.partition.maintenance.Cleaner;
 import io.tandemlog.server.partition.state.EntryApplier;
 import io.tandemlog.server.partition.state.PartitionCheckpoint;
 import io.tandemlog.server.partition.state.PartitionState;
+import io.tandemlog.server.partition.state.StateCodec;
+import io.tandemlog.server.partition.upgrade.PartitionUpgrade;
 import io.tandemlog.server.replication.Replica;
 import io.tandemlog.server.replication.StateMachine;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One partition's replica: its replicated state, and its leader while it has that role. */
@@ -17,6 +20,7 @@ public final class PartitionMachine implements StateMachine {
   @Nullable PartitionLeader leader;
   private final PartitionHost host;
   private final EntryApplier applier;
+  private final PartitionUpgrade upgrade;
 
   /** Whether a checkpoint is requested or running. */
   private boolean isCheckpointPending;
@@ -25,7 +29,9 @@ public final class PartitionMachine implements StateMachine {
   private boolean isLoadingFilter;
   private boolean isClosed;
 
-  PartitionMachine(PartitionHost host, Replica replica, PartitionState state) {
+  PartitionMachine(
+      PartitionHost host, Replica replica, PartitionState state, PartitionUpgrade upgrade) {
+    this.upgrade = upgrade;
     this.host = host;
     this.replica = replica;
     this.state = state;
@@ -64,7 +70,9 @@ public final class PartitionMachine implements StateMachine {
 
   @Override
   public void prefetch(byte[] operations) {
-    applier.prefetchEntry(operations);
+    if (!PartitionUpgrade.isLegacyEntry(operations)) {
+      applier.prefetchEntry(operations);
+    }
   }
 
   @Override
@@ -75,7 +83,7 @@ public final class PartitionMachine implements StateMachine {
       isWaitingForCheckpoint = true;
       return false;
     }
-    if (!applier.apply(operations, payloadPosition)) {
+    if (!applyEntry(operations, payloadPosition)) {
       host.context.counters().increment("partition.apply_waited_for_streams");
       return false;
     }
@@ -88,6 +96,7 @@ public final class PartitionMachine implements StateMachine {
 
   @Override
   public void onLeaderStart() {
+    upgrade.convertState(host.context.cluster().getPartitionCount());
     leader = new PartitionLeader(host.context, replica, state, host.leaderSettings, host.undoQueue);
     leader.start();
   }
@@ -113,6 +122,7 @@ public final class PartitionMachine implements StateMachine {
     loadKeyFilters();
     return new PartitionCheckpoint(
         state,
+        Objects.requireNonNullElseGet(upgrade.captureState(), () -> StateCodec.captureState(state)),
         host.context.store(),
         host.getKeyPolicy(replica),
         host.getArchivePolicy(state),
@@ -132,6 +142,14 @@ public final class PartitionMachine implements StateMachine {
   void releaseExcessMemory() {
     requestCheckpointIfDue();
     state.getStreams().scheduleEviction(host.context.scheduler());
+  }
+
+  private boolean applyEntry(byte[] operations, long payloadPosition) {
+    if (PartitionUpgrade.isLegacyEntry(operations)) {
+      return upgrade.applyEntry(operations, payloadPosition, replica::resumeApply);
+    }
+    upgrade.convertState(host.context.cluster().getPartitionCount());
+    return applier.apply(operations, payloadPosition);
   }
 
   private void onCheckpointWritten() {

@@ -17,7 +17,6 @@ import io.tandemlog.server.partition.retention.IndexUpdate;
 import io.tandemlog.server.replication.StateMachine;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -26,13 +25,12 @@ import java.util.function.Function;
 public final class PartitionCheckpoint implements StateMachine.Checkpoint {
   private final PartitionState state;
   private final KeyValueReader store;
-  private final byte[] encodedState;
+  private final EncodedState encodedState;
   private final RecentIndex index;
   private final Consumer<KeyValueStore.Batch> keyWriter;
   private final Function<KeyValueStore.Batch, IndexUpdate> retentionUpdater;
   private final Runnable onStored;
   private final Runnable onReleased;
-  private final List<PayloadLocation> payloads = new ArrayList<>();
   private final ChangedStreams changes;
 
   /**
@@ -43,6 +41,7 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
    */
   public PartitionCheckpoint(
       PartitionState state,
+      EncodedState encodedState,
       KeyValueReader store,
       KeyPolicy keyPolicy,
       KeyPolicy archivePolicy,
@@ -53,21 +52,13 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
     state.hasUnstoredTrims = false;
     this.state = state;
     this.store = store;
-    encodedState = StateCodec.encode(state);
+    this.encodedState = encodedState;
     index = state.recentIndex.createView();
     keyWriter =
         state
             .keys
             .startCheckpoint(keyPolicy)
             .andThen(state.clients.getArchive().startCheckpoint(archivePolicy));
-    state.transactions.forEach(
-        (transaction, ordinal) -> {
-          if (transaction.needsPayload()) {
-            payloads.add(
-                new PayloadLocation(
-                    ordinal, transaction.payloadPosition, transaction.payloadBytes));
-          }
-        });
     changes = state.streams.startCheckpoint();
     retentionUpdater = state.retentionIndex.startCheckpoint(store);
   }
@@ -75,8 +66,9 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
   @Override
   public void write(KeyValueStore.Batch batch) {
     int partitionId = state.partitionId;
-    batch.put(StoreKeys.getTableStart(partitionId, PartitionKeys.STATE_TABLE), encodedState);
-    PayloadLocation.store(batch, partitionId, payloads);
+    batch.put(
+        StoreKeys.getTableStart(partitionId, PartitionKeys.STATE_TABLE), encodedState.value());
+    PayloadLocation.store(batch, partitionId, encodedState.payloads());
     storeStreams(batch, partitionId);
     keyWriter.accept(batch);
   }

@@ -5,10 +5,10 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.RetentionRule;
-import io.tandemlog.server.kernel.StoreKeys;
-import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.server.partition.index.PayloadLocation;
 import io.tandemlog.storage.KeyValueReader;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Encodes a partition's clock, clients and live transactions. Replicas at one applied index produce
@@ -32,13 +32,26 @@ public final class StateCodec {
     return ByteBufUtil.getBytes(output);
   }
 
-  /** Fills the new {@code state} from the partition's checkpoint, if there is one. Blocks. */
-  public static void restore(PartitionState state, KeyValueReader store) {
-    byte[] encoded =
-        store.get(StoreKeys.getTableStart(state.partitionId, PartitionKeys.STATE_TABLE));
-    if (encoded == null) {
-      return;
-    }
+  public static EncodedState captureState(PartitionState state) {
+    List<PayloadLocation> payloads = new ArrayList<>();
+    state.transactions.forEach(
+        (transaction, ordinal) -> {
+          if (transaction.needsPayload()) {
+            payloads.add(
+                new PayloadLocation(
+                    ordinal, transaction.payloadPosition, transaction.payloadBytes));
+          }
+        });
+    return new EncodedState(encode(state), payloads);
+  }
+
+  static void restoreKeyTables(PartitionState state, KeyValueReader store, long clock) {
+    state.keys.getStored().restore(store, clock);
+    state.clients.getArchive().getStored().restore(store, clock);
+  }
+
+  /** Fills the new {@code state} from the checkpoint whose value is {@code encoded}. Blocks. */
+  public static void restore(PartitionState state, byte[] encoded, KeyValueReader store) {
     ByteBuf input = Unpooled.wrappedBuffer(encoded);
     int version = input.readByte();
     if (version != FORMAT_VERSION) {
@@ -55,8 +68,7 @@ public final class StateCodec {
     }
     state.clients.read(input);
     state.transactions.read(input);
-    state.keys.getStored().restore(store, state.clock);
-    state.clients.getArchive().getStored().restore(store, state.clock);
+    restoreKeyTables(state, store, state.clock);
     for (PayloadLocation location : PayloadLocation.load(store, state.partitionId)) {
       state.transactions.get(location.ordinal()).payloadPosition = location.position();
     }

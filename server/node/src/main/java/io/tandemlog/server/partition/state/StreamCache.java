@@ -184,6 +184,14 @@ public final class StreamCache {
     enqueueWriteLoad(stream, needsCursors, isOptional, callback);
   }
 
+  /** Loads a stream with its cursors on the calling worker, before the loop uses this cache. */
+  void loadBlocking(Stream stream, KeyValueReader reader) {
+    loadStream(
+        stream,
+        /* needsCursors= */ true,
+        reader.get(PartitionKeys.getStreamKey(partitionId, stream)));
+  }
+
   private void enqueueWriteLoad(
       Stream stream, boolean needsCursors, boolean isOptional, Runnable callback) {
     pinForWrite(stream);
