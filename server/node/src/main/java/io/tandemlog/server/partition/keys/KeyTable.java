@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A partition's settled idempotency keys. Each is in memory until a checkpoint has stored it. Owned
+ * A partition's idempotency keys. Each is in memory until a checkpoint has stored it. Owned
  * by the partition's loop.
  */
 public final class KeyTable {

@@ -10,7 +10,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The keys that settled between two checkpoints, in pooled blocks. Followers only append. The hash
+ * The keys that were logged between two checkpoints, in pooled blocks. Followers only append. The hash
  * index is built by lookups, so only a leader pays for it.
  */
 @SuppressWarnings("ByteBufferBackingArray") // All blocks are on the heap, and offsets are applied.

@@ -1,4 +1,4 @@
-/** The idempotency keys of settled transactions, in memory and in the store. */
+/** The idempotency keys of committed transactions, in memory and in the store. */
 @NullMarked
 package io.tandemlog.server.partition.keys;
 
