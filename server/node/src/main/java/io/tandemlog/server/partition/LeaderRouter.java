@@ -54,9 +54,9 @@ final class LeaderRouter {
         });
   }
 
-  private @Nullable PartitionLeader findLeader(int sourceNodeId, int partitionId) {
-    PartitionMachine machine = host.find(partitionId);
-    PartitionLeader leader = machine == null ? null : machine.leader;
+  /** Returns null, and tells the source, if this node does not lead the partition. */
+  @Nullable PartitionLeader findLeader(int sourceNodeId, int partitionId) {
+    PartitionLeader leader = host.findLeader(partitionId);
     if (leader == null) {
       context.cluster().reportMisrouted(sourceNodeId, partitionId);
     }

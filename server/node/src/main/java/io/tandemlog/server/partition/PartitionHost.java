@@ -9,7 +9,10 @@ import io.tandemlog.server.messages.FetchResult;
 import io.tandemlog.server.messages.RequestResponder;
 import io.tandemlog.server.messages.RequestType;
 import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.server.partition.commit.AttemptPrefetcher;
+import io.tandemlog.server.partition.commit.LeaderServices;
 import io.tandemlog.server.partition.commit.LeaderSettings;
+import io.tandemlog.server.partition.commit.PeerWatermarks;
 import io.tandemlog.server.partition.index.BlockPool;
 import io.tandemlog.server.partition.keys.KeyPolicy;
 import io.tandemlog.server.partition.maintenance.RecordRepair;
@@ -22,6 +25,7 @@ import io.tandemlog.server.partition.snapshot.PartitionImporter;
 import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.StreamCache;
 import io.tandemlog.server.partition.upgrade.PartitionUpgrade;
+import io.tandemlog.server.partition.state.StreamPrefetcher;
 import io.tandemlog.server.replication.Replica;
 import io.tandemlog.server.replication.StateMachine;
 import io.tandemlog.storage.KeyValueReader;
@@ -44,9 +48,14 @@ public final class PartitionHost
   private static final long MAX_FIRST_KEY_EXPIRY_NANOS = TimeUnit.MINUTES.toNanos(30);
 
   public final LoopContext context;
-  final LeaderSettings leaderSettings;
+  final StreamPrefetcher streamPrefetcher = new StreamPrefetcher();
+  final LeaderServices leaderServices;
   final UndoQueue undoQueue;
   private final DataSettings settings;
+  private final LeaderSettings leaderSettings;
+
+  /** By partition id. */
+  private final @Nullable PartitionLeader[] leaders;
 
   private final Int2ObjectLinkedOpenHashMap<PartitionMachine> machines =
       new Int2ObjectLinkedOpenHashMap<>();
@@ -70,6 +79,13 @@ public final class PartitionHost
                 MAX_IDLE_CLIENT_BYTES,
                 settings.memory().streamCacheBytes() / 8 / context.cluster().getPartitionCount()),
             settings.maintenanceInterval().toNanos());
+    int partitionCount = context.cluster().getPartitionCount();
+    leaders = new PartitionLeader[partitionCount];
+    leaderServices =
+        new LeaderServices(
+            leaderSettings,
+            new PeerWatermarks(partitionCount),
+            new AttemptPrefetcher(streamPrefetcher));
     undoQueue =
         new UndoQueue(
             context.loop(), Math.min(leaderSettings.deliveryBudgetBytes() / 4, MAX_UNDO_BYTES));
@@ -78,7 +94,9 @@ public final class PartitionHost
 
   public void start() {
     Messenger messenger = context.messenger();
-    PartitionLeader.registerHandlers(new LeaderRouter(this));
+    LeaderRouter router = new LeaderRouter(this);
+    PartitionLeader.registerHandlers(router);
+    new CommitInbox(this, router).registerHandlers();
 
     messenger.register(FetchRequest.TYPE.messageType(), this::onFetch);
 
@@ -97,6 +115,14 @@ public final class PartitionHost
 
   public @Nullable PartitionMachine find(int partitionId) {
     return machines.get(partitionId);
+  }
+
+  @Nullable PartitionLeader findLeader(int partitionId) {
+    return partitionId >= 0 && partitionId < leaders.length ? leaders[partitionId] : null;
+  }
+
+  void setLeader(int partitionId, @Nullable PartitionLeader leader) {
+    leaders[partitionId] = leader;
   }
 
   void remove(PartitionMachine machine) {

@@ -16,6 +16,7 @@ import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.operation.CommitProtocol;
 import io.tandemlog.server.messages.operation.CursorChange;
 import io.tandemlog.server.partition.commit.CommitDriver;
+import io.tandemlog.server.partition.commit.LeaderServices;
 import io.tandemlog.server.partition.commit.LeaderSettings;
 import io.tandemlog.server.partition.commit.PublicationListener;
 import io.tandemlog.server.partition.publish.LivePublisher;
@@ -52,11 +53,12 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
       LoopContext context,
       Replica replica,
       PartitionState state,
-      LeaderSettings settings,
+      LeaderServices services,
       UndoQueue undoQueue) {
+    LeaderSettings settings = services.settings();
     this.context = context;
     this.state = state;
-    commits = new CommitDriver(context, replica, state, settings, this);
+    commits = new CommitDriver(context, replica, state, services, this);
     publisher = new LivePublisher(context, state, settings.deliveryBudgetBytes());
     barriers = new StreamBarriers(state.getStreams(), commits.getClock(), context.counters());
     history = new StreamHistory(context.loop(), undoQueue, commits.getClock().getMicros());
@@ -92,14 +94,11 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
     return history;
   }
 
-  /** Sets the handlers of the messages that go to the leader of a partition. */
+  /**
+   * Sets the handlers of the messages that go to a partition's leader without the {@link
+   * CommitInbox}.
+   */
   static void registerHandlers(LeaderRouter router) {
-    router.register(
-        CommitProtocol.PREPARE,
-        (leader, source, view) ->
-            leader.commits.onPrepare(
-                source, view.getPrepare(), view.getSeenTimestamp(), view.getPayload()));
-    router.register(CommitProtocol.VOTE, (leader, _, vote) -> leader.commits.onVote(vote));
     router.register(CommitProtocol.FINISH, (leader, _, finish) -> leader.commits.onFinish(finish));
     router.register(
         RetentionMessages.Poll.TYPE,

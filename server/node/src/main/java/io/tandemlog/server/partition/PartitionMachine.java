@@ -35,7 +35,7 @@ public final class PartitionMachine implements StateMachine {
     this.host = host;
     this.replica = replica;
     this.state = state;
-    applier = new EntryApplier(state, replica::resumeApply);
+    applier = new EntryApplier(state, host.streamPrefetcher, replica::resumeApply);
   }
 
   /** Builds the missing filters of the stored keys, one per job, so checkpoints run in between. */
@@ -71,7 +71,7 @@ public final class PartitionMachine implements StateMachine {
   @Override
   public void prefetch(byte[] operations) {
     if (!PartitionUpgrade.isLegacyEntry(operations)) {
-      applier.prefetchEntry(operations);
+      applier.announceEntry(operations);
     }
   }
 
@@ -97,7 +97,8 @@ public final class PartitionMachine implements StateMachine {
   @Override
   public void onLeaderStart() {
     upgrade.convertState(host.context.cluster().getPartitionCount());
-    leader = new PartitionLeader(host.context, replica, state, host.leaderSettings, host.undoQueue);
+    leader = new PartitionLeader(host.context, replica, state, host.leaderServices, host.undoQueue);
+    host.setLeader(state.getPartitionId(), leader);
     leader.start();
   }
 
@@ -106,6 +107,7 @@ public final class PartitionMachine implements StateMachine {
     if (leader != null) {
       leader.close();
       leader = null;
+      host.setLeader(state.getPartitionId(), null);
     }
   }
 

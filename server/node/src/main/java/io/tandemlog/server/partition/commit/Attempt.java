@@ -30,7 +30,10 @@ final class Attempt extends TransactionId {
 
   Stage stage = Stage.AWAITING_PREPARE;
   @Nullable Prepare prepare;
+  // Copies of the PREPARE's fields, so that later steps read one object less.
   long submitMicros;
+  int contentDigest;
+  private int prepareFlags;
   PeerVotes votes = PeerVotes.NONE;
   PendingWrite[] writes = NO_WRITES;
   int unpublishedCount;
@@ -52,10 +55,14 @@ final class Attempt extends TransactionId {
   /** Whether the outcome is in a row, which need not be committed. */
   boolean hasLoggedOutcome;
 
-  /** Whether the outcome has taken effect, because {@code outcomeEntry} is committed. */
+  /**
+   * Whether the outcome has taken effect, because the PREPARE and {@code outcomeEntry} are
+   * committed.
+   */
   boolean isEffective;
 
-  boolean hasKeyRow;
+  /** Whether it has an idempotency key that no KEY row has stored. */
+  boolean needsKeyRow;
 
   // Numbers of entries. Those of earlier leaders count as 0.
   long prepareEntry;
@@ -78,9 +85,7 @@ final class Attempt extends TransactionId {
   /** Whether the peers must be asked as soon as the PREPARE is committed. */
   boolean needsQuery;
 
-  /**
-   * Run once: when the PREPARE arrives, if it is missing, and otherwise when the outcome is known.
-   */
+  /** Each runs once: when the PREPARE arrives, the outcome is known, or the fence is committed. */
   private @Nullable List<Runnable> listeners;
 
   long startNanos;
@@ -99,6 +104,9 @@ final class Attempt extends TransactionId {
   void setPrepare(Prepare newPrepare, int[] peers) {
     prepare = newPrepare;
     submitMicros = newPrepare.submitMicros;
+    contentDigest = newPrepare.contentDigest;
+    prepareFlags = newPrepare.flags;
+    needsKeyRow = newPrepare.getKey() != null;
     votes = peers.length == 0 ? PeerVotes.NONE : new PeerVotes(peers);
     offsets = newPrepare.isCoordinator() ? new long[newPrepare.getStreamCount()] : Vote.NO_OFFSETS;
   }
@@ -108,12 +116,12 @@ final class Attempt extends TransactionId {
   }
 
   boolean isCoordinator() {
-    return prepare != null && prepare.isCoordinator();
+    return (prepareFlags & Prepare.COORDINATOR_FLAG) != 0;
   }
 
   /** Returns whether no vote has left while it is undecided, so that this leader may abort it. */
   boolean isLastVoter() {
-    return !isInherited && !isCoordinator() && getPrepare().hasFlag(Prepare.VOTES_LAST_FLAG);
+    return !isInherited && !isCoordinator() && (prepareFlags & Prepare.VOTES_LAST_FLAG) != 0;
   }
 
   boolean isDecided() {
@@ -139,15 +147,17 @@ final class Attempt extends TransactionId {
     return !isAborted() && votes.allHaveAnyFlag(PeerVotes.SENT_OFFSETS) ? offsets : Vote.NO_OFFSETS;
   }
 
-  boolean needsKeyRow() {
-    return !hasKeyRow && getPrepare().getKey() != null;
+  void setPayloadPosition(long position) {
+    for (PendingWrite write : writes) {
+      write.payloadPosition = position;
+    }
   }
 
   /** Returns whether no further row will name it. */
   boolean hasAllRows() {
     return hasLoggedOutcome
         && isEffective
-        && (isAborted() || (unpublishedCount == 0 && !needsKeyRow()));
+        && (isAborted() || (unpublishedCount == 0 && !needsKeyRow));
   }
 
   /** Records the offset of one of its writes. */
@@ -174,7 +184,7 @@ final class Attempt extends TransactionId {
         pairs[2 * i + 1] = writes[i].offset;
       }
     }
-    return new Vote(value, recoveryNumber, getPrepare().contentDigest, pairs, AbortReason.UNKNOWN);
+    return new Vote(value, recoveryNumber, contentDigest, pairs, AbortReason.UNKNOWN);
   }
 
   void addListener(Runnable listener) {

@@ -9,13 +9,16 @@ import io.tandemlog.server.messages.operation.IdempotencyKey;
 import io.tandemlog.server.messages.operation.Prepare;
 import io.tandemlog.server.messages.operation.TransactionId;
 import io.tandemlog.server.messages.operation.Vote;
+import io.tandemlog.server.partition.state.LiveTransactions;
 import io.tandemlog.server.partition.state.LoggedTransaction;
 import io.tandemlog.server.partition.state.PendingWrite;
 import io.tandemlog.server.partition.state.Rows;
 import io.tandemlog.server.partition.state.StreamOverlay;
 import io.tandemlog.server.partition.state.TransactionResult;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 
 /** Takes attempts from their first row to their outcome, and reports each step that is safe. */
@@ -26,6 +29,10 @@ final class AttemptDriver {
   private final CommitMessages messages;
   private final WritePublisher publisher;
   private final List<Runnable> takeoverCallbacks = new ArrayList<>();
+
+  /** The attempts whose PREPARE is not committed, in order of ordinal. */
+  private final ArrayDeque<Attempt> uncommittedAttempts = new ArrayDeque<>();
+
   private long nextOrdinal;
   private int unresolvedInheritedCount;
 
@@ -61,9 +68,27 @@ final class AttemptDriver {
     addPrepared(attempt, nextOrdinal++, proposal);
     overlay.watermarks.addPrepared(attempt);
     keys.claimKey(attempt);
-    awaitOutcomeRow(attempt);
+    attempt.lastRowEntry = attempt.prepareEntry;
+    uncommittedAttempts.add(attempt);
+    entries.requestSeal();
     // With the votes at hand, a successor can follow in the same entry.
     decideIfPossible(attempt);
+  }
+
+  /** Goes on with the attempts whose PREPARE was in the entry that has just been applied. */
+  void advanceCommittedPrepares() {
+    LiveTransactions transactions = overlay.state.getTransactions();
+    long firstOrdinal = nextOrdinal - uncommittedAttempts.size();
+    Iterator<Attempt> next = uncommittedAttempts.iterator();
+    for (long ordinal = firstOrdinal; ordinal < transactions.getNextOrdinal(); ordinal++) {
+      overlay.prefetcher.addAttempt(next.next());
+    }
+    overlay.prefetcher.loadWithWrites();
+    for (long ordinal = firstOrdinal; ordinal < transactions.getNextOrdinal(); ordinal++) {
+      Attempt attempt = uncommittedAttempts.remove();
+      attempt.setPayloadPosition(transactions.get(ordinal).getPayloadPosition());
+      advanceAttempt(attempt);
+    }
   }
 
   /** Logs a no vote for an attempt that has no row. */
@@ -84,6 +109,7 @@ final class AttemptDriver {
           attempt.isEffective = true;
           onResolved(attempt);
           overlay.removeAttempt(attempt);
+          attempt.runListeners();
         });
     attempt.runListeners();
   }
@@ -130,16 +156,17 @@ final class AttemptDriver {
     attempt.recoveryNumber = logged.getRecoveryNumber();
     attempt.outcome = logged.getOutcome();
     attempt.abortReason = logged.getAbortReason();
-    attempt.hasKeyRow = logged.hasKeyRow();
+    attempt.needsKeyRow &= !logged.hasKeyRow();
     if (!attempt.isAborted()) {
       overlay.resolveWrites(attempt);
+      attempt.setPayloadPosition(logged.getPayloadPosition());
       for (int i = 0; i < attempt.writes.length; i++) {
         attempt.writes[i].offset = logged.getOffset(i);
         if (logged.getOffset(i) != PendingWrite.UNPUBLISHED) {
           attempt.onWritePublished(attempt.writes[i]);
         }
       }
-      if (attempt.needsKeyRow()) {
+      if (attempt.needsKeyRow) {
         keys.claimKey(attempt);
       }
     }
@@ -245,7 +272,7 @@ final class AttemptDriver {
     if (attempt.isCoordinator()
         && attempt.isEffective
         && (attempt.isAborted() || attempt.isComplete())) {
-      if (!attempt.isAborted() && attempt.needsKeyRow()) {
+      if (!attempt.isAborted() && attempt.needsKeyRow) {
         logKey(attempt);
       }
       messages.sendResult(attempt);
@@ -259,7 +286,7 @@ final class AttemptDriver {
     IdempotencyKey key = requireNonNull(attempt.getPrepare().getKey());
     Rows.writeKey(
         entries.addRow(), attempt.ordinal, key, attempt.outcome, attempt.getResultOffsets());
-    attempt.hasKeyRow = true;
+    attempt.needsKeyRow = false;
     attempt.lastRowEntry = entries.getLastNumber();
     entries.whenApplied(() -> keys.releaseKey(attempt));
   }

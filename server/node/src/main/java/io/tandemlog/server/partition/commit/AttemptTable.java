@@ -1,7 +1,7 @@
 package io.tandemlog.server.partition.commit;
 
 import io.tandemlog.server.messages.operation.TransactionId;
-import it.unimi.dsi.fastutil.Hash;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,11 +11,42 @@ import org.jspecify.annotations.Nullable;
 
 /** Attempts by id. The keys are hashes in an array, so that a lookup reads no other attempt. */
 final class AttemptTable {
-  private final Long2ObjectOpenHashMap<Attempt> attemptsByHash =
-      new Long2ObjectOpenHashMap<>(16, Hash.FAST_LOAD_FACTOR);
+  private final SlotMap<Attempt> attemptsByHash = new SlotMap<>();
 
   /** Those whose hash was taken. A client chooses its sequences, and so can cause that. */
   private final Map<TransactionId, Attempt> collisions = new TreeMap<>();
+
+  /** Exposes the slots, so that a prefetch needs no branch on their contents. */
+  @SuppressWarnings("serial")
+  private static final class SlotMap<V> extends Long2ObjectOpenHashMap<V> {
+    SlotMap() {
+      super(16, FAST_LOAD_FACTOR);
+    }
+
+    int getFirstSlot(long hash) {
+      return (int) HashCommon.mix(hash) & mask;
+    }
+
+    long getKey(int slot) {
+      return key[slot];
+    }
+
+    @Nullable V getValue(int slot) {
+      return value[slot];
+    }
+  }
+
+  int getFirstSlot(long clientId, long sequence) {
+    return attemptsByHash.getFirstSlot(hashId(clientId, sequence));
+  }
+
+  long getKey(int slot) {
+    return attemptsByHash.getKey(slot);
+  }
+
+  @Nullable Attempt getAttempt(int slot) {
+    return attemptsByHash.getValue(slot);
+  }
 
   @Nullable Attempt find(TransactionId id) {
     Attempt attempt = attemptsByHash.get(hashId(id));
@@ -50,6 +81,10 @@ final class AttemptTable {
   }
 
   private static long hashId(TransactionId id) {
-    return id.getClientId() + id.getSequence();
+    return hashId(id.getClientId(), id.getSequence());
+  }
+
+  private static long hashId(long clientId, long sequence) {
+    return clientId + sequence;
   }
 }

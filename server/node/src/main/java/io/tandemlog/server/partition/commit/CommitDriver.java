@@ -37,6 +37,7 @@ public final class CommitDriver {
   private final Overlay overlay;
   private final EntryWriter entries;
   private final ClientTable clients;
+  private final PeerWatermarks peerWatermarks;
   private final CommitMessages messages;
   private final AttemptDriver driver;
   private final Admission admission;
@@ -47,11 +48,12 @@ public final class CommitDriver {
       LoopContext context,
       Replica replica,
       PartitionState state,
-      LeaderSettings settings,
+      LeaderServices services,
       PublicationListener listener) {
-    overlay = new Overlay(context, replica, state, settings);
+    overlay = new Overlay(context, replica, state, services);
     entries = overlay.entries;
     clients = state.getClients();
+    peerWatermarks = services.peerWatermarks();
     messages = new CommitMessages(overlay);
     KeyChecker keys = new KeyChecker(overlay);
     driver = new AttemptDriver(overlay, keys, messages, listener);
@@ -91,7 +93,9 @@ public final class CommitDriver {
 
   /** Reports that the oldest proposed entry was applied. */
   public void onEntryApplied() {
-    entries.onEntryApplied();
+    entries.countAppliedEntry();
+    driver.advanceCommittedPrepares();
+    entries.runCallbacks();
     overlay.watermarks.updateLocalWatermark();
     archiver.archiveIfDue();
   }
@@ -103,6 +107,22 @@ public final class CommitDriver {
 
   public void onPeerReset(int nodeId) {
     resolver.onPeerReset(nodeId);
+  }
+
+  /** Adds what {@link #onPrepare} will read to the node's prefetcher. */
+  public void prefetchPrepare(Prepare prepare) {
+    overlay.prefetcher.addPrepare(overlay.attempts, overlay.state.getStreams(), prepare);
+  }
+
+  /** Adds what {@link #onVote} will read to the node's prefetcher. */
+  public void prefetchVote(VoteMessage message) {
+    overlay.prefetcher.addId(
+        overlay.attempts, message.id().getClientId(), message.id().getSequence());
+  }
+
+  /** Reads the client's history, and returns a value that the caller must use. */
+  public long prefetchClient(long clientId) {
+    return clients.prefetchClient(clientId);
   }
 
   /** Handles a PREPARE, whose {@code payload} is valid only during the call. */
@@ -132,14 +152,12 @@ public final class CommitDriver {
 
   public void onVote(VoteMessage message) {
     raiseRecoveryNumber(message.recoveryNumber());
-    if (isCurrent(message)) {
-      overlay.watermarks.raisePeerWatermark(message.sourcePartition(), message.watermark());
-    }
+    peerWatermarks.recordMessage(message);
     Attempt attempt = overlay.findAttempt(message.id());
     if (attempt == null || attempt.stage == Attempt.Stage.AWAITING_PREPARE) {
       onVoteWithoutPrepare(attempt, message);
     } else if (attempt.stage == Attempt.Stage.FENCED) {
-      entries.whenApplied(() -> onVote(message));
+      attempt.addListener(() -> onVote(message));
     } else {
       onVoteForPrepare(attempt, message);
     }
@@ -267,7 +285,7 @@ public final class CommitDriver {
     int peerIndex = attempt.votes.findIndex(peer);
     Vote vote = message.vote();
     boolean isOtherContent =
-        vote.value() != Vote.ABORT && vote.contentDigest() != attempt.getPrepare().contentDigest;
+        vote.value() != Vote.ABORT && vote.contentDigest() != attempt.contentDigest;
     if (peerIndex >= 0 && isCurrent(message)) {
       recordVote(
           attempt,
@@ -323,7 +341,6 @@ public final class CommitDriver {
     if (number > entries.getRecoveryNumber()) {
       overlay.countEvent("commit.recovery_number_raised");
       entries.setRecoveryNumber(number);
-      overlay.watermarks.discardPeerWatermarks();
       overlay.listAttempts().forEach(attempt -> attempt.votes.discardVotes());
       entries.commitEntry(() -> overlay.listAttempts().forEach(resolver::requestQuery));
     }

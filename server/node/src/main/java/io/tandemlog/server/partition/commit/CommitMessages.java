@@ -85,7 +85,7 @@ final class CommitMessages {
   void queryMissingAnswers(Attempt attempt) {
     boolean needsOffsets =
         attempt.isCoordinator()
-            && (attempt.gatewayNodeId != ClusterView.NO_NODE || attempt.needsKeyRow());
+            && (attempt.gatewayNodeId != ClusterView.NO_NODE || attempt.needsKeyRow);
     if (attempt.isAborted() || (attempt.isDecided() && !needsOffsets)) {
       return;
     }

@@ -2,6 +2,8 @@ package io.tandemlog.server.partition.commit;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.util.ReferenceCountUtil;
+import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.LoopScheduler;
 import io.tandemlog.server.kernel.Phase;
@@ -21,6 +23,9 @@ public final class EntryWriter {
   /** How long rows that nobody waits for, such as publications, stay out of the log when idle. */
   private static final long FLUSH_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  /** Above this, copying into a buffer costs far more than allocating it. */
+  private static final int MAX_SPARE_BYTES = 64 << 10;
+
   private final LoopContext context;
   private final Replica replica;
   private final LeaderClock clock;
@@ -34,6 +39,10 @@ public final class EntryWriter {
   private final ArrayWriter rows = new ArrayWriter();
   private @Nullable ByteBuf payload;
   private boolean isOpen;
+
+  // The buffers of the last proposed entry, which the next reuses. The flush timeout releases them.
+  private @Nullable ByteBuf spareOperations;
+  private @Nullable ByteBuf sparePayload;
 
   private int recoveryNumber;
   private long lastNumber;
@@ -81,10 +90,16 @@ public final class EntryWriter {
     int length = records.readableBytes();
     openEntry(length);
     if (payload == null) {
-      payload = context.loop().getAllocator().buffer(Math.max(length, payloadSizeHint));
+      payload = reuseBuffer(sparePayload, Math.max(length, payloadSizeHint));
+      sparePayload = null;
     }
     payload.writeBytes(records, records.readerIndex(), length);
     return rows;
+  }
+
+  /** Logs the open entry in this cycle. */
+  void requestSeal() {
+    sealTask.markReady();
   }
 
   /**
@@ -143,8 +158,12 @@ public final class EntryWriter {
   }
 
   /** Reports that the oldest proposed entry was applied. */
-  void onEntryApplied() {
+  void countAppliedEntry() {
     appliedNumber++;
+  }
+
+  /** Runs the callbacks of the applied entries. */
+  void runCallbacks() {
     while (!waiters.isEmpty() && waiters.element().entryNumber <= appliedNumber) {
       waiters.remove().callback.run();
     }
@@ -159,7 +178,15 @@ public final class EntryWriter {
       }
       unproposedEntries.remove();
       unproposedBytes -= entry.getSize();
-      entry.release();
+      if (isFlushScheduled
+          && entry.payload.capacity() > 0
+          && entry.payload.capacity() <= MAX_SPARE_BYTES) {
+        releaseSpareBuffers();
+        spareOperations = entry.operations;
+        sparePayload = entry.payload;
+      } else {
+        entry.release();
+      }
     }
   }
 
@@ -168,6 +195,20 @@ public final class EntryWriter {
     sealOpenEntry();
     unproposedEntries.forEach(SealedEntry::release);
     unproposedEntries.clear();
+    releaseSpareBuffers();
+  }
+
+  private ByteBuf reuseBuffer(@Nullable ByteBuf spare, int capacity) {
+    return spare == null
+        ? context.loop().getAllocator().buffer(capacity)
+        : Wire.reserveBytes(spare.clear(), capacity);
+  }
+
+  private void releaseSpareBuffers() {
+    ReferenceCountUtil.release(spareOperations);
+    ReferenceCountUtil.release(sparePayload);
+    spareOperations = null;
+    sparePayload = null;
   }
 
   private void openEntry(int addedPayloadBytes) {
@@ -188,6 +229,7 @@ public final class EntryWriter {
 
   private void onFlushTimeout() {
     isFlushScheduled = false;
+    releaseSpareBuffers();
     if (isOpen) {
       sealTask.markReady();
     }
@@ -204,7 +246,8 @@ public final class EntryWriter {
     if (!isOpen) {
       return;
     }
-    ByteBuf operations = context.loop().getAllocator().buffer(Rows.HEADER_BYTES + rows.getSize());
+    ByteBuf operations = reuseBuffer(spareOperations, Rows.HEADER_BYTES + rows.getSize());
+    spareOperations = null;
     long ceiling = clock.takeCeiling();
     Rows.writeHeader(operations, clock.getMicros(), ceiling, recoveryNumber);
     rows.copyTo(operations);

@@ -26,7 +26,10 @@ final class Forgetter {
    * prepared by {@code latestStartNanos}. Those that stay live get an expired deadline.
    */
   void advanceMark(long latestStartNanos) {
-    while (!overlay.recentAttempts.isEmpty()) {
+    for (int count = 0; !overlay.recentAttempts.isEmpty(); count++) {
+      if (count % AttemptPrefetcher.CAPACITY == 0) {
+        overlay.prefetcher.loadFirst(overlay.recentAttempts);
+      }
       Attempt attempt = overlay.recentAttempts.element();
       boolean isOld = latestStartNanos - attempt.startNanos >= 0;
       if (!tryForget(attempt, /* mayLogResult= */ isOld)) {

@@ -94,7 +94,7 @@ final class KeyChecker {
     Attempt holder = claims.get(lookup.hash);
     if (holder != null) {
       IdempotencyKey heldKey = requireNonNull(holder.getPrepare().getKey());
-      if (!holder.hasKeyRow || !Arrays.equals(heldKey.scopedName(), lookup.key.scopedName())) {
+      if (holder.needsKeyRow || !Arrays.equals(heldKey.scopedName(), lookup.key.scopedName())) {
         overlay.countEvent("commit.key_in_use");
         return KEY_IN_USE;
       }

@@ -28,21 +28,23 @@ final class Overlay {
   /** The prepared attempts from the low-water mark on, in order of ordinal. */
   final ArrayDeque<Attempt> recentAttempts = new ArrayDeque<>();
 
-  private final AttemptTable attempts = new AttemptTable();
+  final AttemptTable attempts = new AttemptTable();
+  final AttemptPrefetcher prefetcher;
   private final ArrayReader reader = new ArrayReader();
   private final PendingWrite.Parser writeParser;
   private boolean isClosed;
 
-  Overlay(LoopContext context, Replica replica, PartitionState state, LeaderSettings settings) {
+  Overlay(LoopContext context, Replica replica, PartitionState state, LeaderServices services) {
     this.context = context;
     this.replica = replica;
     this.state = state;
-    this.settings = settings;
+    settings = services.settings();
+    prefetcher = services.prefetcher();
     clock = new LeaderClock(context.cluster(), state.getCeiling());
     entries =
         new EntryWriter(
             context, replica, clock, settings.targetEntryBytes(), state.getRecoveryNumber());
-    watermarks = new Watermarks(state, clock, entries);
+    watermarks = new Watermarks(state, clock, entries, services.peerWatermarks());
     writeParser = new PendingWrite.Parser(state.getStreams());
   }
 

@@ -1,7 +1,6 @@
 package io.tandemlog.server.partition.commit;
 
 import io.tandemlog.server.partition.state.PartitionState;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayDeque;
 
 /**
@@ -14,7 +13,7 @@ final class Watermarks {
   private final PartitionState state;
   private final LeaderClock clock;
   private final EntryWriter entries;
-  private final Int2LongOpenHashMap peerWatermarks = new Int2LongOpenHashMap();
+  private final PeerWatermarks peerWatermarks;
 
   /** In order of proposal, the prepared attempts from the first one that is not durable. */
   private final ArrayDeque<Attempt> unfinished = new ArrayDeque<>();
@@ -22,7 +21,9 @@ final class Watermarks {
   private int compactionSize = MIN_COMPACTION_SIZE;
   private long localWatermark;
 
-  Watermarks(PartitionState state, LeaderClock clock, EntryWriter entries) {
+  Watermarks(
+      PartitionState state, LeaderClock clock, EntryWriter entries, PeerWatermarks peerWatermarks) {
+    this.peerWatermarks = peerWatermarks;
     this.state = state;
     this.clock = clock;
     this.entries = entries;
@@ -55,20 +56,11 @@ final class Watermarks {
     localWatermark = Math.min(limit, state.getCeiling());
   }
 
-  void raisePeerWatermark(int partitionId, long watermark) {
-    if (watermark > peerWatermarks.get(partitionId)) {
-      peerWatermarks.put(partitionId, watermark);
-    }
-  }
-
-  void discardPeerWatermarks() {
-    peerWatermarks.clear();
-  }
-
   /** Returns whether a peer of a committed attempt will never need this partition's vote again. */
   boolean isDurableAtPeer(Attempt attempt, int peerIndex) {
     return attempt.votes.hasAnyFlag(peerIndex, PeerVotes.DURABLE | PeerVotes.VOTED_NO)
-        || attempt.outcome <= peerWatermarks.get(attempt.votes.getPartition(peerIndex));
+        || peerWatermarks.coversTimestamp(
+            attempt.votes.getPartition(peerIndex), entries.getRecoveryNumber(), attempt.outcome);
   }
 
   /**

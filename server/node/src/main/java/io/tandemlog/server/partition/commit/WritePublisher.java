@@ -128,8 +128,7 @@ final class WritePublisher {
       listener.beforeCursorChanges(write.stream, attempt.outcome, write.conditions.cursors());
     }
     write.stream.getOverlay().publishWrite(write);
-    write.payloadPosition =
-        overlay.state.getTransactions().get(attempt.ordinal).getPayloadPosition();
+    overlay.state.announcePublishRow(write.stream);
     Rows.writePublish(entries.addRow(), attempt.ordinal, write);
     attempt.lastRowEntry = entries.getLastNumber();
     attempt.onWritePublished(write);

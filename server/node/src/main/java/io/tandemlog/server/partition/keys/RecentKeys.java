@@ -10,8 +10,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The keys that were logged between two checkpoints, in pooled blocks. Followers only append. The hash
- * index is built by lookups, so only a leader pays for it.
+ * The keys that were logged between two checkpoints, in pooled blocks. Followers only append. The
+ * hash index is built by lookups, so only a leader pays for it.
  */
 @SuppressWarnings("ByteBufferBackingArray") // All blocks are on the heap, and offsets are applied.
 final class RecentKeys {

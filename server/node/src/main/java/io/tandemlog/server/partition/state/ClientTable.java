@@ -48,6 +48,12 @@ public final class ClientTable {
     return clients.containsKey(clientId);
   }
 
+  /** Loads the client's history into the processor's cache, if the caller uses the result. */
+  public long prefetchClient(long clientId) {
+    ClientHistory client = clients.get(clientId);
+    return client == null ? 0 : client.lastSubmitMicros;
+  }
+
   public @Nullable TransactionResult findResult(TransactionId id) {
     ClientHistory client = clients.get(id.getClientId());
     return client == null ? null : client.findResult(id.getSequence());

@@ -14,6 +14,7 @@ import io.tandemlog.server.partition.keys.KeyResult;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 
@@ -23,7 +24,13 @@ import java.util.Set;
  * the entries that are queued, up to the cache's limit of pending loads.
  */
 public final class EntryApplier {
+  /** A follower prefetches for this many bytes of entries at once, about 128 streams. */
+  private static final int PREFETCH_BYTES = 16 << 10;
+
+  private static final int CACHE_LINE_BYTES = 64;
+
   private final PartitionState state;
+  private final StreamPrefetcher prefetcher;
   private final Runnable resumeApply;
   private final ArrayDeque<byte[]> upcomingEntries = new ArrayDeque<>();
   private final ArrayReader input = new ArrayReader();
@@ -38,12 +45,20 @@ public final class EntryApplier {
   /** The number of queued entries whose streams have been loaded for them. */
   private int preloadedEntryCount;
 
-  public EntryApplier(PartitionState state, Runnable resumeApply) {
+  /** The number of queued entries whose streams are in the processor's cache. */
+  private int prefetchedEntryCount;
+
+  /** Keeps the compiler from removing the loads of a prefetch. */
+  @SuppressWarnings("UnusedVariable")
+  private long checksum;
+
+  public EntryApplier(PartitionState state, StreamPrefetcher prefetcher, Runnable resumeApply) {
+    this.prefetcher = prefetcher;
     this.state = state;
     this.resumeApply = resumeApply;
   }
 
-  public void prefetchEntry(byte[] operations) {
+  public void announceEntry(byte[] operations) {
     upcomingEntries.add(operations);
   }
 
@@ -55,17 +70,56 @@ public final class EntryApplier {
       return false;
     }
     dropAnnouncements(operations);
-    resolveStreams(operations, /* isPreload= */ false);
+    if (!state.hasLeader() && prefetchedEntryCount-- == 0) {
+      prefetchEntries(operations);
+    }
+    int announcedCount = resolveStreams(operations, /* isPreload= */ false);
     if (!loadingStreams.isEmpty()) {
       preloadStreams();
       resolved.clear();
       return false;
     }
+    state.publishedStreams.removeElements(0, announcedCount);
     applyRows(operations, payloadPosition);
     preloadedEntryCount = Math.max(0, preloadedEntryCount - 1);
     state.streams.onEntryApplied(resolved.size(), preloadedEntryCount > 0);
     resolved.clear();
     return true;
+  }
+
+  /** A follower applies in bursts, so the misses of many small entries can overlap. */
+  private void prefetchEntries(byte[] operations) {
+    int byteCount = prefetchBytes(operations);
+    prefetchedEntryCount = 0;
+    for (Iterator<byte[]> next = upcomingEntries.iterator();
+        next.hasNext() && byteCount < PREFETCH_BYTES;
+        prefetchedEntryCount++) {
+      byteCount += prefetchBytes(next.next());
+    }
+    addStreamNames(operations);
+    Iterator<byte[]> next = upcomingEntries.iterator();
+    for (int i = 0; i < prefetchedEntryCount; i++) {
+      addStreamNames(next.next());
+    }
+    prefetcher.loadStreams();
+  }
+
+  private int prefetchBytes(byte[] operations) {
+    for (int i = 0; i < operations.length; i += CACHE_LINE_BYTES) {
+      checksum += operations[i];
+    }
+    return operations.length;
+  }
+
+  private void addStreamNames(byte[] operations) {
+    for (openRows(operations); input.isReadable(); ) {
+      int type = input.readByte();
+      int endIndex = input.readVarintAsInt() + input.getIndex();
+      if (type <= Rows.LAST_STREAM_TYPE) {
+        prefetcher.addName(state.streams, input);
+      }
+      input.setIndex(endIndex);
+    }
   }
 
   private void preloadStreams() {
@@ -88,17 +142,25 @@ public final class EntryApplier {
     }
   }
 
-  /** A pass of only lookups lets the processor overlap their cache misses. */
-  private void resolveStreams(byte[] operations, boolean isPreload) {
+  private void openRows(byte[] operations) {
     if (operations[0] != Rows.FORMAT) {
       throw new IllegalStateException(
           "an entry has format " + operations[0] + ", expected " + Rows.FORMAT);
     }
     input.wrap(operations, Rows.HEADER_BYTES);
-    while (input.isReadable()) {
+  }
+
+  /** Returns how many of the streams the leader had announced, which are loaded. */
+  private int resolveStreams(byte[] operations, boolean isPreload) {
+    int announcedCount = 0;
+    for (openRows(operations); input.isReadable(); ) {
       int type = input.readByte();
       int endIndex = input.readVarintAsInt() + input.getIndex();
-      if (type <= Rows.LAST_STREAM_TYPE) {
+      if (type == Rows.PUBLISH && !isPreload && state.hasLeader()) {
+        Stream stream = state.publishedStreams.get(announcedCount++);
+        prefetcher.addStream(stream);
+        resolved.add(stream);
+      } else if (type <= Rows.LAST_STREAM_TYPE) {
         int nameLength = input.readVarintAsInt();
         Stream stream =
             state.streams.getForWrite(operations, input.skipBytes(nameLength), nameLength);
@@ -111,6 +173,8 @@ public final class EntryApplier {
       }
       input.setIndex(endIndex);
     }
+    prefetcher.loadStreams();
+    return announcedCount;
   }
 
   private void onLoadFinished(Stream stream) {

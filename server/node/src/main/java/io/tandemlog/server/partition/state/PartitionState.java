@@ -6,6 +6,7 @@ import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.RecentIndex;
 import io.tandemlog.server.partition.keys.KeyTable;
 import io.tandemlog.server.partition.retention.RetentionIndex;
+import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -34,6 +35,9 @@ public final class PartitionState {
   final List<RetentionRule> legacyRetentionRules = new ArrayList<>();
 
   boolean hasUnstoredTrims;
+
+  /** On a leader, the stream of each PUBLISH row that is not applied yet, in order. */
+  final ObjectArrayList<Stream> publishedStreams = new ObjectArrayList<>();
 
   private PartitionObserver observer = PartitionObserver.NONE;
   private long publishedCount;
@@ -118,8 +122,19 @@ public final class PartitionState {
     return chunk;
   }
 
+  /** Starts or ends a leadership. */
   public void setObserver(PartitionObserver observer) {
     this.observer = observer;
+    publishedStreams.clear();
+  }
+
+  /** Saves the lookup of {@code stream} when the leader's next PUBLISH row is applied. */
+  public void announcePublishRow(Stream stream) {
+    publishedStreams.add(stream);
+  }
+
+  boolean hasLeader() {
+    return !observer.equals(PartitionObserver.NONE);
   }
 
   void appendRecord(Stream stream, long position, int length, long timestamp) {

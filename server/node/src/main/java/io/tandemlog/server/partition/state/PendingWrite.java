@@ -103,6 +103,11 @@ public final class PendingWrite {
     }
   }
 
+  /** Reads a field in each cache line of this object, and of its encoding. */
+  public long prefetchFields() {
+    return offset + heapIndex + encoded[startIndex] + encoded[endIndex - 1];
+  }
+
   public long getProposal() {
     return proposal;
   }

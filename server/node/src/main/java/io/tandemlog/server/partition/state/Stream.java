@@ -167,6 +167,17 @@ public final class Stream extends StreamName {
     skipDistance = isSkipOffset ? 0 : (int) Math.min(lastEntry - skipEntry, Integer.MAX_VALUE);
   }
 
+  /** Reads a field in each cache line of this object. */
+  long prefetchFields() {
+    return hashCode() + changeNumber + otherSubscribers.length;
+  }
+
+  long prefetchReferences() {
+    byte[] name = getBytes();
+    return (name.length == 0 ? 0L : name[name.length - 1])
+        + (overlay == null ? 0 : overlay.prefetchFields());
+  }
+
   long getLastEntry() {
     return lastEntry;
   }

@@ -98,6 +98,10 @@ public final class StreamCache {
             StoreKeys.getTableStart(partitionId, PartitionKeys.STREAM_TABLE + 1));
   }
 
+  StreamTable getTable() {
+    return streams;
+  }
+
   public @Nullable Stream find(StreamName name) {
     return streams.find(name);
   }

@@ -167,6 +167,11 @@ public final class StreamOverlay extends WriteHeap {
     }
   }
 
+  /** Reads a field in each cache line of this object, and of the publication that applies next. */
+  long prefetchFields() {
+    return getPendingCount() + (firstUnapplied == null ? 0 : firstUnapplied.prefetchFields());
+  }
+
   /** Drops the oldest publication, whose row is being applied. */
   void onPublicationApplied() {
     PendingWrite write = requireNonNull(firstUnapplied);

@@ -32,6 +32,11 @@ final class StreamTable {
     }
   }
 
+  /** Returns the stream with which a search for {@code hash} starts. */
+  @Nullable Stream getSlot(int hash) {
+    return slots[hash & getMask()];
+  }
+
   /** Adds a stream whose name is absent. */
   void add(Stream stream) {
     // Each collision reads another stream, which is a cache miss.

@@ -1,0 +1,5 @@
+package io.tandemlog.server.partition.commit;
+
+/** What the commit protocols of all leaders on one node share. */
+public record LeaderServices(
+    LeaderSettings settings, PeerWatermarks peerWatermarks, AttemptPrefetcher prefetcher) {}
