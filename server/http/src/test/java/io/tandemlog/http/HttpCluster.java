@@ -75,6 +75,7 @@ final class HttpCluster implements AutoCloseable {
                       plain.continuityDirectory(),
                       address,
                       plain.scheduler(),
+                      plain.ioThreadCount(),
                       plain.stopTimeout(),
                       plain.storage(),
                       new NodeSettings(

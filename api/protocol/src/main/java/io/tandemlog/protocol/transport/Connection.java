@@ -18,6 +18,9 @@ public interface Connection {
   /** Suggests the limit on unsent output. A low limit lets the writer reorder what it holds. */
   default void setMaxOutputBytes(int maxOutputBytes) {}
 
+  /** Suggests the limit on input that was read and not yet handled. */
+  default void setMaxInputBytes(int maxInputBytes) {}
+
   /** Sets the highest accepted length field. It starts at 64 KiB, which covers a handshake. */
   void setMaxFrameBytes(int maxFrameBytes);
 

@@ -160,6 +160,11 @@ public final class LoopScheduler {
     return load.getUtilization();
   }
 
+  /** Returns the present interval between cycles, which is 0 on an idle node. */
+  public long getCycleIntervalNanos() {
+    return load.getCycleNanos();
+  }
+
   /** Sets the number of sessions that share {@link SchedulerSettings#packetsPerSecond}. */
   public void setSessionCount(int sessionCount) {
     load.setSessionCount(sessionCount);

@@ -63,6 +63,7 @@ final class PeerLink implements ConnectionHandler {
   void start() {
     connection.setHandler(this);
     connection.setMaxOutputBytes(MAX_OUTPUT_BYTES);
+    connection.setMaxInputBytes(layer.settings.laneWindowBytes());
     silenceDetector.start();
     flushTask.markReady();
   }

@@ -39,9 +39,16 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The acceptor and the session layer on real threads and loopback sockets. */
+@ParameterizedClass
+@ValueSource(ints = {0, 2})
 class SocketSessionTest {
+  @Parameter int ioThreadCount;
+
   private static final MessageType<ByteBuf> MESSAGE_TYPE =
       MessageType.ofView(
           MessageId.RAFT,
@@ -215,7 +222,11 @@ class SocketSessionTest {
     assertThatThrownBy(
             () ->
                 new NodeThreads(
-                        first.address, SchedulerSettings.createDefault(), null, failures::add)
+                        first.address,
+                        SchedulerSettings.createDefault(),
+                        ioThreadCount,
+                        null,
+                        failures::add)
                     .close())
         .isInstanceOf(IOException.class)
         .hasMessageContaining("cannot listen on " + first.address);
@@ -282,7 +293,8 @@ class SocketSessionTest {
 
   private final class TestNode {
     final NodeThreads group =
-        new NodeThreads("127.0.0.1:0", SchedulerSettings.createDefault(), null, failures::add);
+        new NodeThreads(
+            "127.0.0.1:0", SchedulerSettings.createDefault(), ioThreadCount, null, failures::add);
     final String address = "127.0.0.1:" + group.getPort();
     final BlockingQueue<byte[]> messages = new LinkedBlockingQueue<>();
     final BlockingQueue<Integer> resetNodeIds = new LinkedBlockingQueue<>();

@@ -46,7 +46,7 @@ class ClientThreadingTest {
   void connect() throws IOException {
     NettyListener listener =
         NettyListener.bind(serverLoop, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-    listener.startAccepting(null, Long.MAX_VALUE, () -> cluster.accept(serverLoop));
+    listener.startAccepting(null, Long.MAX_VALUE, () -> null, () -> cluster.accept(serverLoop));
     client =
         TandemClient.builder()
             .servers("127.0.0.1:" + listener.getPort())

@@ -25,6 +25,8 @@ import picocli.CommandLine.Option;
 /** The options of the {@code server} command. */
 @Command
 final class ServerOptions {
+  private static final int MAX_IO_THREAD_COUNT = 16;
+
   @Option(names = "--config", paramLabel = "FILE", description = "A file of KEY = VALUE lines.")
   @Nullable Path configFile;
 
@@ -93,6 +95,12 @@ final class ServerOptions {
   boolean isInsecure;
 
   @Option(
+      names = "--io-threads",
+      paramLabel = "N",
+      description = "Threads for sockets and TLS. Default: by the number of processors.")
+  @Nullable Long ioThreadCount;
+
+  @Option(
       names = "--memory",
       paramLabel = "SIZE",
       converter = ByteSizes.class,
@@ -138,6 +146,13 @@ final class ServerOptions {
         continuityDirectory,
         listenAddress,
         scheduler.toSettings(),
+        (int)
+            Ranges.selectLong(
+                "--io-threads",
+                ioThreadCount,
+                getDefaultIoThreadCount(tls != null),
+                0,
+                MAX_IO_THREAD_COUNT),
         stopTimeout,
         data.toStorageSettings(heapBytes),
         new NodeSettings(
@@ -202,5 +217,10 @@ final class ServerOptions {
     } catch (IllegalArgumentException e) {
       throw new BadInputException(option + ": " + e.getMessage());
     }
+  }
+
+  /** Leaves two processors to the protocol thread, the log's writer and the workers. */
+  private static int getDefaultIoThreadCount(boolean usesTls) {
+    return Math.clamp(Runtime.getRuntime().availableProcessors() - 2L, 0, usesTls ? 2 : 1);
   }
 }

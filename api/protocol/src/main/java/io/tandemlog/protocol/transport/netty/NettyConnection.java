@@ -18,7 +18,7 @@ import javax.net.ssl.SSLException;
 /** A TCP connection. Writes are gathered, and flushed once at the end of the loop's iteration. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed operation closes the channel.
 final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
-  private static final int DEFAULT_MAX_OUTPUT_BYTES = 2 << 20;
+  static final int DEFAULT_MAX_OUTPUT_BYTES = 2 << 20;
 
   private final NettyEventLoop loop;
   private final Channel channel;
@@ -138,7 +138,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       return;
     }
     try {
-      if (!splitter.feed(input)) {
+      if (splitter.getHandler() instanceof OffloadedConnection.SocketHandler offloaded) {
+        offloaded.onInput(input);
+      } else if (!splitter.feed(input)) {
         closeWithReason("malformed frame");
       }
     } catch (Throwable e) {

@@ -174,6 +174,11 @@ public class NettyEventLoop implements EventLoop, AutoCloseable {
     return 0;
   }
 
+  /** Ends the current pause, or else the next one. May be called on any thread. */
+  final void endPause() {
+    LockSupport.unpark(thread);
+  }
+
   /** Starts a socket callback, and returns false if it must do nothing. */
   final boolean beginCallback() {
     // The first callback after a wait starts the iteration's clock, so the wait is not work.

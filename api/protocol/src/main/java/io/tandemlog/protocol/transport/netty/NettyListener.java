@@ -58,13 +58,19 @@ public final class NettyListener {
    *
    * @param maxOpenCount the limit on open accepted sockets. Further ones are closed at once,
    *     because a busy loop would let them pile up.
+   * @param ioLoops returns the loop for the next socket, or null to keep it on this loop
    * @param handlerFactory is called on the loop
    */
   public void startAccepting(
-      @Nullable TlsContexts tls, long maxOpenCount, Supplier<ConnectionHandler> handlerFactory) {
+      @Nullable TlsContexts tls,
+      long maxOpenCount,
+      Supplier<@Nullable IoLoop> ioLoops,
+      Supplier<ConnectionHandler> handlerFactory) {
     loop.execute(
         () -> {
-          serverChannel.pipeline().addLast(new AcceptHandler(tls, maxOpenCount, handlerFactory));
+          serverChannel
+              .pipeline()
+              .addLast(new AcceptHandler(tls, maxOpenCount, ioLoops, handlerFactory));
           serverChannel.config().setAutoRead(true);
         });
   }
@@ -72,13 +78,18 @@ public final class NettyListener {
   private final class AcceptHandler extends ChannelInboundHandlerAdapter {
     private final @Nullable TlsContexts tls;
     private final long maxOpenCount;
+    private final Supplier<@Nullable IoLoop> ioLoops;
     private final Supplier<ConnectionHandler> handlerFactory;
     private final AtomicInteger openCount = new AtomicInteger();
 
     AcceptHandler(
-        @Nullable TlsContexts tls, long maxOpenCount, Supplier<ConnectionHandler> handlerFactory) {
+        @Nullable TlsContexts tls,
+        long maxOpenCount,
+        Supplier<@Nullable IoLoop> ioLoops,
+        Supplier<ConnectionHandler> handlerFactory) {
       this.tls = tls;
       this.maxOpenCount = maxOpenCount;
+      this.ioLoops = ioLoops;
       this.handlerFactory = handlerFactory;
     }
 
@@ -102,7 +113,16 @@ public final class NettyListener {
       if (tls != null) {
         TlsPipeline.addAcceptingHandlers(channel, tls);
       }
-      loop.execute(() -> NettyConnection.adopt(loop, channel, handlerFactory.get()));
+      loop.execute(() -> adoptChannel(channel));
+    }
+
+    private void adoptChannel(Channel channel) {
+      IoLoop ioLoop = ioLoops.get();
+      if (ioLoop == null) {
+        NettyConnection.adopt(loop, channel, handlerFactory.get());
+      } else {
+        NettyConnection.adopt(ioLoop, channel, ioLoop.offload(handlerFactory.get()));
+      }
     }
 
     @Override

@@ -33,6 +33,7 @@ public final class NodeThreads implements AutoCloseable {
   public NodeThreads(
       String listenAddress,
       SchedulerSettings scheduler,
+      int ioThreadCount,
       @Nullable TlsContexts tls,
       Consumer<Throwable> failureHandler)
       throws IOException {
@@ -46,7 +47,8 @@ public final class NodeThreads implements AutoCloseable {
     this.tls = tls;
     this.failureHandler = failureHandler;
     workers = new Workers(this::fail);
-    loop = new ThreadedLoop(scheduler, tls, workers, this::fail);
+    loop = new ThreadedLoop(scheduler, ioThreadCount, tls, workers, this::fail);
+    loop.ioThreads.start();
     loop.startThread();
     try {
       listener = NettyListener.bind(loop, resolved);
@@ -66,13 +68,15 @@ public final class NodeThreads implements AutoCloseable {
 
   /** {@code handlerFactory} is called on the loop for each connection. */
   public void startAccepting(Supplier<ConnectionHandler> handlerFactory) {
-    listener.startAccepting(tls, descriptors.getMaxAcceptedCount(), handlerFactory);
+    listener.startAccepting(
+        tls, descriptors.getMaxAcceptedCount(), loop.ioThreads::selectLoop, handlerFactory);
   }
 
   /** Stops every thread after its running task, and returns whether this is the first such call. */
   public boolean abort() {
     workers.abort();
     loop.abort();
+    loop.ioThreads.abort();
     return !isAborted.getAndSet(true);
   }
 
@@ -80,6 +84,7 @@ public final class NodeThreads implements AutoCloseable {
   @Override
   public void close() {
     loop.close();
+    loop.ioThreads.close();
     workers.close();
   }
 

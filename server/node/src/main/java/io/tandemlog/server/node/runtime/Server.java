@@ -150,6 +150,7 @@ public final class Server implements AutoCloseable {
         new NodeThreads(
             settings.listenAddress(),
             settings.scheduler(),
+            settings.ioThreadCount(),
             tls,
             failure -> {
               handleFailure(failure);

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param continuityDirectory a directory on a memory file system
  * @param listenAddress the HOST:PORT for clients and peers
+ * @param ioThreadCount the threads for sockets and TLS; with 0 the protocol thread does that work
  * @param stopTimeout how long a graceful stop may take to hand over leadership
  * @param tls the files that secure every connection, or null for no TLS
  */
@@ -23,6 +24,7 @@ public record ServerSettings(
     Path continuityDirectory,
     String listenAddress,
     SchedulerSettings scheduler,
+    int ioThreadCount,
     Duration stopTimeout,
     StorageSettings storage,
     NodeSettings node,
@@ -39,6 +41,7 @@ public record ServerSettings(
         ContinuityFile.DEFAULT_DIRECTORY,
         address,
         SchedulerSettings.createDefault(),
+        /* ioThreadCount= */ 1,
         DEFAULT_STOP_TIMEOUT,
         StorageSettings.forMemory(memoryBytes),
         NodeSettings.createDefault(address, joinAddresses, "", memoryBytes),

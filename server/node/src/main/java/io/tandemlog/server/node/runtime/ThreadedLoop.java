@@ -1,6 +1,7 @@
 package io.tandemlog.server.node.runtime;
 
 import io.tandemlog.protocol.transport.ConnectionHandler;
+import io.tandemlog.protocol.transport.netty.IoLoop;
 import io.tandemlog.protocol.transport.netty.NettyEventLoop;
 import io.tandemlog.protocol.transport.netty.TlsContexts;
 import io.tandemlog.server.kernel.LoopScheduler;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The production {@link NodeLoop}. */
 final class ThreadedLoop extends NettyEventLoop implements NodeLoop, LoopScheduler.Runner {
+  final IoThreads ioThreads;
+
   private final LoopScheduler scheduler;
   private final Workers workers;
   private final Executor executor = this::execute;
@@ -24,11 +27,13 @@ final class ThreadedLoop extends NettyEventLoop implements NodeLoop, LoopSchedul
 
   ThreadedLoop(
       SchedulerSettings settings,
+      int ioThreadCount,
       @Nullable TlsContexts tls,
       Workers workers,
       Consumer<Throwable> failureHandler) {
     super("tandem-protocol", failureHandler);
     scheduler = new LoopScheduler(this, settings);
+    ioThreads = new IoThreads(ioThreadCount, this, failureHandler);
     this.workers = workers;
     this.tls = tls;
   }
@@ -64,12 +69,19 @@ final class ThreadedLoop extends NettyEventLoop implements NodeLoop, LoopSchedul
 
   @Override
   protected long runDeferredTasks() {
-    return scheduler.finishCycle();
+    long pauseNanos = scheduler.finishCycle();
+    ioThreads.onCycleEnded(scheduler.getCycleIntervalNanos());
+    return pauseNanos;
   }
 
   @Override
   public void connect(String address, ConnectionHandler handler) {
-    connect(address, tls, handler);
+    IoLoop ioLoop = ioThreads.selectLoop();
+    if (ioLoop == null) {
+      connect(address, tls, handler);
+    } else {
+      ioLoop.connect(address, tls, ioLoop.offload(handler));
+    }
   }
 
   @Override
