@@ -21,7 +21,12 @@ from tandemlog import Client, CommitResult, ErrorCode, TandemError, Transaction
 STREAMS = [*(f"agent-{index}" for index in range(20)), "{tenant}-a", "{tenant}-b", "{", "{}"]
 COUNTER = "counter"
 DELETED = "deleted"
-SERVER_OPTIONS = ["--segment-size=1MiB", "--checkpoint-interval=1s", "--http-listen=off"]
+SERVER_OPTIONS = [
+    "--memory=256MiB",
+    "--segment-size=1MiB",
+    "--checkpoint-interval=1s",
+    "--http-listen=off",
+]
 
 
 @dataclass
@@ -123,7 +128,13 @@ async def write_data(directory: Path, rate: float, seconds: float) -> None:
     nodes = start_nodes(TANDEM_COMMAND, directory, addresses)
     try:
         run_tandem(
-            "cluster", "init", "--servers", addresses[0], "--partitions=6", "--expected-nodes=3"
+            "cluster",
+            "init",
+            "--servers",
+            addresses[0],
+            "--partitions=6",
+            "--expected-nodes=3",
+            "--timeout=60",
         )
         await run_until_paused(load, clients[0], nodes, rate, seconds)
     finally:

@@ -65,6 +65,9 @@ public final class Agent {
     private final AtomicBoolean hasEnded = new AtomicBoolean();
     private final CompletableFuture<Follow> follow = new CompletableFuture<>();
 
+    /** Keeps the replies in order while they wait for space in the submission buffer. */
+    private CompletableFuture<Void> lastSubmission = CompletableFuture.completedFuture(null);
+
     InputHandler(long epoch) {
       this.epoch = epoch;
     }
@@ -89,10 +92,13 @@ public final class Agent {
             responder.apply(input.getText()).getBytes(UTF_8),
             Map.of(IN_REPLY_TO_HEADER, Long.toString(input.getOffset())));
       }
-      var unused =
-          client
-              .commit(reply.build())
-              .whenComplete(
+      Transaction transaction = reply.build();
+      lastSubmission =
+          lastSubmission.thenCompose(unused -> client.whenWritable()).thenRun(() -> submitReply(transaction));
+    }
+
+    private void submitReply(Transaction reply) {
+      var unused = client.commit(reply).whenComplete(
                   (result, error) -> {
                     if (error == null || hasCode(error, ErrorCode.STREAM_DELETED)) {
                       follow.join().request(1);
