@@ -7,6 +7,7 @@ directories, the archive has `transactions.jsonl`: what was submitted, and what 
 import argparse
 import asyncio
 import json
+import os
 import random
 import signal
 import subprocess
@@ -92,18 +93,13 @@ def start_nodes(
     command: str, directory: Path, addresses: list[str]
 ) -> list[subprocess.Popen[bytes]]:
     options = [f"--join={','.join(addresses)}", *SERVER_OPTIONS]
-    return [
-        subprocess.Popen(
-            [
-                command,
-                "server",
-                f"--data-dir={directory}/node-{index}",
-                f"--listen={address}",
-                *options,
-            ]
-        )
-        for index, address in enumerate(addresses)
-    ]
+    # The default heap is a share of the machine's memory, which a node touches before it listens.
+    environment = {**os.environ, "TANDEM_JAVA_OPTS": "-Xms512m -Xmx512m"}
+    nodes = []
+    for index, address in enumerate(addresses):
+        arguments = [f"--data-dir={directory}/node-{index}", f"--listen={address}", *options]
+        nodes.append(subprocess.Popen([command, "server", *arguments], env=environment))
+    return nodes
 
 
 async def run_until_paused(

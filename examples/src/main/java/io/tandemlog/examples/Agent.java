@@ -94,11 +94,16 @@ public final class Agent {
       }
       Transaction transaction = reply.build();
       lastSubmission =
-          lastSubmission.thenCompose(unused -> client.whenWritable()).thenRun(() -> submitReply(transaction));
+          lastSubmission
+              .thenCompose(unused -> client.whenWritable())
+              .thenRun(() -> submitReply(transaction));
     }
 
     private void submitReply(Transaction reply) {
-      var unused = client.commit(reply).whenComplete(
+      var unused =
+          client
+              .commit(reply)
+              .whenComplete(
                   (result, error) -> {
                     if (error == null || hasCode(error, ErrorCode.STREAM_DELETED)) {
                       follow.join().request(1);
