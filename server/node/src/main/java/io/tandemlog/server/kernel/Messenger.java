@@ -60,9 +60,12 @@ public interface Messenger {
   /** Handles one type of message. */
   interface Handler<M> {
     /**
-     * A buffer in {@code message} is valid until this returns, and its reader index need not be 0.
+     * A buffer in {@code message} stays valid until {@link #onBatchEnd}, but its indexes change.
      */
     void onMessage(int sourceNodeId, int target, M message);
+
+    /** Follows each run of consecutive messages of this type, before anything else happens. */
+    default void onBatchEnd() {}
   }
 
   /** Receives session events. */

@@ -7,7 +7,9 @@ import io.netty.buffer.ByteBuf;
  */
 final class BatchSizer {
   private static final int MIN_BATCH_BYTES = 512;
-  private static final int MAX_BATCH_BYTES = 256 << 10;
+
+  /** A larger buffer would have to be read again, to cut it into frames. */
+  private static final int MAX_BATCH_BYTES = PeerFrames.MAX_BODY_BYTES;
 
   private int largeMessageBytes;
   private int batchBytes;

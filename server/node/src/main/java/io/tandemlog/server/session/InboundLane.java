@@ -89,13 +89,17 @@ final class InboundLane {
   private void handleMessages(ByteBuf messages) {
     // A reset must precede the messages that were sent after the loss.
     layer.runEvents();
-    while (!isClosed && messages.isReadable()) {
-      int messageBytes = readMessageBytes(messages);
-      if (messageBytes > messages.readableBytes()) {
-        throw new MalformedFrameException(
-            "message of " + messageBytes + " bytes extends past its frame");
+    try {
+      while (!isClosed && messages.isReadable()) {
+        int messageBytes = readMessageBytes(messages);
+        if (messageBytes > messages.readableBytes()) {
+          throw new MalformedFrameException(
+              "message of " + messageBytes + " bytes extends past its frame");
+        }
+        layer.handlers.handleNextMessage(nodeId, messages);
       }
-      layer.handlers.handleNextMessage(nodeId, messages);
+    } finally {
+      layer.handlers.endBatch();
     }
   }
 

@@ -37,6 +37,8 @@ final class LocalMessages {
         while (messages.isReadable()) {
           layer.handlers.handleNextMessage(outbox.nodeId, messages);
         }
+        layer.handlers.endBatch();
+        messages.clear();
         outbox.recordRead(byteCount);
         remainingBytes -= byteCount;
       }

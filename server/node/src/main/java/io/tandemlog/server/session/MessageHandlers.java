@@ -18,11 +18,16 @@ import org.slf4j.LoggerFactory;
 final class MessageHandlers {
   private static final Logger LOGGER = LoggerFactory.getLogger(MessageHandlers.class);
 
+  private static final int NO_BATCH = -1;
+
   private final SessionLayer layer;
   private final @Nullable Registration<?>[] registrations =
       new Registration<?>[MessageId.CODE_COUNT];
 
   private boolean isRegistrationComplete;
+
+  /** The type of the messages that were handled since the last {@link #endBatch}. */
+  private int batchCode = NO_BATCH;
 
   private record Registration<M>(
       MessageType<M> type, Decoder<M> decoder, Messenger.Handler<M> handler, boolean isLocal) {
@@ -61,7 +66,8 @@ final class MessageHandlers {
   }
 
   /**
-   * Consumes one whole message from {@code messages}.
+   * Consumes one whole message from {@code messages}. The caller calls {@link #endBatch} after the
+   * last.
    *
    * @throws MalformedFrameException if a peer's message cannot be decoded
    */
@@ -71,6 +77,10 @@ final class MessageHandlers {
     int limitIndex = messages.writerIndex();
     int code = messages.getUnsignedByte(startIndex + PeerFrames.MESSAGE_TYPE_OFFSET);
     int target = messages.getInt(startIndex + PeerFrames.MESSAGE_TARGET_OFFSET);
+    if (code != batchCode) {
+      endBatch();
+      batchCode = code;
+    }
     messages.setIndex(startIndex + PeerFrames.MESSAGE_HEADER_BYTES, endIndex);
     Registration<?> registration = registrations[code];
     try {
@@ -85,10 +95,26 @@ final class MessageHandlers {
     } catch (MalformedMessageException e) {
       throw createRejection(code, sourceNodeId, e);
     } catch (MalformedFrameException e) {
-      // The message was decoded, so this is a defect. The transport must not take it for bad input.
-      throw new IllegalStateException("the handler of message type " + code + " failed", e);
+      throw createDefect(code, e);
     }
     messages.setIndex(endIndex, limitIndex);
+  }
+
+  void endBatch() {
+    Registration<?> registration = batchCode == NO_BATCH ? null : registrations[batchCode];
+    batchCode = NO_BATCH;
+    if (registration != null) {
+      try {
+        registration.handler.onBatchEnd();
+      } catch (MalformedFrameException e) {
+        throw createDefect(registration.type.getId().getCode(), e);
+      }
+    }
+  }
+
+  /** The message was decoded, so the transport must not take {@code cause} for bad input. */
+  private static RuntimeException createDefect(int code, MalformedFrameException cause) {
+    return new IllegalStateException("the handler of message type " + code + " failed", cause);
   }
 
   private RuntimeException createRejection(

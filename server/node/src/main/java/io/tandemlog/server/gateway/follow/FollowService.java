@@ -44,7 +44,7 @@ public final class FollowService {
 
     catchUp = new CatchUpScheduler(context, upstream, outputMonitor);
     Messenger messenger = context.messenger();
-    messenger.register(LiveRecord.TYPE, (source, _, live) -> onLiveRecord(source, live));
+    messenger.register(LiveRecord.TYPE, new LiveRecordBatch(this));
 
     messenger.register(TailChange.TYPE, (source, _, change) -> onTail(source, change));
     messenger.register(LagQuery.TYPE, (source, _, query) -> onLagQuery(source, query));
@@ -117,16 +117,21 @@ public final class FollowService {
     return subscription;
   }
 
-  private void onLiveRecord(int sourceNodeId, LiveRecord live) {
-    Subscription subscription =
-        findOrUnsubscribe(sourceNodeId, live.getPartitionId(), live.getName());
-    if (subscription == null || !subscription.acceptEpoch(live.getEpoch())) {
+  /** Returns the subscription that a lookup for {@code live} examines first, without reading it. */
+  @Nullable StreamName guessSubscription(LiveRecord live) {
+    PartitionSubscriptions subscriptions = subscriptionsByPartition.get(live.partitionId());
+    return subscriptions == null ? null : subscriptions.getSlot(live.name());
+  }
+
+  void deliverLiveRecord(int sourceNodeId, LiveRecord live) {
+    Subscription subscription = findOrUnsubscribe(sourceNodeId, live.partitionId(), live.name());
+    if (subscription == null || !subscription.acceptEpoch(live.epoch())) {
       return;
     }
-    long offset = live.getOffset();
-    ByteBuf record = live.getStoredRecord();
+    long offset = live.offset();
+    ByteBuf record = live.selectStoredRecord();
     for (Follow follow = subscription.firstFollow; follow != null; follow = follow.next) {
-      follow.owner.offerRecord(follow, offset, live.getTimestamp(), record, record.readableBytes());
+      follow.owner.offerRecord(follow, offset, live.timestamp(), record, record.readableBytes());
     }
     subscription.updateTail(offset + 1, false);
   }

@@ -5,12 +5,11 @@ import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MalformedMessageException;
 import io.tandemlog.server.messages.FollowMessages;
 import io.tandemlog.server.messages.FollowMessages.Tail;
+import io.tandemlog.server.messages.NameTable;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.UpstreamRequest;
 import io.tandemlog.server.messages.UpstreamRequests;
-import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.objects.ObjectArrayFIFOQueue;
-import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +25,7 @@ final class PartitionSubscriptions {
   private final LoopContext context;
   private final UpstreamRequests upstream;
   private final int partitionId;
-  private final ObjectOpenHashSet<Subscription> subscriptions =
-      new ObjectOpenHashSet<>(2, Hash.FAST_LOAD_FACTOR);
+  private final NameTable<Subscription> subscriptions = new NameTable<>();
 
   /** May hold subscriptions that have ended since. */
   private final ObjectArrayFIFOQueue<Subscription> unsent = new ObjectArrayFIFOQueue<>();
@@ -46,11 +44,15 @@ final class PartitionSubscriptions {
   }
 
   @Nullable Subscription find(StreamName name) {
-    return subscriptions.get(name);
+    return subscriptions.find(name);
+  }
+
+  @Nullable StreamName getSlot(StreamName name) {
+    return subscriptions.getSlot(name.hashCode());
   }
 
   boolean isEmpty() {
-    return subscriptions.isEmpty();
+    return subscriptions.getSize() == 0;
   }
 
   /** Adds a subscription. The caller links a follow to it in the same task. */
@@ -65,9 +67,9 @@ final class PartitionSubscriptions {
 
   void remove(Subscription subscription) {
     subscriptions.remove(subscription);
-    if (subscriptions.isEmpty()) {
+    if (isEmpty()) {
       cancelRequests();
-    } else if (unsent.size() > 2 * subscriptions.size() + MAX_BATCH_SIZE) {
+    } else if (unsent.size() > 2 * subscriptions.getSize() + MAX_BATCH_SIZE) {
       for (int remaining = unsent.size(); remaining > 0; remaining--) {
         Subscription queued = unsent.dequeue();
         if (!queued.isEnded()) {
@@ -81,14 +83,14 @@ final class PartitionSubscriptions {
     int epoch = context.cluster().getHistoryEpoch(partitionId);
     if (epoch != historyEpoch) {
       historyEpoch = epoch;
-      List.copyOf(subscriptions).forEach(Subscription::discardHistory);
+      subscriptions.toList().forEach(Subscription::discardHistory);
     }
   }
 
   /** Sends every subscription again. */
   void resubscribeStreams() {
     cancelRequests();
-    subscriptions.forEach(unsent::enqueue);
+    subscriptions.toList().forEach(unsent::enqueue);
     deferSend();
   }
 

@@ -223,7 +223,7 @@ public final class LivePublisher {
   /** Drops a node's subscriptions. Until it has, the node is sent nothing. */
   private final class Sweep {
     private final int nodeId;
-    private Stream @Nullable [] snapshot;
+    private @Nullable List<Stream> snapshot;
     private int nextIndex;
 
     Sweep(int nodeId) {
@@ -235,10 +235,10 @@ public final class LivePublisher {
       if (snapshot == null) {
         snapshot = streams.copyStreams();
       }
-      for (int i = 0; i < maxCount && nextIndex < snapshot.length && !isClosed; i++) {
-        removeSubscriber(snapshot[nextIndex++], nodeId);
+      for (int i = 0; i < maxCount && nextIndex < snapshot.size() && !isClosed; i++) {
+        removeSubscriber(snapshot.get(nextIndex++), nodeId);
       }
-      if (nextIndex < snapshot.length && !isClosed) {
+      if (nextIndex < snapshot.size() && !isClosed) {
         return true;
       }
       sweepsByNode.remove(nodeId, this);

@@ -5,6 +5,7 @@ import io.tandemlog.server.kernel.LoopScheduler;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.kernel.StoreKeys;
+import io.tandemlog.server.messages.NameTable;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.operation.CursorChange;
 import io.tandemlog.server.partition.index.PartitionKeys;
@@ -45,7 +46,7 @@ public final class StreamCache {
   private final NodeLoop loop;
   private final KeyValueStore store;
   private final LongSupplier capacityBytes;
-  private final StreamTable streams = new StreamTable();
+  private final NameTable<Stream> streams = new NameTable<>();
   private final ArrayDeque<Stream> evictionOrder = new ArrayDeque<>();
   private final ObjectArrayFIFOQueue<Load> writeLoads = new ObjectArrayFIFOQueue<>();
   private final ObjectArrayFIFOQueue<Load> readLoads = new ObjectArrayFIFOQueue<>();
@@ -98,7 +99,7 @@ public final class StreamCache {
             StoreKeys.getTableStart(partitionId, PartitionKeys.STREAM_TABLE + 1));
   }
 
-  StreamTable getTable() {
+  NameTable<Stream> getTable() {
     return streams;
   }
 
@@ -308,15 +309,13 @@ public final class StreamCache {
   }
 
   /** Returns all streams in memory. It reads none of them, so it is fast. */
-  public Stream[] copyStreams() {
-    return streams.toArray();
+  public List<Stream> copyStreams() {
+    return streams.toList();
   }
 
   /** Returns a copy of the set of streams that have subscribers. */
   public List<Stream> listSubscribed() {
-    return Arrays.stream(streams.toArray())
-        .filter(stream -> stream.getSubscriberCount() > 0)
-        .toList();
+    return streams.toList().stream().filter(stream -> stream.getSubscriberCount() > 0).toList();
   }
 
   public void close() {

@@ -2,6 +2,7 @@ package io.tandemlog.server.partition.state;
 
 import io.tandemlog.protocol.Names;
 import io.tandemlog.server.messages.ArrayReader;
+import io.tandemlog.server.messages.NameTable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,9 +13,12 @@ import org.jspecify.annotations.Nullable;
 public final class StreamPrefetcher {
   private static final int CAPACITY = 128;
 
-  private final @Nullable StreamTable[] tables = new StreamTable[CAPACITY];
+  private final @Nullable NameTable<?>[] tables = new NameTable<?>[CAPACITY];
   private final int[] hashes = new int[CAPACITY];
-  private final @Nullable Stream[] streams = new Stream[CAPACITY];
+
+  /** A store into an array of a subclass would read the element, to check its class. */
+  private final @Nullable Object[] streams = new Object[CAPACITY];
+
   private int count;
 
   /** Keeps the compiler from removing the loads. */
@@ -42,20 +46,20 @@ public final class StreamPrefetcher {
   public void loadStreams() {
     long sum = 0;
     for (int i = 0; i < count; i++) {
-      StreamTable table = tables[i];
+      NameTable<?> table = tables[i];
       if (table != null) {
         streams[i] = table.getSlot(hashes[i]);
       }
     }
     for (int i = 0; i < count; i++) {
-      Stream stream = streams[i];
+      Stream stream = (Stream) streams[i];
       sum += stream == null ? 0 : stream.prefetchFields();
     }
     for (int i = 0; i < count; i++) {
-      Stream stream = streams[i];
-      StreamTable table = tables[i];
+      Stream stream = (Stream) streams[i];
+      NameTable<?> table = tables[i];
       if (stream != null && table != null && stream.hashCode() != hashes[i]) {
-        stream = table.getSlot(hashes[i] + 1);
+        stream = (Stream) table.getSlot(hashes[i] + 1);
       }
       sum += stream == null ? 0 : stream.prefetchFields() + stream.prefetchReferences();
       streams[i] = null;

@@ -1,23 +1,24 @@
-package io.tandemlog.server.partition.state;
+package io.tandemlog.server.messages;
 
-import io.tandemlog.server.messages.StreamName;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A hash set of streams with linear probing, which finds a name inside any array. */
-final class StreamTable {
+/** A hash set of per-stream states with linear probing, which finds a name inside any array. */
+public final class NameTable<S extends StreamName> {
   private static final int MIN_SLOT_COUNT = 8;
 
-  private @Nullable Stream[] slots = new Stream[MIN_SLOT_COUNT];
+  private @Nullable S[] slots = createSlots(MIN_SLOT_COUNT);
   private int size;
 
-  @Nullable Stream find(StreamName name) {
+  public @Nullable S find(StreamName name) {
     return find(name.getBytes(), 0, name.getBytes().length, name.hashCode());
   }
 
-  @Nullable Stream find(byte[] array, int nameIndex, int nameLength, int hash) {
+  public @Nullable S find(byte[] array, int nameIndex, int nameLength, int hash) {
     for (int i = hash & getMask(); ; i = (i + 1) & getMask()) {
-      Stream stream = slots[i];
+      S stream = slots[i];
       if (stream == null
           || (stream.hashCode() == hash
               && Arrays.equals(
@@ -33,12 +34,12 @@ final class StreamTable {
   }
 
   /** Returns the stream with which a search for {@code hash} starts. */
-  @Nullable Stream getSlot(int hash) {
+  public @Nullable S getSlot(int hash) {
     return slots[hash & getMask()];
   }
 
   /** Adds a stream whose name is absent. */
-  void add(Stream stream) {
+  public void add(S stream) {
     // Each collision reads another stream, which is a cache miss.
     if (++size > slots.length / 3) {
       resize(2 * slots.length);
@@ -48,7 +49,7 @@ final class StreamTable {
 
   /** Removes this instance, if it is present. */
   @SuppressWarnings("ReferenceEquality")
-  void remove(Stream stream) {
+  public void remove(S stream) {
     int gap = stream.hashCode() & getMask();
     for (; slots[gap] != stream; gap = (gap + 1) & getMask()) {
       if (slots[gap] == null) {
@@ -56,7 +57,7 @@ final class StreamTable {
       }
     }
     for (int i = (gap + 1) & getMask(); ; i = (i + 1) & getMask()) {
-      Stream next = slots[i];
+      S next = slots[i];
       if (next == null) {
         break;
       }
@@ -71,29 +72,32 @@ final class StreamTable {
     }
   }
 
-  /** Returns all streams. It reads none of them. */
-  Stream[] toArray() {
-    Stream[] streams = new Stream[size];
-    int count = 0;
-    for (Stream stream : slots) {
+  /** Returns all elements. It reads none of them. */
+  public List<S> toList() {
+    List<S> streams = new ArrayList<>(size);
+    for (S stream : slots) {
       if (stream != null) {
-        streams[count++] = stream;
+        streams.add(stream);
       }
     }
     return streams;
   }
 
+  public int getSize() {
+    return size;
+  }
+
   private void resize(int slotCount) {
-    @Nullable Stream[] oldSlots = slots;
-    slots = new Stream[slotCount];
-    for (Stream stream : oldSlots) {
+    @Nullable S[] oldSlots = slots;
+    slots = createSlots(slotCount);
+    for (S stream : oldSlots) {
       if (stream != null) {
         insert(stream);
       }
     }
   }
 
-  private void insert(Stream stream) {
+  private void insert(S stream) {
     int i = stream.hashCode() & getMask();
     while (slots[i] != null) {
       i = (i + 1) & getMask();
@@ -103,5 +107,10 @@ final class StreamTable {
 
   private int getMask() {
     return slots.length - 1;
+  }
+
+  @SuppressWarnings("unchecked")
+  private @Nullable S[] createSlots(int slotCount) {
+    return (@Nullable S[]) new StreamName[slotCount];
   }
 }
