@@ -1,4 +1,4 @@
-/** The operations in a partition's log, and their encoding. */
+/** The messages of the commit protocol, and the parts of them that partitions log. */
 @NullMarked
 package io.tandemlog.server.messages.operation;
 

@@ -22,9 +22,6 @@ import io.tandemlog.server.partition.state.TransactionResult;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +47,6 @@ final class Admission {
   private final KeyChecker keys;
   private final AttemptDriver driver;
   private final LoopScheduler.Task resumeTask;
-  private final Map<Attempt, Candidate> heldCandidates = new HashMap<>();
 
   /** Held candidates to examine again. With a queue, a long chain needs no recursion. */
   private final ArrayDeque<Candidate> resumedCandidates = new ArrayDeque<>();
@@ -63,7 +59,7 @@ final class Admission {
   private boolean isDiskFull;
 
   /** A PREPARE that is not executed yet. Running it has it examined again. */
-  private final class Candidate implements Runnable {
+  final class Candidate implements Runnable {
     final Attempt attempt;
     final long seenTimestamp;
     ByteBuf payload;
@@ -147,7 +143,7 @@ final class Admission {
 
   /** Fences a held attempt that still waits for another partition, to free its other streams. */
   void onHoldTimeout(Attempt attempt) {
-    Candidate candidate = requireNonNull(heldCandidates.get(attempt));
+    Candidate candidate = requireNonNull(attempt.candidate);
     if (candidate.isPredecessorUndecided() || candidate.isVoteMissing()) {
       overlay.countEvent("commit.hold_timed_out");
       endHold(candidate);
@@ -169,9 +165,12 @@ final class Admission {
   }
 
   void close() {
-    for (Candidate candidate : List.copyOf(heldCandidates.values())) {
-      endHold(candidate);
-      candidate.payload.release();
+    for (Attempt attempt : overlay.listAttempts()) {
+      Candidate candidate = attempt.candidate;
+      if (candidate != null) {
+        endHold(candidate);
+        candidate.payload.release();
+      }
     }
   }
 
@@ -245,7 +244,7 @@ final class Admission {
     ByteBuf payload = candidate.payload;
     candidate.payload =
         context.loop().getAllocator().buffer(payload.readableBytes()).writeBytes(payload);
-    heldCandidates.put(attempt, candidate);
+    attempt.candidate = candidate;
     heldBytes += candidate.getHeapBytes();
     for (PendingWrite write : attempt.writes) {
       streams.pinForWrite(write.stream);
@@ -262,7 +261,7 @@ final class Admission {
 
   /** Reports that a held attempt has received a vote. */
   void onVote(Attempt attempt) {
-    Candidate candidate = heldCandidates.get(attempt);
+    Candidate candidate = attempt.candidate;
     if (candidate != null && candidate.awaitsVote) {
       candidate.run();
     }
@@ -283,7 +282,7 @@ final class Admission {
 
   /** The caller releases the payload. */
   private void endHold(Candidate candidate) {
-    heldCandidates.remove(candidate.attempt);
+    candidate.attempt.candidate = null;
     heldBytes -= candidate.getHeapBytes();
     overlay.timeouts.cancelDeadline(candidate.attempt);
     for (PendingWrite write : candidate.attempt.writes) {
@@ -294,7 +293,7 @@ final class Admission {
   private void executePrepare(Candidate candidate) {
     Attempt attempt = candidate.attempt;
     if (candidate.awaitsVote
-        && overlay.getNanos() - attempt.startNanos < Timeouts.LATE_VOTE_NANOS / 2) {
+        && overlay.getNanos() - attempt.startNanos < Timeouts.LATE_VOTE_NANOS) {
       lateCoordinators.clear(attempt.votes.getPartition(0));
     }
     if (candidate.predecessor != null && !candidate.predecessor.isAborted()) {

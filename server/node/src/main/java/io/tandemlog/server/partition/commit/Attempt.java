@@ -77,7 +77,6 @@ final class Attempt extends TransactionId {
 
   boolean isPrepareRepeated;
   boolean isVoteSent;
-  boolean hasAskedForDurability;
 
   /** Whether the peers were sent the abort, or a participant's offsets. */
   boolean isEndReported;
@@ -88,7 +87,11 @@ final class Attempt extends TransactionId {
   /** Each runs once: when the PREPARE arrives, the outcome is known, or the fence is committed. */
   private @Nullable List<Runnable> listeners;
 
+  /** What {@link Admission} keeps while the attempt is held. */
+  Admission.@Nullable Candidate candidate;
+
   long startNanos;
+  long prepareCommitNanos;
   long nextQueryNanos;
 
   /** Whether the low-water mark has passed it, so that only a MARK row keeps it live. */

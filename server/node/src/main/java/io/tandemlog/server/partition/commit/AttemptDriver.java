@@ -86,6 +86,7 @@ final class AttemptDriver {
     overlay.prefetcher.loadWithWrites();
     for (long ordinal = firstOrdinal; ordinal < transactions.getNextOrdinal(); ordinal++) {
       Attempt attempt = uncommittedAttempts.remove();
+      attempt.prepareCommitNanos = overlay.getNanos();
       attempt.setPayloadPosition(transactions.get(ordinal).getPayloadPosition());
       advanceAttempt(attempt);
     }

@@ -89,6 +89,8 @@ final class ClientArchiver {
     // A later row of an attempt would start a second history, which would hide the archived one.
     LongOpenHashSet busyClientIds = new LongOpenHashSet();
     overlay.listAttempts().forEach(attempt -> busyClientIds.add(attempt.getClientId()));
+    // The next leader has an attempt for each live transaction, even if this one has forgotten it.
+    overlay.state.getTransactions().forEach((live, _) -> busyClientIds.add(live.readClientId()));
     for (long clientId : clientIds) {
       if (!busyClientIds.contains(clientId)
           && movingClients.putIfAbsent(clientId, new ArrayList<>()) == null) {

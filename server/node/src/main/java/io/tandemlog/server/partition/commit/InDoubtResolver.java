@@ -102,7 +102,7 @@ final class InDoubtResolver {
       return;
     }
     long nowNanos = overlay.getNanos();
-    forgetter.advanceMark(nowNanos - Timeouts.LATE_VOTE_NANOS);
+    forgetter.sweepRecentAttempts(nowNanos, recent -> reviewAttempt(recent, nowNanos));
     for (Attempt attempt = overlay.timeouts.pollDue(nowNanos);
         attempt != null;
         attempt = overlay.timeouts.pollDue(nowNanos)) {
@@ -123,31 +123,42 @@ final class InDoubtResolver {
     if (forgetter.tryForget(attempt, /* mayLogResult= */ true)) {
       return;
     }
-    boolean mayAbort = !attempt.isDecided() && attempt.isLastVoter();
-    if (mayAbort && overlay.isPrepareCommitted(attempt) && blocksOtherWrites(attempt)) {
+    reviewAttempt(attempt, nowNanos);
+    boolean isChangeExpected =
+        mayAbortAlone(attempt) || (attempt.hasAllRows() && !overlay.watermarks.isDurable(attempt));
+    overlay.timeouts.setDeadline(attempt, isChangeExpected ? nowNanos + 1 : attempt.nextQueryNanos);
+  }
+
+  private void reviewAttempt(Attempt attempt, long nowNanos) {
+    if (mayAbortAlone(attempt)
+        && overlay.isPrepareCommitted(attempt)
+        && nowNanos - attempt.prepareCommitNanos >= Timeouts.LATE_VOTE_NANOS
+        && blocksOtherWrites(attempt)) {
       overlay.countEvent("commit.aborted_by_last_voter");
       admission.markCoordinatorLate(attempt.votes.getPartition(0));
       driver.logAbort(attempt, LATE_COORDINATOR);
     }
-    boolean isDurable = overlay.watermarks.isDurable(attempt);
-    boolean isQueryDue = nowNanos - attempt.nextQueryNanos >= 0;
-    if (isQueryDue) {
-      attempt.nextQueryNanos =
-          nowNanos
-              + Math.clamp(
-                  nowNanos - attempt.startNanos,
-                  Timeouts.RECOVERY_NANOS,
-                  Timeouts.MAX_RECOVERY_NANOS);
+    if (nowNanos - attempt.nextQueryNanos < 0) {
+      return;
     }
-    if (isDurable && (isQueryDue || (attempt.isCoordinator() && !attempt.hasAskedForDurability))) {
-      // The coordinator asks first. Its query also answers the participant's.
-      queryDurability(attempt);
-    } else if (isQueryDue) {
+    attempt.nextQueryNanos =
+        nowNanos
+            + Math.clamp(
+                nowNanos - attempt.startNanos,
+                Timeouts.RECOVERY_NANOS,
+                Timeouts.MAX_RECOVERY_NANOS);
+    if (!attempt.isDecided()) {
       overlay.countEvent("commit.recovery_timeout");
+    }
+    if (attempt.isKept && overlay.watermarks.isDurable(attempt)) {
+      queryDurability(attempt);
+    } else {
       requestQuery(attempt);
     }
-    boolean isChangeExpected = mayAbort || (attempt.hasAllRows() && !isDurable);
-    overlay.timeouts.setDeadline(attempt, isChangeExpected ? nowNanos + 1 : attempt.nextQueryNanos);
+  }
+
+  private static boolean mayAbortAlone(Attempt attempt) {
+    return !attempt.isDecided() && attempt.isLastVoter();
   }
 
   private static boolean blocksOtherWrites(Attempt attempt) {
@@ -157,7 +168,6 @@ final class InDoubtResolver {
 
   /** A peer's watermark stays behind if it sends nothing, or has another transaction in doubt. */
   private void queryDurability(Attempt attempt) {
-    attempt.hasAskedForDurability = true;
     for (int i = 0; i < attempt.votes.getCount(); i++) {
       boolean lacksOffsets =
           attempt.isCoordinator()

@@ -25,7 +25,7 @@ final class Overlay {
   final Watermarks watermarks;
   final Timeouts timeouts = new Timeouts();
 
-  /** The prepared attempts from the low-water mark on, in order of ordinal. */
+  /** The prepared attempts that the low-water mark has not passed, in order of ordinal. */
   final ArrayDeque<Attempt> recentAttempts = new ArrayDeque<>();
 
   final AttemptTable attempts = new AttemptTable();

@@ -13,7 +13,7 @@ final class Timeouts {
   /** The interval between queries doubles up to this, so that they do not add to an overload. */
   static final long MAX_RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  /** A participant that votes last blocks other records for this long, and at most a tick more. */
+  /** How long after its own PREPARE has committed a last voter lets other records wait. */
   static final long LATE_VOTE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   /** Allows for a large transaction's transfer at 10 MB/s. */

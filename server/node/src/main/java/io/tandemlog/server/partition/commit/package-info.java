@@ -1,4 +1,4 @@
-/** The leader's half of the commit protocol: admission, votes, results and recovery. */
+/** The commit protocol, which only a leader runs: admission, votes, publication and recovery. */
 @NullMarked
 package io.tandemlog.server.partition.commit;
 

@@ -59,6 +59,12 @@ public final class LoggedTransaction {
     return Arrays.copyOfRange(array, startIndex, endIndex);
   }
 
+  public long readClientId() {
+    PrepareHeader header = new PrepareHeader();
+    header.readHeader(new ArrayReader().wrap(array, startIndex));
+    return header.clientId;
+  }
+
   public long getProposal() {
     return proposal;
   }
