@@ -1,6 +1,6 @@
 # The history of departed clients
 
-This problem is open. The figures for the options are arithmetic; none was built.
+The figures for the options are arithmetic. The stress test has not been repeated with option 3.
 
 ## Problem
 
@@ -20,7 +20,12 @@ A stress test measured 24 KB of heap per client after 50 pipelined exchanges. Wi
 
 ## Decision
 
-Option 3 belongs to the replacement of the transaction table, in which only the leader executes. Results can then be treated
-like [idempotency keys](idempotency-keys.md): rows under the client id and sequence, one row for the client's watermark and bound,
-written once by a checkpoint, in generations that the horizon deletes whole. The leader consults a filter at a client's first
-transaction, and loads that client's rows before it logs anything.
+Option 3, which became simple once [only the leader executes](one-round.md). A partition keeps up to 256 KiB of clients that have been idle for 3 s.
+For each further one the leader logs `ARCHIVE_CLIENT`, and every replica moves the history into a second table of [idempotency keys](idempotency-keys.md).
+That table already has filters, snapshots, and generations that expire whole, here by the horizon.
+
+The leader consults the filter for a client that is not in memory. If it passes, the leader holds the client's messages, reads the history on a worker, and logs it in
+`RESTORE_CLIENT`, so followers read nothing. A returning client pays one more replication round.
+
+A client with a live transaction is never archived, even if this leader has forgotten that transaction. The next leader would log a result for it, and so start a
+second history that hides the archived one.

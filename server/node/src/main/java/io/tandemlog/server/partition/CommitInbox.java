@@ -99,9 +99,8 @@ final class CommitInbox {
         payloadIndex += prepare.payloadBytes;
         handlePrepare(
             message.sourceNodeId, message.partitionId, prepare, message.seenTimestamp, payload);
-      } else if (router.findLeader(message.sourceNodeId, message.partitionId)
-          instanceof PartitionLeader leader) {
-        leader.getCommits().onVote(requireNonNull(message.vote));
+      } else {
+        handleVote(message.sourceNodeId, message.partitionId, requireNonNull(message.vote));
       }
       message.prepare = null;
       message.vote = null;
@@ -115,8 +114,16 @@ final class CommitInbox {
 
   private void handlePrepare(
       int sourceNodeId, int partitionId, Prepare prepare, long seenTimestamp, ByteBuf payload) {
-    if (router.findLeader(sourceNodeId, partitionId) instanceof PartitionLeader leader) {
+    PartitionLeader leader = router.findLeader(sourceNodeId, partitionId);
+    if (leader != null) {
       leader.getCommits().onPrepare(sourceNodeId, prepare, seenTimestamp, payload);
+    }
+  }
+
+  private void handleVote(int sourceNodeId, int partitionId, VoteMessage vote) {
+    PartitionLeader leader = router.findLeader(sourceNodeId, partitionId);
+    if (leader != null) {
+      leader.getCommits().onVote(vote);
     }
   }
 
@@ -132,8 +139,8 @@ final class CommitInbox {
     }
     for (int i = 0; i < messageCount; i++) {
       Prepare prepare = messages[i].prepare;
-      if (prepare != null
-          && host.findLeader(messages[i].partitionId) instanceof PartitionLeader leader) {
+      PartitionLeader leader = host.findLeader(messages[i].partitionId);
+      if (prepare != null && leader != null) {
         checksum += leader.getCommits().prefetchClient(prepare.clientId);
       }
     }

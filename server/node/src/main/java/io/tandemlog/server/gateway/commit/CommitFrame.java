@@ -226,7 +226,8 @@ public final class CommitFrame {
   /** Adds the name to the digest, and returns its routing hash. */
   private int hashStreamName(byte[] name) {
     long hash = Names.hashName(name);
-    addToDigest((int) hash);
+    int lowerHalf = (int) hash;
+    addToDigest(lowerHalf);
     return Names.getRoutingHash(hash);
   }
 

@@ -60,6 +60,10 @@ final class AttemptDriver {
     attempts.forEach(this::advanceAttempt);
   }
 
+  void close() {
+    publisher.close();
+  }
+
   void logPrepare(Attempt attempt, long proposal, ByteBuf payload) {
     Rows.writePrepare(entries.addRow(payload), proposal, attempt.getPrepare());
     attempt.recoveryNumber = entries.getRecoveryNumber();

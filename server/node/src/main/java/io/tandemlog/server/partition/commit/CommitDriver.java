@@ -77,6 +77,7 @@ public final class CommitDriver {
   public void close() {
     overlay.close();
     admission.close();
+    driver.close();
   }
 
   public EntryWriter getEntries() {

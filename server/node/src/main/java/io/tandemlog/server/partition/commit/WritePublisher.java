@@ -28,6 +28,11 @@ final class WritePublisher {
     entries = overlay.entries;
   }
 
+  void close() {
+    waitingStreams.forEach(overlay.state.getStreams()::unpinForWrite);
+    waitingStreams.clear();
+  }
+
   /** Records that a row has the attempt's outcome, so that conditions may rely on it. */
   static void markOutcomeLogged(Attempt attempt) {
     if (!attempt.hasLoggedOutcome) {
@@ -106,11 +111,10 @@ final class WritePublisher {
     }
     Runnable resume =
         () -> {
-          waitingStreams.remove(stream);
-          if (!overlay.isClosed()) {
+          if (waitingStreams.remove(stream)) {
             publishStream(stream);
+            overlay.state.getStreams().unpinForWrite(stream);
           }
-          overlay.state.getStreams().unpinForWrite(stream);
         };
     overlay.state.getStreams().pinForWrite(stream);
     if (write.isStreamLoaded()) {
