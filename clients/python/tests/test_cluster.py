@@ -42,6 +42,14 @@ async def test_commits_reads_and_follows(client):
     assert header.transaction_id == records[1].transaction_id
 
 
+async def test_final_failure_does_not_abort_a_pipelined_condition(client):
+    client.commit(Transaction().append("pipeline", "x").append("worker", "x"))
+    failure = client.commit(Transaction().append("pipeline", "y", expected_offset=9))
+    await client.commit(Transaction().append("pipeline", "z", expected_offset=1))
+    assert (await assert_error(failure, ErrorCode.CONDITION_FAILED)).actual_value == 1
+    assert client.statistics.aborts == 1
+
+
 async def test_checks_conditions(client):
     await client.commit(Transaction().append("c", "x", expected_offset=0).set_cursor("c", "p", -5))
     stale = Transaction().expect_cursor("c", "p", 0).append("d", "x")

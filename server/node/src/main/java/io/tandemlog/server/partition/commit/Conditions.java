@@ -37,6 +37,8 @@ final class Conditions {
    */
   private final LinkedHashMap<Intent, Long> intents = new LinkedHashMap<>();
 
+  private final ContendedValues contendedValues = new ContendedValues();
+
   private record Intent(StreamName stream, String cursorName) {}
 
   /** Returns why {@code writes} cannot be prepared, or null. A final reason has precedence. */
@@ -44,6 +46,7 @@ final class Conditions {
     while (!intents.isEmpty() && nowNanos - intents.firstEntry().getValue() > INTENT_NANOS) {
       intents.pollFirstEntry();
     }
+    contendedValues.dropExpired(nowNanos);
     ErrorDetail error = null;
     for (int i = 0; error == null && i < writes.length; i++) {
       error = findFailure(writes[i].stream, writes[i].conditions);
@@ -51,17 +54,22 @@ final class Conditions {
     for (int i = 0; error == null && i < writes.length; i++) {
       error = findConflict(writes[i], nowNanos);
     }
-    for (int i = 0; error == null && !intents.isEmpty() && i < writes.length; i++) {
-      clearIntents(writes[i]);
+    for (PendingWrite write : writes) {
+      if (write.conditions != null && error == null) {
+        clearIntents(write.stream, write.conditions);
+        contendedValues.recordWin(write, nowNanos);
+      } else if (write.conditions != null) {
+        contendedValues.recordLoss(write, nowNanos);
+      }
     }
     return error;
   }
 
-  private void clearIntents(PendingWrite write) {
-    if (write.conditions != null) {
-      write.conditions.cursors().stream()
+  private void clearIntents(Stream stream, WriteConditions conditions) {
+    if (!intents.isEmpty()) {
+      conditions.cursors().stream()
           .filter(CursorChange::isSet)
-          .forEach(cursor -> intents.remove(new Intent(write.stream, cursor.name())));
+          .forEach(cursor -> intents.remove(new Intent(stream, cursor.name())));
     }
   }
 
@@ -133,6 +141,9 @@ final class Conditions {
         && countCursorsAfter(stream, conditions, overlay.getCursorNames())
             > Limits.MAX_CURSORS_PER_STREAM) {
       return createConflict(stream, "cursor count");
+    }
+    if (conflict == null && contendedValues.mustYield(write, nowNanos)) {
+      return createError(ErrorCode.CONFLICT, stream, "is contended by other clients", "", 0);
     }
     return conflict;
   }
