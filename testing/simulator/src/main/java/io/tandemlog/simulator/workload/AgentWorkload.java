@@ -114,7 +114,7 @@ public final class AgentWorkload {
     hostResults.add(
         Agent.start(host.client(), INBOX, UnaryOperator.identity())
             .thenCompose(Agent::whenFenced)
-            .thenRun(() -> counts.merge("agent.fenced", 1L, Long::sum)));
+            .thenRun(() -> counts.merge("workload.agent_fenced", 1L, Long::sum)));
   }
 
   private void issueBurst() {
@@ -173,6 +173,6 @@ public final class AgentWorkload {
         throw new AssertionError("a replaced host of the agent wrote " + reply);
       }
     }
-    counts.merge("agent.replies", (long) replies.size(), Long::sum);
+    counts.merge("workload.agent_replies", (long) replies.size(), Long::sum);
   }
 }
