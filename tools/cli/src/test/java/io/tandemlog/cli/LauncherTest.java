@@ -41,6 +41,7 @@ class LauncherTest {
             ".mvn/jvm.config",
             "pom.xml",
             "examples/pom.xml",
+            "examples/src/main/java/io/tandemlog/examples/Agent.java",
             "tools/cli/pom.xml",
             "tools/cli/src/main/jvm/client-jvm.options",
             "tools/local-cluster/src/main/resources/io/tandemlog/localcluster/server-jvm.options")) {
