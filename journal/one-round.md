@@ -51,7 +51,7 @@ it applies its own row. These changes were made together, so the gain of each is
 on every replica and a timer, collections took five times as much CPU, and throughput fell by a third and stayed there. The mark now passes a transaction that early only if at most one in 16 of its age remains.
 For the same reason, a last voter's timeout starts when its own `PREPARE` commits.
 
-**The seeds would find the removal of any rule.** They found 18 of the mutations in `testing/mutations` within 200 seeds. But 1,000 seeds passed without either half of the
+**The seeds would find the removal of any rule.** They found 18 of the mutations in `testing/mutations` within 400 seeds. But 1,000 seeds passed without either half of the
 ceiling rule, because that needs a timestamp that is still ahead of cluster time after an election. `CeilingTest` scripts it. 3,700 seeds, 403 of them with a recovery, never delivered a vote under an
 outdated recovery number.
 
