@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
  * and not in the partitions, where it would trip recovery timers. See {@code journal/overload.md}.
  */
 public final class CommitBudget {
-  private static final long TARGET_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
+  private static final long TARGET_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
   /** The lowest latency of the last one or two such periods stands for an unloaded cluster's. */
   private static final long BASE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(30);
