@@ -139,7 +139,7 @@ The other ten have no control. The fixed product ran on 32 cores that other jobs
 | **A commit without a key was stored twice through curl.** Its node was killed within 0.4 s of the commit, and the second copy came from the restarted node. Against a mock server, libcurl repeats a `POST` whose reused connection closes, even without `--retry`. The responses to curl's attempts were not recorded, so the cause is inferred from these two facts. | No server can recognize that request. The guarantees now state the limit. The audit reuses curl's connections only across graceful stops, where a duplicate is the node's fault. |
 | **A node pair had up to four sockets for 10 s,** when one node was paused while both redialed after another outage. Their lifetimes match the paused node's unfinished connections (10 s), a search for members (8 s) and the current dial (2 s). | The rule was wrong, because a paused process cannot close sockets. During a pause within overlapping faults it now allows four, and its 3 s start at the resume. A second reviewer accepted this and the change to curl. P6 is reworded. |
 | **The cluster was not healthy within 90 s** after 1% of the records in a log of 280 MB were damaged. Reads and writes went on. The node asked for 1,609 different records in 121 s, or 13 a second, where its limit is 100. The search shares one worker of low priority with the audit's continuous scrub, which probably starved on that machine; this was not measured. | That run has no final read. The [repair is faster now](log-damage.md#speed-of-the-repair), and the limit is unchanged. In seed 56 the cluster was healthy within 29 s of each fault's start, and within 46 s after `damage-all-logs` in seed 53. Seed 56 ended with a data directory of 283 MB, but had half the commits of seed 21. |
-| **Seed 55 failed: a node had two sockets to a peer for at least 3.7 s,** and the rule allows 3 s. In `random-overlap` it had just started, connected twice to a peer that was still starting, and was partitioned in the same second. One socket was its dial. The other was probably its search for members, whose timeout is 8 s; the logs do not identify it. Both were gone at the pair's next sample. | P6 allows these attempts while a peer is down, but the rule exempts only pauses. Neither the product nor the rule was changed, and the run was not repeated, so this failure can recur. |
+| **Seed 55 failed: a node had two sockets to a peer for at least 3.7 s,** and the rule allows 3 s. In `random-overlap` it had just started, connected twice to a peer that was still starting, and was partitioned in the same second. One socket was its dial. The other was probably its search for members, whose timeout is 8 s; the logs do not identify it. Both were gone at the pair's next sample. | [Fixed later](pair-connections.md), and the rule for pauses now allows two sockets. |
 
 ## Findings
 

@@ -24,8 +24,8 @@ from .wire import RETRYABLE_ERRORS
 
 OVERLAP_LIMIT_SECONDS = 3
 """Dials that cross, and a connection that replaces another, overlap briefly."""
-MAX_SOCKET_COUNT_IN_PAUSE = 4
-"""A dial and a call from each end. A process that is paused while it connects cannot close them."""
+MAX_SOCKET_COUNT_IN_PAUSE = 2
+"""One attempt from each end. A process that is paused while it connects cannot close them."""
 FAILOVER_LIMIT_SECONDS = 5
 """How long a fault of one node or one link may delay a commit: several of the longest timeout."""
 LOST_DISK_FAULTS = ("wipe",)

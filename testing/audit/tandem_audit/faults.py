@@ -6,7 +6,16 @@ import time
 from collections.abc import Awaitable, Callable
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
-from . import clock_faults, copy_faults, damage, disk_faults, move_faults, retention_faults, volume
+from . import (
+    clock_faults,
+    connection_faults,
+    copy_faults,
+    damage,
+    disk_faults,
+    move_faults,
+    retention_faults,
+    volume,
+)
 from .cluster import Node
 from .command_line import run_command
 from .fault_context import FaultContext
@@ -179,6 +188,7 @@ OVERLAPPING_FAULTS: dict[str, InjectFault] = {
     "clock-at-start": clock_faults.start_with_wrong_clocks,
     "suspend": clock_faults.suspend_all_nodes,
     "retention-timeout": retention_faults.interrupt_retention_change,
+    "partition-in-handshake": connection_faults.partition_during_handshakes,
 }
 FAULTS: dict[str, InjectFault] = {
     "kill": FaultInjector.kill_node,

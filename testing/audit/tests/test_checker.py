@@ -257,8 +257,8 @@ def test_allows_commits_to_wait_during_overlapping_faults() -> None:
 @pytest.mark.parametrize(
     ("name", "address", "socket_count", "last_time", "expected_rules"),
     [
-        (OVERLAPPING_PAUSE, "b:1", 4, 112, set()),
-        (OVERLAPPING_PAUSE, "b:1", 5, 101, {"P6.connections"}),
+        (OVERLAPPING_PAUSE, "b:1", 2, 112, set()),
+        (OVERLAPPING_PAUSE, "b:1", 3, 101, {"P6.connections"}),
         (OVERLAPPING_PAUSE, "b:1", 2, 114, {"P6.connections"}),
         (OVERLAPPING_PAUSE, "c:1", 2, 105, {"P6.connections"}),
         ("long-pause", "b:1", 2, 105, {"P6.connections"}),

@@ -29,12 +29,19 @@ public record Hello(
   public static final int ROLE_CLIENT = 0;
   public static final int ROLE_PEER = 1;
 
+  /** A node that sends one command as a client, and then closes the connection. */
+  public static final int ROLE_NODE_CALL = 2;
+
   public static Hello ofClient(long clusterId, String credential, byte[] identity) {
     return new Hello(VERSION, VERSION, 0, ROLE_CLIENT, clusterId, credential, identity);
   }
 
   public static Hello ofPeer(long clusterId, String credential, byte[] identity) {
     return new Hello(VERSION, VERSION, 0, ROLE_PEER, clusterId, credential, identity);
+  }
+
+  public static Hello ofNodeCall(String credential, byte[] identity) {
+    return new Hello(VERSION, VERSION, 0, ROLE_NODE_CALL, 0, credential, identity);
   }
 
   public Hello withFeatures(long newFeatures) {

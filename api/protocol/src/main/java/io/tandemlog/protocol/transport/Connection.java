@@ -24,6 +24,12 @@ public interface Connection {
   /** Stops or resumes reading from the socket. Frames that were already read may still arrive. */
   void setReading(boolean isReading);
 
+  /**
+   * While {@code isProbing}, the connection closes once the remote machine has not answered for 2
+   * s. The kernels exchange the probes, so a process that is only slow keeps its connection.
+   */
+  default void setProbing(boolean isProbing) {}
+
   /** Directs later events to {@code handler}, without an {@code onOpen} call. */
   void setHandler(ConnectionHandler handler);
 

@@ -148,7 +148,7 @@ public final class ControlPlane {
         new IncarnationService(
             context, services, membership, storedIncarnation, metadata, witness, admission);
     sessions.addLinkListener(incarnation);
-    search = new MemberSearch(context, services, metadata, admission, incarnation);
+    search = new MemberSearch(context, services, sessions, metadata, admission, incarnation);
     routes =
         new RouteTable(
             membership.metadata().getPartitionCount(),

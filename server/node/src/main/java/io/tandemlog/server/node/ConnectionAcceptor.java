@@ -110,6 +110,7 @@ public final class ConnectionAcceptor {
     @Override
     public void onOpen(Connection opened) {
       connection = opened;
+      opened.setProbing(true);
       // Evicting the oldest keeps silent connections from locking out peers and clients.
       if (count.pendingHandlers.size() >= maxCountPerLoop) {
         count
@@ -167,11 +168,14 @@ public final class ConnectionAcceptor {
                 "this node belongs to cluster %016x, not to %016x",
                 layer.getIdentity().clusterId(), hello.clusterId()));
       } else if (hello.role() == Hello.ROLE_CLIENT) {
+        requireNonNull(connection).setProbing(false);
+        admitClient(hello, access);
+      } else if (hello.role() == Hello.ROLE_NODE_CALL) {
         admitClient(hello, access);
       } else if (hello.role() == Hello.ROLE_PEER) {
         admitPeer(layer, PeerHandshake.readFrom(hello));
       } else {
-        throw new MalformedFrameException("HELLO has role " + hello.role() + ", expected 0 or 1");
+        throw new MalformedFrameException("HELLO has role " + hello.role() + ", expected 0 to 2");
       }
     }
 

@@ -65,6 +65,7 @@ final class Dial implements ConnectionHandler {
       return;
     }
     connection = opened;
+    opened.setProbing(true);
     ByteBuf output = shard.loop.getAllocator().buffer();
     handshake
         .toHello(shard.layer.identity.clusterId(), shard.layer.authenticator.getOwnCredential())

@@ -2,6 +2,7 @@ package io.tandemlog.server.session;
 
 import io.tandemlog.server.session.LinkListener.Cause;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Tests the direct link of a relayed session, until it works in both directions. */
 final class DirectLinkProbe implements Dial.ProbeOutcome {
@@ -10,6 +11,7 @@ final class DirectLinkProbe implements Dial.ProbeOutcome {
   private final SessionShard shard;
   private final PeerHandshake handshake;
   private final Runnable onHealed;
+  private @Nullable Dial dial;
   private boolean isStopped;
 
   DirectLinkProbe(SessionShard shard, PeerHandshake handshake, Runnable onHealed) {
@@ -26,13 +28,14 @@ final class DirectLinkProbe implements Dial.ProbeOutcome {
 
   void stop() {
     isStopped = true;
+    if (dial != null) {
+      dial.cancel();
+    }
   }
 
   @Override
   public void onAnswered() {
-    if (!isStopped) {
-      onHealed.run();
-    }
+    onHealed.run();
   }
 
   @Override
@@ -43,7 +46,8 @@ final class DirectLinkProbe implements Dial.ProbeOutcome {
   private void probe() {
     String address = shard.findAddress(handshake.targetNodeId());
     if (!isStopped && address != null) {
-      shard.loop.connect(address, new Dial(shard, handshake, this));
+      dial = new Dial(shard, handshake, this);
+      shard.loop.connect(address, dial);
     }
   }
 }

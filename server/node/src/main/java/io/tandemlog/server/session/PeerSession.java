@@ -44,6 +44,8 @@ final class PeerSession implements Dial.Outcome {
   private @Nullable Dial dial;
   private @Nullable PeerLink link;
   private @Nullable DirectLinkProbe directLinkProbe;
+  private @Nullable Runnable idleListener;
+  private boolean areDialsSuspended;
   private long linkStartNanos;
   private boolean hasConnected;
   private boolean hasLostMessages;
@@ -80,6 +82,19 @@ final class PeerSession implements Dial.Outcome {
   void onAddressChanged() {
     redialTimer.resetBackoff();
     isRelayPreferred = false;
+    scheduleDial();
+  }
+
+  /** Starts no further direct dial. A relayed dial opens no socket, and so may start. */
+  void suspendDials(Runnable onIdle) {
+    areDialsSuspended = true;
+    idleListener = onIdle;
+    scheduleDial();
+  }
+
+  void resumeDials() {
+    areDialsSuspended = false;
+    idleListener = null;
     scheduleDial();
   }
 
@@ -231,6 +246,11 @@ final class PeerSession implements Dial.Outcome {
   }
 
   private void scheduleDial() {
+    if (idleListener != null && link == null && dial == null) {
+      Runnable listener = idleListener;
+      idleListener = null;
+      listener.run();
+    }
     boolean hasWaitingMessages = outbound.getQueuedBytes() > 0;
     boolean mustReportLoss = hasLostMessages && shard.findAddress(nodeId) != null;
     boolean mayDial = shard.layer.getRules().incarnationId() != PeerRules.NO_INCARNATION;
@@ -240,6 +260,9 @@ final class PeerSession implements Dial.Outcome {
   }
 
   private void startDial() {
+    if (areDialsSuspended && !isRelayPreferred) {
+      return;
+    }
     String address = shard.findAddress(nodeId);
     if (address == null) {
       shard.counters.increment("session.unknown_address");
@@ -286,6 +309,7 @@ final class PeerSession implements Dial.Outcome {
   }
 
   private void establishLink(Connection connection, PeerHandshake peer) {
+    connection.setProbing(false);
     PeerLink newLink = new PeerLink(shard, this, connection);
     link = newLink;
     hasConnected = true;

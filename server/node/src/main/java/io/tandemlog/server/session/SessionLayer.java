@@ -112,6 +112,19 @@ public final class SessionLayer {
     visitSession(nodeId, PeerSession::checkDirectLink);
   }
 
+  /**
+   * Reserves the node pair's connection for a call outside the session, until {@link #resumeDials}.
+   * Runs {@code onIdle} on loop 0, once the session has neither a link nor a dial.
+   */
+  public void suspendDials(int nodeId, Runnable onIdle) {
+    SessionShard shard = getOwningShard(nodeId);
+    shard.loop.execute(() -> shard.suspendDials(nodeId, onIdle));
+  }
+
+  public void resumeDials(int nodeId) {
+    visitSession(nodeId, PeerSession::resumeDials);
+  }
+
   private void visitSession(int nodeId, Consumer<PeerSession> visitor) {
     SessionShard shard = getOwningShard(nodeId);
     shard.loop.execute(

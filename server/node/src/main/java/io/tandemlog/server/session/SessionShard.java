@@ -82,6 +82,12 @@ final class SessionShard {
     }
   }
 
+  void suspendDials(int nodeId, Runnable onIdle) {
+    if (!isClosed) {
+      getSession(nodeId).suspendDials(() -> mailboxes.post(0, onIdle));
+    }
+  }
+
   void refusePeer(Connection connection, PeerRefusal refusal) {
     counters.increment("session.peer_refused");
     PeerFrames.send(connection, loop.getAllocator(), PeerFrames.REFUSE, refusal::write);

@@ -123,6 +123,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   @Override
+  public void setProbing(boolean isProbing) {
+    if (channel.isOpen()) {
+      Sockets.setProbing(channel, isProbing);
+    }
+  }
+
+  @Override
   public void setHandler(ConnectionHandler handler) {
     splitter.setHandler(handler);
   }

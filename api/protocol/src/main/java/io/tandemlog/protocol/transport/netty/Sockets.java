@@ -21,6 +21,8 @@ public final class Sockets {
 
   private static final boolean IS_EPOLL = Epoll.isAvailable();
   private static final int CONNECT_TIMEOUT_MILLIS = 3000;
+  private static final int PROBE_INTERVAL_SECONDS = 1;
+  private static final int PROBE_TIMEOUT_MILLIS = 2000;
 
   /** Keeps the kernel's unsent queue short, because nothing can overtake the bytes in it. */
   private static final long MAX_KERNEL_UNSENT_BYTES = 256 << 10;
@@ -56,6 +58,18 @@ public final class Sockets {
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
     if (IS_EPOLL) {
       channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_KERNEL_UNSENT_BYTES);
+    }
+  }
+
+  /** Implements {@code Connection.setProbing}. NIO lacks the timeout, so it does not probe. */
+  static void setProbing(Channel channel, boolean isProbing) {
+    if (channel instanceof EpollSocketChannel socket) {
+      socket
+          .config()
+          .setTcpKeepIdle(PROBE_INTERVAL_SECONDS)
+          .setTcpKeepIntvl(PROBE_INTERVAL_SECONDS)
+          .setTcpUserTimeout(isProbing ? PROBE_TIMEOUT_MILLIS : 0)
+          .setKeepAlive(isProbing);
     }
   }
 

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * session needs two node ids, so this is how a node talks before it has one.
  */
 public final class AdminCall implements ConnectionHandler {
-  private static final long TIMEOUT_SECONDS = 8;
+  static final long TIMEOUT_SECONDS = 8;
 
   /** A registration that times out is repeated, which adds to the load that delayed its answer. */
   private static final long REGISTER_TIMEOUT_SECONDS = 24;
@@ -53,7 +53,7 @@ public final class AdminCall implements ConnectionHandler {
   }
 
   /** Calls {@code onResult}, or {@code onError} on failure and if the result is malformed. */
-  public static void startCall(
+  public static AdminCall startCall(
       NodeServices services,
       String address,
       String command,
@@ -69,6 +69,12 @@ public final class AdminCall implements ConnectionHandler {
         .schedule(
             TimeUnit.SECONDS.toNanos(timeoutSeconds),
             () -> call.onClosed("no answer in " + timeoutSeconds + " s"));
+    return call;
+  }
+
+  /** Ends the call without a result or an error. */
+  void cancel() {
+    finishCall();
   }
 
   @Override
@@ -78,12 +84,13 @@ public final class AdminCall implements ConnectionHandler {
       opened.close();
       return;
     }
+    opened.setProbing(true);
     opened.setMaxFrameBytes(Messenger.MAX_MESSAGE_BYTES);
     NodeLoop loop = services.getControlLoop();
     byte[] identity = new byte[16];
     loop.getRandom().nextBytes(identity);
     ByteBuf output = loop.getAllocator().buffer();
-    Hello.ofClient(0, services.authenticator().getOwnCredential(), identity).writeFrame(output);
+    Hello.ofNodeCall(services.authenticator().getOwnCredential(), identity).writeFrame(output);
     int startIndex = Wire.beginFrame(output, FrameType.ADMIN);
     Wire.writeVarint(output, 1);
     Wire.writeString(output, command);

@@ -9,6 +9,7 @@ import io.tandemlog.server.control.command.CommandException;
 import io.tandemlog.server.control.command.JsonObject;
 import io.tandemlog.server.control.metadata.NodeIds;
 import io.tandemlog.server.session.PeerRules;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -97,32 +98,57 @@ record Announcement(
   static Announcement decode(JsonObject object) {
     try {
       ByteBuf input = Unpooled.wrappedBuffer(Base64.getDecoder().decode(object.getString(BODY)));
-      return new Announcement(
-          input.readLong(),
-          input.readInt(),
-          input.readLong(),
-          JoinProtocol.getAddress(object),
-          object.getStrings(JOIN_ADDRESSES),
-          input.readLong(),
-          input.readLong(),
-          input.readBoolean(),
-          NodeIds.read(input),
-          NodeMaps.read(input, KnownDisk::read),
-          NodeMaps.read(input, Wire::readString));
+      return readBody(input, JoinProtocol.getAddress(object), object.getStrings(JOIN_ADDRESSES));
     } catch (IllegalArgumentException | IndexOutOfBoundsException | MalformedFrameException e) {
       throw CommandException.ofInvalid("the announcement is malformed: " + e.getMessage());
     }
   }
 
   JsonObject encode() {
-    ByteBuf output = Unpooled.buffer().writeLong(clusterId).writeInt(nodeId).writeLong(startId);
-    output.writeLong(incarnationId).writeLong(storedIncarnationId).writeBoolean(hasMajority);
-    NodeIds.write(output, lostIds);
-    NodeMaps.write(output, disks, KnownDisk::write);
-    NodeMaps.write(output, addresses, (text, buffer) -> Wire.writeString(buffer, text));
+    ByteBuf output = Unpooled.buffer();
+    writeBody(output);
     return new JsonObject()
         .put(JoinProtocol.ADDRESS, address)
         .put(JOIN_ADDRESSES, joinAddresses)
         .put(BODY, Base64.getEncoder().encodeToString(ByteBufUtil.getBytes(output)));
+  }
+
+  static Announcement read(ByteBuf input) {
+    String address = Wire.readString(input);
+    List<String> joinAddresses = new ArrayList<>();
+    for (int remaining = Wire.readLength(input); remaining > 0; remaining--) {
+      joinAddresses.add(Wire.readString(input));
+    }
+    return readBody(input, address, joinAddresses);
+  }
+
+  void write(ByteBuf output) {
+    Wire.writeString(output, address);
+    Wire.writeVarint(output, joinAddresses.size());
+    joinAddresses.forEach(joinAddress -> Wire.writeString(output, joinAddress));
+    writeBody(output);
+  }
+
+  private static Announcement readBody(ByteBuf input, String address, List<String> joinAddresses) {
+    return new Announcement(
+        input.readLong(),
+        input.readInt(),
+        input.readLong(),
+        address,
+        joinAddresses,
+        input.readLong(),
+        input.readLong(),
+        input.readBoolean(),
+        NodeIds.read(input),
+        NodeMaps.read(input, KnownDisk::read),
+        NodeMaps.read(input, Wire::readString));
+  }
+
+  private void writeBody(ByteBuf output) {
+    output.writeLong(clusterId).writeInt(nodeId).writeLong(startId);
+    output.writeLong(incarnationId).writeLong(storedIncarnationId).writeBoolean(hasMajority);
+    NodeIds.write(output, lostIds);
+    NodeMaps.write(output, disks, KnownDisk::write);
+    NodeMaps.write(output, addresses, (text, buffer) -> Wire.writeString(buffer, text));
   }
 }

@@ -8,6 +8,7 @@ import io.tandemlog.server.control.context.NodeServices;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.MetadataService;
 import io.tandemlog.server.control.metadata.NodeRecord;
+import io.tandemlog.server.session.SessionLayer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -47,6 +48,7 @@ public final class MemberSearch {
   private final MetadataService metadata;
   private final PeerAdmission admission;
   private final IncarnationService incarnation;
+  private final SearchCalls calls;
   private final Set<String> joinAddresses;
 
   /** The last call of each member that had no session with this node, and no conflict. */
@@ -62,6 +64,7 @@ public final class MemberSearch {
   public MemberSearch(
       ControlContext context,
       NodeServices services,
+      SessionLayer sessions,
       MetadataService metadata,
       PeerAdmission admission,
       IncarnationService incarnation) {
@@ -71,6 +74,10 @@ public final class MemberSearch {
     this.admission = admission;
     this.incarnation = incarnation;
     joinAddresses = new LinkedHashSet<>(services.joinAddresses());
+    calls = new SearchCalls(context, services, sessions);
+    context
+        .messenger()
+        .register(SearchMessage.TYPE, (sourceId, _, message) -> onMessage(sourceId, message));
   }
 
   public void start() {
@@ -104,10 +111,24 @@ public final class MemberSearch {
 
   public JsonObject answerSearch(JsonObject request) {
     Announcement caller = Announcement.decode(request);
-    ClusterMetadata current = metadata.getMetadata();
     if (!isMember()) {
       throw CommandException.ofUnavailable("this node has left its cluster");
     }
+    return answerCaller(caller).encode();
+  }
+
+  private void onMessage(int sourceId, SearchMessage message) {
+    if (message.isAnswer()) {
+      calls.onAnswer(sourceId, message);
+    } else if (isMember()) {
+      Announcement answer = answerCaller(message.announcement());
+      context.sendMessage(
+          sourceId, SearchMessage.TYPE, new SearchMessage(message.callId(), true, answer));
+    }
+  }
+
+  private Announcement answerCaller(Announcement caller) {
+    ClusterMetadata current = metadata.getMetadata();
     if (caller.nodeId() != context.nodeId()
         && current.getNode(caller.nodeId()) != null
         && !admission.isConnected(caller.nodeId())
@@ -125,7 +146,7 @@ public final class MemberSearch {
         addresses.put(node.id(), address);
       }
     }
-    return createAnnouncement(addresses).encode();
+    return createAnnouncement(addresses);
   }
 
   private boolean isMember() {
@@ -159,24 +180,20 @@ public final class MemberSearch {
     if (awaited.isEmpty()) {
       finishRound(answers);
     }
-    JsonObject request = createAnnouncement(Map.of()).encode();
+    Announcement request = createAnnouncement(Map.of());
     for (String address : List.copyOf(awaited)) {
-      Runnable finishCall =
-          () -> {
+      calls.startCall(
+          address,
+          admission.findPeerAt(address),
+          request,
+          answer -> {
+            if (answer != null) {
+              addAnswer(address, answer, answers);
+            }
             if (awaited.remove(address) && awaited.isEmpty()) {
               finishRound(answers);
             }
-          };
-      AdminCall.startCall(
-          services,
-          address,
-          JoinProtocol.SEARCH,
-          request,
-          answer -> {
-            addAnswer(address, Announcement.decode(answer), answers);
-            finishCall.run();
-          },
-          _ -> finishCall.run());
+          });
     }
   }
 

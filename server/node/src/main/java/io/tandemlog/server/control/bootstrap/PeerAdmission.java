@@ -7,10 +7,12 @@ import io.tandemlog.server.control.context.NodeServices;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.MetadataService;
 import io.tandemlog.server.control.metadata.NodeRecord;
+import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.session.LinkListener;
 import io.tandemlog.server.session.PeerRefusal;
 import io.tandemlog.server.session.PeerRules;
 import io.tandemlog.server.session.SessionLayer;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
@@ -30,6 +32,7 @@ public final class PeerAdmission implements LinkListener {
   private final SessionLayer sessions;
   private final MetadataService metadata;
   private final Map<Integer, String> advertisedAddresses = new HashMap<>();
+  private final Map<Integer, String> suggestedAddresses = new HashMap<>();
   private long incarnationId = PeerRules.NO_INCARNATION;
   private @Nullable Problem exclusion;
   private boolean isFetchingMetadata;
@@ -85,8 +88,21 @@ public final class PeerAdmission implements LinkListener {
     if (nodeId != context.nodeId()
         && !isConnected(nodeId)
         && !metadata.getMetadata().isRetired(nodeId)) {
+      suggestedAddresses.put(nodeId, address);
       sessions.setAddress(nodeId, address);
     }
+  }
+
+  /** Returns the member that is connected or else dialed at {@code address}, or {@code NO_NODE}. */
+  int findPeerAt(String address) {
+    ClusterMetadata current = metadata.getMetadata();
+    return current.nodes().values().stream()
+        .filter(
+            node -> address.equals(suggestedAddresses.getOrDefault(node.id(), getAddress(node))))
+        .map(NodeRecord::id)
+        .filter(nodeId -> nodeId != context.nodeId() && !current.isRetired(nodeId))
+        .max(Comparator.comparing(this::isConnected))
+        .orElse(ClusterView.NO_NODE);
   }
 
   /** Returns whether this node and those that it has sessions with are over half the members. */
@@ -114,6 +130,7 @@ public final class PeerAdmission implements LinkListener {
   @Override
   public void onConnected(int nodeId, String advertisedAddress) {
     advertisedAddresses.put(nodeId, advertisedAddress);
+    suggestedAddresses.remove(nodeId);
   }
 
   @Override
@@ -174,6 +191,7 @@ public final class PeerAdmission implements LinkListener {
   private void publishRules() {
     ClusterMetadata current = metadata.getMetadata();
     advertisedAddresses.keySet().removeIf(current::isRetired);
+    suggestedAddresses.keySet().removeIf(current::isRetired);
     Map<Integer, Long> diskIds = new HashMap<>();
     current.nodes().values().stream()
         .filter(node -> !current.isRetired(node.id()))
