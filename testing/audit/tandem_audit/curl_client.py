@@ -13,9 +13,7 @@ from .json_formats import encode_transaction, record_result
 EXIT_CODE_PREFIX = "exit code "
 
 
-def format_request(
-    endpoint: Endpoint, address: str, submission: Submission, keeps_connection: bool
-) -> str:
+def format_request(endpoint: Endpoint, address: str, submission: Submission) -> str:
     """Returns the lines of a curl configuration for one commit."""
     host, _, port = address.rpartition(":")
     scheme = "https" if endpoint.ca_file else "http"
@@ -23,7 +21,6 @@ def format_request(
         "url": f"{scheme}://{host}:{int(port) + HTTP_PORT_OFFSET}/v1/commit",
         "noproxy": "*",
         "retry": "4",
-        "header": None if keeps_connection else "Connection: close",
         "cacert": endpoint.ca_file,
         "oauth2-bearer": endpoint.credential,
         "data-binary": encode_transaction(submission).decode(),
@@ -35,23 +32,19 @@ def format_request(
 
 
 async def commit_with_curl(
-    endpoint: Endpoint,
-    address: str,
-    submissions: list[Submission],
-    history: History,
-    keeps_connection: bool,
+    endpoint: Endpoint, address: str, submissions: list[Submission], history: History
 ) -> None:
     """Sends `submissions` one after another. One without a response stays unknown.
 
-    libcurl repeats any request whose reused connection closes without a response. Without a key
-    that is a second transaction, so `keeps_connection` suits only a node that is not killed.
+    libcurl reuses a connection if the node allows that, and then repeats a request whose
+    connection closes without a response.
     """
     for submission in submissions:
         # curl limits the length of a configuration line.
         submission.sizes = [min(size, 2048) for size in submission.sizes]
         # Separate requests have no order, so each counts as a client.
         history.add_submission(submission, f"curl/{submission.content_id}")
-    requests = [format_request(endpoint, address, each, keeps_connection) for each in submissions]
+    requests = [format_request(endpoint, address, each) for each in submissions]
     process = await asyncio.create_subprocess_exec(
         "curl", "--disable", "--silent", "--config", "-", stdin=PIPE, stdout=PIPE
     )

@@ -59,18 +59,26 @@ class FaultInjector(FaultContext):
         self.cluster.start_node(node)
 
     async def restart_under_curl(self, node: Node) -> None:
-        """Stops `node` gracefully while it has HTTP commits without keys in flight."""
+        await self._interrupt_curl(node, self.restart_node)
+
+    async def kill_under_curl(self, node: Node) -> None:
+        await self._interrupt_curl(node, self.kill_node)
+
+    async def _interrupt_curl(
+        self, node: Node, restart_node: Callable[[Node], Awaitable[None]]
+    ) -> None:
+        """Restarts `node` while it has HTTP commits without keys in flight."""
         restarted = asyncio.Event()
 
         async def send_commits() -> None:
             while not restarted.is_set():
-                await self.workload.send_curl_commits(node.address, 40, keeps_connection=True)
+                await self.workload.send_curl_commits(node.address, 40)
 
         async with asyncio.TaskGroup() as tasks:
             for _ in range(16):
                 tasks.create_task(send_commits())
             await self.sleep_between(1, 2)
-            await self.restart_node(node)
+            await restart_node(node)
             restarted.set()
 
     async def pause_node(self, node: Node) -> None:
@@ -209,5 +217,6 @@ FAULTS: dict[str, InjectFault] = {
     "damage-store": FaultInjector.damage_store,
     "membership": FaultInjector.replace_member,
     "restart-under-curl": FaultInjector.restart_under_curl,
+    "kill-under-curl": FaultInjector.kill_under_curl,
     **OVERLAPPING_FAULTS,
 }

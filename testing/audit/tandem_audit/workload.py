@@ -195,14 +195,10 @@ class Workload:
             await self._sleep_for_rate(0.004)
             await self.send_curl_commits(self._random.choice(self._endpoint.addresses), 5)
 
-    async def send_curl_commits(
-        self, address: str, count: int, keeps_connection: bool = False
-    ) -> None:
+    async def send_curl_commits(self, address: str, count: int) -> None:
         senders = self._random.choices(self.agents, k=count)
         submissions = [self._create_submission(sender) for sender in senders]
-        await commit_with_curl(
-            self._endpoint, address, submissions, self._history, keeps_connection
-        )
+        await commit_with_curl(self._endpoint, address, submissions, self._history)
 
     async def _run_short_follows(self) -> None:
         while True:

@@ -38,9 +38,14 @@ final class CommitEndpoint {
   private final Duration timeout;
   private final ByteBuf body;
   private final CommitCharge charge;
+  private final boolean requiresKeys;
 
   /** The response to one transaction. */
   private record Outcome(HttpResponseStatus status, Consumer<JsonGenerator> fieldWriter) {
+    static CompletableFuture<Outcome> fromRefusal(HttpError error) {
+      return CompletableFuture.completedFuture(new Outcome(error.getStatus(), error::writeFields));
+    }
+
     static Outcome fromResult(CommitResult result, @Nullable Throwable failure, boolean hasKey) {
       if (failure == null) {
         return new Outcome(
@@ -71,6 +76,7 @@ final class CommitEndpoint {
                 .getLong("timeout_ms", DEFAULT_TIMEOUT_MILLIS, 1, MAX_TIMEOUT_MILLIS));
     client = call.getClient();
     body = call.getBody();
+    requiresKeys = call.requiresIdempotencyKeys();
     charge = new CommitCharge(call.services.commitBytes(), client);
   }
 
@@ -169,12 +175,17 @@ final class CommitEndpoint {
       Transaction transaction =
           TransactionParser.parseLine(body.array(), textIndex, endIndex - textIndex, key);
       boolean hasKey = transaction.hasIdempotencyKey();
+      if (requiresKeys && !hasKey) {
+        return Outcome.fromRefusal(
+            HttpError.ofInvalidRequest(
+                "every transaction needs an idempotency key on a connection that uses "
+                    + ConnectionReuse.HEADER));
+      }
       CompletableFuture<CommitResult> commit = client.commit(transaction, timeout);
       charge.holdWhilePending(transaction, commit);
       return commit.handle((result, failure) -> Outcome.fromResult(result, failure, hasKey));
     } catch (MalformedLineException e) {
-      HttpError error = new HttpError(e.getCode(), e.getMessage());
-      return CompletableFuture.completedFuture(new Outcome(error.getStatus(), error::writeFields));
+      return Outcome.fromRefusal(new HttpError(e.getCode(), e.getMessage()));
     }
   }
 }

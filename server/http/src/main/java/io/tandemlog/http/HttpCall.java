@@ -72,7 +72,11 @@ final class HttpCall {
     channel = connection.channel;
     services = connection.services;
     path = createUriDecoder().rawPath();
-    isKeepAlive = HttpUtil.isKeepAlive(request);
+    isKeepAlive = connection.reuse.registerRequest(request);
+  }
+
+  boolean requiresIdempotencyKeys() {
+    return connection.reuse.requiresKeys();
   }
 
   boolean isComplete() {
@@ -405,7 +409,8 @@ final class HttpCall {
         .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, methods)
         .set(
             HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS,
-            "Authorization, Content-Type, Idempotency-Key, Last-Event-ID")
+            "Authorization, Content-Type, Idempotency-Key, Last-Event-ID, "
+                + ConnectionReuse.HEADER)
         .setInt(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, 600);
     sendBody(HttpResponseStatus.OK, "text/plain", Unpooled.EMPTY_BUFFER);
   }

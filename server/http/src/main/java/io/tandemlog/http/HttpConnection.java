@@ -39,6 +39,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   final Channel channel;
   final HttpServices services;
   final ClientPool pool;
+  final ConnectionReuse reuse = new ConnectionReuse();
   private final Queue<HttpObject> input = new ArrayDeque<>();
   private final DecoderGate gate = new DecoderGate(input::isEmpty);
   private @Nullable HttpCall call;

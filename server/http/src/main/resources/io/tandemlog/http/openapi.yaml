@@ -18,6 +18,10 @@ paths:
           in: header
           description: The idempotency_key of a single transaction.
           schema: { type: string, minLength: 1 }
+        - name: Tandem-Keep-Alive
+          in: header
+          description: On any request, keeps the connection open. Every transaction on it then needs an idempotency key.
+          schema: { type: boolean, default: false }
         - name: timeout_ms
           in: query
           schema: { type: integer, minimum: 1, maximum: 600000, default: 30000 }

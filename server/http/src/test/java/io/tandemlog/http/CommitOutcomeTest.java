@@ -93,7 +93,7 @@ class CommitOutcomeTest {
         waitUntil(
             () ->
                 cluster
-                    .send("/openapi.yaml", null)
+                    .send("/openapi.yaml", null, ConnectionReuse.HEADER, "true")
                     .headers()
                     .allValues("connection")
                     .contains("close"));

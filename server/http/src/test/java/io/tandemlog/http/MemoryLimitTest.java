@@ -133,9 +133,11 @@ class MemoryLimitTest {
 
   @Test
   void waitingInputIsNotDecoded() throws Exception {
-    String head = " HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n";
+    String head = " HTTP/1.1\r\nTandem-Keep-Alive: true\r\nTransfer-Encoding: chunked\r\n\r\n";
     String requests =
-        "GET /ready HTTP/1.1\r\n\r\nPOST /nowhere" + head + "1\r\nx\r\n".repeat(10_000);
+        "GET /ready HTTP/1.1\r\nTandem-Keep-Alive: true\r\n\r\nPOST /nowhere"
+            + head
+            + "1\r\nx\r\n".repeat(10_000);
     for (int index = 0; index < 100; index++) {
       // A large body makes the connection's later reads large.
       sockets.add(

@@ -221,7 +221,10 @@ class RequestTest {
   @Test
   void pipelinedRequestsAreAnsweredInOrder() throws Exception {
     String body = formatAppend("pipelined", "x");
-    String head = " HTTP/1.1\r\nContent-Length: " + body.length() + "\r\n\r\n";
+    String head =
+        " HTTP/1.1\r\nTandem-Keep-Alive: true\r\nIdempotency-Key: pipelined\r\nContent-Length: "
+            + body.length()
+            + "\r\n\r\n";
     assertThat(
             exchangeRaw(
                 "POST /nowhere"
