@@ -23,6 +23,11 @@ final class LogLeader {
   private long lastEpoch;
   private long commitDeadlineNanos = Raft.NO_DEADLINE;
 
+  /** The index whose commit is being checked. A field, so that no check allocates a closure. */
+  private long candidateIndex;
+
+  private final IntPredicate candidateTest = this::hasCandidateEntry;
+
   LogLeader(MemberState state, Tally votes) {
     this.proofs = new ProofIssuer(state, votes);
     this.state = state;
@@ -144,11 +149,12 @@ final class LogLeader {
     follower.retryDeadlineNanos = isIdle ? Raft.NO_DEADLINE : nowNanos + Timing.STALL_TIMEOUT_NANOS;
     follower.advanceRound(log.getLastIndex(), nowNanos);
     follower.hasProof = state.acceptsProof(follower.memberId, accepted.claim());
-    follower.isCounted = isCounted(follower.memberId, accepted.claim());
+    follower.isCounted =
+        follower.hasProof
+            || proofs.requestProof(follower.memberId, accepted.claim(), accepted.matchIndex());
     if (follower.isCounted) {
       follower.countedIndex = Math.max(follower.countedIndex, accepted.matchIndex());
     }
-    proofs.onAcknowledged(follower.memberId, accepted.claim(), accepted.matchIndex());
     advanceCommit();
     scheduleCommitNotice();
   }
@@ -241,10 +247,9 @@ final class LogLeader {
 
   private void acknowledgeOwnLog() {
     ProofClaim claim = environment.getProofClaim();
-    if (isCounted(state.id, claim)) {
+    if (state.acceptsProof(state.id, claim) || proofs.requestProof(state.id, claim, durableIndex)) {
       countedIndex = durableIndex;
     }
-    proofs.onAcknowledged(state.id, claim, durableIndex);
     advanceCommit();
   }
 
@@ -260,12 +265,12 @@ final class LogLeader {
   }
 
   /** Only an entry of this term is committed by counting replicas (Raft paper, section 5.4.2). */
-  private long findCommittedIndex(long candidateIndex, long committedIndex) {
-    boolean isCommitted =
-        candidateIndex > committedIndex
-            && candidateIndex >= firstIndex
-            && hasCommitQuorum(memberId -> getCountedIndex(memberId) >= candidateIndex);
-    return isCommitted ? candidateIndex : committedIndex;
+  private long findCommittedIndex(long index, long committedIndex) {
+    if (index <= committedIndex || index < firstIndex) {
+      return committedIndex;
+    }
+    candidateIndex = index;
+    return hasCommitQuorum(candidateTest) ? index : committedIndex;
   }
 
   private boolean hasCommitQuorum(IntPredicate predicate) {
@@ -274,9 +279,9 @@ final class LogLeader {
             || proofs.getRequiredMemberIds().stream().allMatch(predicate::test));
   }
 
-  private long getCountedIndex(int memberId) {
+  private boolean hasCandidateEntry(int memberId) {
     Progress follower = findFollower(memberId);
-    return follower == null ? countedIndex : follower.countedIndex;
+    return (follower == null ? countedIndex : follower.countedIndex) >= candidateIndex;
   }
 
   private void updateFollowers() {

@@ -21,6 +21,9 @@ final class ProofIssuer {
   private final Map<Integer, Request> requests = new TreeMap<>();
   private final List<Integer> requiredMemberIds = new ArrayList<>();
 
+  /** False only if no request needs an entry or a grant. Answered requests stay for the term. */
+  private boolean hasPendingRequest = true;
+
   /** A member's latest start that has responded without proof. */
   private static final class Request {
     final long startId;
@@ -62,23 +65,28 @@ final class ProofIssuer {
 
   /** Returns whether a response with {@code claim} counts towards a majority in this term. */
   boolean isCounted(int memberId, ProofClaim claim) {
-    if (state.acceptsProof(memberId, claim)) {
-      return true;
-    }
+    return state.acceptsProof(memberId, claim) || isUnanimousVoter(memberId, claim);
+  }
+
+  /** Returns whether this start counts without proof, because it has elected this leader. */
+  private boolean isUnanimousVoter(int memberId, ProofClaim claim) {
     Request request = findRequest(memberId, claim);
     return request != null && request.isUnanimousVoter;
   }
 
-  /** Notes that the member's log is durable up to {@code index}. */
-  void onAcknowledged(int memberId, ProofClaim claim, long index) {
-    if (!state.acceptsProof(memberId, claim)) {
-      Request request = findRequest(memberId, claim);
-      if (request == null) {
-        request = new Request(claim.startId(), false);
-        requests.put(memberId, request);
-      }
-      request.acknowledgedIndex = Math.max(request.acknowledgedIndex, index);
+  /**
+   * Notes that the log of a member without proof is durable up to {@code index}, and returns
+   * whether that acknowledgement counts.
+   */
+  boolean requestProof(int memberId, ProofClaim claim, long index) {
+    Request request = findRequest(memberId, claim);
+    if (request == null) {
+      request = new Request(claim.startId(), false);
+      requests.put(memberId, request);
     }
+    request.acknowledgedIndex = Math.max(request.acknowledgedIndex, index);
+    hasPendingRequest = true;
+    return isUnanimousVoter(memberId, claim);
   }
 
   /** Drops removed members' requests. One that is added again needs proof from a later entry. */
@@ -88,6 +96,9 @@ final class ProofIssuer {
 
   /** Returns the configuration that new requests need as the next entry, or null without any. */
   @Nullable Configuration createProofEntry() {
+    if (!hasPendingRequest) {
+      return null;
+    }
     Configuration entry = null;
     for (Map.Entry<Integer, Request> request : requests.entrySet()) {
       if (request.getValue().entryIndex == NOT_APPENDED) {
@@ -108,10 +119,15 @@ final class ProofIssuer {
 
   /** Grants the proofs that are due, and returns whether the leader's own was among them. */
   boolean grantProofs() {
+    if (!hasPendingRequest) {
+      return false;
+    }
+    hasPendingRequest = false;
     boolean isOwnProofGranted = false;
     for (Map.Entry<Integer, Request> entry : requests.entrySet()) {
       Request request = entry.getValue();
       if (request.entryIndex > Math.min(state.commitIndex, request.acknowledgedIndex)) {
+        hasPendingRequest |= request.entryIndex == NOT_APPENDED || request.acknowledgedIndex > 0;
         continue;
       }
       request.acknowledgedIndex = 0;

@@ -1,5 +1,7 @@
 package io.tandemlog.raft;
 
+import java.util.function.IntPredicate;
+
 /**
  * Confirms leadership for reads (Raft thesis, section 6.4). One round of heartbeats is in flight at
  * a time, and all the reads that arrive meanwhile share the next.
@@ -7,6 +9,7 @@ package io.tandemlog.raft;
 final class ReadRounds {
   private final MemberState state;
   private final LogLeader leader;
+  private final IntPredicate hasConfirmedRound = this::hasConfirmed;
   private long requestedRound;
   private long sentRound;
   private long confirmedRound;
@@ -64,7 +67,7 @@ final class ReadRounds {
   }
 
   private void checkQuorum() {
-    if (state.log.getConfiguration().hasQuorum(this::hasConfirmed)) {
+    if (state.log.getConfiguration().hasQuorum(hasConfirmedRound)) {
       confirmedRound = sentRound;
       deadlineNanos = Raft.NO_DEADLINE;
     }
