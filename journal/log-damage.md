@@ -29,8 +29,8 @@ damage, fetched entries and a crash in the middle of a repair.
 
 **Any replica supplies entries, without a leader,** because no replica can be elected while each has a hole.
 
-**An uncommitted hole must not block a unanimous election.** Once every member has said that it lacks the entry, a replica lowers its floor to the
-highest entry that a majority of the voters has reached. If that is still above the hole, the group waits for `trust-disk`.
+**A hole is given up only on the word of replicas with proof.** Once every member has said that it lacks the entry, a replica lowers its floor to the
+highest entry that can have been committed. If that is still above the hole, the group waits for `trust-disk` ([damage-without-proof.md](damage-without-proof.md)).
 
 **Quarantine needs a majority's word.** It remains for a disk that the controller has replaced, and for data that cannot be opened at all.
 
@@ -71,6 +71,3 @@ the scrub try every position of a damaged record, and the scrub pauses seven tim
 - If every copy of a group's last entries is destroyed, nothing shows that they existed, and the longest remaining log wins.
 - Damage in the replay costs the proof of every group whose checkpoint precedes it, because a range does not tell whose records it hid.
 - A flipped bit in the last, unmarked batch still drops that whole batch, like a rollback.
-- Seeds 28660 and 28923 still time out, in a wait for `trust-disk` that the simulated operator does not end. Damage destroyed the only copy of an entry (381; 76) on one replica, and the last entries of a second, which lost its proof.
-  The first knows a commit index (380; 72) above the majority's last entry (379; 71), so the second lost an acknowledged suffix of unknown length, which may have included the missing entry and its intact successor.
-  Giving up once the local log covers that commit index was rejected by reasoning: it could drop committed entries silently. Ending the wait safely needs the ids of the damaged entries.

@@ -61,7 +61,11 @@ leader would lose the knowledge.
 
 This reverses step 2 in [placement.md](placement.md), and its price is real. Two voters both hold every record, but if one loses its disk, the group
 needs `partition recover` even though the third node has returned. One of the first 1,200 seeds found exactly that, with a rebuild delay
-of 2 s. Seeds now count such a node as a lost disk, and `LostVoterTest` checks that the recovery loses no record.
+of 2 s. `LostVoterTest` checks that the recovery loses no record.
+
+The seeds at first avoided that case, by losing a disk under the short delay only while every group was fully replicated. That also removed every other overlap of a lost disk with an outage
+from those seeds. They lose disks at any time again. If one of two voters has lost its disk, `RecoveryOperator` runs `recover`, and the whole history must still pass.
+The survivor cannot go on by itself: the other disk may only be unmounted, and two voters that may each continue alone can form two groups.
 
 Returning voters also showed that a leader kept a removed member's request for proof. Added again in the same term, the member got a proof
 below its new floor, for ever (2 of 300 seeds).

@@ -52,6 +52,7 @@ damaged replicas then elected a third that lacked the last acknowledged record. 
 every vote, so a former leader's floor at an entry that no other replica had stopped the partition, as in seed 61. Such a replica now grants
 its vote and says that the candidate is below its floor. The candidate wins only if those voters are no majority, because the entry then cannot have been committed without an intact voter.
 A review found that two of four voters must block too: during a move they can have committed entries in the next configuration, which has three voters.
+That rule still trusted voters without proof, and [lost an entry](damage-without-proof.md). They now count too, so the case of seed 61 waits for `trust-disk`.
 
 ## Results
 

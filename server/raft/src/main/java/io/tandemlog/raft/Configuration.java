@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /**
  * The members of a group. Member ids are positive.
@@ -53,21 +54,23 @@ public record Configuration(
   }
 
   /** Returns whether {@code predicate} holds for a majority of the voters. */
-  public boolean hasQuorum(java.util.function.IntPredicate predicate) {
+  public boolean hasQuorum(IntPredicate predicate) {
     int count = 0;
-    for (int voterId : voters) {
-      count += predicate.test(voterId) ? 1 : 0;
+    for (int i = 0; i < voters.size(); i++) {
+      count += predicate.test(voters.get(i)) ? 1 : 0;
     }
     return count > voters.size() / 2;
   }
 
   /**
-   * Returns whether the voters that match {@code predicate} can have committed an entry without the
-   * others. Half of an even number of voters can be a majority of the next configuration. One of
-   * two voters is none, because only an unreplicated group shrinks to a single voter.
+   * Returns whether the members that match {@code predicate} can have committed an entry without
+   * the others, in this configuration or the next. Half of an even number of voters are a majority
+   * after a demotion, or with a promoted learner. Two voters never shrink to one in a replicated
+   * group.
    */
-  public boolean canHaveCommitted(java.util.function.IntPredicate predicate) {
-    return voters.size() > 2 ? !hasQuorum(predicate.negate()) : hasQuorum(predicate);
+  public boolean canHaveCommitted(IntPredicate predicate) {
+    boolean isHalfSufficient = voters.size() > 2 || learners.stream().anyMatch(predicate::test);
+    return isHalfSufficient ? !hasQuorum(predicate.negate()) : hasQuorum(predicate);
   }
 
   /**
@@ -79,17 +82,31 @@ public record Configuration(
     return voters.size() % 2 == 0 ? getMembers() : voters;
   }
 
-  /** Returns whether the votes of the members with these proofs elect a leader. */
-  public boolean isElectedBy(Map<Integer, EntryId> proofs) {
-    return hasQuorumWithProof(proofs) || proofs.keySet().containsAll(getElectorate());
+  /**
+   * Returns whether a candidate wins with the votes of the members that have reported these proofs
+   * and losses. It does not if the members that may have lost an entry can have committed it.
+   *
+   * <p>A unanimous election assumes that old disks are a minority. Damage takes one more copy, so
+   * once a member reports it, every member without proof may have lost the entry too.
+   */
+  public boolean isElectedBy(Map<Integer, EntryId> proofs, Map<Integer, EntryLoss> losses) {
+    boolean isDamageReported =
+        getElectorate().stream().anyMatch(id -> losses.get(id) == EntryLoss.DAMAGE);
+    IntPredicate mayHaveLostEntry =
+        id ->
+            losses.get(id) == EntryLoss.DAMAGE
+                || (losses.get(id) == EntryLoss.EMPTY_LOG && isVoter(id))
+                || (isDamageReported && !hasProof(id, proofs));
+    return (hasQuorumWithProof(proofs) || proofs.keySet().containsAll(getElectorate()))
+        && !canHaveCommitted(mayHaveLostEntry);
   }
 
   boolean hasQuorumWithProof(Map<Integer, EntryId> proofs) {
-    return hasQuorum(
-        voterId -> {
-          EntryId proof = proofs.get(voterId);
-          return proof != null && acceptsProof(voterId, proof);
-        });
+    return hasQuorum(voterId -> hasProof(voterId, proofs));
+  }
+
+  private boolean hasProof(int memberId, Map<Integer, EntryId> proofs) {
+    return acceptsProof(memberId, proofs.getOrDefault(memberId, EntryId.NONE));
   }
 
   public boolean acceptsProof(int memberId, EntryId proof) {

@@ -157,7 +157,7 @@ final class Election {
     boolean isGranted =
         leaderId == Raft.NO_MEMBER
             && request.term() > state.getTerm()
-            && state.canGrantVote(request.lastEntry());
+            && state.getVoterState().canVoteFor(request.lastEntry());
     environment.send(senderId, createVoteResponse(request, isGranted));
     if (isGranted) {
       yieldTo(senderId, request);
@@ -177,7 +177,8 @@ final class Election {
    * asking again because it has forgotten that it led this term.
    */
   void onVoteRequest(int senderId, VoteRequest request) {
-    if (state.hardState.votedFor() != Raft.NO_MEMBER || !state.canGrantVote(request.lastEntry())) {
+    if (state.hardState.votedFor() != Raft.NO_MEMBER
+        || !state.getVoterState().canVoteFor(request.lastEntry())) {
       environment.send(senderId, createVoteResponse(request, false));
       return;
     }
@@ -202,10 +203,10 @@ final class Election {
     }
     if (response.isPreVote()) {
       if (role == Role.PRE_CANDIDATE && response.term() == state.getTerm() + 1) {
-        countPreVote(senderId, response.claim(), response.isBelowFloor());
+        countPreVote(senderId, response.claim(), response.loss());
       }
     } else if (isAwaitingVotes() && response.term() == state.getTerm()) {
-      countVote(senderId, response.claim(), response.isBelowFloor());
+      countVote(senderId, response.claim(), response.loss());
     }
   }
 
@@ -234,15 +235,14 @@ final class Election {
         isGranted ? request.term() : state.getTerm(),
         request.isPreVote(),
         isGranted,
-        state.isBelowFloor(request.lastEntry()),
+        state.getVoterState().getLossBeyond(request.lastEntry()),
         request.startId(),
         environment.getProofClaim());
   }
 
   /** A learner campaigns too, because its log may be the only one that the others can elect. */
   private boolean isEligible() {
-    return state.log.getConfiguration().isMember(state.id)
-        && state.canVoteFor(state.log.getLastEntry());
+    return state.log.getConfiguration().isMember(state.id) && state.getVoterState().isLogComplete();
   }
 
   private void startPreVote() {
@@ -250,11 +250,11 @@ final class Election {
     preVotes.clear();
     startTimeout(Timing.computeBackoffNanos(Timing.PRE_VOTE_TIMEOUT_NANOS, attemptCount++));
     requestVotes(state.getTerm() + 1, true);
-    countPreVote(state.id, environment.getProofClaim(), false);
+    countPreVote(state.id, environment.getProofClaim(), EntryLoss.NONE);
   }
 
-  private void countPreVote(int memberId, ProofClaim claim, boolean isBelowFloor) {
-    if (preVotes.addGrant(memberId, claim, isBelowFloor)) {
+  private void countPreVote(int memberId, ProofClaim claim, EntryLoss loss) {
+    if (preVotes.addGrant(memberId, claim, loss)) {
       startVote();
     }
   }
@@ -271,7 +271,7 @@ final class Election {
           if (role == Role.CANDIDATE) {
             startTimeout(Timing.computeBackoffNanos(Timing.VOTE_TIMEOUT_NANOS, attemptCount / 2));
             requestVotes(state.getTerm(), false);
-            countVote(state.id, claim, false);
+            countVote(state.id, claim, EntryLoss.NONE);
           }
         });
   }
@@ -286,8 +286,8 @@ final class Election {
         term, isPreVote, state.log.getLastEntry(), environment.getProofClaim().startId());
   }
 
-  private void countVote(int memberId, ProofClaim claim, boolean isBelowFloor) {
-    if (votes.addGrant(memberId, claim, isBelowFloor)) {
+  private void countVote(int memberId, ProofClaim claim, EntryLoss loss) {
+    if (votes.addGrant(memberId, claim, loss)) {
       role = Role.LEADER;
       leaderId = state.id;
       attemptCount = 0;

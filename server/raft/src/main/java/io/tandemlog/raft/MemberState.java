@@ -45,32 +45,13 @@ final class MemberState {
     return new EntryId(getTerm(), log.getLastIndex() + 1);
   }
 
-  /**
-   * Returns whether a log that ends at {@code lastEntry} has all that this member has ever held.
-   */
-  boolean canVoteFor(EntryId lastEntry) {
-    return getVoterState().canVoteFor(lastEntry);
-  }
-
-  /**
-   * Returns whether this member grants its vote. Entries that it has lost may never have been
-   * committed, so it leaves them to the judgment of an intact majority; see {@link Tally}.
-   */
-  boolean canGrantVote(EntryId lastEntry) {
-    return canVoteFor(lastEntry)
-        || (environment.hasLostEntries()
-            && !environment.getProofClaim().hasProof()
-            && lastEntry.compareTo(log.getLastEntry()) >= 0);
-  }
-
-  /** A voter with neither a log nor a floor has lost both, so it may have held any entry. */
-  boolean isBelowFloor(EntryId lastEntry) {
-    return !canVoteFor(lastEntry) || canVoteFor(EntryId.NONE);
-  }
-
   VoterState getVoterState() {
+    ProofClaim claim = environment.getProofClaim();
     return new VoterState(
-        hardState.getLastKnownEntry(log, requiredEntry), environment.getProofClaim().proof());
+        log.getLastEntry(),
+        hardState.getLastKnownEntry(log, requiredEntry),
+        environment.hasLostEntries() && !claim.hasProof(),
+        claim.proof());
   }
 
   boolean acceptsProof(int memberId, ProofClaim claim) {

@@ -9,7 +9,7 @@ package io.tandemlog.raft;
  */
 public record ProofClaim(long startId, EntryId proof) {
   /** The proof of a new group's member that cannot have an earlier state. */
-  public static final EntryId INITIAL_PROOF = new EntryId(1, 1);
+  public static final EntryId INITIAL_PROOF = EntryId.FIRST;
 
   public boolean hasProof() {
     return proof.term() > 0;

@@ -72,6 +72,20 @@ public final class Raft {
   }
 
   /**
+   * Enters the higher {@code term}, and on an operator's word stops reporting the entries that this
+   * member has lost to damage. Those that no other member has are gone, even if they were
+   * committed.
+   */
+  public void giveUpLostEntries(long term) {
+    if (environment.hasLostEntries()) {
+      // Every log has had the first entry, and a member without any floor would still report a
+      // loss.
+      state.hardState = new HardState(getTerm(), state.hardState.votedFor(), EntryId.FIRST);
+    }
+    enterHigherTerm(term);
+  }
+
+  /**
    * The caller has removed damaged entries from the log, or has restored them.
    *
    * @param requiredEntry this member votes for no shorter log, its own included
@@ -320,10 +334,7 @@ public final class Raft {
    * Returns false if storage is full.
    */
   public boolean restartAsOnlyVoter(long term) {
-    if (term <= getTerm()) {
-      throw new IllegalArgumentException("term is " + term + ", expected above " + getTerm());
-    }
-    acceptTerm(term);
+    enterHigherTerm(term);
     long index = state.log.getLastIndex() + 1;
     Configuration configuration = Configuration.ofVoters(state.id);
     if (!environment.storeInternalEntry(index, term, configuration)) {
@@ -338,6 +349,13 @@ public final class Raft {
       throw new IllegalStateException("member " + state.id + " does not lead term " + getTerm());
     }
     return leadership;
+  }
+
+  private void enterHigherTerm(long term) {
+    if (term <= getTerm()) {
+      throw new IllegalArgumentException("term is " + term + ", expected above " + getTerm());
+    }
+    acceptTerm(term);
   }
 
   /** Enters {@code term} if it is higher. Returns whether it is the current term. */

@@ -11,7 +11,6 @@ public sealed interface RaftMessage {
   /**
    * A granted vote repeats the term of the request; a refusal has its sender's term.
    *
-   * @param isBelowFloor whether the candidate may lack entries that the sender has lost to damage
    * @param candidateStartId from the request. A later start of the candidate may have a shorter
    *     log.
    */
@@ -19,7 +18,7 @@ public sealed interface RaftMessage {
       long term,
       boolean isPreVote,
       boolean isGranted,
-      boolean isBelowFloor,
+      EntryLoss loss,
       long candidateStartId,
       ProofClaim claim)
       implements RaftMessage {}

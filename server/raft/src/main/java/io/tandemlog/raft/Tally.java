@@ -1,31 +1,24 @@
 package io.tandemlog.raft;
 
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.BiConsumer;
 
 /** The grants that a candidate has received in one pre-vote or one election. */
 final class Tally {
   private final MemberState state;
   private final Map<Integer, ProofClaim> grants = new TreeMap<>();
-
-  /** The members that may have lost entries beyond the candidate's log. */
-  private final Set<Integer> belowFloorIds = new TreeSet<>();
+  private final Map<Integer, EntryLoss> losses = new TreeMap<>();
 
   Tally(MemberState state) {
     this.state = state;
   }
 
   /** Adds a grant, and returns whether the candidate has won. */
-  boolean addGrant(int memberId, ProofClaim claim, boolean isBelowFloor) {
+  boolean addGrant(int memberId, ProofClaim claim, EntryLoss loss) {
     grants.put(memberId, claim);
-    if (isBelowFloor) {
-      belowFloorIds.add(memberId);
-    }
-    return !state.log.getConfiguration().canHaveCommitted(belowFloorIds::contains)
-        && state.log.getConfiguration().isElectedBy(getProofs());
+    losses.put(memberId, loss);
+    return state.log.getConfiguration().isElectedBy(getProofs(), losses);
   }
 
   boolean isMajorityWithProof() {
@@ -48,6 +41,6 @@ final class Tally {
 
   void clear() {
     grants.clear();
-    belowFloorIds.clear();
+    losses.clear();
   }
 }

@@ -61,12 +61,19 @@ class ElectionTest {
     third.sync();
     long term = third.raft.getTerm();
     third.raft.onMessage(
-        2, new VoteResponse(term, false, true, false, earlierStartId, second.getProofClaim()));
+        2,
+        new VoteResponse(
+            term, false, true, EntryLoss.NONE, earlierStartId, second.getProofClaim()));
     assertThat(third.raft.isLeader()).isFalse();
     third.raft.onMessage(
         2,
         new VoteResponse(
-            term, false, true, false, third.getProofClaim().startId(), second.getProofClaim()));
+            term,
+            false,
+            true,
+            EntryLoss.NONE,
+            third.getProofClaim().startId(),
+            second.getProofClaim()));
     assertThat(third.raft.isLeader()).isTrue();
   }
 

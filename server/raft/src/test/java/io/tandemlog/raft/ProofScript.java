@@ -69,6 +69,8 @@ final class ProofScript {
       case "reboot" -> members.forEach(member -> member.reboot(member.disk));
       case "restore" -> members.forEach(member -> member.reboot(backups.put(member, member.disk)));
       case "damage" -> members.forEach(member -> member.reboot(member.previousDisk));
+      case "lose" -> members.forEach(TestMember::loseLog);
+      case "accept" -> actor.raft.giveUpLostEntries(actor.raft.getTerm() + 1);
       case "swap" -> group.swapWithCopy(actor.id);
       case "trust" -> actor.raft.trustDisk();
       case "stall" -> stalledId = actor.id;

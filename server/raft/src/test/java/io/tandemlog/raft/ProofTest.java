@@ -64,4 +64,23 @@ class ProofTest {
       String name, int voterCount, String steps, String upNames, boolean isServed) {
     assertThat(new ProofScript(voterCount, steps).isServedBy(upNames)).as(name).isEqualTo(isServed);
   }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "one holder lost its log, the other was rolled back | 3 | save B; write AB; lose A; restore B | ABC | false",
+        "the same with five voters | 5 | save BC; write ABC; lose A; restore BC | ABCDE | false",
+        "the rolled back holder is a learner to the candidate | 2 | join C ABC; save C; join C AC; write AC; lose A; restore C | ABC | false",
+        "the damaged holder is a learner to the candidate | 2 | join C ABC; save A; join C AC; write AC; lose C; restore A | ABC | false",
+        "a majority has proof | 3 | write A; lose A | ABC | true",
+        "the other of two voters has proof | 2 | write A; lose A | AB | true",
+        "a rebooted voter has every lost entry | 3 | write AB; lose A; reboot BC | ABC | true",
+        "a reboot looks like a rollback | 3 | write A; lose A; reboot B | ABC | false",
+        "the same after the loss is accepted | 3 | write A; lose A; reboot B; accept A | ABC | true"
+      })
+  void groupWaitsOnlyIfLostEntriesMayBeCommitted(
+      String name, int voterCount, String steps, String upNames, boolean isServed) {
+    assertThat(new ProofScript(voterCount, steps).isServedBy(upNames)).as(name).isEqualTo(isServed);
+  }
 }

@@ -14,6 +14,7 @@ final class TestMember implements RaftEnvironment {
   final List<Entry> entries = new ArrayList<>();
   Raft raft;
   boolean isStorageFull;
+  private boolean hasLostEntries;
   private final TestGroup group;
   private final List<Runnable> durableTasks = new ArrayList<>();
   HardState hardState = HardState.INITIAL;
@@ -72,6 +73,12 @@ final class TestMember implements RaftEnvironment {
 
   void discardLog() {
     reboot(new Disk(hardState.withDiscardedLog(log.getLastEntry()), List.of()));
+  }
+
+  /** Loses the log to damage, and keeps its last entry as the vote floor. */
+  void loseLog() {
+    discardLog();
+    hasLostEntries = true;
   }
 
   boolean propose(int value) {
@@ -157,11 +164,12 @@ final class TestMember implements RaftEnvironment {
   @Override
   public void saveProof(EntryId proof) {
     claim = new ProofClaim(claim.startId(), proof);
+    hasLostEntries &= !claim.hasProof();
   }
 
   @Override
   public boolean hasLostEntries() {
-    return false;
+    return hasLostEntries;
   }
 
   @Override

@@ -13,6 +13,7 @@ import io.tandemlog.protocol.transport.netty.Addresses;
 import io.tandemlog.protocol.transport.netty.TlsContexts;
 import io.tandemlog.protocol.transport.netty.TlsFiles;
 import io.tandemlog.server.node.runtime.Server;
+import io.tandemlog.server.session.PeerHandshake;
 import io.tandemlog.testkit.LoopbackAddresses;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -93,7 +94,11 @@ class TlsClusterTest {
             Hello.ofPeer(
                 0,
                 "",
-                Arrays.copyOf(new byte[] {1, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 4}, 48)))) {
+                Arrays.copyOf(
+                    new byte[] {
+                      1, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, PeerHandshake.MESSAGE_VERSION
+                    },
+                    48)))) {
       assertThat(peer.takeConnectionError().message()).contains("does not accept peers yet");
     }
   }

@@ -9,7 +9,6 @@ import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.Raft;
 import io.tandemlog.raft.RaftLog.ConfigurationEntry;
 import io.tandemlog.raft.RaftMessage.LeaderQuery;
-import io.tandemlog.raft.RaftMessage.Resignation;
 import io.tandemlog.server.kernel.HistoryEpochs;
 import io.tandemlog.storage.SharedLog;
 import java.util.Collections;
@@ -30,6 +29,7 @@ import org.slf4j.LoggerFactory;
 final class EntryRepair {
   private static final Logger LOGGER = LoggerFactory.getLogger(EntryRepair.class);
   private static final long RETRY_NANOS = 250_000_000;
+  private static final EntryId UNBOUNDED = new EntryId(Long.MAX_VALUE, Long.MAX_VALUE);
 
   private final HostServices host;
   private final ReplicaGroup group;
@@ -38,13 +38,15 @@ final class EntryRepair {
   /** The members, and the senders of messages, because damage may hide the configuration. */
   private final Set<Integer> peerIds = new TreeSet<>();
 
-  /** The last known entry of each replica that cannot supply {@link #missingEntry}. */
-  private final Map<Integer, EntryId> lastKnownEntries = new HashMap<>();
+  /** The log end of each other replica that cannot supply {@link #missingEntry}. */
+  private final Map<Integer, LogEnd> logEnds = new HashMap<>();
 
   private ConfigurationEntry latestConfiguration;
   private EntryId missingEntry = EntryId.NONE;
   private boolean isRetryScheduled;
   private boolean isLossAccepted;
+
+  private record LogEnd(EntryId lastKnownEntry, EntryId proof) {}
 
   EntryRepair(HostServices host, ReplicaGroup group) {
     this.host = host;
@@ -100,9 +102,18 @@ final class EntryRepair {
     }
   }
 
-  /** Lets the running repair give up what no replica can supply, even if it was committed. */
+  /** Gives up the damaged entries that no replica can supply, even if they were committed. */
   void acceptLoss() {
-    isLossAccepted = true;
+    Raft raft = requireNonNull(group.getMember()).raft;
+    if (!state.detached.isEmpty()) {
+      isLossAccepted = true;
+    } else if (raft.getVoterState().hasLostEntries() && raft.getLeaderId() == Raft.NO_MEMBER) {
+      LOGGER.warn(
+          "Group {} gives up the entries of its lost tables, up to {}",
+          state.groupId,
+          state.getLastKnownEntry());
+      startNewHistory();
+    }
   }
 
   void onReply(int nodeId, RepairReply reply) {
@@ -115,9 +126,9 @@ final class EntryRepair {
     }
     // A leader sends a snapshot instead, and may still count this replica's acknowledgements.
     if (reply.entries().isReadable() || reply.hasLeader()) {
-      lastKnownEntries.remove(nodeId);
+      logEnds.remove(nodeId);
     } else {
-      lastKnownEntries.put(nodeId, reply.lastKnownEntry());
+      logEnds.put(nodeId, new LogEnd(reply.lastKnownEntry(), reply.proof()));
     }
     if (storeEntries(reply.entries())) {
       requestMissingEntry();
@@ -158,7 +169,7 @@ final class EntryRepair {
     EntryId base = state.detached.findChainBase(state.detached.getRequiredEntry(), state.raftLog);
     if (!base.equals(missingEntry)) {
       missingEntry = base;
-      lastKnownEntries.clear();
+      logEnds.clear();
     }
     return true;
   }
@@ -192,21 +203,19 @@ final class EntryRepair {
   }
 
   /**
-   * Once no member can supply the missing entry, gives up those after it that no majority of the
-   * voters has reached. If the missing entry itself may be committed, the group keeps waiting.
+   * Once no member can supply the missing entry, gives up those after it that cannot have been
+   * committed. If the missing entry itself may be committed, the group keeps waiting.
    */
   private void giveUpUncommittedEntries() {
     Configuration members = latestConfiguration.configuration();
-    lastKnownEntries.put(host.cluster.getLocalNodeId(), state.getLastKnownEntry());
     if (members.voters().isEmpty()
         || requireNonNull(group.getMember()).raft.getLeaderId() != Raft.NO_MEMBER
-        || peerIds.stream().anyMatch(this::isReplyAwaited)) {
+        || !logEnds.keySet().containsAll(listPeers())) {
       return;
     }
     EntryId requiredEntry = state.detached.getRequiredEntry();
     EntryId belowMissing = state.detached.findEntryBelow(missingEntry);
-    EntryId lastNeeded =
-        Collections.max(List.of(belowMissing, findLastEntryOfMajority(members.voters())));
+    EntryId lastNeeded = Collections.max(List.of(belowMissing, findLastPossibleCommit(members)));
     boolean mayBeCommitted =
         lastNeeded.compareTo(requiredEntry) >= 0
             || lastNeeded.index() < state.detached.getKnownCommitIndex();
@@ -222,24 +231,40 @@ final class EntryRepair {
       state.detached.lowerRequiredEntry(lastKept);
       onLogRewritten();
       if (mayBeCommitted) {
-        // Offsets will be used again, so follows must end, as after any recovery with data loss.
-        long term = HistoryEpochs.getFirstTerm(HistoryEpochs.getEpoch(state.hardState.term()) + 1);
-        requireNonNull(group.getMember()).raft.onMessage(Raft.NO_MEMBER, new Resignation(term));
+        startNewHistory();
       }
     }
   }
 
-  private boolean isReplyAwaited(int memberId) {
-    return !lastKnownEntries.containsKey(memberId) && !host.cluster.isRetired(memberId);
+  /**
+   * Offsets may be used again, so follows must end, as after any recovery with data loss. Without
+   * proof, this replica cannot help to elect a log that lacks entries which another replica has.
+   */
+  private void startNewHistory() {
+    host.counters.increment("replication.loss_accepted");
+    GroupMember member = requireNonNull(group.getMember());
+    member.withdrawProof();
+    member.raft.giveUpLostEntries(
+        HistoryEpochs.getFirstTerm(HistoryEpochs.getEpoch(state.hardState.term()) + 1));
   }
 
-  /** A retired voter cannot answer, and may have had every entry. */
-  private EntryId findLastEntryOfMajority(List<Integer> voterIds) {
-    return voterIds.stream()
-        .map(voterId -> lastKnownEntries.getOrDefault(voterId, state.getLastKnownEntry()))
-        .sorted(Comparator.reverseOrder())
-        .toList()
-        .get(voterIds.size() / 2);
+  private EntryId findLastPossibleCommit(Configuration members) {
+    return members.getMembers().stream()
+        .map(memberId -> findLastPossibleEntry(members, memberId))
+        .filter(
+            entry ->
+                members.canHaveCommitted(
+                    memberId -> findLastPossibleEntry(members, memberId).compareTo(entry) >= 0))
+        .max(Comparator.naturalOrder())
+        .orElseThrow();
+  }
+
+  /** Only a reply with proof bounds what a member has acknowledged. */
+  private EntryId findLastPossibleEntry(Configuration members, int memberId) {
+    LogEnd end = logEnds.get(memberId);
+    return end != null && members.acceptsProof(memberId, end.proof())
+        ? end.lastKnownEntry()
+        : UNBOUNDED;
   }
 
   private void onLogRewritten() {

@@ -7,6 +7,7 @@ import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.raft.Configuration;
 import io.tandemlog.raft.EntryId;
+import io.tandemlog.raft.EntryLoss;
 import io.tandemlog.raft.HardState;
 import io.tandemlog.raft.ProofClaim;
 import io.tandemlog.raft.RaftLog;
@@ -47,6 +48,10 @@ public final class RaftCodec {
    * Starts a configuration with proof floors. One without them starts with its number of voters.
    */
   private static final int HAS_PROOF_FLOORS = 127;
+
+  /** In the order of their values on the wire. */
+  private static final List<EntryLoss> ENTRY_LOSSES =
+      List.of(EntryLoss.NONE, EntryLoss.DAMAGE, EntryLoss.EMPTY_LOG);
 
   private RaftCodec() {}
 
@@ -91,7 +96,7 @@ public final class RaftCodec {
                   .writeByte(VOTE_RESPONSE)
                   .writeBoolean(response.isPreVote())
                   .writeBoolean(response.isGranted())
-                  .writeBoolean(response.isBelowFloor())
+                  .writeByte(ENTRY_LOSSES.indexOf(response.loss()))
                   .writeLong(response.candidateStartId()),
               response.claim());
       case TimeoutNow _ -> output.writeByte(TIMEOUT_NOW);
@@ -121,7 +126,7 @@ public final class RaftCodec {
               term,
               input.readBoolean(),
               input.readBoolean(),
-              input.readBoolean(),
+              ENTRY_LOSSES.get(input.readUnsignedByte()),
               input.readLong(),
               readClaim(input));
       case TIMEOUT_NOW -> new TimeoutNow(term);

@@ -14,12 +14,14 @@ import io.tandemlog.server.kernel.MessageType;
  * The answer to a {@link RepairRequest}.
  *
  * @param lastKnownEntry see {@link GroupState#getLastKnownEntry}
+ * @param proof the sender's. Without one, it may have had entries beyond {@code lastKnownEntry}.
  * @param configuration the sender's latest, because damage may hide it from the receiver
  * @param entries the readable entries in descending order, each a varint length and a record
  */
 record RepairReply(
     EntryId missingEntry,
     EntryId lastKnownEntry,
+    EntryId proof,
     boolean hasLeader,
     ConfigurationEntry configuration,
     ByteBuf entries) {
@@ -32,6 +34,7 @@ record RepairReply(
     return new RepairReply(
         missingEntry,
         EntryId.NONE,
+        EntryId.NONE,
         false,
         new ConfigurationEntry(0, Configuration.EMPTY),
         Unpooled.EMPTY_BUFFER);
@@ -40,6 +43,7 @@ record RepairReply(
   /** The result's {@code entries} is the rest of {@code input}. */
   private static RepairReply read(ByteBuf input) {
     return new RepairReply(
+        RaftCodec.readEntryId(input),
         RaftCodec.readEntryId(input),
         RaftCodec.readEntryId(input),
         input.readBoolean(),
@@ -62,6 +66,7 @@ record RepairReply(
   private void write(ByteBuf output) {
     RaftCodec.writeEntryId(output, missingEntry);
     RaftCodec.writeEntryId(output, lastKnownEntry);
+    RaftCodec.writeEntryId(output, proof);
     Wire.writeVarint(output.writeBoolean(hasLeader), configuration.index());
     RaftCodec.writeConfiguration(output, configuration.configuration());
     output.writeBytes(entries);

@@ -78,6 +78,7 @@ final class RepairResponder {
       new RepairReply(
               missingEntry,
               state.getLastKnownEntry(),
+              member.getProofClaim().proof(),
               hasLeader,
               state.getLatestConfiguration(),
               entries)

@@ -121,6 +121,13 @@ public final class ReplicationHost {
     GroupMember member = findMember(groupId);
     if (member != null) {
       member.raft.trustDisk();
+    }
+  }
+
+  /** See {@link EntryRepair#acceptLoss}. */
+  public void acceptLoss(int groupId) {
+    GroupMember member = findMember(groupId);
+    if (member != null) {
       member.group.repair.acceptLoss();
     }
   }

@@ -230,7 +230,10 @@ class SocketSessionTest {
     byte[] identity = Arrays.copyOf(current, current.length - 4 * Long.BYTES - 1);
     identity[identity.length - 1] = 2;
     Hello hello = Hello.ofPeer(CLUSTER_ID, SECRET, identity);
-    assertRefused(sendHello(hello), ErrorCode.MALFORMED_FRAME, "message version 2, expected 4");
+    assertRefused(
+        sendHello(hello),
+        ErrorCode.MALFORMED_FRAME,
+        "message version 2, expected " + PeerHandshake.MESSAGE_VERSION);
   }
 
   /**

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.raft.EntryId;
 import io.tandemlog.storage.SharedLog;
 import io.tandemlog.storage.memory.MemoryStorage;
 import java.nio.charset.StandardCharsets;
@@ -14,6 +15,7 @@ import java.util.List;
 public record LogContents(List<LogRecord> records) {
   private static final int FRAME_HEADER_BYTES = 12;
   private static final int BLOCK_BYTES = 256;
+  private static final int COMMAND_TYPE = 1;
   private static final int LAST_ENTRY_TYPE = 3;
   private static final int AGE_MARK_TYPE = 16;
   private static final int LAST_HARD_STATE_TYPE = 6;
@@ -38,6 +40,21 @@ public record LogContents(List<LogRecord> records) {
       return readField(1);
     }
 
+    public EntryId getEntryId() {
+      return new EntryId(readField(2), getIndex());
+    }
+
+    /** Only a no-op or a configuration starts a term. Its payload is the previous entry's term. */
+    public EntryId getPreviousEntryId() {
+      int type = bytes.getUnsignedByte(0);
+      ByteBuf input = skipFields(4);
+      long term =
+          type == COMMAND_TYPE || type == AGE_MARK_TYPE
+              ? readField(2)
+              : Wire.readVarint(input.skipBytes(Wire.readLength(input)));
+      return new EntryId(term, getIndex() - 1);
+    }
+
     public boolean containsText(String text) {
       return ByteBufUtil.indexOf(Unpooled.copiedBuffer(text, StandardCharsets.UTF_8), bytes) >= 0;
     }
@@ -50,11 +67,15 @@ public record LogContents(List<LogRecord> records) {
     }
 
     private long readField(int fieldIndex) {
+      return Wire.readVarint(skipFields(fieldIndex));
+    }
+
+    private ByteBuf skipFields(int fieldCount) {
       ByteBuf input = bytes.duplicate().skipBytes(1);
-      for (int skipped = 0; skipped < fieldIndex; skipped++) {
+      for (int skipped = 0; skipped < fieldCount; skipped++) {
         Wire.readVarint(input);
       }
-      return Wire.readVarint(input);
+      return input;
     }
   }
 

@@ -2,6 +2,7 @@ package io.tandemlog.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tandemlog.raft.Raft;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.node.DataPlane;
 import io.tandemlog.server.replication.ReplicaStatus;
@@ -86,6 +87,18 @@ public final class ReplicaStatuses {
     return membersByGroup.keySet().stream().anyMatch(id -> nodes.containsAll(getVoterNodes(id)));
   }
 
+  /** Returns the groups in which no replica knows a leader. */
+  public List<LeaderlessGroup> listLeaderlessGroups() {
+    return membersByGroup.entrySet().stream()
+        .filter(group -> !group.getValue().isEmpty())
+        .filter(
+            group ->
+                group.getValue().stream()
+                    .allMatch(member -> member.status.leaderId() == Raft.NO_MEMBER))
+        .map(group -> new LeaderlessGroup(group.getKey(), group.getValue()))
+        .toList();
+  }
+
   @Override
   public String toString() {
     return membersByGroup.values().toString();
@@ -113,7 +126,7 @@ public final class ReplicaStatuses {
     return requireNonNull(membersByGroup.get(groupId), () -> "unknown groupId " + groupId);
   }
 
-  private record Member(SimulatedNode node, int nodeId, ReplicaStatus status) {
+  record Member(SimulatedNode node, int nodeId, ReplicaStatus status) {
     @Override
     public String toString() {
       return "\n  " + node + " (id " + nodeId + ") " + status;

@@ -2,10 +2,12 @@ package io.tandemlog.simulator.cluster;
 
 import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tandemlog.client.ClientBuilder;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
+import io.tandemlog.protocol.Names;
 import io.tandemlog.server.node.NodeSettings;
 import io.tandemlog.simulator.runtime.Scheduler;
 import io.tandemlog.simulator.runtime.SimulatedHost;
@@ -13,8 +15,10 @@ import io.tandemlog.simulator.runtime.SimulatedNetwork;
 import io.tandemlog.simulator.runtime.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -38,6 +42,7 @@ public final class SimulatedCluster {
   private final String hostPrefix;
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<SimulatedNode> retiredNodes = new ArrayList<>();
+  private final Set<Integer> changedHistoryGroupIds = new HashSet<>();
   private int clientCount;
 
   /** Creates the hosts, without starting anything. */
@@ -199,6 +204,17 @@ public final class SimulatedCluster {
     List<SimulatedHost> otherHosts =
         nodes.stream().filter(node -> !side.contains(node)).map(SimulatedNode::getHost).toList();
     network.partition(side.stream().map(SimulatedNode::getHost).toList(), otherHosts);
+  }
+
+  /** Declares that an operator starts a new history of the group. */
+  public void allowHistoryChange(int groupId) {
+    changedHistoryGroupIds.add(groupId);
+  }
+
+  /** Returns whether a read or follow of {@code stream} may end with {@code HISTORY_CHANGED}. */
+  public boolean isHistoryChangeAllowed(String stream) {
+    return changedHistoryGroupIds.contains(
+        Names.getPartition(stream.getBytes(UTF_8), settings.partitionCount()));
   }
 
   /** Returns the sum of every node's counters, over all its restarts. */

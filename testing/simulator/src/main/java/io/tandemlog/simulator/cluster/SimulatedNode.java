@@ -3,6 +3,7 @@ package io.tandemlog.simulator.cluster;
 import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.server.control.context.ControlSettings;
+import io.tandemlog.server.control.disk.DiskIdentity;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.node.DataPlane;
 import io.tandemlog.server.node.Node;
@@ -152,9 +153,22 @@ public final class SimulatedNode {
     unmountedVolume = null;
   }
 
+  public boolean hasUnmountedVolume() {
+    return unmountedVolume != null;
+  }
+
   /** Returns how often the disk was wiped or quarantined. */
   public int getDiskGeneration() {
     return diskGeneration;
+  }
+
+  /** Returns the node's id, or 0. A starting node has none in memory yet, but its disk may. */
+  public int readNodeId() {
+    int nodeId = getNode().getNodeId();
+    byte[] identity = nodeId == 0 ? disk.getStorage().readMetadata() : null;
+    return identity == null || disk.getStorage().isLogUnusable()
+        ? nodeId
+        : DiskIdentity.decode(identity).nodeId();
   }
 
   public boolean isRunning() {

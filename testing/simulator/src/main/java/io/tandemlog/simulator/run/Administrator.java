@@ -3,8 +3,10 @@ package io.tandemlog.simulator.run;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -18,6 +20,12 @@ final class Administrator {
     this.cluster = cluster;
   }
 
+  static String formatRecoveryArguments(Collection<Integer> lostNodeIds) {
+    return lostNodeIds.stream()
+        .map(nodeId -> "\"" + nodeId + "\"")
+        .collect(Collectors.joining(",", "{\"accept_data_loss\":true,\"lost\":[", "]}"));
+  }
+
   /** Passes the result to {@code callback}, or an object with the field {@code error}. */
   void execute(String command, String arguments, Consumer<JsonNode> callback) {
     CompletableFuture<String> future = send(command, arguments);
@@ -26,7 +34,7 @@ final class Administrator {
             (_, _) ->
                 cluster
                     .getScheduler()
-                    .schedule(0, () -> callback.accept(parseResultOrError(future))));
+                    .schedule(0, () -> callback.accept(traceResult(parseResultOrError(future)))));
   }
 
   /** Runs the simulation until {@code status} answers, and returns its problems or null. */
@@ -56,6 +64,11 @@ final class Administrator {
     }
     cluster.getScheduler().trace(() -> "ADMIN " + command + " " + arguments);
     return client.admin(command, arguments);
+  }
+
+  private JsonNode traceResult(JsonNode result) {
+    cluster.getScheduler().trace(() -> "ADMIN result " + result);
+    return result;
   }
 
   private JsonNode parseResultOrError(CompletableFuture<String> future) {

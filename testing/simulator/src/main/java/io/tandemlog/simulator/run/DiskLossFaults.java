@@ -54,9 +54,6 @@ final class DiskLossFaults {
     if (damagedNodes.removeIf(this::isVerifiedSinceDamage)) {
       isRebuildPending = true;
     }
-    // A node that stays down for the rebuild delay leaves its groups, like a lost disk.
-    isRebuildPending |=
-        cluster.getSettings().control().rebuildDelay().toNanos() < SimulatedCluster.TIMEOUT_NANOS;
     isRebuildPending =
         isRebuildPending && new ReplicaStatuses(cluster).findReplicationProblem() != null;
     return !isRebuildPending && damagedNodes.isEmpty();

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -54,9 +53,8 @@ final class MajorityLoss {
       return false;
     }
     String arguments =
-        lostNodes.stream()
-            .map(node -> "\"" + node.getNode().getNodeId() + "\"")
-            .collect(Collectors.joining(",", "{\"accept_data_loss\":true,\"lost\":[", "]}"));
+        Administrator.formatRecoveryArguments(
+            lostNodes.stream().map(SimulatedNode::readNodeId).toList());
 
     RecoveryWorkload workload = new RecoveryWorkload(cluster, random, commitNanos);
     workload.commitDurably();

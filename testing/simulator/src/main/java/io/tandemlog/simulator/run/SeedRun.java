@@ -96,6 +96,7 @@ public final class SeedRun {
     cluster.initialize();
     cluster.waitUntilReplicated();
     new DiskTrustOperator(cluster).watchGroups();
+    new RecoveryOperator(cluster).watchGroups();
     ExpiryWorkload expiry =
         random.nextBoolean() ? ExpiryWorkload.startWorkload(cluster, counts) : null;
     Workload workload = new Workload(cluster, workloadSettings);

@@ -23,6 +23,7 @@ import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.simulator.cluster.SimulatedClient;
+import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.runtime.Scheduler;
 import io.tandemlog.simulator.runtime.SimulatedProcess;
 import java.time.Duration;
@@ -56,6 +57,7 @@ public final class RecordingClient {
   final TandemClient client;
   final List<OpenFollow> follows = new ArrayList<>();
   private final SimulatedProcess process;
+  private final SimulatedCluster cluster;
   private final Scheduler scheduler;
   private final History history;
   private final ContentGenerator generator;
@@ -65,11 +67,12 @@ public final class RecordingClient {
 
   RecordingClient(
       SimulatedClient simulatedClient,
-      Scheduler scheduler,
+      SimulatedCluster cluster,
       History history,
       ContentGenerator generator,
       Map<String, Long> counts) {
-    this.scheduler = scheduler;
+    this.cluster = cluster;
+    scheduler = cluster.getScheduler();
     this.history = history;
     this.generator = generator;
     this.counts = counts;
@@ -151,12 +154,14 @@ public final class RecordingClient {
     track(description, future, _ -> {}, _ -> {});
   }
 
-  void follow(String stream, Start start, long demand, boolean isHeadersOnly, Runnable onTrimmed) {
+  /** Runs {@code onInterrupted} if a trim or a new history ends the follow. */
+  void follow(
+      String stream, Start start, long demand, boolean isHeadersOnly, Runnable onInterrupted) {
     FollowLog log = history.startFollow(getClientId(), stream, start, demand);
     trace(() -> "starts " + log + " with demand " + demand);
     FollowOptions options = new FollowOptions(toPosition(start), isHeadersOnly, demand);
     Follow follow =
-        client.follow(stream, options, new RecordingHandler(log, isHeadersOnly, onTrimmed));
+        client.follow(stream, options, new RecordingHandler(log, isHeadersOnly, onInterrupted));
     follows.add(new OpenFollow(follow, log, demand != Long.MAX_VALUE));
   }
 
@@ -228,9 +233,18 @@ public final class RecordingClient {
 
   private void checkError(Object call, TandemException error) {
     counts.merge("client.error." + error.getCode(), 1L, Long::sum);
-    if (!error.isRetryable() && !EXPECTED_ERRORS.contains(error.getCode())) {
+    if (!error.isRetryable()
+        && !EXPECTED_ERRORS.contains(error.getCode())
+        && !isAllowedHistoryChange(error)) {
       failRun(new IllegalStateException("unexpected error for " + call + ": " + error, error));
     }
+  }
+
+  /** Only a read or a follow names a stream. For a commit, this error means lost records. */
+  private boolean isAllowedHistoryChange(TandemException error) {
+    return error.getCode() == ErrorCode.HISTORY_CHANGED
+        && !error.getStream().isEmpty()
+        && cluster.isHistoryChangeAllowed(error.getStream());
   }
 
   /** Throws outside the client, which would swallow an exception of a handler or a future. */
@@ -318,12 +332,12 @@ public final class RecordingClient {
   private final class RecordingHandler implements FollowHandler {
     private final FollowLog log;
     private final boolean isHeadersOnly;
-    private final Runnable onTrimmed;
+    private final Runnable onInterrupted;
 
-    RecordingHandler(FollowLog log, boolean isHeadersOnly, Runnable onTrimmed) {
+    RecordingHandler(FollowLog log, boolean isHeadersOnly, Runnable onInterrupted) {
       this.log = log;
       this.isHeadersOnly = isHeadersOnly;
-      this.onTrimmed = onTrimmed;
+      this.onInterrupted = onInterrupted;
     }
 
     @Override
@@ -348,7 +362,7 @@ public final class RecordingClient {
       trace(() -> "trimmed to " + firstOffset + ": " + log);
       log.markTrimmed(firstOffset);
       checkError(log, error);
-      onTrimmed.run();
+      onInterrupted.run();
     }
 
     @Override
@@ -360,7 +374,10 @@ public final class RecordingClient {
 
     @Override
     public void onError(String stream, TandemException error) {
-      if (error.getCode() != ErrorCode.CLIENT_CLOSED) {
+      if (isAllowedHistoryChange(error)) {
+        log.markClosed();
+        onInterrupted.run();
+      } else if (error.getCode() != ErrorCode.CLIENT_CLOSED) {
         failRun(new IllegalStateException("unexpected end of " + log + ": " + error, error));
       }
     }

@@ -239,7 +239,7 @@ public final class Workload {
 
   private RecordingClient createClient() {
     return new RecordingClient(
-        cluster.addClient(this::configureClient), scheduler, history, generator, counts);
+        cluster.addClient(this::configureClient), cluster, history, generator, counts);
   }
 
   private void configureClient(ClientBuilder builder) {

@@ -97,18 +97,20 @@ class ReplayDamageTest {
     assertRepairedAfterStart();
   }
 
-  @Test
-  void damagedUncommittedEntryDoesNotBlockAUnanimousElection() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damagedUncommittedEntryNeedsAnOperatorOnlyIfNoMajorityHasProof(boolean isPowerLost) {
     appendRecords(2);
     appendUncommittedEntries(3);
-    damageRecord(
-        leader,
-        listRecords(leader, record -> record.containsText("uncommitted")).getFirst(),
-        false);
-    cluster.getNodes().forEach(SimulatedNode::powerOff);
+    damageFirstUncommittedEntry(false);
 
-    assertRepairedAfterStart();
-    assertThat(scenario.getCount("replication.detached_entries_dropped")).isPositive();
+    if (isPowerLost) {
+      cluster.getNodes().forEach(SimulatedNode::powerOff);
+      assertOnlyOperatorEndsWait(2);
+      assertThat(scenario.getCount("replication.detached_entries_dropped")).isPositive();
+    } else {
+      assertRepairedAfterStart();
+    }
   }
 
   @Test
@@ -116,12 +118,11 @@ class ReplayDamageTest {
     appendRecords(2);
     appendUncommittedEntries(3);
     checkpointAlone(leader);
-    damageRecord(
-        leader, listRecords(leader, record -> record.containsText("uncommitted")).getFirst(), true);
+    damageFirstUncommittedEntry(true);
     // Only the longest log wins a unanimous election, so the leader finds the damage as it sends.
     cluster.getNodes().forEach(SimulatedNode::powerOff);
 
-    assertRepairedAfterStart();
+    assertOnlyOperatorEndsWait(2);
     assertThat(scenario.getCount("replication.detached_entries_dropped")).isPositive();
     assertThat(scenario.getCount("replication.snapshot_installed")).isZero();
   }
@@ -135,14 +136,74 @@ class ReplayDamageTest {
         listRecords(third, ReplayDamageTest::isPartitionEntry).getLast().getIndex();
     appendRecords(2);
     killAllNodes();
-    listRecords(second, record -> isPartitionEntry(record) && record.getIndex() > lastSharedIndex)
-        .forEach(record -> damageRecord(second, record, false));
+    damageEntriesFrom(second, lastSharedIndex + 1);
     second.start();
     third.start();
     scenario.runFor(10 * SECOND);
 
     assertThat(cluster.findLeader(0)).isNull();
     assertRepairedAfterStart();
+  }
+
+  @Test
+  void entryWhoseHoldersAreDamagedAndRolledBackIsGivenUpOnlyByTheOperator() {
+    appendRecords(2);
+    scenario.runFor(SECOND);
+    third.kill();
+    MemoryStorage backup = second.getDisk().getStorage().copy();
+    appendRecords(1);
+    killAllNodes();
+    // The checkpoint names the last entry, and does not show that it was committed.
+    checkpointAlone(leader);
+    damageText(leader, 2, false);
+    second.powerOff();
+    second.getDisk().getStorage().restore(backup);
+
+    assertOnlyOperatorEndsWait(2);
+  }
+
+  /**
+   * The second replica loses its last entries, which include the leader's damaged one only if
+   * {@code isAcknowledged}. The replicas cannot tell the two cases apart.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void entryWithoutACopyThatAHiddenSuffixMayHoldIsGivenUpOnlyByTheOperator(boolean isAcknowledged) {
+    appendRecords(2);
+    scenario.runFor(SECOND);
+    third.kill();
+    long lastSharedIndex =
+        listRecords(third, ReplayDamageTest::isPartitionEntry).getLast().getIndex();
+    appendRecords(2);
+    if (isAcknowledged) {
+      appendRecords(2);
+      killAllNodes();
+      damageText(leader, 4, false);
+    } else {
+      appendUncommittedEntries(2);
+      damageFirstUncommittedEntry(false);
+    }
+    damageEntriesFrom(second, lastSharedIndex + 1);
+
+    assertOnlyOperatorEndsWait(4);
+  }
+
+  @Test
+  void acceptingALossKeepsEarlierEntriesThatOnlyAReplicaWithoutProofHas() {
+    appendRecords(2);
+    third.kill();
+    appendRecords(4);
+    killAllNodes();
+    long firstIndex = findText(leader, 2).getIndex();
+    long lostIndex = findText(leader, 4).getIndex();
+    listRecords(leader, ReplayDamageTest::isPartitionEntry).stream()
+        .filter(record -> record.getIndex() >= firstIndex && record.getIndex() <= lostIndex)
+        .forEach(record -> damageRecord(leader, record, false));
+    damageEntriesFrom(second, lostIndex);
+    // The two other replicas would be the first to finish an election.
+    scenario.network.setExtraDelay(second.getHost(), 100 * MILLISECOND);
+
+    assertOnlyOperatorEndsWait(4);
   }
 
   @Test
@@ -192,15 +253,15 @@ class ReplayDamageTest {
     appendRecords(10);
     killAllNodes();
     cluster.getNodes().forEach(node -> damageText(node, 6, false));
+
+    assertOnlyOperatorEndsWait(6);
+  }
+
+  /** Starts all nodes. The first {@code keptCount} records must remain after {@code trust-disk}. */
+  private void assertOnlyOperatorEndsWait(int keptCount) {
     cluster.getNodes().forEach(SimulatedNode::start);
-    scenario.runFor(30 * SECOND);
-
-    assertThat(cluster.findLeader(0)).isNull();
-    assertThat(cluster.waitFor(client.admin("status", "{}")))
-        .contains("damaged entries", "trust-disk");
-
-    cluster.waitFor(client.admin("trust-disk", "{\"all\":true,\"accept_data_loss\":true}"));
-    texts.subList(6, 10).clear();
+    scenario.assertWaitForDamagedEntriesAndAcceptLoss(client);
+    texts.subList(keptCount, texts.size()).clear();
     assertRepairedAfterStart();
   }
 
@@ -260,10 +321,23 @@ class ReplayDamageTest {
   }
 
   private void damageText(SimulatedNode node, int offset, boolean isUnreadable) {
+    damageRecord(node, findText(node, offset), isUnreadable);
+  }
+
+  private LogRecord findText(SimulatedNode node, int offset) {
+    return listRecords(node, record -> record.containsText(texts.get(offset))).getFirst();
+  }
+
+  private void damageFirstUncommittedEntry(boolean isUnreadable) {
     damageRecord(
-        node,
-        listRecords(node, record -> record.containsText(texts.get(offset))).getFirst(),
+        leader,
+        listRecords(leader, record -> record.containsText("uncommitted")).getFirst(),
         isUnreadable);
+  }
+
+  private static void damageEntriesFrom(SimulatedNode node, long firstIndex) {
+    listRecords(node, record -> isPartitionEntry(record) && record.getIndex() >= firstIndex)
+        .forEach(record -> damageRecord(node, record, false));
   }
 
   private static void damageRecord(SimulatedNode node, LogRecord record, boolean isUnreadable) {

@@ -1,6 +1,7 @@
 package io.tandemlog.simulator.scenarios;
 
 import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -148,6 +149,15 @@ final class Scenario {
     Throwable error = cluster.waitFor(future.handle((_, failure) -> failure));
     assertThat(error).as("the error of %s", future).isNotNull();
     return TandemException.unwrap(error);
+  }
+
+  /** Checks that partition 0 elects no leader and that status says why, then ends the wait. */
+  void assertWaitForDamagedEntriesAndAcceptLoss(TandemClient client) {
+    runFor(30 * SECOND);
+    assertThat(cluster.findLeader(0)).as("the leader before trust-disk").isNull();
+    assertThat(cluster.waitFor(client.admin("status", "{}")))
+        .contains("damaged entries", "trust-disk");
+    cluster.waitFor(client.admin("trust-disk", "{\"all\":true,\"accept_data_loss\":true}"));
   }
 
   /** Returns the texts in one snapshot of {@code streams}, read by a new client. */

@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.protocol.Names;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
+import io.tandemlog.storage.memory.MemoryStorage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -92,6 +94,25 @@ class StoreDamageTest {
   }
 
   @Test
+  void summaryNamesAWaitingControllerBeforeDegradedPartitions() {
+    appendRecords(1);
+    nodes.get(1).kill();
+    nodes.get(2).kill();
+    nodes
+        .get(2)
+        .damageStore(
+            StoreKeys.getTableStart(MessageTargets.CONTROLLER_GROUP, 0),
+            StoreKeys.getTableStart(MessageTargets.CONTROLLER_GROUP + 1, 0),
+            false);
+    nodes.get(2).start();
+    awaitRepairedStores();
+    scenario.runFor(10 * SECOND);
+
+    assertThat(cluster.waitFor(client.admin("status", "{}")))
+        .contains("despite a problem (the controller has no leader", "no answer from the replica");
+  }
+
+  @Test
   void lastCopiesStayInTheLogAndAReplicaThatLacksThemIsNotElected() {
     releaseLogs();
     nodes.get(2).kill();
@@ -133,7 +154,26 @@ class StoreDamageTest {
   }
 
   @Test
-  void intactMajorityElectsALeaderDespiteAnUncommittedEntryOfALostReplica() {
+  void entryWhoseHoldersAreDamagedAndRolledBackIsGivenUpOnlyByTheOperator() {
+    releaseLogs();
+    appendRecords(2);
+    nodes.get(2).kill();
+    MemoryStorage backup = nodes.get(1).getDisk().getStorage().copy();
+    scenario.commit(client, appendToAll("acknowledged", streams[0]));
+    nodes.forEach(SimulatedNode::kill);
+    damageTable(nodes.get(0), 0, PartitionKeys.STATE_TABLE);
+    nodes.get(1).powerOff();
+    nodes.get(1).getDisk().getStorage().restore(backup);
+    nodes.forEach(SimulatedNode::start);
+
+    scenario.assertWaitForDamagedEntriesAndAcceptLoss(client);
+    cluster.waitUntilReplicated();
+    assertThat(scenario.readTexts(streams[0])).isEqualTo(texts);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void uncommittedEntryOfALostReplicaNeedsAnOperatorOnlyIfNoMajorityHasProof(boolean isPowerLost) {
     releaseLogs();
     appendRecords(5);
     SimulatedNode leader = cluster.findLeader(0);
@@ -142,11 +182,14 @@ class StoreDamageTest {
       cluster.partition(List.of(leader));
       var _ = writer.commit(appendToAll("uncommitted", streams[0]).build());
       scenario.runFor(SECOND / 10);
-      nodes.forEach(SimulatedNode::powerOff);
+      nodes.forEach(isPowerLost ? SimulatedNode::powerOff : SimulatedNode::kill);
     }
     scenario.network.heal();
     damageTable(leader, 0, PartitionKeys.STATE_TABLE);
     nodes.forEach(SimulatedNode::start);
+    if (isPowerLost) {
+      scenario.assertWaitForDamagedEntriesAndAcceptLoss(client);
+    }
     cluster.waitUntilReplicated();
     assertThat(scenario.readTexts(streams[0])).isEqualTo(texts);
   }

@@ -8,11 +8,11 @@ import io.tandemlog.server.control.command.ProblemList;
 import io.tandemlog.server.control.context.ControlContext;
 import io.tandemlog.server.control.metadata.Placement;
 import io.tandemlog.server.control.status.ClusterStatus;
+import io.tandemlog.server.control.status.Electability;
 import io.tandemlog.server.control.status.NodeReport;
 import io.tandemlog.server.control.status.ReplicaReport;
 import io.tandemlog.server.control.status.StatusEvaluator.Action;
 import io.tandemlog.server.kernel.AdminService;
-import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Decoder;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageId;
@@ -25,7 +25,10 @@ import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The command {@code trust-disk}, which gives proof to the replicas of groups that are waiting. */
+/**
+ * The command {@code trust-disk}, which ends the waits of groups without a leader. It gives proof
+ * to their replicas, and lets damaged ones give up the entries that no replica can supply.
+ */
 public final class DiskTrust {
   static final String COMMAND = "trust-disk";
 
@@ -35,18 +38,23 @@ public final class DiskTrust {
   private final long startId;
   private final LocalReplicas replicas;
 
-  /** The groups in which one start of a node needs proof. */
-  private record Request(long startId, List<Integer> groupIds) {
+  /** One replica gives up its damaged entries if {@code acceptsLoss}, and otherwise gets proof. */
+  private record Step(int groupId, boolean acceptsLoss) {}
+
+  /** The steps for one start of a node. */
+  private record Request(long startId, List<Step> steps) {
     static final MessageType<Request> TYPE =
         MessageType.of(MessageId.TRUST_DISK, Lane.CONTROL, Request::read, Request::write);
 
     private static Request read(ByteBuf input) {
-      return new Request(input.readLong(), Decoder.readRemaining(input, ByteBuf::readInt));
+      return new Request(
+          input.readLong(),
+          Decoder.readRemaining(input, step -> new Step(step.readInt(), step.readBoolean())));
     }
 
     private void write(ByteBuf output) {
       output.writeLong(startId);
-      groupIds.forEach(output::writeInt);
+      steps.forEach(step -> output.writeInt(step.groupId).writeBoolean(step.acceptsLoss));
     }
   }
 
@@ -67,16 +75,16 @@ public final class DiskTrust {
     List<Integer> oldIds = new ArrayList<>();
     for (int nodeId : nodeIds) {
       NodeReport report = status.getReport(nodeId);
-      List<Integer> groupIds = findWaitingGroups(status, nodeId);
+      List<Step> steps = planSteps(status, nodeId);
       if (report == null ? nodeIds.size() == 1 : !report.isServing()) {
         throw CommandException.ofUnavailable("node " + nodeId + " is down or still starting");
-      } else if (report == null || groupIds.isEmpty()) {
+      } else if (report == null || steps.isEmpty()) {
         continue;
       }
       if (report.continuity().isOld()) {
         oldIds.add(nodeId);
       } else {
-        requests.put(nodeId, new Request(report.continuity().startId(), groupIds));
+        requests.put(nodeId, new Request(report.continuity().startId(), steps));
       }
     }
     if (!requests.isEmpty()) {
@@ -105,29 +113,39 @@ public final class DiskTrust {
     throw CommandException.ofUnavailable("the replicas have not confirmed their proof yet");
   }
 
-  private static List<Integer> findWaitingGroups(ClusterStatus status, int nodeId) {
-    return status.getMetadata().placements().stream()
-        .map(Placement::groupId)
-        .filter(
-            groupId -> {
-              ReplicaReport replica = status.getReplica(groupId, nodeId);
-              return replica != null
-                  && ((replica.lacksEntries() && hasEveryMemberReported(status, replica))
-                      ? status.getLeader(groupId) == ClusterView.NO_NODE
-                      : !replica.hasProof() && !status.findAwaitedNodes(groupId).isEmpty());
-            })
-        .toList();
+  private static List<Step> planSteps(ClusterStatus status, int nodeId) {
+    List<Step> steps = new ArrayList<>();
+    for (Placement placement : status.getMetadata().placements()) {
+      int groupId = placement.groupId();
+      ReplicaReport replica = status.getReplica(groupId, nodeId);
+      if (replica == null) {
+        continue;
+      }
+      if (status.findNodesLackingEntries(groupId).contains(nodeId)
+          && hasEveryMemberReported(status, groupId)) {
+        steps.add(new Step(groupId, true));
+      } else if (!replica.hasProof() && !status.findAwaitedNodes(groupId).isEmpty()) {
+        steps.add(new Step(groupId, false));
+      }
+    }
+    return steps;
   }
 
-  private static boolean hasEveryMemberReported(ClusterStatus status, ReplicaReport replica) {
-    return replica.configuration().getMembers().stream()
+  private static boolean hasEveryMemberReported(ClusterStatus status, int groupId) {
+    return Electability.findLatestConfiguration(status.getReplicas(groupId)).getMembers().stream()
         .allMatch(id -> status.getReport(id) != null || status.getMetadata().isRetired(id));
   }
 
   private void onRequest(Request request) {
     if (request.startId == startId) {
-      LOGGER.warn("An operator vouches for this disk in {} groups", request.groupIds.size());
-      request.groupIds.forEach(replicas::trustDisk);
+      LOGGER.warn("An operator vouches for this disk in {} groups", request.steps.size());
+      for (Step step : request.steps) {
+        if (step.acceptsLoss) {
+          replicas.acceptLoss(step.groupId);
+        } else {
+          replicas.trustDisk(step.groupId);
+        }
+      }
     }
   }
 }

@@ -207,10 +207,11 @@ public final class GroupRecovery {
   private static @Nullable LostGroup findBestReplica(
       ClusterStatus status, int groupId, IntPredicate isLost) {
     return status.getReplicas(groupId).entrySet().stream()
-        .filter(entry -> !isLost.test(entry.getKey()) && entry.getValue().lastEntry().index() > 0)
+        .filter(
+            entry -> !isLost.test(entry.getKey()) && entry.getValue().getLastEntry().index() > 0)
         .map(entry -> new LostGroup(groupId, entry.getKey(), entry.getValue()))
         .max(
-            Comparator.comparing((LostGroup group) -> group.survivor().lastEntry())
+            Comparator.comparing((LostGroup group) -> group.survivor().getLastEntry())
                 .thenComparingInt(LostGroup::survivorId))
         .orElse(null);
   }

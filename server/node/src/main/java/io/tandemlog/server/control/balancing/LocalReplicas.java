@@ -117,6 +117,13 @@ public final class LocalReplicas {
         () -> {});
   }
 
+  public void acceptLoss(int groupId) {
+    visitManager(
+        MessageTargets.getLoopIndex(groupId, managers.length),
+        (manager, _) -> manager.acceptLoss(groupId),
+        () -> {});
+  }
+
   public void trustDisk(int groupId) {
     visitManager(
         MessageTargets.getLoopIndex(groupId, managers.length),

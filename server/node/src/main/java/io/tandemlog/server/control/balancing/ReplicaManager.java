@@ -155,6 +155,10 @@ public final class ReplicaManager {
     }
   }
 
+  void acceptLoss(int groupId) {
+    host.acceptLoss(groupId);
+  }
+
   void trustDisk(int groupId) {
     host.trustDisk(groupId);
   }

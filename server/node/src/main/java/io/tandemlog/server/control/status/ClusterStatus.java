@@ -68,6 +68,13 @@ public final class ClusterStatus {
         : List.of();
   }
 
+  /** Returns the members whose damaged entries keep a group from electing a leader. */
+  public List<Integer> findNodesLackingEntries(int groupId) {
+    return getLeader(groupId) == ClusterView.NO_NODE
+        ? Electability.findNodesLackingEntries(getReplicas(groupId))
+        : List.of();
+  }
+
   /** Returns the number of partitions that each node leads, indexed by node id. */
   int[] countLeaders() {
     int[] counts = new int[metadata.nextNodeId()];

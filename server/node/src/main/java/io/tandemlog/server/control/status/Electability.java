@@ -2,6 +2,7 @@ package io.tandemlog.server.control.status;
 
 import io.tandemlog.raft.Configuration;
 import io.tandemlog.raft.EntryId;
+import io.tandemlog.raft.EntryLoss;
 import io.tandemlog.raft.VoterState;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -28,13 +29,11 @@ public final class Electability {
    * election.
    */
   static List<Integer> findAwaitedNodes(Map<Integer, ReplicaReport> replicas) {
-    Configuration configuration =
-        replicas.values().stream()
-            .max(Comparator.comparing(ReplicaReport::lastEntry))
-            .map(ReplicaReport::configuration)
-            .orElse(Configuration.EMPTY);
+    Configuration configuration = findLatestConfiguration(replicas);
+    Map<Integer, EntryId> proofs = new HashMap<>();
+    replicas.forEach((nodeId, replica) -> proofs.put(nodeId, replica.voterState().proof()));
     if (!configuration.hasQuorum(replicas::containsKey)
-        || areVotesSufficient(configuration, replicas, _ -> true)) {
+        || configuration.isElectedBy(proofs, Map.of())) {
       return List.of();
     }
     return configuration.getElectorate().stream()
@@ -43,32 +42,55 @@ public final class Electability {
         .toList();
   }
 
-  private static boolean canWinElection(
-      int candidateId, ReplicaReport candidate, Map<Integer, ReplicaReport> replicas) {
-    Predicate<VoterState> grantsVote = voter -> voter.canVoteFor(candidate.lastEntry());
-    return candidate.configuration().isMember(candidateId)
-        && grantsVote.test(candidate.voterState())
-        // A majority that has lost all its state elects nobody.
-        && !candidate
-            .configuration()
-            .canHaveCommitted(
-                id ->
-                    replicas.containsKey(id)
-                        && replicas.get(id).voterState().canVoteFor(EntryId.NONE))
-        && areVotesSufficient(candidate.configuration(), replicas, grantsVote);
+  /**
+   * Returns the members that have lost entries to damage which no complete log has, or nothing if
+   * the group can elect a leader regardless.
+   */
+  static List<Integer> findNodesLackingEntries(Map<Integer, ReplicaReport> replicas) {
+    if (canElectLeader(replicas)) {
+      return List.of();
+    }
+    EntryId bestEntry =
+        replicas.values().stream()
+            .filter(replica -> replica.voterState().isLogComplete())
+            .map(ReplicaReport::getLastEntry)
+            .max(Comparator.naturalOrder())
+            .orElse(EntryId.NONE);
+    // A log that is being repaired may yet replace another replica's lost tables.
+    Predicate<ReplicaReport> isDamaged =
+        replicas.values().stream().anyMatch(ReplicaReport::lacksEntries)
+            ? ReplicaReport::lacksEntries
+            : replica -> replica.voterState().hasLostEntries();
+    return replicas.entrySet().stream()
+        .filter(entry -> isDamaged.test(entry.getValue()))
+        .filter(entry -> entry.getValue().voterState().getLossBeyond(bestEntry) == EntryLoss.DAMAGE)
+        .map(Map.Entry::getKey)
+        .sorted()
+        .toList();
   }
 
-  private static boolean areVotesSufficient(
-      Configuration configuration,
-      Map<Integer, ReplicaReport> replicas,
-      Predicate<VoterState> grantsVote) {
+  /** Returns the configuration in the most recent log. */
+  public static Configuration findLatestConfiguration(Map<Integer, ReplicaReport> replicas) {
+    return replicas.values().stream()
+        .max(Comparator.comparing(ReplicaReport::getLastEntry))
+        .map(ReplicaReport::configuration)
+        .orElse(Configuration.EMPTY);
+  }
+
+  private static boolean canWinElection(
+      int candidateId, ReplicaReport candidate, Map<Integer, ReplicaReport> replicas) {
     Map<Integer, EntryId> proofs = new HashMap<>();
+    Map<Integer, EntryLoss> losses = new HashMap<>();
     replicas.forEach(
         (nodeId, replica) -> {
-          if (grantsVote.test(replica.voterState())) {
-            proofs.put(nodeId, replica.voterState().proof());
+          VoterState voter = replica.voterState();
+          if (voter.canVoteFor(candidate.getLastEntry())) {
+            proofs.put(nodeId, voter.proof());
+            losses.put(nodeId, voter.getLossBeyond(candidate.getLastEntry()));
           }
         });
-    return configuration.isElectedBy(proofs);
+    return candidate.configuration().isMember(candidateId)
+        && candidate.voterState().isLogComplete()
+        && candidate.configuration().isElectedBy(proofs, losses);
   }
 }

@@ -6,7 +6,9 @@ import io.tandemlog.server.control.command.ProblemList;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.NodeState;
 import io.tandemlog.server.control.metadata.Placement;
+import io.tandemlog.server.kernel.ClusterView;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +29,11 @@ final class HealthCheck {
   void addProblems(ProblemList problems) {
     ZoneWarnings.findWarnings(metadata).forEach(problems::addWarning);
     boolean areGroupsHealthy = true;
-    for (Placement placement : metadata.placements()) {
+    // A move cannot finish while the controller has no leader, so that cause comes first.
+    List<Placement> placements = new ArrayList<>(metadata.placements());
+    placements.sort(
+        Comparator.comparing(each -> status.getLeader(each.groupId()) != ClusterView.NO_NODE));
+    for (Placement placement : placements) {
       Problem problem = findGroupProblem(placement);
       if (problem != null) {
         problems.addForGroup(placement.groupId(), problem);
@@ -58,8 +64,7 @@ final class HealthCheck {
           "start or reconnect "
               + nodes
               + ", or see \"tandem node trust-disk --help\" if that is impossible");
-    } else if (leader == null
-        && status.getReplicas(groupId).values().stream().anyMatch(ReplicaReport::lacksEntries)) {
+    } else if (!status.findNodesLackingEntries(groupId).isEmpty()) {
       return Problem.ofUnavailable(
           "no leader until a replica can supply damaged entries",
           "start or reconnect every replica; if none has the entries, see \"tandem node trust-disk --help\"");

@@ -7,7 +7,6 @@ import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.VoterState;
 import io.tandemlog.server.replication.RaftCodec;
 import io.tandemlog.server.replication.ReplicaStatus;
-import java.util.List;
 
 /**
  * One replica's part of a status report.
@@ -27,7 +26,6 @@ public record ReplicaReport(
     long lag,
     int inDoubtCount,
     long publishedCount,
-    EntryId lastEntry,
     VoterState voterState,
     long clockMicros) {
 
@@ -50,9 +48,12 @@ public record ReplicaReport(
         status.computeLag(),
         inDoubtCount,
         publishedCount,
-        new EntryId(status.lastTerm(), status.lastIndex()),
         status.voterState(),
         clockMicros);
+  }
+
+  public EntryId getLastEntry() {
+    return voterState.lastEntry();
   }
 
   static ReplicaReport read(ByteBuf input) {
@@ -67,8 +68,11 @@ public record ReplicaReport(
         Wire.readVarint(input),
         Wire.readVarintAsInt(input),
         Wire.readVarint(input),
-        RaftCodec.readEntryId(input),
-        new VoterState(RaftCodec.readEntryId(input), RaftCodec.readEntryId(input)),
+        new VoterState(
+            RaftCodec.readEntryId(input),
+            RaftCodec.readEntryId(input),
+            input.readBoolean(),
+            RaftCodec.readEntryId(input)),
         Wire.readVarint(input));
   }
 
@@ -81,9 +85,9 @@ public record ReplicaReport(
     Wire.writeVarint(output, lag);
     Wire.writeVarint(output, inDoubtCount);
     Wire.writeVarint(output, publishedCount);
-    for (EntryId entry : List.of(lastEntry, voterState.minCandidateEntry(), voterState.proof())) {
-      RaftCodec.writeEntryId(output, entry);
-    }
+    RaftCodec.writeEntryId(output, voterState.lastEntry());
+    RaftCodec.writeEntryId(output, voterState.lastKnownEntry());
+    RaftCodec.writeEntryId(output.writeBoolean(voterState.hasLostEntries()), voterState.proof());
     Wire.writeVarint(output, clockMicros);
   }
 }

@@ -48,9 +48,41 @@ class ElectabilityTest {
     assertThat(Electability.findAwaitedNodes(replicas)).isEmpty();
   }
 
-  private static ReplicaReport createReport(EntryId minCandidateEntry, EntryId proof) {
-    VoterState voter = new VoterState(minCandidateEntry, proof);
-    return new ReplicaReport(
-        0, false, false, true, false, 3, CONFIGURATION, 0, 0, 0, LAST_ENTRY, voter, 0);
+  @Test
+  void twoEmptyVotersOfFourPreventAnElection() {
+    Configuration configuration = Configuration.ofVoters(1, 2, 3, 4);
+    ReplicaReport intact =
+        createReport(configuration, new VoterState(LAST_ENTRY, LAST_ENTRY, false, PROOF_FLOOR));
+    ReplicaReport empty =
+        createReport(
+            Configuration.EMPTY, new VoterState(EntryId.NONE, EntryId.NONE, false, EntryId.NONE));
+
+    assertThat(Electability.canElectLeader(Map.of(1, intact, 2, intact, 3, empty, 4, empty)))
+        .isFalse();
+    assertThat(Electability.canElectLeader(Map.of(1, intact, 2, intact, 3, intact, 4, empty)))
+        .isTrue();
+  }
+
+  @Test
+  void lostEntriesPreventAnElectionOnlyBesideAVoterWithoutProof() {
+    ReplicaReport intact = createReport(LAST_ENTRY, PROOF_FLOOR);
+    ReplicaReport rebooted = createReport(LAST_ENTRY, EntryId.NONE);
+    ReplicaReport damaged =
+        createReport(
+            Configuration.EMPTY,
+            new VoterState(EntryId.NONE, new EntryId(3, 90), true, EntryId.NONE));
+
+    assertThat(Electability.findNodesLackingEntries(Map.of(1, intact, 2, rebooted, 3, damaged)))
+        .containsExactly(3);
+    assertThat(Electability.findNodesLackingEntries(Map.of(1, intact, 2, intact, 3, damaged)))
+        .isEmpty();
+  }
+
+  private static ReplicaReport createReport(EntryId lastKnownEntry, EntryId proof) {
+    return createReport(CONFIGURATION, new VoterState(LAST_ENTRY, lastKnownEntry, false, proof));
+  }
+
+  private static ReplicaReport createReport(Configuration configuration, VoterState voter) {
+    return new ReplicaReport(0, false, false, true, false, 3, configuration, 0, 0, 0, voter, 0);
   }
 }

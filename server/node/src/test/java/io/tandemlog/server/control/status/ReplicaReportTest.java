@@ -16,10 +16,10 @@ class ReplicaReportTest {
   void encodingKeepsProofFloors() {
     Configuration configuration =
         new Configuration(List.of(1, 2, 3), List.of(4), Map.of(2, new EntryId(3, 70)));
-    VoterState voter = new VoterState(new EntryId(3, 90), new EntryId(2, 10));
+    VoterState voter =
+        new VoterState(new EntryId(3, 80), new EntryId(3, 90), true, new EntryId(2, 10));
     ReplicaReport report =
-        new ReplicaReport(
-            7, false, true, false, true, 3, configuration, 4, 5, 6, new EntryId(3, 80), voter, 8);
+        new ReplicaReport(7, false, true, false, true, 3, configuration, 4, 5, 6, voter, 8);
     ByteBuf encoded = Unpooled.buffer();
 
     report.write(encoded);
