@@ -206,11 +206,11 @@ Short sweeps between these found two more:
 | 7c255f7 | 40,000 | 7 | Four from a side effect of that operator's new check; a snapshot that crawled after one lost chunk; seeds 28660 and 28923 |
 | d465a98 | 40,000 | 2 | Seeds 28660 and 28923 |
 
-**Seeds 28660 and 28923 still fail.** Damage on two replicas leaves an entry that may have been committed and has no copy, so the group waits for
-`trust-disk`, which the simulated operator runs only for lost disks.
+In seeds 28660 and 28923 the group was right to wait, and the simulated operator was incomplete; see [damage-without-proof.md](damage-without-proof.md).
 
-Two risks were found by reading and are not staged. Both need two faulty disks in one group. `EntryRepair` can give up an entry on the word of replicas
-without proof. An election can lose an entry of which one holder is damaged and the other is rolled back.
+For a while the checker compared two commits with one key against a shortened window: 100 ms less in every seed, and half of it where cluster time can run at half speed.
+The product was not at fault, because its window is elapsed time and not a difference of timestamps. The checker now requires the whole window in elapsed time in every seed.
+It also requires it between the timestamps, or half of it in the seeds that can slow cluster time.
 
 All 16 mutations in `testing/mutations` were detected at 444b6f7. Some unmutated seeds also failed there, from 531 on, so the detection of
 `continuity-checks-position`, after 579 seeds, proves nothing by itself; that patch now names `ContinuityTest`.

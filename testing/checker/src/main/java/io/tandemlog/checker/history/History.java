@@ -2,6 +2,7 @@ package io.tandemlog.checker.history;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * Everything that clients sent and received, recorded by one thread as it happens. Time is the
@@ -19,10 +20,24 @@ public final class History {
   final List<ConnectionCount> connectionCounts = new ArrayList<>();
   final long keyWindowMicros;
   long retentionStartTime = NEVER;
-  private long time;
 
-  public History(long keyWindowMicros) {
+  /** The least by which timestamps advance during a key window. */
+  long keyWindowTimestampMicros;
+
+  private final LongSupplier monotonicMicros;
+
+  /** The value of {@link #monotonicMicros} at each time, from time 1 on. */
+  private final List<Long> microsByTime = new ArrayList<>();
+
+  public History(long keyWindowMicros, LongSupplier monotonicMicros) {
     this.keyWindowMicros = keyWindowMicros;
+    this.monotonicMicros = monotonicMicros;
+    keyWindowTimestampMicros = keyWindowMicros;
+  }
+
+  /** Records that cluster time may run at half speed, as it does to correct an error. */
+  public void allowSlowTimestamps() {
+    keyWindowTimestampMicros = keyWindowMicros / 2;
   }
 
   public Submission startCommit(long clientId, Content content) {
@@ -74,7 +89,12 @@ public final class History {
 
   /** Returns a time above that of every earlier event. */
   public long advanceTime() {
-    return ++time;
+    microsByTime.add(monotonicMicros.getAsLong());
+    return microsByTime.size();
+  }
+
+  long getElapsedMicros(long startTime, long endTime) {
+    return microsByTime.get((int) endTime - 1) - microsByTime.get((int) startTime - 1);
   }
 
   void addObservation(long readerClientId, SeenRecord record) {

@@ -97,11 +97,17 @@ final class OutcomeChecks {
     }
   }
 
+  /** Two commits with one key are a key window apart, by their timestamps and in elapsed time. */
   private void checkKey(List<Commit> commits) {
+    History history = model.history;
     commits.sort(Comparator.comparingLong(commit -> commit.timestamp));
     for (int i = 1; i < commits.size(); i++) {
-      if (commits.get(i).timestamp - commits.get(i - 1).timestamp < model.history.keyWindowMicros) {
-        model.report(Kind.DUPLICATED, "%s and %s have one key", commits.get(i - 1), commits.get(i));
+      Commit first = commits.get(i - 1);
+      Commit second = commits.get(i);
+      if (second.timestamp - first.timestamp < history.keyWindowTimestampMicros
+          || history.getElapsedMicros(first.getFirstSubmitTime(), second.knownTime)
+              < history.keyWindowMicros) {
+        model.report(Kind.DUPLICATED, "%s and %s have one key", first, second);
       }
     }
   }

@@ -18,7 +18,8 @@ class HistoryCheckerTest {
   private static final long KEY_WINDOW_MICROS = 1000;
   private static final long UNLIMITED = Long.MAX_VALUE;
 
-  private final History history = new History(KEY_WINDOW_MICROS);
+  private long nowMicros;
+  private final History history = new History(KEY_WINDOW_MICROS, () -> nowMicros);
   private final Map<String, List<SeenRecord>> streams =
       new TreeMap<>(Map.of("a", new ArrayList<>(), "b", new ArrayList<>()));
   private final Map<String, Long> cursorsOfA = new TreeMap<>();
@@ -70,9 +71,23 @@ class HistoryCheckerTest {
   @Test
   void keyCommitsTwiceOnlyAfterTheKeyWindow() {
     commit(CLIENT, createKeyed("key", "a"), 10);
+    nowMicros += KEY_WINDOW_MICROS;
     commit(OTHER_CLIENT, createKeyed("key", "a"), 10 + KEY_WINDOW_MICROS);
     assertThat(findKinds()).isEmpty();
+    nowMicros += KEY_WINDOW_MICROS;
     commit(OTHER_CLIENT, createKeyed("key", "a"), 20 + KEY_WINDOW_MICROS);
+    assertThat(findKinds()).containsExactly(Kind.DUPLICATED);
+  }
+
+  @Test
+  void slowTimestampsDoNotShortenTheKeyWindow() {
+    history.allowSlowTimestamps();
+    commit(CLIENT, createKeyed("key", "a"), 10);
+    nowMicros += KEY_WINDOW_MICROS;
+    commit(OTHER_CLIENT, createKeyed("key", "a"), 10 + KEY_WINDOW_MICROS / 2);
+    assertThat(findKinds()).isEmpty();
+    nowMicros += KEY_WINDOW_MICROS - 1;
+    commit(OTHER_CLIENT, createKeyed("key", "a"), 10 + 2 * KEY_WINDOW_MICROS);
     assertThat(findKinds()).containsExactly(Kind.DUPLICATED);
   }
 

@@ -18,8 +18,6 @@ import io.tandemlog.client.StreamSummary;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
-import io.tandemlog.server.kernel.ClusterTime;
-import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.runtime.Scheduler;
 import io.tandemlog.simulator.workload.WorkloadSettings.Feature;
@@ -67,7 +65,14 @@ public final class Workload {
     this.settings = settings;
     scheduler = cluster.getScheduler();
     random = scheduler.splitRandom();
-    history = new History(getMinKeyWindowMicros(cluster.getSettings()));
+    history =
+        new History(
+            cluster.getSettings().data().keyWindow().toNanos() / 1000,
+            () -> cluster.getScheduler().getNanos() / 1000);
+    // Only a short clockPeriod ends within a run, and lets cluster time be corrected.
+    if (cluster.getSettings().control().clockPeriod().toMinutes() == 0) {
+      history.allowSlowTimestamps();
+    }
     generator = new ContentGenerator(settings, random);
     remainingDeleteCount = settings.has(Feature.DELETE) ? 1 + settings.streamCount() / 8 : 0;
     auditor = createClient();
@@ -358,16 +363,6 @@ public final class Workload {
     return content.key() != null
         && isKeyWindowShort()
         && ageNanos > cluster.getSettings().data().retryWindow().toNanos() / 2;
-  }
-
-  /**
-   * Returns the least by which timestamps advance during a key window. {@link ExpiryWorkload}
-   * checks the whole window, in true time.
-   */
-  private static long getMinKeyWindowMicros(ClusterSettings settings) {
-    boolean canRunAtHalfSpeed = settings.control().clockPeriod().toMinutes() == 0;
-    long windowMicros = settings.data().keyWindow().toNanos() / 1000;
-    return windowMicros / (canRunAtHalfSpeed ? 2 : 1) - ClusterTime.MAX_TIMESTAMP_LEAD_MICROS;
   }
 
   private boolean isKeyWindowShort() {
