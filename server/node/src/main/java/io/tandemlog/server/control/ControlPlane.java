@@ -137,7 +137,7 @@ public final class ControlPlane {
         new IncarnationService(
             context, services, membership, storedIncarnation, metadata, witness, admission);
     sessions.addLinkListener(incarnation);
-    search = new MemberSearch(context, services, metadata, admission, incarnation);
+    search = new MemberSearch(context, services, sessions, metadata, admission, incarnation);
     routes = new RouteTable(membership.metadata().getPartitionCount(), view::setRoutes);
     clock = new ClusterClock(context, settings, sessions.getClusterTime(), view, this::isUp);
     probes =

@@ -65,6 +65,7 @@ final class Dial implements ConnectionHandler {
       return;
     }
     connection = opened;
+    opened.setProbing(true);
     ByteBuf output = layer.loop.getAllocator().buffer();
     handshake
         .toHello(layer.identity.clusterId(), layer.authenticator.getOwnCredential())

@@ -43,6 +43,8 @@ final class PeerSession implements Dial.Outcome {
   private @Nullable Dial dial;
   private @Nullable PeerLink link;
   private @Nullable DirectLinkProbe directLinkProbe;
+  private @Nullable Runnable idleListener;
+  private boolean areDialsSuspended;
   private long linkStartNanos;
   private boolean hasConnected;
   private boolean hasLostMessages;
@@ -80,6 +82,19 @@ final class PeerSession implements Dial.Outcome {
   void onAddressChanged() {
     redialTimer.resetBackoff();
     isRelayPreferred = false;
+    scheduleDial();
+  }
+
+  /** Starts no further direct dial. A relayed dial opens no socket, and so may start. */
+  void suspendDials(Runnable onIdle) {
+    areDialsSuspended = true;
+    idleListener = onIdle;
+    scheduleDial();
+  }
+
+  void resumeDials() {
+    areDialsSuspended = false;
+    idleListener = null;
     scheduleDial();
   }
 
@@ -229,6 +244,11 @@ final class PeerSession implements Dial.Outcome {
   }
 
   private void scheduleDial() {
+    if (idleListener != null && link == null && dial == null) {
+      Runnable listener = idleListener;
+      idleListener = null;
+      listener.run();
+    }
     boolean hasWaitingMessages = outbound.getQueuedBytes() > 0;
     boolean mustReportLoss = hasLostMessages && layer.findAddress(nodeId) != null;
     boolean mayDial = layer.getRules().incarnationId() != PeerRules.NO_INCARNATION;
@@ -238,6 +258,9 @@ final class PeerSession implements Dial.Outcome {
   }
 
   private void startDial() {
+    if (areDialsSuspended && !isRelayPreferred) {
+      return;
+    }
     String address = layer.findAddress(nodeId);
     if (address == null) {
       layer.counters.increment("session.unknown_address");
@@ -284,6 +307,7 @@ final class PeerSession implements Dial.Outcome {
   }
 
   private void establishLink(Connection connection, PeerHandshake peer) {
+    connection.setProbing(false);
     PeerLink newLink = new PeerLink(layer, this, connection);
     link = newLink;
     hasConnected = true;

@@ -127,6 +127,20 @@ public final class SessionLayer {
     visitSession(nodeId, PeerSession::checkDirectLink);
   }
 
+  /**
+   * Reserves the node pair's connection for a call outside the session, until {@link #resumeDials}.
+   * Runs {@code onIdle} after this call, once the session has neither a link nor a dial.
+   */
+  public void suspendDials(int nodeId, Runnable onIdle) {
+    if (!isClosed) {
+      getSession(nodeId).suspendDials(() -> postEvent(onIdle));
+    }
+  }
+
+  public void resumeDials(int nodeId) {
+    visitSession(nodeId, PeerSession::resumeDials);
+  }
+
   /** Closes the session with a removed node, stops dialing it, and frees its state. */
   public void forgetNode(int nodeId) {
     addresses.remove(nodeId);

@@ -101,6 +101,11 @@ final class OffloadedConnection implements Connection {
   }
 
   @Override
+  public void setProbing(boolean isProbing) {
+    ioLoop.execute(() -> getSocket().setProbing(isProbing));
+  }
+
+  @Override
   public void setHandler(ConnectionHandler handler) {
     splitter.setHandler(handler);
   }

@@ -94,6 +94,10 @@ public final class LocalReplicas {
     visitManager(open -> open.restartGroup(groupId, lostIds, term, minEpoch));
   }
 
+  public void acceptLoss(int groupId) {
+    visitManager(open -> open.acceptLoss(groupId));
+  }
+
   public void trustDisk(int groupId) {
     visitManager(open -> open.trustDisk(groupId));
   }

@@ -149,6 +149,10 @@ public final class ReplicaManager {
     }
   }
 
+  void acceptLoss(int groupId) {
+    host.acceptLoss(groupId);
+  }
+
   void trustDisk(int groupId) {
     host.trustDisk(groupId);
   }
