@@ -13,7 +13,8 @@ import java.util.function.Consumer;
  */
 public final class IoLoop extends NettyEventLoop {
   /** Reading stops while the owner has not handled this much of all connections' input. */
-  private static final int MAX_UNHANDLED_BYTES = 16 << 20;
+  private static final long MAX_UNHANDLED_BYTES =
+      Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 32);
 
   private static final long FULL_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 

@@ -32,6 +32,12 @@ final class OffloadedConnection implements Connection {
   private long writtenBytes;
   private boolean isClosed;
 
+  // Only the I/O loop uses these.
+  private final FrameBoundaries frameBoundaries = new FrameBoundaries();
+
+  /** Reading stops until the handler has seen a large frame, because it may lack the memory. */
+  private int unseenLargeFrameCount;
+
   // The owner writes these.
   private volatile boolean isReading = true;
   private volatile int maxInputBytes = DEFAULT_MAX_INPUT_BYTES;
@@ -184,7 +190,15 @@ final class OffloadedConnection implements Connection {
 
   /** Runs on the I/O loop. */
   private void updateReading() {
-    getSocket().setReading(isReading && unhandledBytes.get() < maxInputBytes);
+    getSocket()
+        .setReading(
+            isReading && unseenLargeFrameCount == 0 && unhandledBytes.get() < maxInputBytes);
+  }
+
+  /** Runs on the I/O loop. */
+  private void onLargeFrameSeen() {
+    unseenLargeFrameCount--;
+    updateReading();
   }
 
   /**
@@ -199,10 +213,16 @@ final class OffloadedConnection implements Connection {
 
     void onInput(ByteBuf input) {
       int byteCount = input.readableBytes();
-      if (unhandledBytes.addAndGet(byteCount) >= maxInputBytes || !isReading) {
+      boolean startsLargeFrame = frameBoundaries.scanInput(input);
+      boolean isFull = unhandledBytes.addAndGet(byteCount) >= maxInputBytes;
+      owner.execute(() -> handleInput(input));
+      if (startsLargeFrame) {
+        unseenLargeFrameCount++;
+        owner.execute(() -> ioLoop.execute(OffloadedConnection.this::onLargeFrameSeen));
+      }
+      if (isFull || startsLargeFrame || !isReading) {
         updateReading();
       }
-      owner.execute(() -> handleInput(input));
       ioLoop.chargeInput(byteCount);
     }
 
@@ -218,7 +238,12 @@ final class OffloadedConnection implements Connection {
 
     @Override
     public void onTlsFailure(String description) {
-      owner.execute(() -> splitter.getHandler().onTlsFailure(description));
+      owner.execute(
+          () -> {
+            if (!isClosed) {
+              splitter.getHandler().onTlsFailure(description);
+            }
+          });
     }
 
     @Override
