@@ -18,7 +18,8 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
  * them if it recovers everything that the previous start may have acknowledged.
  *
  * <p>The memory is an array of longs: a header, and then one slot per group. The process can be
- * killed between any two stores, so their order never leaves a proof that does not hold.
+ * killed between any two stores, so their order never leaves a proof that does not hold. A new
+ * layout needs another {@link #getByteCount}, because only memory of another size is cleared.
  */
 public final class Continuity {
   private static final int START_ID = 0;

@@ -83,7 +83,8 @@ final class FaultyClients {
 
   /** Each connection sends {@code bytes} after its handshake, and reads nothing more. */
   private void openConnections(
-      String description, SimulatedNode node, int connectionCount, ByteBuf bytes) {
+      String description, SimulatedNode node, int minConnectionCount, ByteBuf bytes) {
+    int connectionCount = minConnectionCount * random.nextInt(1, 4);
     SimulatedProcess process = cluster.getNetwork().addHost("faulty" + hostCount++).startProcess();
     for (int i = 0; i < connectionCount; i++) {
       process.getLoop().connect(node.getAddress(), new Sender(bytes));

@@ -19,6 +19,10 @@ final class SimulatedLoop implements NodeLoop, LoopScheduler.Runner {
   /** What the scheduler is told that one step of a job has taken. */
   private static final long STEP_NANOS = 30 * Scheduler.MICROSECOND;
 
+  /** The longest slice, and the one step that each priority always gets. */
+  private static final long MAX_STEPS_PER_CYCLE =
+      LoopScheduler.MAX_URGENT_SLICE_NANOS / STEP_NANOS + Priority.values().length;
+
   final SimulatedProcess process;
   private final RandomGenerator random;
   private final LoopScheduler loopScheduler;
@@ -26,6 +30,7 @@ final class SimulatedLoop implements NodeLoop, LoopScheduler.Runner {
   private final Runnable cycle = this::runCycle;
   private boolean isCyclePending;
   private int cycleTaskCount;
+  private int cycleStepCount;
   private long cycleStartNanos;
   private long cycleWorkNanos;
   private long pauseNanos;
@@ -119,6 +124,11 @@ final class SimulatedLoop implements NodeLoop, LoopScheduler.Runner {
    */
   @Override
   public long measureCycleNanos() {
+    if (cycleStepCount > MAX_STEPS_PER_CYCLE) {
+      throw new IllegalStateException(
+          "the jobs of a cycle exceed their slice of " + MAX_STEPS_PER_CYCLE + " steps");
+    }
+    process.reportStepCount(cycleStepCount++);
     cycleWorkNanos += STEP_NANOS;
     return cycleWorkNanos - STEP_NANOS;
   }
@@ -136,6 +146,7 @@ final class SimulatedLoop implements NodeLoop, LoopScheduler.Runner {
     cycleWorkNanos = (long) (process.host.loopUtilization * (getNanos() - cycleStartNanos));
     cycleStartNanos = getNanos();
     cycleTaskCount = 0;
+    cycleStepCount = 0;
     for (int remainingCount = tasks.size();
         remainingCount > 0 && process.isAlive();
         remainingCount--) {

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -29,6 +30,7 @@ public final class SimulatedProcess {
   private List<Runnable> blockedJobs = new ArrayList<>();
   private Predicate<RuntimeException> failureHandler = _ -> false;
   private Runnable taskListener = () -> {};
+  private IntConsumer stepListener = _ -> {};
   private long workDelayNanos = 300 * Scheduler.MICROSECOND;
   private long wakeDelayNanos = 50 * Scheduler.MICROSECOND;
   private long computationNanos;
@@ -131,7 +133,16 @@ public final class SimulatedProcess {
     this.failureHandler = failureHandler;
   }
 
-  /** Sets what runs after each loop iteration and each job. */
+  /** Sets what runs before a cycle's jobs and after each step, with the cycle's step count. */
+  public void setStepListener(IntConsumer stepListener) {
+    this.stepListener = stepListener;
+  }
+
+  void reportStepCount(int finishedStepCount) {
+    stepListener.accept(finishedStepCount);
+  }
+
+  /** Sets what runs after each cycle and each worker job. */
   public void setTaskListener(Runnable taskListener) {
     this.taskListener = taskListener;
   }
