@@ -43,7 +43,7 @@ public final class DataPlane implements PartitionMetrics {
 
   /**
    * Starts to serve data, once the node belongs to a cluster and before any replica is opened.
-   * Returns the factory for the state machines of this loop's partitions.
+   * Returns the factory for the state machines of the node's partitions.
    */
   public StateMachine.Factory start(LoopContext context) {
     UpstreamRequests upstream = new UpstreamRequests(context);
@@ -81,7 +81,7 @@ public final class DataPlane implements PartitionMetrics {
     gateway.acceptClient(connection, hello, access);
   }
 
-  /** Passes the gateway's figures to {@code consumer}, in this or a later iteration. */
+  /** Passes the gateway's figures to {@code consumer}, in this or a later cycle. */
   public void collectGatewaySample(Consumer<GatewaySample> consumer) {
     gateway.collectSample(consumer);
   }

@@ -116,7 +116,7 @@ public final class Node {
 
   /**
    * Sends the clients away, hands over the leaderships, and runs {@code onStopped} on the loop. The
-   * host then closes the loops and the storage. A stalled disk blocks the stop, which the host
+   * host then closes the threads and the storage. A stalled disk blocks the stop, which the host
    * limits with its stop timeout. May be called on any thread.
    */
   public void stop(Runnable onStopped) {

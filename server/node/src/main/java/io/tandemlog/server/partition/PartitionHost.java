@@ -36,7 +36,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The partition replicas of one loop: creates them, and routes messages and events to them. */
+/** The partition replicas of a node: creates them, and routes messages and events to them. */
 public final class PartitionHost
     implements StateMachine.Factory, Messenger.Listener, ClusterView.Listener {
 
@@ -137,9 +137,7 @@ public final class PartitionHost
     return 2 * getShare(settings.memory().unstoredBytes());
   }
 
-  /**
-   * Returns whether this loop's partitions together exceed its part of {@code maxUnstoredBytes}.
-   */
+  /** Returns whether the node's partitions together exceed {@code maxUnstoredBytes}. */
   boolean isUnstoredLimitExceeded() {
     long unstoredBytes = 0;
     for (PartitionMachine machine : machines.values()) {

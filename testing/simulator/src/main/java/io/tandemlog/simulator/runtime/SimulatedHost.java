@@ -51,7 +51,7 @@ public final class SimulatedHost {
     this.clockOffsetMicros = clockOffsetMicros;
   }
 
-  /** Sets the utilization that the host's loops report. Their tasks still take no time. */
+  /** Sets the utilization that the host's loop reports. Its tasks still take no time. */
   public void setLoopUtilization(double loopUtilization) {
     this.loopUtilization = loopUtilization;
   }

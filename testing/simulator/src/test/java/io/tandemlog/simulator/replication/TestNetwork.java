@@ -123,7 +123,7 @@ final class TestNetwork {
         });
   }
 
-  /** One loop's end of the network. */
+  /** A node's end of the network. */
   final class Endpoint implements Messenger {
     final List<Listener> listeners = new ArrayList<>();
     private final Map<MessageId, Handler<ByteBuf>> handlers = new HashMap<>();

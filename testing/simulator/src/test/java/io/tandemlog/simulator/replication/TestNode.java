@@ -222,7 +222,7 @@ final class TestNode {
             });
   }
 
-  /** One loop, with a view of the cluster that supplies only liveness. */
+  /** The loop, with a view of the cluster that supplies only liveness. */
   final class Loop implements ClusterView {
     final NodeLoop eventLoop;
     final TestNetwork.Endpoint endpoint = cluster.network.new Endpoint(TestNode.this);

@@ -58,7 +58,7 @@ final class SessionOptions {
       names = "--lane-soft-limit",
       paramLabel = "SIZE",
       converter = ByteSizes.class,
-      description = "A loop's unsent bytes in a lane above which senders wait.")
+      description = "Unsent bytes in a lane above which senders wait.")
   @Nullable Long softLimitBytes;
 
   @Option(

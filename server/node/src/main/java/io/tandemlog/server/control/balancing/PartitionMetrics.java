@@ -1,7 +1,7 @@
 package io.tandemlog.server.control.balancing;
 
 /**
- * The figures of one loop's partitions that the control plane reports and balances by. Each method
+ * The figures of a node's partitions that the control plane reports and balances by. Each method
  * returns 0 for a partition that has no replica here.
  */
 public interface PartitionMetrics {

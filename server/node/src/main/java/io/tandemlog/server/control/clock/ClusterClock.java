@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Corrects {@link ClusterTime} towards the wall clocks of a majority of the members: at a cold
- * start, and after each period throughout which a majority differed from it. Runs on loop 0.
+ * start, and after each period throughout which a majority differed from it.
  */
 public final class ClusterClock {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterClock.class);

@@ -143,7 +143,7 @@ public final class Gateway {
     clients.values().forEach(client -> client.sendGoAway(reason, getGatewayAddresses()));
   }
 
-  /** Passes the gateway's figures to {@code consumer}, in this or a later iteration. */
+  /** Passes the gateway's figures to {@code consumer}, in this or a later cycle. */
   public void collectSample(Consumer<GatewaySample> consumer) {
     List<ConnectionFollows> follows =
         clients.values().stream().map(client -> client.follows).filter(Objects::nonNull).toList();

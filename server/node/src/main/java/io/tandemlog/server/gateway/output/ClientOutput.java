@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects the frames for one client, and writes them at most once per cycle. */
 public final class ClientOutput {
-  /** The most record bytes that one iteration adds. Further follows catch up later. */
+  /** The most record bytes that one cycle adds. Further follows catch up later. */
   private static final int MAX_BATCH_BYTES = 4 << 20;
 
   /**

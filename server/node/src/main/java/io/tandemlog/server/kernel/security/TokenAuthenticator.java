@@ -40,7 +40,9 @@ public final class TokenAuthenticator implements Authenticator {
     return configured.authenticate("", false) != null;
   }
 
-  /** Adopts {@code newTable}, and revokes each access that it lacks. Called on loop 0. */
+  /**
+   * Adopts {@code newTable}, and revokes each access that it lacks. Called on the protocol thread.
+   */
   public void updateTokens(TokenTable newTable) {
     Map<String, Access> previous = accessByHash;
     if (previous != null && newTable.equals(table)) {

@@ -48,7 +48,7 @@ public final class CommitProtocol {
 
   private CommitProtocol() {}
 
-  /** A view of a PREPARE message. A loop reuses it for every message. */
+  /** A view of a PREPARE message. The decoder reuses it for every message. */
   public static final class PrepareView {
 
     private final transient ArrayReader reader = new ArrayReader();
