@@ -75,6 +75,8 @@ One seed in ten ends with a recovery, with power losses of survivors during it. 
 | A node that joined after a recovery took its first leader change for a new epoch, and ended its follows | The epoch is now recorded when a partition's first follow attaches |
 | A follow of an intact partition kept a record that then aborted | [Early delivery](early-delivery.md) was removed |
 | A commit that completed just before the loss, and whose result was lost with its gateway, returned offsets of lost records | Unchanged, and the manual now says so. A result can be delayed for any time, so this is an acknowledged commit in all but timing. |
+| With one-round commits, the check took such a commit for a later one, because its timestamp was 16 ms after the loss | The trace showed that its first result was sent at the time of the loss. A new leader's timestamps lead cluster time by up to 100 ms, which the check now allows for. |
+| A coordinator whose own stream was blocked until after the recovery acknowledged an offset that the lost leader had sent | An incomplete commit now discards its peers' offsets with their votes, and asks again. `MixedOutcomeTest` has the schedule. |
 
 ## Format levels
 

@@ -12,6 +12,7 @@ import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.server.kernel.ClusterTime;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
@@ -208,11 +209,14 @@ public final class RecoveryWorkload {
     return view.getHistoryEpoch(partitionId) > 0;
   }
 
-  /** The result of a commit that completed just before the loss can arrive at any later time. */
+  /**
+   * The result of a commit that completed just before the loss can arrive at any later time. A new
+   * leader proposes above its ceiling, so the timestamp can lead cluster time.
+   */
   private boolean mayBeLost(Exchange exchange, int recordIndex) {
     CommitResult result = exchange.result.resultNow();
     return pendingExchanges.contains(exchange)
-        && result.getTimestamp() <= lossTimestamp
+        && result.getTimestamp() <= lossTimestamp + ClusterTime.MAX_TIMESTAMP_LEAD_MICROS
         && result.getOffsets()[recordIndex]
             >= requireNonNull(durableLengths.get(exchange.streams.get(recordIndex)));
   }

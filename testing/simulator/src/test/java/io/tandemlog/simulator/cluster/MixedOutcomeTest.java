@@ -17,6 +17,7 @@ import io.tandemlog.protocol.Names;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -97,6 +98,60 @@ class MixedOutcomeTest {
       assertThat(follower.texts).containsExactly("new");
       assertThat(follower.errors).isEmpty();
     }
+  }
+
+  @Test
+  void commitThatWaitsAcrossTheRecoveryIsNotAcknowledgedWithALostOffset() {
+    SimulatedNode stale = cluster.getNode(0);
+    List<SimulatedNode> intactNodes = cluster.getNodes().subList(3, 5);
+    int lostPartition = findPartitionOn(cluster.getNodes().subList(0, 3));
+    ReplicaStatuses statuses = new ReplicaStatuses(cluster);
+    int intactPartition =
+        IntStream.range(0, PARTITION_COUNT)
+            .filter(partitionId -> statuses.getVoterNodes(partitionId).containsAll(intactNodes))
+            .filter(partitionId -> intactNodes.contains(cluster.findLeader(partitionId)))
+            .findFirst()
+            .orElseThrow();
+    String sender = findStream("sender", intactPartition);
+    String inbox = findStream("inbox", lostPartition);
+    stale.kill();
+    fixture.runFor(3 * SECOND);
+    SimulatedNode leader = requireNonNull(cluster.findLeader(intactPartition));
+    SimulatedNode gateway = intactNodes.get(intactNodes.getFirst().equals(leader) ? 1 : 0);
+    SimulatedClient writer = connectClient(leader);
+    TandemClient blocker = connectClient(gateway).client();
+    Follower inboxFollower = followStream(writer, inbox);
+    cluster.waitFor(blocker.stat(inbox));
+    fixture.runFor(SECOND);
+
+    SimulatedNode lostLeader = requireNonNull(cluster.findLeader(lostPartition));
+    cluster.getNetwork().cutOneWay(gateway.getHost(), lostLeader.getHost());
+    var _ =
+        blocker.commit(
+            Transaction.builder().append(sender, "in doubt").append(inbox, "in doubt").build());
+    fixture.runFor(SECOND / 10);
+    var blocked =
+        writer
+            .client()
+            .commit(Transaction.builder().append(sender, "lost").append(inbox, "lost").build());
+    fixture.runFor(SECOND / 10);
+    assertThat(inboxFollower.texts).containsExactly("lost");
+    assertThat(blocked).isNotDone();
+    cluster.getNodes().subList(1, 3).forEach(SimulatedNode::powerOff);
+    blocker.abort();
+    cluster.getNetwork().heal();
+    writer.process().pause();
+    stale.start();
+    fixture.runFor(5 * SECOND);
+    fixture.pollCommand(
+        gateway, "recover", "{\"lost\":[\"2\",\"3\"],\"accept_data_loss\":true}", "done");
+    fixture.runFor(5 * SECOND);
+    writer.process().resume();
+
+    cluster.waitUntil("the blocked commit", blocked::isDone);
+    assertThat(blocked).isCompletedExceptionally();
+    assertThat(TandemException.unwrap(blocked.exceptionNow()).getCode())
+        .isEqualTo(ErrorCode.HISTORY_CHANGED);
   }
 
   private int findPartitionOn(List<SimulatedNode> voters) {

@@ -145,6 +145,17 @@ final class Attempt extends TransactionId {
     return isPublished() && votes.allHaveAnyFlag(PeerVotes.SENT_OFFSETS | PeerVotes.VOTED_NO);
   }
 
+  /**
+   * Discards what the peers sent before a recovery with data loss. Their offsets may name lost
+   * records, so those stay only in a result that is complete already.
+   */
+  void discardVotes() {
+    if (!isComplete()) {
+      votes.discardOffsets();
+    }
+    votes.discardVotes();
+  }
+
   /** Returns the offsets of a complete commit, or none if a peer has lost or forgotten its own. */
   long[] getResultOffsets() {
     return !isAborted() && votes.allHaveAnyFlag(PeerVotes.SENT_OFFSETS) ? offsets : Vote.NO_OFFSETS;

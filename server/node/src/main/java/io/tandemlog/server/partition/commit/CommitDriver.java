@@ -342,7 +342,7 @@ public final class CommitDriver {
     if (number > entries.getRecoveryNumber()) {
       overlay.countEvent("commit.recovery_number_raised");
       entries.setRecoveryNumber(number);
-      overlay.listAttempts().forEach(attempt -> attempt.votes.discardVotes());
+      overlay.listAttempts().forEach(Attempt::discardVotes);
       entries.commitEntry(() -> overlay.listAttempts().forEach(resolver::requestQuery));
     }
   }

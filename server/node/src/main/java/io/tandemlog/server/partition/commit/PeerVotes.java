@@ -93,6 +93,12 @@ final class PeerVotes {
     return commonRecoveryNumber != NO_NUMBER && commonRecoveryNumber != recoveryNumber;
   }
 
+  void discardOffsets() {
+    for (int i = 0; i < peers.length; i++) {
+      peers[i] &= ~SENT_OFFSETS;
+    }
+  }
+
   /** Discards all but the offsets. */
   void discardVotes() {
     for (int i = 0; i < peers.length; i++) {
