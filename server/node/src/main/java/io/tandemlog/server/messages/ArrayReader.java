@@ -15,15 +15,14 @@ public final class ArrayReader {
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
   static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
-  private static final byte[] EMPTY = {};
 
-  private byte[] array = EMPTY;
+  private final byte[] array;
   private int index;
 
-  public ArrayReader wrap(byte[] newArray, int newIndex) {
-    array = newArray;
-    index = newIndex;
-    return this;
+  /** A new reader is cheaper than a reused one, whose reference store needs G1's memory fence. */
+  public ArrayReader(byte[] array, int index) {
+    this.array = array;
+    this.index = index;
   }
 
   public byte[] getArray() {
@@ -65,10 +64,11 @@ public final class ArrayReader {
 
   public long readVarint() {
     long value = 0;
-    for (int shift = 0; ; shift += 7) {
-      byte next = array[index++];
+    for (int i = index, shift = 0; ; shift += 7) {
+      byte next = array[i++];
       value |= (long) (next & 0x7F) << shift;
       if (next >= 0) {
+        index = i;
         return value;
       }
     }
@@ -76,7 +76,9 @@ public final class ArrayReader {
 
   /** Reads a varint that must fit a non-negative {@code int}. */
   public int readVarintAsInt() {
-    return (int) Objects.checkIndex(readVarint(), Integer.MAX_VALUE);
+    return array[index] >= 0
+        ? array[index++]
+        : (int) Objects.checkIndex(readVarint(), Integer.MAX_VALUE);
   }
 
   public byte[] readBytes() {

@@ -28,6 +28,12 @@ public class StreamName {
     return new StreamName(Wire.readBytes(input));
   }
 
+  /** Reads a name, and returns its {@link #hashCode}. */
+  public static int readHash(ArrayReader input) {
+    int length = input.readVarintAsInt();
+    return (int) Names.hashName(input.getArray(), input.skipBytes(length), length);
+  }
+
   public final void writeName(ByteBuf output) {
     Wire.writeBytes(output, bytes);
   }

@@ -9,7 +9,7 @@ import io.tandemlog.server.messages.FetchResult;
 import io.tandemlog.server.messages.RequestResponder;
 import io.tandemlog.server.messages.RequestType;
 import io.tandemlog.server.messages.StreamName;
-import io.tandemlog.server.partition.commit.AttemptPrefetcher;
+import io.tandemlog.server.partition.commit.CommittedPrepares;
 import io.tandemlog.server.partition.commit.LeaderServices;
 import io.tandemlog.server.partition.commit.LeaderSettings;
 import io.tandemlog.server.partition.commit.PeerWatermarks;
@@ -24,7 +24,6 @@ import io.tandemlog.server.partition.snapshot.PartitionExporter;
 import io.tandemlog.server.partition.snapshot.PartitionImporter;
 import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.StreamCache;
-import io.tandemlog.server.partition.state.StreamPrefetcher;
 import io.tandemlog.server.partition.upgrade.PartitionUpgrade;
 import io.tandemlog.server.replication.Replica;
 import io.tandemlog.server.replication.StateMachine;
@@ -48,7 +47,6 @@ public final class PartitionHost
   private static final long MAX_FIRST_KEY_EXPIRY_NANOS = TimeUnit.MINUTES.toNanos(30);
 
   public final LoopContext context;
-  final StreamPrefetcher streamPrefetcher = new StreamPrefetcher();
   final LeaderServices leaderServices;
   final UndoQueue undoQueue;
   private final DataSettings settings;
@@ -85,7 +83,7 @@ public final class PartitionHost
         new LeaderServices(
             leaderSettings,
             new PeerWatermarks(partitionCount),
-            new AttemptPrefetcher(streamPrefetcher));
+            new CommittedPrepares(context.scheduler()));
     undoQueue =
         new UndoQueue(
             context.loop(), Math.min(leaderSettings.deliveryBudgetBytes() / 4, MAX_UNDO_BYTES));

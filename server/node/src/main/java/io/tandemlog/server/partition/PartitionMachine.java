@@ -35,7 +35,7 @@ public final class PartitionMachine implements StateMachine {
     this.host = host;
     this.replica = replica;
     this.state = state;
-    applier = new EntryApplier(state, host.streamPrefetcher, replica::resumeApply);
+    applier = new EntryApplier(state, replica::resumeApply);
   }
 
   /** Builds the missing filters of the stored keys, one per job, so checkpoints run in between. */

@@ -60,7 +60,7 @@ class PublishOrderTest {
     Prepare.writeRouting(encoded, 0, 0, new int[0], 0);
     StreamWrite.writeStart(encoded, "inbox".getBytes(UTF_8), 0, 1, /* hasConditions= */ false);
     encoded.writeVarint(10);
-    Prepare prepare = new Prepare(new ArrayReader().wrap(encoded.getArray(), 0));
+    Prepare prepare = new Prepare(new ArrayReader(encoded.getArray(), 0));
     PendingWrite write = parser.parseWrites(new TransactionId(clientId, 1), prepare)[0];
     StreamOverlay.addWrite(write, proposal);
     return write;

@@ -51,7 +51,6 @@ public final class CommitProtocol {
   /** A view of a PREPARE message. The decoder reuses it for every message. */
   public static final class PrepareView {
 
-    private final transient ArrayReader reader = new ArrayReader();
     private final transient StreamWrite write = new StreamWrite();
     private long seenTimestamp;
     private @Nullable Prepare prepare;
@@ -74,7 +73,8 @@ public final class CommitProtocol {
     private PrepareView read(ByteBuf input) {
 
       seenTimestamp = input.readLong();
-      prepare = new Prepare(reader.wrap(Wire.readBytes(input), 0));
+      ArrayReader reader = new ArrayReader(Wire.readBytes(input), 0);
+      prepare = new Prepare(reader);
       payload = input;
       long recordBytes = 0;
       for (int i = 0; i < prepare.writeCount; i++) {

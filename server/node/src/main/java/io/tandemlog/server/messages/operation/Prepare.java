@@ -3,6 +3,7 @@ package io.tandemlog.server.messages.operation;
 import io.tandemlog.protocol.Names;
 import io.tandemlog.server.messages.ArrayReader;
 import io.tandemlog.server.messages.ArrayWriter;
+import io.tandemlog.server.messages.StreamName;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ public final class Prepare extends PrepareHeader {
   private final int hashesIndex;
   private final @Nullable IdempotencyKey key;
   private final int writesIndex;
+  private final transient int firstNameHash;
 
   /** Reads all of {@code input}'s array up to the first write. The array must never change. */
   public Prepare(ArrayReader input) {
@@ -35,6 +37,8 @@ public final class Prepare extends PrepareHeader {
     hashesIndex = input.skipBytes(streamCount * Integer.BYTES);
     key = hasFlag(KEY_FLAG) ? IdempotencyKey.read(input) : null;
     writesIndex = input.getIndex();
+    firstNameHash = writeCount == 0 ? 0 : StreamName.readHash(input);
+    input.setIndex(writesIndex);
   }
 
   /** Writes the fields between the header and the key. */
@@ -77,13 +81,18 @@ public final class Prepare extends PrepareHeader {
     return writesIndex;
   }
 
+  /** Returns the {@link StreamName#hashCode} of the first write's stream, or 0 without a write. */
+  public int getFirstNameHash() {
+    return firstNameHash;
+  }
+
   /** Returns for the coordinator the other partitions, ascending, and otherwise the coordinator. */
-  public int[] findPeers(int partitionCount, ArrayReader reader) {
+  public int[] findPeers(int partitionCount) {
     int coordinator = Names.getPartitionOfHash(senderHash, partitionCount);
     if (!isCoordinator()) {
       return new int[] {coordinator};
     }
-    reader.wrap(encoded, hashesIndex);
+    ArrayReader reader = new ArrayReader(encoded, hashesIndex);
     int[] peers = new int[streamCount];
     int count = 0;
     for (int i = 0; i < streamCount; i++) {

@@ -25,6 +25,11 @@ public class TransactionId implements Comparable<TransactionId> {
     Wire.writeVarint(output.writeLong(clientId), sequence);
   }
 
+  /** Returns an equal id that retains no state of a subclass. */
+  public final TransactionId copyId() {
+    return new TransactionId(this);
+  }
+
   public final long getClientId() {
     return clientId;
   }

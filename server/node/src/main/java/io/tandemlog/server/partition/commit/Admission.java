@@ -245,6 +245,7 @@ final class Admission {
     candidate.payload =
         context.loop().getAllocator().buffer(payload.readableBytes()).writeBytes(payload);
     attempt.candidate = candidate;
+    overlay.addToMap(attempt);
     heldBytes += candidate.getHeapBytes();
     for (PendingWrite write : attempt.writes) {
       streams.pinForWrite(write.stream);

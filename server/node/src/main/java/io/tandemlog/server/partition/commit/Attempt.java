@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class Attempt extends TransactionId {
   static final PendingWrite[] NO_WRITES = {};
 
+  /** An entry number that is never applied. */
+  static final long UNKNOWN_ENTRY = Long.MAX_VALUE;
+
   enum Stage {
     /** A vote has overtaken the PREPARE. */
     AWAITING_PREPARE,
@@ -91,8 +94,16 @@ final class Attempt extends TransactionId {
   Admission.@Nullable Candidate candidate;
 
   long startNanos;
-  long prepareCommitNanos;
   long nextQueryNanos;
+
+  /** Whether it has advanced since its PREPARE was committed, which sets the next two fields. */
+  boolean isCommitHandled;
+
+  long prepareCommitNanos;
+  long payloadPosition;
+
+  /** Whether {@link Overlay} has it in the map of the attempts that are not recent. */
+  boolean isInMap;
 
   /** Whether the low-water mark has passed it, so that only a MARK row keeps it live. */
   boolean isKept;
@@ -161,17 +172,21 @@ final class Attempt extends TransactionId {
     return !isAborted() && votes.allHaveAnyFlag(PeerVotes.SENT_OFFSETS) ? offsets : Vote.NO_OFFSETS;
   }
 
-  void setPayloadPosition(long position) {
-    for (PendingWrite write : writes) {
-      write.payloadPosition = position;
-    }
-  }
-
   /** Returns whether no further row will name it. */
   boolean hasAllRows() {
     return hasLoggedOutcome
         && isEffective
         && (isAborted() || (unpublishedCount == 0 && !needsKeyRow));
+  }
+
+  /** Returns the number of the entry with its last row, or {@link #UNKNOWN_ENTRY}. */
+  long getFinalEntry() {
+    return hasAllRows() ? lastRowEntry : UNKNOWN_ENTRY;
+  }
+
+  /** Reads a field in each cache line of this object. */
+  long prefetchFields() {
+    return getClientId() + outcomeEntry + gatewayNodeId + (listeners == null ? 0 : 1);
   }
 
   /** Records the offset of one of its writes. */

@@ -3,23 +3,20 @@ package io.tandemlog.server.partition.commit;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
-import io.tandemlog.server.messages.ArrayReader;
 import io.tandemlog.server.messages.operation.AbortReason;
 import io.tandemlog.server.messages.operation.IdempotencyKey;
 import io.tandemlog.server.messages.operation.Prepare;
 import io.tandemlog.server.messages.operation.TransactionId;
 import io.tandemlog.server.messages.operation.Vote;
-import io.tandemlog.server.partition.state.LiveTransactions;
 import io.tandemlog.server.partition.state.LoggedTransaction;
 import io.tandemlog.server.partition.state.PendingWrite;
 import io.tandemlog.server.partition.state.Rows;
 import io.tandemlog.server.partition.state.StreamOverlay;
 import io.tandemlog.server.partition.state.TransactionResult;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Takes attempts from their first row to their outcome, and reports each step that is safe. */
 final class AttemptDriver {
@@ -30,10 +27,7 @@ final class AttemptDriver {
   private final WritePublisher publisher;
   private final List<Runnable> takeoverCallbacks = new ArrayList<>();
 
-  /** The attempts whose PREPARE is not committed, in order of ordinal. */
-  private final ArrayDeque<Attempt> uncommittedAttempts = new ArrayDeque<>();
-
-  private long nextOrdinal;
+  private long firstUncommittedOrdinal;
   private int unresolvedInheritedCount;
 
   AttemptDriver(
@@ -43,7 +37,7 @@ final class AttemptDriver {
     this.messages = messages;
     entries = overlay.entries;
     publisher = new WritePublisher(overlay, listener, this::onResolved);
-    nextOrdinal = overlay.state.getTransactions().getNextOrdinal();
+    firstUncommittedOrdinal = overlay.state.getTransactions().getNextOrdinal();
   }
 
   /** Rebuilds the overlay from the live transactions, and goes on with the unfinished ones. */
@@ -55,7 +49,7 @@ final class AttemptDriver {
         .forEach((logged, ordinal) -> attempts.add(inheritTransaction(logged, ordinal)));
     unresolvedInheritedCount = attempts.size();
     attempts.sort(Comparator.comparingLong(attempt -> attempt.proposal));
-    attempts.forEach(overlay.watermarks::addPrepared);
+    attempts.forEach(overlay.watermarks::addOlderAttempt);
     // Only now does each stream have all the writes that could sort first.
     attempts.forEach(this::advanceAttempt);
   }
@@ -69,31 +63,24 @@ final class AttemptDriver {
     attempt.recoveryNumber = entries.getRecoveryNumber();
     attempt.prepareEntry = entries.getLastNumber();
     attempt.startNanos = overlay.getNanos();
-    addPrepared(attempt, nextOrdinal++, proposal);
-    overlay.watermarks.addPrepared(attempt);
+    addPrepared(attempt, overlay.recentAttempts.getNextOrdinal(), proposal);
     keys.claimKey(attempt);
     attempt.lastRowEntry = attempt.prepareEntry;
-    uncommittedAttempts.add(attempt);
     entries.requestSeal();
     // With the votes at hand, a successor can follow in the same entry.
     decideIfPossible(attempt);
   }
 
-  /** Goes on with the attempts whose PREPARE was in the entry that has just been applied. */
-  void advanceCommittedPrepares() {
-    LiveTransactions transactions = overlay.state.getTransactions();
-    long firstOrdinal = nextOrdinal - uncommittedAttempts.size();
-    Iterator<Attempt> next = uncommittedAttempts.iterator();
-    for (long ordinal = firstOrdinal; ordinal < transactions.getNextOrdinal(); ordinal++) {
-      overlay.prefetcher.addAttempt(next.next());
-    }
-    overlay.prefetcher.loadWithWrites();
-    for (long ordinal = firstOrdinal; ordinal < transactions.getNextOrdinal(); ordinal++) {
-      Attempt attempt = uncommittedAttempts.remove();
-      attempt.prepareCommitNanos = overlay.getNanos();
-      attempt.setPayloadPosition(transactions.get(ordinal).getPayloadPosition());
-      advanceAttempt(attempt);
-    }
+  /** Queues the attempts whose PREPARE has just been applied, to advance later in this cycle. */
+  void queueCommittedPrepares() {
+    long endOrdinal = overlay.state.getTransactions().getNextOrdinal();
+    overlay.committedPrepares.addOrdinals(this, firstUncommittedOrdinal, endOrdinal);
+    firstUncommittedOrdinal = endOrdinal;
+  }
+
+  /** Returns null if the attempt is no longer recent, or the leadership has ended. */
+  @Nullable Attempt findRecentAttempt(long ordinal) {
+    return overlay.isClosed() ? null : overlay.recentAttempts.getAttempt(ordinal);
   }
 
   /** Logs a no vote for an attempt that has no row. */
@@ -103,6 +90,7 @@ final class AttemptDriver {
     attempt.abortReason = reason;
     attempt.recoveryNumber = entries.getRecoveryNumber();
     attempt.writes = Attempt.NO_WRITES;
+    overlay.addToMap(attempt);
     overlay.timeouts.cancelDeadline(attempt);
     Vote vote = Vote.ofAbort(attempt.recoveryNumber, reason);
     Rows.writeResult(
@@ -142,6 +130,11 @@ final class AttemptDriver {
     if (!overlay.isPrepareCommitted(attempt)) {
       return;
     }
+    if (!attempt.isCommitHandled) {
+      attempt.isCommitHandled = true;
+      attempt.prepareCommitNanos = overlay.getNanos();
+      attempt.payloadPosition = overlay.state.getTransactions().getPayloadPosition(attempt.ordinal);
+    }
     if (attempt.isDecided() && !attempt.isEffective && entries.isApplied(attempt.outcomeEntry)) {
       publisher.applyOutcome(attempt);
     }
@@ -153,8 +146,9 @@ final class AttemptDriver {
   }
 
   private Attempt inheritTransaction(LoggedTransaction logged, long ordinal) {
-    Prepare prepare = new Prepare(new ArrayReader().wrap(logged.copyPrepare(), 0));
-    Attempt attempt = overlay.createAttempt(new TransactionId(prepare.clientId, prepare.sequence));
+    Prepare prepare = logged.getPrepare();
+    Attempt attempt =
+        new Attempt(new TransactionId(prepare.clientId, prepare.sequence), overlay.getNanos());
     overlay.setPrepare(attempt, prepare);
     attempt.isInherited = true;
     attempt.needsQuery = true;
@@ -164,7 +158,6 @@ final class AttemptDriver {
     attempt.needsKeyRow &= !logged.hasKeyRow();
     if (!attempt.isAborted()) {
       overlay.resolveWrites(attempt);
-      attempt.setPayloadPosition(logged.getPayloadPosition());
       for (int i = 0; i < attempt.writes.length; i++) {
         attempt.writes[i].offset = logged.getOffset(i);
         if (logged.getOffset(i) != PendingWrite.UNPUBLISHED) {
@@ -192,11 +185,13 @@ final class AttemptDriver {
     attempt.ordinal = ordinal;
     attempt.proposal = proposal;
     attempt.nextQueryNanos = attempt.startNanos + Timeouts.getRecoveryNanos(attempt.getPrepare());
-    attempt.isKept = ordinal < overlay.state.getTransactions().getMark();
+    attempt.isKept = ordinal < overlay.recentAttempts.getMark();
     if (attempt.isKept) {
+      overlay.addToMap(attempt);
       overlay.timeouts.setDeadline(attempt, attempt.nextQueryNanos);
     } else {
-      overlay.recentAttempts.add(attempt);
+      overlay.removeFromMap(attempt);
+      overlay.recentAttempts.addAttempt(attempt);
     }
     for (PendingWrite write : attempt.writes) {
       if (write.offset == PendingWrite.UNPUBLISHED) {
@@ -284,6 +279,8 @@ final class AttemptDriver {
     }
     if (attempt.isKept) {
       overlay.timeouts.setDeadline(attempt, overlay.getNanos());
+    } else if (attempt.hasAllRows()) {
+      overlay.recentAttempts.updateRecord(attempt);
     }
   }
 

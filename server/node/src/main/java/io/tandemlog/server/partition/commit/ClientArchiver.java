@@ -90,7 +90,10 @@ final class ClientArchiver {
     LongOpenHashSet busyClientIds = new LongOpenHashSet();
     overlay.listAttempts().forEach(attempt -> busyClientIds.add(attempt.getClientId()));
     // The next leader has an attempt for each live transaction, even if this one has forgotten it.
-    overlay.state.getTransactions().forEach((live, _) -> busyClientIds.add(live.readClientId()));
+    overlay
+        .state
+        .getTransactions()
+        .forEach((live, _) -> busyClientIds.add(live.getPrepare().clientId));
     for (long clientId : clientIds) {
       if (!busyClientIds.contains(clientId)
           && movingClients.putIfAbsent(clientId, new ArrayList<>()) == null) {

@@ -6,7 +6,6 @@ import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.server.kernel.HistoryEpochs;
 import io.tandemlog.server.kernel.LoopContext;
-import io.tandemlog.server.messages.ArrayReader;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.operation.AbortReason;
 import io.tandemlog.server.messages.operation.Finish;
@@ -95,7 +94,7 @@ public final class CommitDriver {
   /** Reports that the oldest proposed entry was applied. */
   public void onEntryApplied() {
     entries.countAppliedEntry();
-    driver.advanceCommittedPrepares();
+    driver.queueCommittedPrepares();
     entries.runCallbacks();
     overlay.watermarks.updateLocalWatermark();
     archiver.archiveIfDue();
@@ -110,20 +109,29 @@ public final class CommitDriver {
     resolver.onPeerReset(nodeId);
   }
 
-  /** Adds what {@link #onPrepare} will read to the node's prefetcher. */
-  public void prefetchPrepare(Prepare prepare) {
-    overlay.prefetcher.addPrepare(overlay.attempts, overlay.state.getStreams(), prepare);
+  /** Like {@link StreamCache#prefetchStream}, for what {@link #onPrepare} reads. */
+  public long prefetchPrepare(Prepare prepare, int pass) {
+    RecentAttempts recent = overlay.recentAttempts;
+    long checksum = overlay.state.getStreams().prefetchStream(prepare.getFirstNameHash(), pass);
+    return switch (pass) {
+      case 0 -> checksum + recent.getFirstCandidate(prepare.clientId, prepare.sequence);
+      case 1 ->
+          checksum
+              + recent.prefetchRecord(recent.getNextOrdinal())
+              + recent.prefetchRecord(recent.getFirstCandidate(prepare.clientId, prepare.sequence));
+      default -> checksum + clients.prefetchClient(prepare.clientId);
+    };
   }
 
-  /** Adds what {@link #onVote} will read to the node's prefetcher. */
-  public void prefetchVote(VoteMessage message) {
-    overlay.prefetcher.addId(
-        overlay.attempts, message.id().getClientId(), message.id().getSequence());
+  /** Loads the hash bucket of {@code id}, and returns the argument for {@link #prefetchAttempt}. */
+  public long guessOrdinal(TransactionId id) {
+    return overlay.recentAttempts.getFirstCandidate(id.getClientId(), id.getSequence());
   }
 
-  /** Reads the client's history, and returns a value that the caller must use. */
-  public long prefetchClient(long clientId) {
-    return clients.prefetchClient(clientId);
+  /** Adds an attempt to {@code prefetcher}, and returns a value that the caller must use. */
+  public long prefetchAttempt(long ordinal, AttemptPrefetcher prefetcher) {
+    prefetcher.addAttempt(overlay.recentAttempts.getAttempt(ordinal));
+    return overlay.recentAttempts.prefetchRecord(ordinal);
   }
 
   /** Handles a PREPARE, whose {@code payload} is valid only during the call. */
@@ -141,13 +149,14 @@ public final class CommitDriver {
     if (attempt != null && attempt.stage != Attempt.Stage.AWAITING_PREPARE) {
       onRepeatedPrepare(attempt, gatewayNodeId, prepare);
     } else if (!answerFinishedPrepare(id, gatewayNodeId, prepare)) {
-      attempt = attempt != null ? attempt : createAttempt(id);
+      attempt = attempt != null ? attempt : new Attempt(id, overlay.getNanos());
       attempt.stage = Attempt.Stage.HELD;
       attempt.gatewayNodeId = gatewayNodeId;
       overlay.timeouts.cancelDeadline(attempt);
       overlay.setPrepare(attempt, prepare);
       attempt.runListeners();
       admission.admit(attempt, seenTimestamp, payload);
+      resolver.scheduleTick();
     }
   }
 
@@ -197,8 +206,9 @@ public final class CommitDriver {
     return ((Attempt) write.transaction).submitMicros;
   }
 
-  private Attempt createAttempt(TransactionId id) {
-    Attempt attempt = overlay.createAttempt(id);
+  private Attempt createPlaceholder(TransactionId id) {
+    Attempt attempt = new Attempt(id, overlay.getNanos());
+    overlay.addToMap(attempt);
     resolver.scheduleTick();
     return attempt;
   }
@@ -225,8 +235,7 @@ public final class CommitDriver {
     if (result == null && !clients.isObsolete(id, prepare.submitMicros)) {
       return false;
     }
-    for (int peer :
-        prepare.findPeers(overlay.context.cluster().getPartitionCount(), new ArrayReader())) {
+    for (int peer : prepare.findPeers(overlay.context.cluster().getPartitionCount())) {
       sendFinalVote(peer, id, result);
     }
     if (prepare.isCoordinator() && result != null) {
@@ -270,7 +279,7 @@ public final class CommitDriver {
       }
       return;
     }
-    Attempt attempt = placeholder != null ? placeholder : createAttempt(id);
+    Attempt attempt = placeholder != null ? placeholder : createPlaceholder(id);
     attempt.addListener(() -> onVote(message));
     if (message.isQuery()) {
       overlay.countEvent("commit.fenced");

@@ -166,9 +166,7 @@ final class CommitMessages {
   private void sendMessage(int peer, TransactionId id, Vote vote, int flags, long submitMicros) {
     if (vote.value() == Vote.ABORT) {
       dropOldNoVotes();
-      // The copy does not retain the attempt that id may be.
-      TransactionId idCopy = new TransactionId(id.getClientId(), id.getSequence());
-      recentNoVotes.add(new NoVote(peer, idCopy, vote, overlay.getNanos()));
+      recentNoVotes.add(new NoVote(peer, id.copyId(), vote, overlay.getNanos()));
     }
     writeMessage(peer, id, vote, flags, submitMicros);
   }

@@ -1,9 +1,11 @@
 package io.tandemlog.server.partition.commit;
 
+import io.tandemlog.server.partition.state.ClientTable;
 import io.tandemlog.server.partition.state.Rows;
 import io.tandemlog.server.partition.state.TransactionResult;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -21,66 +23,92 @@ final class Forgetter {
   private static final int STRAGGLER_RATIO = 16;
 
   private final Overlay overlay;
+  private final RecentAttempts recent;
   private final LongArrayList keptOrdinals = new LongArrayList();
   private final LongArrayList releasedOrdinals = new LongArrayList();
 
-  /** The ordinal after that of the last attempt that a sweep has seen. */
-  private long endOrdinal;
-
-  private long mark;
   private long loggedMark;
+
+  /** Keeps the compiler from removing the loads of a prefetch. */
+  @SuppressWarnings("UnusedVariable")
+  private long checksum;
 
   Forgetter(Overlay overlay) {
     this.overlay = overlay;
-    mark = overlay.state.getTransactions().getMark();
-    loggedMark = mark;
-    endOrdinal = mark;
+    recent = overlay.recentAttempts;
+    loggedMark = recent.getMark();
   }
 
-  /** Forgets the recent attempts that need no row, and passes the others to {@code reviewer}. */
+  /**
+   * Forgets the recent attempts that need no row, and passes those whose timeout can have expired
+   * to {@code reviewer}. It reads no other attempt.
+   */
   void sweepRecentAttempts(long nowNanos, Consumer<Attempt> reviewer) {
-    ArrayDeque<Attempt> recent = overlay.recentAttempts;
+    ClientTable clients = overlay.state.getClients();
+    List<Attempt> lateAttempts = new ArrayList<>();
     int stragglerCount = 0;
-    long firstYoungOrdinal = Long.MAX_VALUE;
-    for (int i = 0, count = recent.size(); i < count; i++) {
-      if (i % AttemptPrefetcher.CAPACITY == 0) {
-        overlay.prefetcher.loadFirst(recent);
+    int oldCount = 0;
+    for (long ordinal = recent.getMark(); ordinal < recent.getNextOrdinal(); ordinal++) {
+      Attempt attempt = recent.getAttempt(ordinal);
+      long ageNanos = nowNanos - recent.getStartNanos(ordinal);
+      oldCount += ageNanos >= STRAGGLER_NANOS ? 1 : 0;
+      if (attempt == null) {
+        continue;
       }
-      Attempt attempt = recent.remove();
-      endOrdinal = Math.max(endOrdinal, attempt.ordinal + 1);
-      boolean isYoung = nowNanos - attempt.startNanos < STRAGGLER_NANOS;
-      firstYoungOrdinal =
-          isYoung ? Math.min(firstYoungOrdinal, attempt.ordinal) : firstYoungOrdinal;
-      if (!tryForget(attempt, /* mayLogResult= */ false)) {
-        recent.add(attempt);
-        stragglerCount += isYoung ? 0 : 1;
+      if (overlay.watermarks.isRecordSettled(ordinal)
+          && clients.hasFinished(recent.getClientId(ordinal), recent.getSequence(ordinal))) {
+        recent.removeAttempt(ordinal);
+        continue;
+      }
+      stragglerCount += ageNanos >= STRAGGLER_NANOS ? 1 : 0;
+      boolean hasAllRows = recent.getFinalEntry(ordinal) != Attempt.UNKNOWN_ENTRY;
+      if (ageNanos >= (hasAllRows ? Timeouts.RECOVERY_NANOS : Timeouts.LATE_VOTE_NANOS)) {
+        checksum += attempt.prefetchFields();
+        lateAttempts.add(attempt);
+      }
+    }
+    for (Attempt attempt : lateAttempts) {
+      if (tryForget(attempt, /* mayLogResult= */ false)) {
+        stragglerCount--;
+      } else {
         reviewer.accept(attempt);
       }
     }
     // Passing an attempt costs every replica several objects. In an overload all attempts are
     // slow, and that cost would prolong it.
-    boolean areStragglersFew =
-        (long) stragglerCount * STRAGGLER_RATIO <= Math.min(firstYoungOrdinal, endOrdinal) - mark;
+    boolean areStragglersFew = (long) stragglerCount * STRAGGLER_RATIO <= oldCount;
     advanceMark(nowNanos, areStragglersFew ? STRAGGLER_NANOS : MAX_RECENT_NANOS);
   }
 
-  /** Passes the attempts of at least {@code minAgeNanos}. Those that stay live get a deadline. */
+  /** Passes the attempts of at least {@code minAgeNanos} whose PREPARE is committed. */
   private void advanceMark(long nowNanos, long minAgeNanos) {
-    ArrayDeque<Attempt> recent = overlay.recentAttempts;
-    while (!recent.isEmpty() && nowNanos - recent.element().startNanos >= minAgeNanos) {
-      Attempt attempt = recent.remove();
-      if (!tryForget(attempt, /* mayLogResult= */ true)) {
-        attempt.isKept = true;
-        keptOrdinals.add(attempt.ordinal);
-        overlay.timeouts.setDeadline(attempt, nowNanos);
-        if (overlay.watermarks.isDurable(attempt)) {
-          // The coordinator asks first. Its query also answers the participant's.
-          attempt.nextQueryNanos =
-              nowNanos + (attempt.isCoordinator() ? 0 : Timeouts.RECOVERY_NANOS);
+    long mark = recent.getMark();
+    for (; mark < recent.getNextOrdinal(); mark++) {
+      Attempt attempt = recent.getAttempt(mark);
+      if (attempt != null) {
+        if (nowNanos - attempt.startNanos < minAgeNanos || !attempt.isCommitHandled) {
+          break;
+        }
+        recent.removeAttempt(mark);
+        overlay.addToMap(attempt);
+        if (!tryForget(attempt, /* mayLogResult= */ true)) {
+          keepAttempt(attempt, nowNanos);
         }
       }
     }
-    mark = recent.isEmpty() ? endOrdinal : recent.element().ordinal;
+    recent.raiseMark(mark);
+  }
+
+  private void keepAttempt(Attempt attempt, long nowNanos) {
+    attempt.isKept = true;
+    keptOrdinals.add(attempt.ordinal);
+    overlay.timeouts.setDeadline(attempt, nowNanos);
+    if (overlay.watermarks.isDurable(attempt)) {
+      // The coordinator asks first. Its query also answers the participant's.
+      attempt.nextQueryNanos = nowNanos + (attempt.isCoordinator() ? 0 : Timeouts.RECOVERY_NANOS);
+    } else if (!attempt.isInherited) {
+      overlay.watermarks.addOlderAttempt(attempt);
+    }
   }
 
   /** Returns whether the prepared attempt has stopped being live. */
@@ -105,6 +133,7 @@ final class Forgetter {
 
   /** Adds a MARK row, if any attempt has been forgotten or kept since the last one. */
   void logMark() {
+    long mark = recent.getMark();
     if (mark > loggedMark || !releasedOrdinals.isEmpty()) {
       Rows.writeMark(
           overlay.entries.addRow(),

@@ -131,7 +131,7 @@ final class InDoubtResolver {
 
   private void reviewAttempt(Attempt attempt, long nowNanos) {
     if (mayAbortAlone(attempt)
-        && overlay.isPrepareCommitted(attempt)
+        && attempt.isCommitHandled
         && nowNanos - attempt.prepareCommitNanos >= Timeouts.LATE_VOTE_NANOS
         && blocksOtherWrites(attempt)) {
       overlay.countEvent("commit.aborted_by_last_voter");

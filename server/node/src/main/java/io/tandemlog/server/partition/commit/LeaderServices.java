@@ -2,4 +2,4 @@ package io.tandemlog.server.partition.commit;
 
 /** What the commit protocols of all leaders on one node share. */
 public record LeaderServices(
-    LeaderSettings settings, PeerWatermarks peerWatermarks, AttemptPrefetcher prefetcher) {}
+    LeaderSettings settings, PeerWatermarks peerWatermarks, CommittedPrepares committedPrepares) {}

@@ -1,14 +1,15 @@
 package io.tandemlog.server.partition.commit;
 
 import io.tandemlog.server.kernel.LoopContext;
-import io.tandemlog.server.messages.ArrayReader;
 import io.tandemlog.server.messages.operation.Prepare;
 import io.tandemlog.server.messages.operation.TransactionId;
 import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.PendingWrite;
 import io.tandemlog.server.replication.Replica;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,12 +26,15 @@ final class Overlay {
   final Watermarks watermarks;
   final Timeouts timeouts = new Timeouts();
 
-  /** The prepared attempts that the low-water mark has not passed, in order of ordinal. */
-  final ArrayDeque<Attempt> recentAttempts = new ArrayDeque<>();
+  final RecentAttempts recentAttempts;
+  final CommittedPrepares committedPrepares;
 
-  final AttemptTable attempts = new AttemptTable();
-  final AttemptPrefetcher prefetcher;
-  private final ArrayReader reader = new ArrayReader();
+  /**
+   * The attempts that have no PREPARE row, or that the mark has passed. The keys are plain ids,
+   * which the map can order if their hashes collide.
+   */
+  private Map<TransactionId, Attempt> otherAttempts = new HashMap<>();
+
   private final PendingWrite.Parser writeParser;
   private boolean isClosed;
 
@@ -39,12 +43,14 @@ final class Overlay {
     this.replica = replica;
     this.state = state;
     settings = services.settings();
-    prefetcher = services.prefetcher();
+    committedPrepares = services.committedPrepares();
+    recentAttempts =
+        new RecentAttempts(state.getTransactions().getMark(), context.loop().getNanos());
     clock = new LeaderClock(context.cluster(), state.getCeiling());
     entries =
         new EntryWriter(
             context, replica, clock, settings.targetEntryBytes(), state.getRecoveryNumber());
-    watermarks = new Watermarks(state, clock, entries, services.peerWatermarks());
+    watermarks = new Watermarks(state, clock, entries, recentAttempts, services.peerWatermarks());
     writeParser = new PendingWrite.Parser(state.getStreams());
   }
 
@@ -57,17 +63,27 @@ final class Overlay {
   }
 
   @Nullable Attempt findAttempt(TransactionId id) {
-    return attempts.find(id);
+    Attempt attempt = recentAttempts.findAttempt(id.getClientId(), id.getSequence());
+    return attempt != null || otherAttempts.isEmpty() ? attempt : otherAttempts.get(id);
   }
 
-  Attempt createAttempt(TransactionId id) {
-    Attempt attempt = new Attempt(id, getNanos());
-    attempts.add(attempt);
-    return attempt;
+  /** Lets {@link #findAttempt} find an attempt that is not in {@code recentAttempts}. */
+  void addToMap(Attempt attempt) {
+    attempt.isInMap = true;
+    otherAttempts.put(attempt.copyId(), attempt);
+  }
+
+  void removeFromMap(Attempt attempt) {
+    if (attempt.isInMap) {
+      attempt.isInMap = false;
+      otherAttempts.remove(attempt.copyId());
+      // The table never shrinks, and a large one costs each lookup a cache miss.
+      otherAttempts = otherAttempts.isEmpty() ? new HashMap<>() : otherAttempts;
+    }
   }
 
   void setPrepare(Attempt attempt, Prepare prepare) {
-    attempt.setPrepare(prepare, prepare.findPeers(context.cluster().getPartitionCount(), reader));
+    attempt.setPrepare(prepare, prepare.findPeers(context.cluster().getPartitionCount()));
   }
 
   /** Sets the attempt's writes. Their streams stay in memory until the next entry is applied. */
@@ -78,17 +94,30 @@ final class Overlay {
 
   void removeAttempt(Attempt attempt) {
     attempt.stage = Attempt.Stage.REMOVED;
-    attempts.remove(attempt);
+    if (attempt.isInMap) {
+      removeFromMap(attempt);
+    } else {
+      recentAttempts.removeAttempt(attempt.ordinal);
+    }
     timeouts.cancelDeadline(attempt);
   }
 
   boolean hasAttempts() {
-    return !attempts.isEmpty();
+    return recentAttempts.getMark() < recentAttempts.getNextOrdinal() || !otherAttempts.isEmpty();
   }
 
   /** Returns a copy of the attempts, in any order. */
   List<Attempt> listAttempts() {
-    return attempts.toList();
+    List<Attempt> attempts = new ArrayList<>(otherAttempts.values());
+    for (long ordinal = recentAttempts.getMark();
+        ordinal < recentAttempts.getNextOrdinal();
+        ordinal++) {
+      Attempt attempt = recentAttempts.getAttempt(ordinal);
+      if (attempt != null) {
+        attempts.add(attempt);
+      }
+    }
+    return attempts;
   }
 
   /** Returns whether the attempt has a committed PREPARE, and so may vote and query. */

@@ -1,5 +1,7 @@
 package io.tandemlog.server.partition.commit;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tandemlog.server.partition.state.PartitionState;
 import java.util.ArrayDeque;
 
@@ -13,24 +15,37 @@ final class Watermarks {
   private final PartitionState state;
   private final LeaderClock clock;
   private final EntryWriter entries;
+  private final RecentAttempts recent;
   private final PeerWatermarks peerWatermarks;
 
-  /** In order of proposal, the prepared attempts from the first one that is not durable. */
+  /**
+   * In order of proposal, the inherited and the kept attempts from the first one that is not
+   * durable.
+   */
   private final ArrayDeque<Attempt> unfinished = new ArrayDeque<>();
+
+  /** Each attempt below this ordinal is durable, or is in {@code unfinished}. */
+  private long firstUnfinishedOrdinal;
 
   private int compactionSize = MIN_COMPACTION_SIZE;
   private long localWatermark;
 
   Watermarks(
-      PartitionState state, LeaderClock clock, EntryWriter entries, PeerWatermarks peerWatermarks) {
+      PartitionState state,
+      LeaderClock clock,
+      EntryWriter entries,
+      RecentAttempts recent,
+      PeerWatermarks peerWatermarks) {
     this.peerWatermarks = peerWatermarks;
     this.state = state;
     this.clock = clock;
     this.entries = entries;
+    this.recent = recent;
+    firstUnfinishedOrdinal = state.getTransactions().getNextOrdinal();
   }
 
-  /** Adds an attempt whose proposal is not below that of any earlier one. */
-  void addPrepared(Attempt attempt) {
+  /** Adds an inherited or kept attempt whose proposal is not below that of any earlier one. */
+  void addOlderAttempt(Attempt attempt) {
     if (unfinished.size() >= compactionSize) {
       // A transaction in doubt must not retain the ones after it.
       unfinished.removeIf(this::isDurable);
@@ -40,7 +55,11 @@ final class Watermarks {
   }
 
   boolean isDurable(Attempt attempt) {
-    return attempt.hasAllRows() && entries.isApplied(attempt.lastRowEntry);
+    return isDurable(attempt.getFinalEntry());
+  }
+
+  private boolean isDurable(long finalEntry) {
+    return entries.isApplied(finalEntry);
   }
 
   /** Every proposal at or below the result, of this or any other leader, has a durable result. */
@@ -52,15 +71,24 @@ final class Watermarks {
     while (!unfinished.isEmpty() && isDurable(unfinished.element())) {
       unfinished.remove();
     }
-    long limit = unfinished.isEmpty() ? clock.getMicros() : unfinished.element().proposal - 1;
+    long ordinal = Math.max(firstUnfinishedOrdinal, recent.getMark());
+    while (ordinal < recent.getNextOrdinal() && isDurable(recent.getFinalEntry(ordinal))) {
+      ordinal++;
+    }
+    firstUnfinishedOrdinal = ordinal;
+    long limit = clock.getMicros();
+    if (!unfinished.isEmpty()) {
+      limit = unfinished.element().proposal - 1;
+    } else if (ordinal < recent.getNextOrdinal()) {
+      limit = recent.getProposal(ordinal) - 1;
+    }
     localWatermark = Math.min(limit, state.getCeiling());
   }
 
   /** Returns whether a peer of a committed attempt will never need this partition's vote again. */
   boolean isDurableAtPeer(Attempt attempt, int peerIndex) {
     return attempt.votes.hasAnyFlag(peerIndex, PeerVotes.DURABLE | PeerVotes.VOTED_NO)
-        || peerWatermarks.coversTimestamp(
-            attempt.votes.getPartition(peerIndex), entries.getRecoveryNumber(), attempt.outcome);
+        || isCoveredByPeer(attempt.votes.getPartition(peerIndex), attempt.outcome);
   }
 
   /**
@@ -72,5 +100,21 @@ final class Watermarks {
       isSettled = isDurableAtPeer(attempt, i);
     }
     return isSettled;
+  }
+
+  /** Like {@link #isSettled}, for a recent attempt. Of a single peer only the watermark counts. */
+  boolean isRecordSettled(long ordinal) {
+    int peer = recent.getPeer(ordinal);
+    return isDurable(recent.getFinalEntry(ordinal))
+        && switch (peer) {
+          case RecentAttempts.NO_PEER -> true;
+          case RecentAttempts.SEVERAL_PEERS ->
+              isSettled(requireNonNull(recent.getAttempt(ordinal)));
+          default -> isCoveredByPeer(peer, recent.getOutcome(ordinal));
+        };
+  }
+
+  private boolean isCoveredByPeer(int peer, long timestamp) {
+    return peerWatermarks.coversTimestamp(peer, entries.getRecoveryNumber(), timestamp);
   }
 }

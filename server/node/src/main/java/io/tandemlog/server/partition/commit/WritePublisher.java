@@ -1,6 +1,5 @@
 package io.tandemlog.server.partition.commit;
 
-import io.tandemlog.server.messages.ArrayReader;
 import io.tandemlog.server.messages.operation.Vote;
 import io.tandemlog.server.partition.state.PendingWrite;
 import io.tandemlog.server.partition.state.Rows;
@@ -15,7 +14,6 @@ final class WritePublisher {
   private final EntryWriter entries;
   private final PublicationListener listener;
   private final Consumer<Attempt> onResolved;
-  private final ArrayReader reader = new ArrayReader();
 
   /** The streams whose first write waits for a committed ceiling, or for a load. */
   private final Set<Stream> waitingStreams = new HashSet<>();
@@ -132,11 +130,12 @@ final class WritePublisher {
       listener.beforeCursorChanges(write.stream, attempt.outcome, write.conditions.cursors());
     }
     write.stream.getOverlay().publishWrite(write);
-    overlay.state.announcePublishRow(write.stream);
+    write.payloadPosition = attempt.payloadPosition;
+    overlay.state.addPublication(write);
     Rows.writePublish(entries.addRow(), attempt.ordinal, write);
     attempt.lastRowEntry = entries.getLastNumber();
     attempt.onWritePublished(write);
-    write.visitRecords(reader, listener);
+    write.visitRecords(listener);
     listener.onWriteResolved(write);
     if (attempt.unpublishedCount == 0) {
       onResolved.accept(attempt);

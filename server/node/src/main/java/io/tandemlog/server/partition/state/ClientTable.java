@@ -60,8 +60,13 @@ public final class ClientTable {
   }
 
   public boolean isObsolete(TransactionId id, long submitMicros) {
-    ClientHistory client = clients.get(id.getClientId());
-    return submitMicros < horizonMicros || (client != null && client.hasFinished(id.getSequence()));
+    return submitMicros < horizonMicros || hasFinished(id.getClientId(), id.getSequence());
+  }
+
+  /** Returns whether the client has promised not to send {@code sequence} again. */
+  public boolean hasFinished(long clientId, long sequence) {
+    ClientHistory client = clients.get(clientId);
+    return client != null && client.hasFinished(sequence);
   }
 
   /** Returns whether a horizon of {@code candidateMicros} would release any memory. */

@@ -2,15 +2,16 @@ package io.tandemlog.server.partition.state;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.tandemlog.protocol.Wire;
+import io.tandemlog.protocol.Names;
 import io.tandemlog.server.messages.ArrayReader;
+import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.operation.Finish;
 import io.tandemlog.server.messages.operation.IdempotencyKey;
 import io.tandemlog.server.messages.operation.PrepareHeader;
 import io.tandemlog.server.messages.operation.StreamWrite;
-import io.tandemlog.server.messages.operation.Vote;
 import io.tandemlog.server.messages.operation.WriteConditions;
 import io.tandemlog.server.partition.keys.KeyResult;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -30,15 +31,15 @@ public final class EntryApplier {
   private static final int CACHE_LINE_BYTES = 64;
 
   private final PartitionState state;
-  private final StreamPrefetcher prefetcher;
   private final Runnable resumeApply;
   private final ArrayDeque<byte[]> upcomingEntries = new ArrayDeque<>();
-  private final ArrayReader input = new ArrayReader();
   private final PrepareHeader header = new PrepareHeader();
   private final StreamWrite write = new StreamWrite();
 
-  /** The stream of each row that names one, in order. */
-  private final List<Stream> resolved = new ArrayList<>();
+  /** The hash of each name in the prefetched entries, in order. */
+  private final IntArrayList nameHashes = new IntArrayList();
+
+  private int nextHashIndex;
 
   private final Set<Stream> loadingStreams = new HashSet<>();
 
@@ -52,14 +53,15 @@ public final class EntryApplier {
   @SuppressWarnings("UnusedVariable")
   private long checksum;
 
-  public EntryApplier(PartitionState state, StreamPrefetcher prefetcher, Runnable resumeApply) {
-    this.prefetcher = prefetcher;
+  public EntryApplier(PartitionState state, Runnable resumeApply) {
     this.state = state;
     this.resumeApply = resumeApply;
   }
 
   public void announceEntry(byte[] operations) {
     upcomingEntries.add(operations);
+    // A burst starts. The uncommitted entries that the last one prefetched have left the cache.
+    prefetchedEntryCount = 0;
   }
 
   /**
@@ -70,20 +72,22 @@ public final class EntryApplier {
       return false;
     }
     dropAnnouncements(operations);
-    if (!state.hasLeader() && prefetchedEntryCount-- == 0) {
+    if (state.hasLeader()) {
+      prefetchBytes(operations);
+    } else if (prefetchedEntryCount-- == 0) {
       prefetchEntries(operations);
     }
-    int announcedCount = resolveStreams(operations, /* isPreload= */ false);
+    List<Stream> streams = new ArrayList<>(operations.length / CACHE_LINE_BYTES);
+    int publicationCount = resolveStreams(operations, /* isPreload= */ false, streams);
     if (!loadingStreams.isEmpty()) {
       preloadStreams();
-      resolved.clear();
+      prefetchedEntryCount = 0;
       return false;
     }
-    state.publishedStreams.removeElements(0, announcedCount);
-    applyRows(operations, payloadPosition);
+    state.publications.removeFirst(publicationCount);
+    applyRows(operations, payloadPosition, streams);
     preloadedEntryCount = Math.max(0, preloadedEntryCount - 1);
-    state.streams.onEntryApplied(resolved.size(), preloadedEntryCount > 0);
-    resolved.clear();
+    state.streams.onEntryApplied(streams.size(), preloadedEntryCount > 0);
     return true;
   }
 
@@ -96,12 +100,18 @@ public final class EntryApplier {
         prefetchedEntryCount++) {
       byteCount += prefetchBytes(next.next());
     }
-    addStreamNames(operations);
+    nameHashes.clear();
+    nextHashIndex = 0;
+    hashNames(operations);
     Iterator<byte[]> next = upcomingEntries.iterator();
     for (int i = 0; i < prefetchedEntryCount; i++) {
-      addStreamNames(next.next());
+      hashNames(next.next());
     }
-    prefetcher.loadStreams();
+    for (int pass = 0; pass < StreamCache.PREFETCH_PASS_COUNT; pass++) {
+      for (int i = 0; i < nameHashes.size(); i++) {
+        checksum += state.streams.prefetchStream(nameHashes.getInt(i), pass);
+      }
+    }
   }
 
   private int prefetchBytes(byte[] operations) {
@@ -111,14 +121,11 @@ public final class EntryApplier {
     return operations.length;
   }
 
-  private void addStreamNames(byte[] operations) {
-    for (openRows(operations); input.isReadable(); ) {
-      int type = input.readByte();
-      int endIndex = input.readVarintAsInt() + input.getIndex();
-      if (type <= Rows.LAST_STREAM_TYPE) {
-        prefetcher.addName(state.streams, input);
+  private void hashNames(byte[] operations) {
+    for (RowCursor rows = new RowCursor(operations); rows.moveToNext(); ) {
+      if (rows.getType() <= Rows.LAST_STREAM_TYPE) {
+        nameHashes.add(StreamName.readHash(rows.body));
       }
-      input.setIndex(endIndex);
     }
   }
 
@@ -126,7 +133,7 @@ public final class EntryApplier {
     long maxLoadCount = state.streams.getMaxLoadCount();
     preloadedEntryCount = Math.max(1, preloadedEntryCount);
     while (!upcomingEntries.isEmpty() && loadingStreams.size() < maxLoadCount) {
-      resolveStreams(upcomingEntries.remove(), /* isPreload= */ true);
+      resolveStreams(upcomingEntries.remove(), /* isPreload= */ true, new ArrayList<>());
       preloadedEntryCount++;
     }
   }
@@ -142,39 +149,40 @@ public final class EntryApplier {
     }
   }
 
-  private void openRows(byte[] operations) {
-    if (operations[0] != Rows.FORMAT) {
-      throw new IllegalStateException(
-          "an entry has format " + operations[0] + ", expected " + Rows.FORMAT);
-    }
-    input.wrap(operations, Rows.HEADER_BYTES);
-  }
-
-  /** Returns how many of the streams the leader had announced, which are loaded. */
-  private int resolveStreams(byte[] operations, boolean isPreload) {
-    int announcedCount = 0;
-    for (openRows(operations); input.isReadable(); ) {
-      int type = input.readByte();
-      int endIndex = input.readVarintAsInt() + input.getIndex();
-      if (type == Rows.PUBLISH && !isPreload && state.hasLeader()) {
-        Stream stream = state.publishedStreams.get(announcedCount++);
-        prefetcher.addStream(stream);
-        resolved.add(stream);
-      } else if (type <= Rows.LAST_STREAM_TYPE) {
-        int nameLength = input.readVarintAsInt();
-        Stream stream =
-            state.streams.getForWrite(operations, input.skipBytes(nameLength), nameLength);
+  /**
+   * Adds the stream of each row that names one to {@code streams}. Returns how many are of this
+   * leader's publications, which need no lookup.
+   */
+  private int resolveStreams(byte[] operations, boolean isPreload, List<Stream> streams) {
+    boolean hasOwnRows = !isPreload && state.hasLeader();
+    int publicationCount = 0;
+    for (RowCursor rows = new RowCursor(operations); rows.moveToNext(); ) {
+      if (rows.getType() == Rows.PUBLISH && hasOwnRows) {
+        Stream stream = state.publications.getStream(publicationCount++);
+        checksum += stream.prefetchFields();
+        streams.add(stream);
+      } else if (rows.getType() <= Rows.LAST_STREAM_TYPE) {
+        Stream stream = findStream(rows.body);
         boolean needsCursors =
-            type == Rows.PUBLISH && StreamWrite.hasConditions(input.readVarintAsInt());
-        resolved.add(stream);
+            rows.getType() == Rows.PUBLISH
+                && StreamWrite.hasConditions(rows.body.readVarintAsInt());
+        streams.add(stream);
         if (!stream.isLoaded(needsCursors) && loadingStreams.add(stream)) {
           state.streams.loadForEntry(stream, needsCursors, isPreload, () -> onLoadFinished(stream));
         }
       }
-      input.setIndex(endIndex);
     }
-    prefetcher.loadStreams();
-    return announcedCount;
+    return publicationCount;
+  }
+
+  private Stream findStream(ArrayReader input) {
+    int length = input.readVarintAsInt();
+    int index = input.skipBytes(length);
+    int hash =
+        nextHashIndex < nameHashes.size()
+            ? nameHashes.getInt(nextHashIndex++)
+            : (int) Names.hashName(input.getArray(), index, length);
+    return state.streams.getForWrite(input.getArray(), index, length, hash);
   }
 
   private void onLoadFinished(Stream stream) {
@@ -184,75 +192,70 @@ public final class EntryApplier {
     }
   }
 
-  private void applyRows(byte[] operations, long payloadPosition) {
-    input.wrap(operations, 1);
-    state.clock = Math.max(state.clock, input.readLong());
-    state.ceiling = Math.max(state.ceiling, input.readLong());
-    state.recoveryNumber = input.readInt();
+  private void applyRows(byte[] operations, long payloadPosition, List<Stream> streams) {
+    ArrayReader entryHeader = new ArrayReader(operations, 1);
+    state.clock = Math.max(state.clock, entryHeader.readLong());
+    state.ceiling = Math.max(state.ceiling, entryHeader.readLong());
+    state.recoveryNumber = entryHeader.readInt();
     int streamIndex = 0;
-    while (input.isReadable()) {
-      int type = input.readByte();
-      int endIndex = input.readVarintAsInt() + input.getIndex();
-      switch (type) {
-        case Rows.PREPARE -> payloadPosition += applyPrepare(endIndex, payloadPosition);
-        case Rows.PUBLISH -> applyPublish(resolved.get(streamIndex++));
+    for (RowCursor rows = new RowCursor(operations); rows.moveToNext(); ) {
+      ArrayReader input = rows.body;
+      switch (rows.getType()) {
+        case Rows.PREPARE -> payloadPosition += applyPrepare(input, payloadPosition);
+        case Rows.PUBLISH -> applyPublish(input, streams.get(streamIndex++));
         case Rows.TRIM -> {
           input.skipBytes(input.readVarintAsInt());
-          state.trimStream(resolved.get(streamIndex++), input.readVarint());
+          state.trimStream(streams.get(streamIndex++), input.readVarint());
         }
-        case Rows.DELETE -> state.deleteStream(resolved.get(streamIndex++));
-        case Rows.EPOCH -> state.raiseEpoch(resolved.get(streamIndex++));
-        case Rows.DECIDE -> applyDecide(state.transactions.get(input.readVarint()));
-        case Rows.KEY -> applyKey(state.transactions.get(input.readVarint()));
+        case Rows.DELETE -> state.deleteStream(streams.get(streamIndex++));
+        case Rows.EPOCH -> state.raiseEpoch(streams.get(streamIndex++));
+        case Rows.DECIDE, Rows.ABORT -> state.transactions.checkLive(input.readVarint());
+        case Rows.KEY -> applyKey(input);
         case Rows.MARK ->
             state.transactions.applyMark(
                 input.readVarint(), input.readVarints(), input.readVarints());
-        default ->
-            applyRareRow(
-                type, Unpooled.wrappedBuffer(operations).setIndex(input.getIndex(), endIndex));
+        default -> applyClientRow(rows.getType(), Unpooled.wrappedBuffer(rows.copyRemaining()));
       }
-      input.setIndex(endIndex);
     }
+    state.transactions.retainEntry(operations, state.recoveryNumber);
   }
 
   /** Returns the length of the PREPARE's payload. */
-  private int applyPrepare(int endIndex, long payloadPosition) {
-    long proposal = input.readLong();
-    int startIndex = input.getIndex();
+  private int applyPrepare(ArrayReader input, long payloadPosition) {
+    input.skipBytes(Long.BYTES); // The proposal.
     header.readHeader(input);
-    LoggedTransaction transaction = state.transactions.append();
-    transaction.initialize(header, input.getArray(), startIndex, endIndex, proposal);
-    transaction.recoveryNumber = state.recoveryNumber;
-    transaction.payloadPosition = payloadPosition;
+    state.transactions.addPrepareRow(payloadPosition);
     state.clients.recordPrepare(header, state.clock);
     return header.payloadBytes;
   }
 
-  private void applyPublish(Stream stream) {
+  private void applyPublish(ArrayReader input, Stream stream) {
     write.read(input);
-    LoggedTransaction transaction = state.transactions.get(input.readVarint());
-    int writeIndex = input.readVarintAsInt();
-    long position = transaction.payloadPosition + input.readVarint();
+    long position = state.transactions.getPayloadPosition(input.readVarint());
+    input.readVarint(); // The write's index.
+    position += input.readVarint();
     long offset = input.readVarint();
     if (offset != stream.nextOffset) {
       throw new IllegalStateException(
           "a row publishes offset %d of stream \"%s\", expected %d"
               .formatted(offset, stream, stream.nextOffset));
     }
-    transaction.outcome = input.readLong();
-    transaction.setOffset(writeIndex, offset);
+    long timestamp = input.readLong();
     input.setIndex(write.getLengthsIndex());
     for (int i = 0; i < write.getRecordCount(); i++) {
       int length = input.readVarintAsInt();
-      state.appendRecord(stream, position, length, transaction.outcome);
+      state.appendRecord(stream, position, length, timestamp);
       position += length;
     }
     WriteConditions conditions = write.getConditions();
     if (conditions != null) {
       state.streams.setCursors(stream, conditions.cursors());
     }
-    if (stream.overlay != null) {
-      stream.overlay.onPublicationApplied();
+    if (stream.unappliedRecordCount > 0) {
+      stream.unappliedRecordCount -= write.getRecordCount();
+    }
+    if (conditions != null && stream.overlay != null) {
+      stream.overlay.onConditionsApplied(stream);
     }
     if (stream.isSealed) {
       // Earlier formats sealed a stream before its pending writes were published.
@@ -260,31 +263,17 @@ public final class EntryApplier {
     }
   }
 
-  private void applyDecide(LoggedTransaction transaction) {
-    transaction.outcome = input.readLong();
-    if (input.readByte() != 0) {
-      transaction.recoveryNumber = Vote.MIXED;
-    }
-  }
-
-  private void applyKey(LoggedTransaction transaction) {
-    transaction.hasKeyRow = true;
+  private void applyKey(ArrayReader input) {
+    state.transactions.checkLive(input.readVarint());
     IdempotencyKey key = IdempotencyKey.read(input);
     state.keys.add(
         key.scopedName(),
         new KeyResult(input.readLong(), key.contentDigest(), input.readVarints()));
   }
 
-  private void applyRareRow(int type, ByteBuf body) {
+  private void applyClientRow(int type, ByteBuf body) {
     ClientTable clients = state.clients;
     switch (type) {
-      case Rows.ABORT -> {
-        LoggedTransaction transaction = state.transactions.get(Wire.readVarint(body));
-        Vote vote = Vote.read(body);
-        transaction.outcome = Vote.ABORT;
-        transaction.recoveryNumber = vote.recoveryNumber();
-        transaction.abortReason = vote.reason();
-      }
       case Rows.RESULT ->
           clients.addResult(body.readLong(), TransactionResult.read(body), state.clock);
       case Rows.FINISH -> clients.applyFinish(Finish.read(body));

@@ -1,68 +1,58 @@
 package io.tandemlog.server.partition.state;
 
-import static java.util.Objects.requireNonNull;
-
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.messages.ArrayReader;
 import io.tandemlog.server.messages.operation.AbortReason;
-import io.tandemlog.server.messages.operation.PrepareHeader;
+import io.tandemlog.server.messages.operation.Prepare;
 import io.tandemlog.server.messages.operation.Vote;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
- * What the committed rows say of one live transaction. Replicas only record it, in reused
- * instances, so that a new leader can rebuild its overlay.
+ * What the committed rows say of one live transaction. A new leader rebuilds its overlay from it.
  */
 public final class LoggedTransaction {
-  private static final byte[] NO_BYTES = {};
+  private final Prepare prepare;
+  private final long proposal;
 
-  /** Holds the encoded PREPARE. At first it is the operations section of the whole entry. */
-  private byte[] array = NO_BYTES;
+  /** By write index. The encoding has an element even without a write. */
+  final long[] offsets;
 
-  private int startIndex;
-  private int endIndex;
-  private int unpublishedCount;
-  private long firstWriteOffset;
-  private long @Nullable [] otherWriteOffsets;
-  private long proposal;
-  int payloadBytes;
-  int recoveryNumber;
-  long outcome;
-  @Nullable AbortReason abortReason;
-  boolean hasKeyRow;
+  private int recoveryNumber;
+  long outcome = Vote.UNDECIDED;
+  private AbortReason abortReason = AbortReason.UNKNOWN;
+  private boolean hasKeyRow;
 
-  /** The only field that differs between replicas. */
-  long payloadPosition;
+  LoggedTransaction(byte[] encodedPrepare, long proposal, int recoveryNumber) {
+    this.proposal = proposal;
+    this.recoveryNumber = recoveryNumber;
+    prepare = new Prepare(new ArrayReader(encodedPrepare, 0));
+    offsets = new long[Math.max(1, prepare.writeCount)];
+    Arrays.fill(offsets, PendingWrite.UNPUBLISHED);
+  }
 
-  /** Starts a use. {@code header} is that of the PREPARE in the given range of {@code source}. */
-  void initialize(PrepareHeader header, byte[] source, int start, int end, long newProposal) {
-    array = source;
-    startIndex = start;
-    endIndex = end;
-    proposal = newProposal;
-    payloadBytes = header.payloadBytes;
-    unpublishedCount = header.writeCount;
-    outcome = Vote.UNDECIDED;
-    abortReason = null;
-    hasKeyRow = false;
-    firstWriteOffset = PendingWrite.UNPUBLISHED;
-    otherWriteOffsets = null;
-    if (header.writeCount > 1) {
-      otherWriteOffsets = new long[header.writeCount - 1];
-      Arrays.fill(otherWriteOffsets, PendingWrite.UNPUBLISHED);
+  static LoggedTransaction read(ByteBuf input) {
+    LoggedTransaction transaction =
+        new LoggedTransaction(Wire.readBytes(input), input.readLong(), 0);
+    transaction.setVote(Vote.read(input));
+    transaction.hasKeyRow = input.readBoolean();
+    Arrays.setAll(transaction.offsets, _ -> input.readLong());
+    return transaction;
+  }
+
+  void write(ByteBuf output) {
+    Wire.writeBytes(output, prepare.getEncoded());
+    new Vote(outcome, recoveryNumber, 0, Vote.NO_OFFSETS, abortReason)
+        .write(output.writeLong(proposal));
+    output.writeBoolean(hasKeyRow);
+    for (long offset : offsets) {
+      output.writeLong(offset);
     }
   }
 
-  public byte[] copyPrepare() {
-    return Arrays.copyOfRange(array, startIndex, endIndex);
-  }
-
-  public long readClientId() {
-    PrepareHeader header = new PrepareHeader();
-    header.readHeader(new ArrayReader().wrap(array, startIndex));
-    return header.clientId;
+  public Prepare getPrepare() {
+    return prepare;
   }
 
   public long getProposal() {
@@ -82,71 +72,51 @@ public final class LoggedTransaction {
   }
 
   public AbortReason getAbortReason() {
-    return abortReason == null ? AbortReason.UNKNOWN : abortReason;
+    return abortReason;
   }
 
   public boolean hasKeyRow() {
     return hasKeyRow;
   }
 
-  public long getPayloadPosition() {
-    return payloadPosition;
-  }
-
   /** Returns the offset of a write, or {@link PendingWrite#UNPUBLISHED}. */
   public long getOffset(int writeIndex) {
-    return writeIndex == 0 ? firstWriteOffset : requireNonNull(otherWriteOffsets)[writeIndex - 1];
-  }
-
-  void setOffset(int writeIndex, long offset) {
-    unpublishedCount--;
-    if (writeIndex == 0) {
-      firstWriteOffset = offset;
-    } else {
-      requireNonNull(otherWriteOffsets)[writeIndex - 1] = offset;
-    }
+    return offsets[writeIndex];
   }
 
   boolean needsPayload() {
-    return unpublishedCount > 0 && outcome != Vote.ABORT;
+    for (int i = 0; i < prepare.writeCount; i++) {
+      if (offsets[i] == PendingWrite.UNPUBLISHED) {
+        return outcome != Vote.ABORT;
+      }
+    }
+    return false;
   }
 
-  /** Stops retaining the rest of the PREPARE's entry. */
-  void detachFromEntry() {
-    array = copyPrepare();
-    startIndex = 0;
-    endIndex = array.length;
-  }
-
-  void releaseEntry() {
-    array = NO_BYTES;
-  }
-
-  void write(ByteBuf output) {
-    Wire.writeVarint(output, endIndex - startIndex);
-    output.writeBytes(array, startIndex, endIndex - startIndex).writeLong(proposal);
-    new Vote(outcome, recoveryNumber, 0, Vote.NO_OFFSETS, getAbortReason()).write(output);
-    output.writeBoolean(hasKeyRow).writeLong(firstWriteOffset);
-    for (int i = 0; otherWriteOffsets != null && i < otherWriteOffsets.length; i++) {
-      output.writeLong(otherWriteOffsets[i]);
+  /** Reads the fields that follow this transaction's ordinal in a row of the given {@code type}. */
+  void readRow(int type, ArrayReader input) {
+    switch (type) {
+      case Rows.PUBLISH -> {
+        int writeIndex = input.readVarintAsInt();
+        input.readVarint();
+        offsets[writeIndex] = input.readVarint();
+        outcome = input.readLong();
+      }
+      case Rows.DECIDE -> {
+        outcome = input.readLong();
+        recoveryNumber = input.readByte() == 0 ? recoveryNumber : Vote.MIXED;
+      }
+      case Rows.ABORT ->
+          setVote(
+              Vote.read(Unpooled.wrappedBuffer(input.getArray()).readerIndex(input.getIndex())));
+      case Rows.KEY -> hasKeyRow = true;
+      default -> throw new IllegalArgumentException("a row of type " + type + " has no ordinal");
     }
   }
 
-  void read(ByteBuf input) {
-    byte[] prepare = Wire.readBytes(input);
-    PrepareHeader header = new PrepareHeader();
-    header.readHeader(new ArrayReader().wrap(prepare, 0));
-    initialize(header, prepare, 0, prepare.length, input.readLong());
-    Vote vote = Vote.read(input);
+  private void setVote(Vote vote) {
     outcome = vote.value();
     recoveryNumber = vote.recoveryNumber();
     abortReason = vote.reason();
-    hasKeyRow = input.readBoolean();
-    for (int i = 0; i < Math.max(1, header.writeCount); i++) {
-      long offset = input.readLong();
-      if (offset != PendingWrite.UNPUBLISHED) {
-        setOffset(i, offset);
-      }
-    }
   }
 }

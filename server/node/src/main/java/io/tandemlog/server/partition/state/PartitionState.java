@@ -6,7 +6,6 @@ import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.RecentIndex;
 import io.tandemlog.server.partition.keys.KeyTable;
 import io.tandemlog.server.partition.retention.RetentionIndex;
-import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -36,8 +35,7 @@ public final class PartitionState {
 
   boolean hasUnstoredTrims;
 
-  /** On a leader, the stream of each PUBLISH row that is not applied yet, in order. */
-  final ObjectArrayList<Stream> publishedStreams = new ObjectArrayList<>();
+  UnappliedPublications publications = new UnappliedPublications();
 
   private PartitionObserver observer = PartitionObserver.NONE;
   private long publishedCount;
@@ -118,19 +116,19 @@ public final class PartitionState {
       return applied;
     }
     IndexChunk chunk = applied.copyWithEnd(toOffset);
-    stream.getOverlay().fillChunk(chunk);
+    publications.fillChunk(stream, chunk);
     return chunk;
   }
 
   /** Starts or ends a leadership. */
   public void setObserver(PartitionObserver observer) {
     this.observer = observer;
-    publishedStreams.clear();
+    publications = new UnappliedPublications();
   }
 
-  /** Saves the lookup of {@code stream} when the leader's next PUBLISH row is applied. */
-  public void announcePublishRow(Stream stream) {
-    publishedStreams.add(stream);
+  /** Adds the write of the leader's next PUBLISH row, so that reads find its records. */
+  public void addPublication(PendingWrite write) {
+    publications.addWrite(write);
   }
 
   boolean hasLeader() {

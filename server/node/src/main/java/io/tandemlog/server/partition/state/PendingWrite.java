@@ -1,6 +1,7 @@
 package io.tandemlog.server.partition.state;
 
 import io.tandemlog.server.messages.ArrayReader;
+import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.operation.Prepare;
 import io.tandemlog.server.messages.operation.StreamWrite;
 import io.tandemlog.server.messages.operation.TransactionId;
@@ -20,7 +21,7 @@ public final class PendingWrite {
 
   public final int recordCount;
 
-  /** The log position of the transaction's payload, once its PREPARE is applied. */
+  /** The log position of the transaction's payload, once the write is published. */
   public long payloadPosition;
 
   /** The offset of the first record, once the write is published. */
@@ -43,8 +44,6 @@ public final class PendingWrite {
 
   int heapIndex;
 
-  @Nullable PendingWrite nextPublished;
-
   /** Receives published records. */
   public interface RecordVisitor {
     /** The record is {@code length} bytes at {@code position} in the log. */
@@ -63,7 +62,6 @@ public final class PendingWrite {
 
   /** Decodes the writes of PREPAREs, and resolves their streams, which may not be loaded. */
   public static final class Parser {
-    private final ArrayReader input = new ArrayReader();
     private final StreamWrite view = new StreamWrite();
     private final StreamCache streams;
 
@@ -73,13 +71,18 @@ public final class PendingWrite {
 
     public PendingWrite[] parseWrites(TransactionId transaction, Prepare prepare) {
       byte[] encoded = prepare.getEncoded();
-      input.wrap(encoded, prepare.getWritesIndex());
+      ArrayReader input = new ArrayReader(encoded, prepare.getWritesIndex());
       PendingWrite[] writes = new PendingWrite[prepare.writeCount];
       int payloadIndex = 0;
       for (int i = 0; i < writes.length; i++) {
         int startIndex = input.getIndex();
         view.read(input);
-        Stream stream = streams.getForWrite(encoded, view.getNameIndex(), view.getNameLength());
+        int nameHash =
+            i == 0
+                ? prepare.getFirstNameHash()
+                : StreamName.readHash(new ArrayReader(encoded, startIndex));
+        Stream stream =
+            streams.getForWrite(encoded, view.getNameIndex(), view.getNameLength(), nameHash);
         PendingWrite write = new PendingWrite(transaction, stream, encoded, view);
         write.writeIndex = i;
         write.startIndex = startIndex;
@@ -92,9 +95,9 @@ public final class PendingWrite {
     }
   }
 
-  /** Visits the records of this published write. {@code reader} is scratch space. */
-  public void visitRecords(ArrayReader reader, RecordVisitor visitor) {
-    reader.wrap(encoded, lengthsIndex);
+  /** Visits the records of this published write. */
+  public void visitRecords(RecordVisitor visitor) {
+    ArrayReader reader = new ArrayReader(encoded, lengthsIndex);
     long position = payloadPosition + payloadIndex;
     for (int i = 0; i < recordCount; i++) {
       int length = reader.readVarintAsInt();
@@ -103,9 +106,13 @@ public final class PendingWrite {
     }
   }
 
-  /** Reads a field in each cache line of this object, and of its encoding. */
-  public long prefetchFields() {
-    return offset + heapIndex + encoded[startIndex] + encoded[endIndex - 1];
+  /** Like {@link StreamCache#prefetchStream}, for all that publishing this write reads. */
+  public long prefetchState(int pass) {
+    return switch (pass) {
+      case 0 -> payloadPosition + heapIndex + encoded.length;
+      case 1 -> stream.prefetchFields() + encoded[startIndex] + encoded[endIndex - 1];
+      default -> stream.prefetchReferences();
+    };
   }
 
   public long getProposal() {

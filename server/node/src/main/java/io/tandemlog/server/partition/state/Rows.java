@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * The format of the operations section of a partition's entries: {@code format:u8 clock:i64
  * ceiling:i64 recovery_number:i32}, and then rows of {@code type:u8 body:bytes}. A prepared
  * transaction is named by its ordinal, the number of PREPARE rows before its own. {@link
- * EntryApplier} reads what the methods here write.
+ * EntryApplier} and {@link LiveTransactions} read what the methods here write.
  */
 public final class Rows {
   /** The entries of earlier formats start with a zero byte. */

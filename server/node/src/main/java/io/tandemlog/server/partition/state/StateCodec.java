@@ -39,7 +39,9 @@ public final class StateCodec {
           if (transaction.needsPayload()) {
             payloads.add(
                 new PayloadLocation(
-                    ordinal, transaction.payloadPosition, transaction.payloadBytes));
+                    ordinal,
+                    state.transactions.getPayloadPosition(ordinal),
+                    transaction.getPrepare().payloadBytes));
           }
         });
     return new EncodedState(encode(state), payloads);
@@ -70,7 +72,7 @@ public final class StateCodec {
     state.transactions.read(input);
     restoreKeyTables(state, store, state.clock);
     for (PayloadLocation location : PayloadLocation.load(store, state.partitionId)) {
-      state.transactions.get(location.ordinal()).payloadPosition = location.position();
+      state.transactions.setPayloadPosition(location.ordinal(), location.position());
     }
   }
 }

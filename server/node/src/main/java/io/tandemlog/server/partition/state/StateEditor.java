@@ -1,12 +1,10 @@
 package io.tandemlog.server.partition.state;
 
 import io.tandemlog.server.kernel.RetentionRule;
-import io.tandemlog.server.messages.ArrayReader;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.operation.CursorChange;
 import io.tandemlog.server.messages.operation.Finish;
 import io.tandemlog.server.messages.operation.IdempotencyKey;
-import io.tandemlog.server.messages.operation.PrepareHeader;
 import io.tandemlog.server.partition.keys.KeyResult;
 import io.tandemlog.storage.KeyValueReader;
 import java.util.Collection;
@@ -28,7 +26,7 @@ public final class StateEditor {
 
   /** Returns the stream, which stays in memory until {@link #onEntryApplied}. */
   public Stream getStream(StreamName name) {
-    return streams.getForWrite(name.getBytes(), 0, name.getBytes().length);
+    return streams.getForWrite(name.getBytes(), 0, name.getBytes().length, name.hashCode());
   }
 
   /** Returns false if the stream is loaded. Otherwise {@code callback} runs once it is. */
@@ -121,16 +119,10 @@ public final class StateEditor {
   /** Adds a live transaction. The writes that have an offset are in their streams already. */
   public void addTransaction(
       byte[] prepare, long proposal, long outcome, long payloadPosition, long[] offsets) {
-    PrepareHeader header = new PrepareHeader();
-    header.readHeader(new ArrayReader().wrap(prepare, 0));
-    LoggedTransaction transaction = state.transactions.append();
-    transaction.initialize(header, prepare, 0, prepare.length, proposal);
+    LoggedTransaction transaction = new LoggedTransaction(prepare, proposal, 0);
     transaction.outcome = outcome;
-    transaction.payloadPosition = payloadPosition;
-    for (int i = 0; i < offsets.length; i++) {
-      if (offsets[i] != PendingWrite.UNPUBLISHED) {
-        transaction.setOffset(i, offsets[i]);
-      }
-    }
+    System.arraycopy(offsets, 0, transaction.offsets, 0, offsets.length);
+    state.transactions.addTransaction(
+        state.transactions.getNextOrdinal(), transaction, payloadPosition);
   }
 }

@@ -21,7 +21,7 @@ public final class Stream extends StreamName {
   private static final int[] NO_SUBSCRIBERS = {};
 
   /** This object, the header of its name's array, and its slots in the cache's tables. */
-  static final int OVERHEAD_BYTES = 112;
+  static final int OVERHEAD_BYTES = 120;
 
   long firstOffset;
   long nextOffset;
@@ -40,6 +40,10 @@ public final class Stream extends StreamName {
   boolean isLoaded;
 
   @Nullable StreamOverlay overlay;
+
+  /** The records that the leader has published, and whose rows are not applied. */
+  int unappliedRecordCount;
+
   boolean isCached;
   int pinCount;
 
@@ -59,7 +63,7 @@ public final class Stream extends StreamName {
   }
 
   public long getNextOffset() {
-    return overlay == null ? nextOffset : nextOffset + overlay.unappliedRecordCount;
+    return nextOffset + unappliedRecordCount;
   }
 
   /** Returns how often a recovery with data loss may have changed offsets that were delivered. */
@@ -74,7 +78,11 @@ public final class Stream extends StreamName {
 
   /** Returns whether the stream is sealed and its last pending transaction has finished. */
   public boolean isDeleted() {
-    return isSealed && overlay == null;
+    return isSealed && !hasUnappliedWrites();
+  }
+
+  boolean hasUnappliedWrites() {
+    return overlay != null || unappliedRecordCount > 0;
   }
 
   /** Returns the overlay. If there is none, the result is empty and must not be changed. */
@@ -82,8 +90,10 @@ public final class Stream extends StreamName {
     return overlay == null ? StreamOverlay.EMPTY : overlay;
   }
 
+  /** Drops all that is not in an applied row. */
   public void dropOverlay() {
     overlay = null;
+    unappliedRecordCount = 0;
   }
 
   /** Returns the unpublished write that is first in the stream's order. */
@@ -174,8 +184,7 @@ public final class Stream extends StreamName {
 
   long prefetchReferences() {
     byte[] name = getBytes();
-    return (name.length == 0 ? 0L : name[name.length - 1])
-        + (overlay == null ? 0 : overlay.prefetchFields());
+    return (name.length == 0 ? 0L : name[name.length - 1]) + getOverlay().prefetchFields();
   }
 
   long getLastEntry() {

@@ -1,6 +1,5 @@
 package io.tandemlog.server.partition.state;
 
-import io.tandemlog.protocol.Names;
 import io.tandemlog.server.kernel.LoopScheduler;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.Priority;
@@ -27,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * not. Which streams are here differs between replicas, and never affects the replicated state.
  */
 public final class StreamCache {
+  /** The number of passes that {@link #prefetchStream} needs. */
+  public static final int PREFETCH_PASS_COUNT = 3;
+
   private static final int MAX_LOAD_BATCH = 512;
   private static final int MAX_LOAD_JOBS = 2;
 
@@ -99,8 +101,21 @@ public final class StreamCache {
             StoreKeys.getTableStart(partitionId, PartitionKeys.STREAM_TABLE + 1));
   }
 
-  NameTable<Stream> getTable() {
-    return streams;
+  /**
+   * Loads a stream into the processor's cache, if the caller uses the result. Each {@code pass}
+   * branches only on what the earlier ones have loaded, so its misses overlap across a batch.
+   */
+  public long prefetchStream(int nameHash, int pass) {
+    if (pass == 0) {
+      return streams.getSlot(nameHash) == null ? 0 : 1;
+    }
+    Stream stream = streams.getSlot(nameHash);
+    if (pass == 2 && stream != null && stream.hashCode() != nameHash) {
+      stream = streams.getSlot(nameHash + 1);
+    }
+    return stream == null
+        ? 0
+        : stream.prefetchFields() + (pass == 2 ? stream.prefetchReferences() : 0);
   }
 
   public @Nullable Stream find(StreamName name) {
@@ -149,12 +164,10 @@ public final class StreamCache {
 
   /**
    * Returns the stream whose name is in the given range of {@code array}. It may not be loaded, and
-   * stays in memory until {@link #evictExcess}.
+   * stays in memory until {@link #evictExcess}. A wrong {@code nameHash} only costs time.
    */
-  Stream getForWrite(byte[] array, int nameIndex, int nameLength) {
-    Stream stream =
-        streams.find(
-            array, nameIndex, nameLength, (int) Names.hashName(array, nameIndex, nameLength));
+  Stream getForWrite(byte[] array, int nameIndex, int nameLength, int nameHash) {
+    Stream stream = streams.find(array, nameIndex, nameLength, nameHash);
     if (stream == null) {
       stream =
           getOrCreate(new StreamName(Arrays.copyOfRange(array, nameIndex, nameIndex + nameLength)));
@@ -258,7 +271,7 @@ public final class StreamCache {
     extraEvictionSteps = 0;
     for (int step = 0; step < maxSteps && cachedBytes > limitBytes; step++) {
       Stream stream = evictionOrder.remove();
-      if (stream.changeNumber >= oldestChanges.getFirstNumber() || stream.overlay != null) {
+      if (stream.changeNumber >= oldestChanges.getFirstNumber() || stream.hasUnappliedWrites()) {
         evictionOrder.add(stream);
       } else {
         stream.isCached = false;

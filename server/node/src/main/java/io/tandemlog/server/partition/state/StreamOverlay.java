@@ -1,20 +1,16 @@
 package io.tandemlog.server.partition.state;
 
-import static java.util.Objects.requireNonNull;
-
-import io.tandemlog.server.messages.ArrayReader;
 import io.tandemlog.server.messages.operation.CursorChange;
 import io.tandemlog.server.messages.operation.TransactionId;
 import io.tandemlog.server.messages.operation.Vote;
-import io.tandemlog.server.partition.index.IndexChunk;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a leader knows of a stream beyond the applied rows: its unpublished writes, and the
- * publications whose rows are not applied yet. It exists only while there are any.
+ * What a leader knows of a stream beyond the applied rows: its unpublished writes, and the cursors
+ * of the publications whose rows are not applied yet. It exists only while there are any.
  *
  * <p>A write is <em>open</em> until its outcome is in a row. Conditions conflict with open writes,
  * and are checked against the effects of the committed others.
@@ -31,10 +27,8 @@ public final class StreamOverlay extends WriteHeap {
 
   private @Nullable Map<String, CursorUses> cursorUses;
 
-  // The publications whose rows are not applied.
-  private @Nullable PendingWrite firstUnapplied;
-  private @Nullable PendingWrite lastUnapplied;
-  long unappliedRecordCount;
+  /** The publications with conditions whose rows are not applied. */
+  private int unappliedConditionCount;
 
   /** The cursors after all publications, or null if none has set one. */
   @Nullable CursorMap cursors;
@@ -125,7 +119,7 @@ public final class StreamOverlay extends WriteHeap {
     }
   }
 
-  /** Removes an aborted write that is not open. */
+  /** Removes a write that is not open. */
   public void discardWrite(PendingWrite write) {
     removeWrite(write);
     countCursorNames(write, -1);
@@ -135,56 +129,31 @@ public final class StreamOverlay extends WriteHeap {
   /** Gives the first write, which is not open, its offset, and sets its cursors. */
   public void publishWrite(PendingWrite write) {
     write.offset = write.stream.getNextOffset();
-    if (lastUnapplied == null) {
-      firstUnapplied = write;
-    } else {
-      lastUnapplied.nextPublished = write;
-    }
-    lastUnapplied = write;
-    unappliedRecordCount += write.recordCount;
+    write.stream.unappliedRecordCount += write.recordCount;
     decidedRecordCount -= write.recordCount;
     if (write.conditions != null) {
+      unappliedConditionCount++;
       cursors =
           CursorMap.applyChanges(
               cursors != null ? cursors : write.stream.getCursorMap(), write.conditions.cursors());
     }
-    removeWrite(write);
-    countCursorNames(write, -1);
+    discardWrite(write);
   }
 
-  /** Sets the entries of {@code chunk} for the publications whose rows are not applied. */
-  void fillChunk(IndexChunk chunk) {
-    ArrayReader reader = new ArrayReader();
-    PendingWrite write = firstUnapplied;
-    for (; write != null && write.offset < chunk.getEndOffset(); write = write.nextPublished) {
-      write.visitRecords(
-          reader,
-          (_, offset, timestamp, position, length) -> {
-            if (offset >= chunk.getFirstOffset() && offset < chunk.getEndOffset()) {
-              chunk.set(offset, position, length, timestamp);
-            }
-          });
-    }
-  }
-
-  /** Reads a field in each cache line of this object, and of the publication that applies next. */
+  /** Reads a field in each cache line of this object. */
   long prefetchFields() {
-    return getPendingCount() + (firstUnapplied == null ? 0 : firstUnapplied.prefetchFields());
+    return (hasCommitAbove(0) ? 1 : 0) + (cursors == null ? 0L : 1L);
   }
 
-  /** Drops the oldest publication, whose row is being applied. */
-  void onPublicationApplied() {
-    PendingWrite write = requireNonNull(firstUnapplied);
-    firstUnapplied = write.nextPublished;
-    lastUnapplied = firstUnapplied == null ? null : lastUnapplied;
-    write.nextPublished = null;
-    unappliedRecordCount -= write.recordCount;
-    detachIfEmpty(write.stream);
+  /** Reports that the row of a publication with conditions has been applied to {@code stream}. */
+  void onConditionsApplied(Stream stream) {
+    unappliedConditionCount--;
+    detachIfEmpty(stream);
   }
 
   private void detachIfEmpty(Stream stream) {
-    if (firstUnapplied == null && getPendingCount() == 0) {
-      stream.dropOverlay();
+    if (unappliedConditionCount == 0 && getPendingCount() == 0) {
+      stream.overlay = null;
     }
   }
 
