@@ -90,5 +90,5 @@ In these runs a batch held all of a partition's 42,000 streams. Its limit then b
 **The wrong guess** was that random order explained the loss. Its seeks were 23% of the samples, and `SizeMeter`'s lookups 9%. The rest is the index itself: every replica writes an
 entry for each stream, and deletes it seconds later. Of 38 CPU-s, the build takes 5, the additional flushes and compactions 6, and the index's updates in checkpoints about 4.
 
-Two options were not built. Trimming by a walk until the index is complete should shorten the time, but adds a second way to select trims, and saves CPU only if the build waits
-for their checkpoint. One entry per block of adjacent names would remove the cost per stream, and is the next thing to try.
+One option was not built. Trimming by a walk until the index is complete should shorten the time, but adds a second way to select trims, and saves CPU only if the build waits
+for their checkpoint. [retention-cost.md](retention-cost.md) has the changes that followed.

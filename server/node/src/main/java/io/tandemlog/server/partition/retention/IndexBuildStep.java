@@ -18,6 +18,10 @@ final class IndexBuildStep {
   private final IndexTable table;
   private final KeyValueStore.Batch batch;
   private final RangeSummary summary;
+  private final List<ExpiryEntry> blockEntries = new ArrayList<>();
+
+  /** An earlier block may span this stream's name, so a new entry for it gets its own key. */
+  private final StreamName continuedStream;
 
   // The state of the summary's buildStream.
   private boolean hasExpiryEntry;
@@ -27,6 +31,7 @@ final class IndexBuildStep {
     this.table = table;
     this.batch = batch;
     this.summary = summary;
+    continuedStream = summary.buildStream;
     hasExpiryEntry = table.readFirstOffset(summary.buildStream) < summary.buildOffset;
   }
 
@@ -64,6 +69,7 @@ final class IndexBuildStep {
   private void indexPage() {
     boolean hasMore = table.scanUnindexedChunks(summary, this::indexChunk);
     storeStreamBytes();
+    storeBlock();
     if (!hasMore) {
       summary.buildStream = summary.range.end();
     }
@@ -78,11 +84,29 @@ final class IndexBuildStep {
     }
     summary.buildOffset = chunk.getEndOffset();
     if (liveOffset < chunk.getEndOffset() && !hasExpiryEntry) {
-      table.putExpiry(batch, summary, chunk.getTimestamp(liveOffset), name, liveOffset);
+      addExpiry(chunk.getTimestamp(liveOffset), name, liveOffset);
       hasExpiryEntry = true;
     }
     unstoredStreamBytes += summary.addRecords(chunk, liveOffset);
     return true;
+  }
+
+  private void addExpiry(long timestamp, StreamName name, long firstOffset) {
+    if (name.equals(continuedStream)) {
+      table.putExpiry(batch, summary, timestamp, name, firstOffset);
+      return;
+    }
+    blockEntries.add(new ExpiryEntry(timestamp, name, firstOffset));
+    if (blockEntries.size() == ExpiryBlock.MAX_ENTRY_COUNT) {
+      storeBlock();
+    }
+  }
+
+  private void storeBlock() {
+    if (!blockEntries.isEmpty()) {
+      table.putBlock(batch, summary, blockEntries);
+      blockEntries.clear();
+    }
   }
 
   private void storeStreamBytes() {

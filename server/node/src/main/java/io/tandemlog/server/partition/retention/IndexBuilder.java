@@ -2,12 +2,14 @@ package io.tandemlog.server.partition.retention;
 
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.RetentionPolicy;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
 
 /**
  * Builds the missing parts of the retention indexes of one loop's replicas: after a change of the
  * rules, a snapshot or an upgrade. It runs one step at a time, so that checkpoints run in between.
+ * Leaders go first: only they trim, and their followers then have fewer streams to index.
  */
 public final class IndexBuilder {
   private final LoopContext context;
@@ -27,21 +29,28 @@ public final class IndexBuilder {
 
   private void runNextStep() {
     RetentionPolicy policy = context.cluster().getRetentionPolicy();
-    for (RetentionIndex index : openIndexes.get()) {
-      if (!index.isBuiltFor(policy)) {
-        context
-            .loop()
-            .runInStoreOrder(
-                () ->
-                    IndexBuildStep.advanceIndex(
-                        context.store(), index.partitionId, NameRange.listRanges(policy).keySet()),
-                isBuilt -> {
-                  index.onBuildStep(policy, isBuilt);
-                  runNextStep();
-                });
-        return;
-      }
+    RetentionIndex index =
+        openIndexes.get().stream()
+            .filter(candidate -> !candidate.isBuiltFor(policy))
+            .max(Comparator.comparing(this::isLeader))
+            .orElse(null);
+    if (index == null) {
+      context.loop().schedule(intervalNanos, this::runNextStep);
+      return;
     }
-    context.loop().schedule(intervalNanos, this::runNextStep);
+    context
+        .loop()
+        .runInStoreOrder(
+            () ->
+                IndexBuildStep.advanceIndex(
+                    context.store(), index.partitionId, NameRange.listRanges(policy).keySet()),
+            isBuilt -> {
+              index.onBuildStep(policy, isBuilt);
+              runNextStep();
+            });
+  }
+
+  private boolean isLeader(RetentionIndex index) {
+    return context.cluster().getLeader(index.partitionId) == context.cluster().getLocalNodeId();
   }
 }

@@ -1,5 +1,7 @@
 package io.tandemlog.server.partition.retention;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.index.IndexWalk;
@@ -7,11 +9,14 @@ import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,10 +36,16 @@ record IndexTable(KeyValueReader store, int partitionId) {
   /** A stream's name to its bytes above that limit. */
   private static final int EXCESS = 3;
 
-  /** Receives streams in order of their oldest record. */
+  /** An {@link ExpiryBlock}'s name to its entries, and that name's successor to its mask. */
+  private static final int BLOCK = 4;
+
+  /** The offset under an {@link #EXPIRY} key that has a block's oldest timestamp and its name. */
+  private static final long BLOCK_OFFSET = -1;
+
+  /** Receives single streams and blocks, in order of their oldest record. */
   interface ExpiryVisitor {
     /** Returns whether to continue. */
-    boolean visitStream(long timestamp, StreamName name, long firstOffset);
+    boolean visitKey(long timestamp, StreamName name, Supplier<List<ExpiryEntry>> entries);
   }
 
   /** Receives the streams that exceed their limit, in order of name. */
@@ -83,7 +94,7 @@ record IndexTable(KeyValueReader store, int partitionId) {
   }
 
   void deleteRange(KeyValueStore.Batch batch, RangeSummary summary) {
-    for (int kind = SUMMARY; kind <= EXCESS; kind++) {
+    for (int kind = SUMMARY; kind <= BLOCK; kind++) {
       batch.deleteRange(getPrefix(kind, summary.id), getPrefix(kind, summary.id + 1));
     }
   }
@@ -103,17 +114,62 @@ record IndexTable(KeyValueReader store, int partitionId) {
     batch.delete(getExpiryKey(summary, timestamp, name));
   }
 
-  /** Visits the entries from {@code (timestamp, name)} on. */
+  /** Stores {@code entries}, whose names ascend from above those of every stored block. */
+  void putBlock(KeyValueStore.Batch batch, RangeSummary summary, List<ExpiryEntry> entries) {
+    ExpiryBlock block = new ExpiryBlock(entries, 0);
+    batch.put(getNameKey(BLOCK, summary, getBlockName(block)), block.encodeEntries());
+    putBlockState(batch, summary, block);
+  }
+
+  void removeFromBlock(
+      KeyValueStore.Batch batch, RangeSummary summary, ExpiryBlock stored, long removedMask) {
+    StreamName name = getBlockName(stored);
+    deleteExpiry(batch, summary, stored.findOldestTimestamp(), name);
+    ExpiryBlock block = new ExpiryBlock(stored.entries(), stored.removedMask() | removedMask);
+    if (block.isEmpty()) {
+      batch.delete(getNameKey(BLOCK, summary, name));
+      batch.delete(getNameKey(BLOCK, summary, getSuccessor(name)));
+    } else {
+      putBlockState(batch, summary, block);
+    }
+  }
+
+  /** Returns the first block whose name is at least {@code name}. */
+  @Nullable ExpiryBlock findBlock(RangeSummary summary, StreamName name) {
+    List<byte[]> values = new ArrayList<>(2);
+    store.scan(
+        getNameKey(BLOCK, summary, name),
+        getPrefix(BLOCK, summary.id + 1),
+        (_, value) -> {
+          values.add(value);
+          return values.size() < 2;
+        });
+    return values.isEmpty()
+        ? null
+        : new ExpiryBlock(ExpiryBlock.decodeEntries(values.get(0)), decodeLong(values.get(1)));
+  }
+
+  /** Visits the keys from {@code (timestamp, name)} on. */
   void scanExpiries(RangeSummary summary, long timestamp, StreamName name, ExpiryVisitor visitor) {
     byte[] endKey = getPrefix(EXPIRY, summary.id + 1);
     store.scan(
         getExpiryKey(summary, timestamp, name),
         endKey,
-        (key, value) ->
-            visitor.visitStream(
-                ByteBuffer.wrap(key).getLong(endKey.length),
-                decodeName(key, endKey.length + Long.BYTES),
-                decodeLong(value)));
+        (key, value) -> {
+          ExpiryEntry stored =
+              new ExpiryEntry(
+                  ByteBuffer.wrap(key).getLong(endKey.length),
+                  decodeName(key, endKey.length + Long.BYTES),
+                  decodeLong(value));
+          return visitor.visitKey(
+              stored.timestamp(), stored.name(), () -> readEntries(summary, stored));
+        });
+  }
+
+  private List<ExpiryEntry> readEntries(RangeSummary summary, ExpiryEntry stored) {
+    return stored.firstOffset() == BLOCK_OFFSET
+        ? requireNonNull(findBlock(summary, stored.name())).listRemainingEntries()
+        : List.of(stored);
   }
 
   /** Adds {@code byteCount}, which may be negative. Called once for a stream in a batch. */
@@ -156,6 +212,21 @@ record IndexTable(KeyValueReader store, int partitionId) {
             PartitionKeys.getChunkKey(partitionId, summary.range.end(), 0),
             visitor)
         .visitPage();
+  }
+
+  static StreamName getSuccessor(StreamName name) {
+    return new StreamName(StoreKeys.getSuccessor(name.getBytes()));
+  }
+
+  /** Returns a name that no stream has, because it ends with a zero byte. */
+  private static StreamName getBlockName(ExpiryBlock block) {
+    return getSuccessor(block.entries().getLast().name());
+  }
+
+  private void putBlockState(KeyValueStore.Batch batch, RangeSummary summary, ExpiryBlock block) {
+    StreamName name = getBlockName(block);
+    batch.put(getNameKey(BLOCK, summary, getSuccessor(name)), encodeLong(block.removedMask()));
+    putExpiry(batch, summary, block.findOldestTimestamp(), name, BLOCK_OFFSET);
   }
 
   private static void storeIfPositive(

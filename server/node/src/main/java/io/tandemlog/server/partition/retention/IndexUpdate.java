@@ -4,6 +4,7 @@ import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.storage.KeyValueStore;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
@@ -18,6 +19,7 @@ public final class IndexUpdate {
   private final IndexTable.Summaries summaries;
   private final Set<RangeSummary> changedSummaries = new LinkedHashSet<>();
   private final Object2LongOpenHashMap<StreamName> trimmedBytes = new Object2LongOpenHashMap<>();
+  private final Map<RangeSummary, ExpiryRemover> removers = new LinkedHashMap<>();
 
   IndexUpdate(
       IndexTable table, KeyValueStore.Batch batch, Map<StreamName, RetentionIndex.Trim> trims) {
@@ -27,6 +29,7 @@ public final class IndexUpdate {
     RecordScan scan = table.createRecordScan();
     trims.forEach((name, trim) -> addTrim(scan, name, trim));
     scan.visitStreams();
+    removers.values().forEach(ExpiryRemover::finishBlock);
   }
 
   /** Adds a changed stream, with at least its untrimmed records since the last checkpoint. */
@@ -60,19 +63,23 @@ public final class IndexUpdate {
       return;
     }
     markChanged(summary);
+    ExpiryRemover remover =
+        removers.computeIfAbsent(summary, _ -> new ExpiryRemover(table, batch, summary));
     scan.addStream(
         name,
         trim.oldFirstOffset(),
         (offset, timestamp, length) -> {
           if (offset == trim.oldFirstOffset()) {
-            table.deleteExpiry(batch, summary, timestamp, name);
+            remover.removeEntry(new ExpiryEntry(timestamp, name, offset));
           }
           if (offset == trim.firstOffset()) {
             table.putExpiry(batch, summary, timestamp, name, offset);
             return false;
           }
           summary.sizes.removeBytes(timestamp, length);
-          trimmedBytes.addTo(name, length);
+          if (summary.range.maxStreamBytes() > 0) {
+            trimmedBytes.addTo(name, length);
+          }
           return offset + 1 < endOffset;
         });
   }

@@ -5,7 +5,6 @@ import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.kernel.RetentionRule;
-import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.storage.KeyValueStore;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -108,7 +107,8 @@ public final class RetentionEnforcer {
           // A size cutoff rises with every partition's checkpoint. A leader that waits for its own
           // trims less often, and not at the same moment as all others.
           pass.repeatIfDue(partition.isCheckpointPending() ? ageCutoff : cutoff);
-        } else {
+        } else if (pass == null || index.areTrimsStored(pass.trimChangeCount)) {
+          // Until then the index lists streams that are trimmed, which a new pass would trim again.
           pass = new RetentionPass(range, cutoff, partition.getBatchBudgetBytes());
           passes.put(range.names(), pass);
         }
@@ -157,21 +157,23 @@ public final class RetentionEnforcer {
       }
       if (!runningPasses.isEmpty()) {
         context.counters().increment("retention.page_read");
-        readIndex(runningPasses.element()::selectTrims, this::appendTrims);
+        RetentionPass pass = runningPasses.element();
+        readIndex(pass::selectTrims, page -> appendTrims(pass, page));
       }
     }
 
-    private void appendTrims(Map<StreamName, Long> trims) {
-      if (trims.isEmpty()) {
+    private void appendTrims(RetentionPass pass, RetentionPass.Page page) {
+      if (page.getTrimCount() == 0) {
         runNextPage();
         return;
       }
       context.counters().increment("retention.trimmed");
-      trims.forEach(partition::appendTrim);
+      page.forEachTrim(partition::appendTrim);
       unappliedPageCount++;
       partition.whenApplied(
           () -> {
             unappliedPageCount--;
+            pass.trimChangeCount = index.recordAppliedPage(page);
             if (!isClosed) {
               runNextPage();
             }

@@ -25,6 +25,12 @@ public final class RetentionIndex {
   private long changeCount;
   private long builtVersion = -1;
 
+  // The change counts at the latest trim, and at the starts of the latest and the stored
+  // checkpoint.
+  private long lastTrimChangeCount;
+  private long checkpointChangeCount;
+  private long storedChangeCount;
+
   private long finishedCheckpointCount;
 
   /** Raised by a checkpoint's worker before it changes the store. */
@@ -34,10 +40,21 @@ public final class RetentionIndex {
    * The change of a stream's first offset between two checkpoints.
    *
    * @param changeCount the value of {@link #getChangeCount} after its latest part
+   * @param cutoffTimestamp at or above the timestamp of every trimmed record, or 0 if unknown
    */
-  record Trim(StreamName name, long oldFirstOffset, long firstOffset, long changeCount) {
+  record Trim(
+      StreamName name,
+      long oldFirstOffset,
+      long firstOffset,
+      long changeCount,
+      long cutoffTimestamp) {
     Trim mergeLater(Trim later) {
-      return new Trim(name, oldFirstOffset, later.firstOffset, later.changeCount);
+      return new Trim(
+          name, oldFirstOffset, later.firstOffset, later.changeCount, later.cutoffTimestamp);
+    }
+
+    Trim withCutoff(long timestamp) {
+      return new Trim(name, oldFirstOffset, firstOffset, changeCount, timestamp);
     }
   }
 
@@ -65,15 +82,37 @@ public final class RetentionIndex {
 
   /** Records that a stream's first offset has risen, for any reason. */
   public void recordTrim(StreamName name, long oldFirstOffset, long firstOffset) {
-    changeCount++;
+    lastTrimChangeCount = ++changeCount;
     recentTrims.merge(
-        name, new Trim(name, oldFirstOffset, firstOffset, changeCount), Trim::mergeLater);
+        name, new Trim(name, oldFirstOffset, firstOffset, changeCount, 0), Trim::mergeLater);
+  }
+
+  /**
+   * Notes the cutoff of an applied page, so that a {@link SizeMeter} need not read the records of
+   * its trims. Returns the argument of {@link #areTrimsStored} that covers the page.
+   */
+  long recordAppliedPage(RetentionPass.Page page) {
+    page.expiries()
+        .forEach(
+            (name, firstOffset) ->
+                recentTrims.computeIfPresent(
+                    name,
+                    (_, trim) ->
+                        trim.firstOffset <= firstOffset
+                            ? trim.withCutoff(page.cutoffTimestamp())
+                            : trim));
+    return lastTrimChangeCount;
+  }
+
+  boolean areTrimsStored(long trimChangeCount) {
+    return trimChangeCount <= storedChangeCount;
   }
 
   /** Returns what the checkpoint's worker calls with its batch, while the store is unchanged. */
   public Function<KeyValueStore.Batch, IndexUpdate> startCheckpoint(KeyValueReader store) {
     Map<StreamName, Trim> trims = recentTrims;
     checkpointTrims = recentTrims;
+    checkpointChangeCount = changeCount;
     recentTrims = new LinkedHashMap<>();
     long checkpointCount = finishedCheckpointCount + 1;
     return batch -> {
@@ -84,6 +123,7 @@ public final class RetentionIndex {
 
   public void finishCheckpoint() {
     checkpointTrims = Map.of();
+    storedChangeCount = checkpointChangeCount;
     finishedCheckpointCount++;
     changeCount++;
   }

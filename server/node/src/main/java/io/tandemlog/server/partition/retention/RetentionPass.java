@@ -1,12 +1,12 @@
 package io.tandemlog.server.partition.retention;
 
-import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.messages.StreamName;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.BiConsumer;
 
 /**
  * Selects the trims of one range, a page at a time, on a worker. It visits only the streams that it
@@ -29,6 +29,9 @@ final class RetentionPass {
   private static final int REPEAT_DIVISOR = 4;
 
   final SizeMeter.BuiltRange range;
+
+  /** The index's change count that covers this pass's applied trims. Owned by the loop. */
+  long trimChangeCount;
 
   /**
    * For each stream that this pass has trimmed in the index's {@code trimmedRevision}, the
@@ -57,6 +60,24 @@ final class RetentionPass {
 
   private record ExpiredStream(StreamName name, long firstOffset) {}
 
+  /**
+   * New first offsets. A stream can be in both maps.
+   *
+   * @param expiries trim only records at or below {@code cutoffTimestamp}
+   * @param excesses trim streams to their own size limit
+   */
+  record Page(
+      long cutoffTimestamp, Map<StreamName, Long> expiries, Map<StreamName, Long> excesses) {
+    int getTrimCount() {
+      return expiries.size() + excesses.size();
+    }
+
+    void forEachTrim(BiConsumer<StreamName, Long> visitor) {
+      expiries.forEach(visitor);
+      excesses.forEach(visitor);
+    }
+  }
+
   RetentionPass(SizeMeter.BuiltRange range, long cutoffTimestamp, long batchBudgetBytes) {
     this.batchBudgetBytes = batchBudgetBytes;
     this.range = range;
@@ -79,21 +100,21 @@ final class RetentionPass {
     }
   }
 
-  /** Returns the new first offsets of the next page. {@code table} must be an immutable view. */
-  Map<StreamName, Long> selectTrims(IndexTable table) {
-    Map<StreamName, Long> trims = new LinkedHashMap<>();
+  /** Returns the next page. {@code table} must be an immutable view. */
+  Page selectTrims(IndexTable table) {
+    Page page = new Page(cutoffTimestamp, new LinkedHashMap<>(), new LinkedHashMap<>());
     RangeSummary summary = table.readSummary(range.id());
     if (summary == null || !summary.range.equals(range.names())) {
       phase = Phase.FINISHED; // The index was changed for a newer policy.
-      return trims;
+      return page;
     }
     if (phase == Phase.EXPIRIES) {
-      selectExpiries(table, summary, trims);
+      selectExpiries(table, summary, page.expiries);
     }
     if (phase == Phase.EXCESSES) {
-      selectExcesses(table, summary, trims);
+      selectExcesses(table, summary, page.excesses);
     }
-    return trims;
+    return page;
   }
 
   private void selectExpiries(IndexTable table, RangeSummary summary, Map<StreamName, Long> trims) {
@@ -127,17 +148,20 @@ final class RetentionPass {
         summary,
         Math.max(nextTimestamp, summary.oldestTimestamp),
         nextName,
-        (oldestTimestamp, name, firstOffset) -> {
+        (oldestTimestamp, name, entries) -> {
           nextTimestamp = oldestTimestamp;
-          nextName = getSuccessor(name);
+          nextName = IndexTable.getSuccessor(name);
           if (oldestTimestamp > cutoffTimestamp) {
             repeatTimestamp = repeatTimestamp == Long.MAX_VALUE ? oldestTimestamp : repeatTimestamp;
             return false;
           }
           repeatTimestamp = cutoffTimestamp + Math.max(1, remainingSpan / REPEAT_DIVISOR);
-          if (remainingTimestamps.getOrDefault(name, oldestTimestamp) <= cutoffTimestamp) {
-            batch.add(new ExpiredStream(name, firstOffset));
-            batchBytes[0] += BATCH_ENTRY_BYTES + name.getBytes().length;
+          for (ExpiryEntry entry : entries.get()) {
+            if (remainingTimestamps.getOrDefault(entry.name(), entry.timestamp())
+                <= cutoffTimestamp) {
+              batch.add(new ExpiredStream(entry.name(), entry.firstOffset()));
+              batchBytes[0] += BATCH_ENTRY_BYTES + entry.name().getBytes().length;
+            }
           }
           isLastBatch = batch.size() < PAGE_STREAM_COUNT || batchBytes[0] < batchBudgetBytes;
           return isLastBatch;
@@ -163,7 +187,7 @@ final class RetentionPass {
         summary,
         nextName,
         (name, excessBytes) -> {
-          nextName = getSuccessor(name);
+          nextName = IndexTable.getSuccessor(name);
           long firstOffset = table.readFirstOffset(name);
           long[] remainingBytes = {excessBytes};
           trims.putIfAbsent(name, firstOffset);
@@ -181,9 +205,5 @@ final class RetentionPass {
     if (trims.size() < PAGE_STREAM_COUNT) {
       phase = Phase.FINISHED;
     }
-  }
-
-  private static StreamName getSuccessor(StreamName name) {
-    return new StreamName(StoreKeys.getSuccessor(name.getBytes()));
   }
 }

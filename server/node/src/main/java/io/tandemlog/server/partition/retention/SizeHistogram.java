@@ -109,6 +109,16 @@ final class SizeHistogram {
     }
   }
 
+  /** Removes at least the bytes of all records at or below {@code timestamp}. */
+  void removeBucketsThrough(long timestamp) {
+    int bucketCount = findBucket(timestamp) + 1;
+    for (int i = 0; i < bucketCount; i++) {
+      totalBytes -= byteCounts.getLong(i);
+    }
+    timestamps.removeElements(0, bucketCount);
+    byteCounts.removeElements(0, bucketCount);
+  }
+
   /** Leaves at most {@code 2 * resolution + 1} buckets. */
   void mergeBuckets(int resolution) {
     int bucketCount = 0;

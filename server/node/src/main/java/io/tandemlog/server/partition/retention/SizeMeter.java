@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Measures a partition under one policy: the stored totals, less the trims that no checkpoint has
- * stored yet. Each such trim is read once. Used by one worker at a time.
+ * stored yet. Each such trim is read once, unless it has a cutoff. All bytes up to that are then
+ * left out, which can only lower the next cutoff. Used by one worker at a time.
  */
 final class SizeMeter {
   /** The sum of the resolutions of a measurement's histograms, which bounds a report's size. */
@@ -52,8 +53,16 @@ final class SizeMeter {
     }
     Map<StreamName, RetentionIndex.Trim> newTrims = new LinkedHashMap<>();
     for (RetentionIndex.Trim trim : unstored.trims) {
-      if (trim.changeCount() > subtractedChangeCount) {
+      if (trim.changeCount() <= subtractedChangeCount) {
+        continue;
+      }
+      if (trim.cutoffTimestamp() == 0) {
         newTrims.merge(trim.name(), trim, RetentionIndex.Trim::mergeLater);
+        continue;
+      }
+      RangeSummary summary = summaries.findSummary(trim.name());
+      if (summary != null) {
+        summary.sizes.removeBucketsThrough(trim.cutoffTimestamp());
       }
     }
     subtractedChangeCount = unstored.listedChangeCount;

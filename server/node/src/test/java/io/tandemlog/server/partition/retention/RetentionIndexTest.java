@@ -153,7 +153,7 @@ class RetentionIndexTest {
     seekCount = 0;
     while (!pass.isFinished()) {
       pass.selectTrims(table)
-          .forEach((name, offset) -> trimStream(name.toString(), offset.intValue()));
+          .forEachTrim((name, offset) -> trimStream(name.toString(), offset.intValue()));
       meter.measureSizes(table, index.listUnstoredTrims());
     }
 
@@ -194,11 +194,100 @@ class RetentionIndexTest {
                 .getFirst(),
             2,
             BATCH_BYTES);
-    assertThat(pass.selectTrims(table)).hasToString("{busy=1, finished=1}");
+    assertThat(pass.selectTrims(table).expiries()).hasToString("{busy=1, finished=1}");
 
     pass.repeatIfDue(3);
 
-    assertThat(pass.selectTrims(table)).hasToString("{busy=2}");
+    assertThat(pass.selectTrims(table).expiries()).hasToString("{busy=2}");
+  }
+
+  @Test
+  void builtStreamsShareKeysAndExpireExactly() {
+    int streamCount = 10_000;
+    Random random = new Random(1);
+    random.ints(2L * streamCount, 0, streamCount).forEach(id -> appendRecord("s" + id));
+    writeCheckpoint();
+    RetentionPolicy policy = RetentionPolicy.ofRules(List.of(new RetentionRule("", 1, 0, 0)));
+    while (!advanceBuild(policy)) {
+      assertThat(selectTrims(policy, clock)).isEmpty();
+    }
+    assertThat(countIndexKeys()).isLessThan(streamCount / 20);
+
+    for (long cutoff : List.of(1L, 30L, 1000L, clock / 2, clock - 1, clock)) {
+      Map<String, Long> trims = selectTrims(policy, cutoff);
+      assertThat(trims).isNotEmpty().isEqualTo(computeExpectedTrims(policy, cutoff));
+      trims.forEach((name, offset) -> trimStream(name, offset.intValue()));
+      writeCheckpoint();
+    }
+
+    assertThat(countIndexKeys()).as("only the summary remains").isEqualTo(1);
+  }
+
+  @Test
+  void streamThatIsTrimmedWhileItIsBuiltKeepsOneEntry() {
+    appendRecord("a");
+    for (int i = 0; i < 2100; i++) {
+      appendRecord("long");
+      writeCheckpoint();
+    }
+    RetentionPolicy policy = RetentionPolicy.ofRules(List.of(new RetentionRule("", 1, 0, 0)));
+    assertThat(advanceBuild(policy)).isFalse();
+    trimStream("long", 2090);
+    writeCheckpoint();
+    assertThat(advanceBuild(policy)).isTrue();
+    assertThat(selectTrims(policy, clock)).isEqualTo(Map.of("a", 1L, "long", 2100L));
+
+    trimStream("long", 2100);
+    writeCheckpoint();
+
+    assertThat(selectTrims(policy, clock)).isEqualTo(Map.of("a", 1L));
+  }
+
+  @Test
+  void meterReadsOnlyTheTrimsThatPassACutoff() {
+    RetentionPolicy policy = RetentionPolicy.ofRules(List.of(new RetentionRule("", 0, 1, 0)));
+    advanceBuild(policy);
+    // With under 256 records, each has its own bucket, so the sizes are exact.
+    IntStream.range(0, 200).forEach(i -> appendRecord("s" + i % 100));
+    writeCheckpoint();
+    SizeMeter meter = new SizeMeter(policy);
+    SizeMeter.BuiltRange range =
+        meter.measureSizes(table, index.listUnstoredTrims()).ranges().getFirst();
+    RetentionPass.Page page = new RetentionPass(range, 100, BATCH_BYTES).selectTrims(table);
+    page.forEachTrim((name, offset) -> trimStream(name.toString(), offset.intValue()));
+    trimStream("s7", 2);
+    index.recordAppliedPage(page);
+    trimStream("s70", 2);
+
+    readCount = 0;
+    assertSizes(meter, policy);
+
+    assertThat(readCount).isLessThan(5);
+  }
+
+  @Test
+  void pageIsNotStoredByACheckpointThatBeganBeforeIt() {
+    RetentionPass.Page page =
+        new RetentionPass.Page(1, Map.of(appendRecord("s").name, 1L), Map.of());
+    writeCheckpoint();
+    var _ = index.startCheckpoint(store);
+    trimStream("s", 1);
+    long trimChangeCount = index.recordAppliedPage(page);
+
+    index.finishCheckpoint();
+    assertThat(index.areTrimsStored(trimChangeCount)).isFalse();
+
+    writeCheckpoint();
+    assertThat(index.areTrimsStored(trimChangeCount)).isTrue();
+  }
+
+  private int countIndexKeys() {
+    List<byte[]> keys = new ArrayList<>();
+    store.scan(
+        StoreKeys.getTableStart(PARTITION_ID, PartitionKeys.RETENTION_TABLE),
+        StoreKeys.getTableStart(PARTITION_ID, PartitionKeys.RETENTION_TABLE + 1),
+        (key, _) -> keys.add(key));
+    return keys.size();
   }
 
   private void changeRandomStreams(Random random, int streamCount) {
@@ -287,7 +376,7 @@ class RetentionIndexTest {
       RetentionPass pass = new RetentionPass(range, cutoff, BATCH_BYTES);
       while (!pass.isFinished()) {
         pass.selectTrims(table)
-            .forEach((name, offset) -> trims.merge(name.toString(), offset, Math::max));
+            .forEachTrim((name, offset) -> trims.merge(name.toString(), offset, Math::max));
       }
     }
     return trims;
