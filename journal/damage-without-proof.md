@@ -48,6 +48,7 @@ Neither entry was committed, but only the simulator can know that. The second re
 histories, with and without an acknowledgement. The simulated operator now searches every disk for a copy, checks that no majority has proof, and runs the command only if `status` advises it.
 
 That check failed in one more seed. The controller was waiting, and the summary said to wait for a move that could not finish without it. Groups without a leader now come first.
+In another, the operator's client had connected to a node whose data could not be opened, and retried `trust-disk` there until its timeout. Such a node now sends the client to its other servers.
 
 ## Limit
 

@@ -4,6 +4,7 @@ import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tandemlog.client.TandemClient;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
 
@@ -27,5 +28,23 @@ class UnusableDiskTest {
     scenario.cluster.waitUntil("the quarantine", () -> damagedNode.getDiskGeneration() > 0);
     scenario.cluster.waitUntilReplicated();
     assertThat(scenario.readTexts("stream")).containsExactly("text");
+  }
+
+  @Test
+  void commandMovesFromANodeWithAnUnusableDiskToAMember() {
+    Scenario scenario = Scenario.startCluster(3, 3);
+    SimulatedNode damagedNode = scenario.cluster.getNode(2);
+    scenario.cluster.getNodes().forEach(SimulatedNode::kill);
+    damagedNode.getDisk().getStorage().deleteLogManifest();
+    damagedNode.start();
+    scenario.cluster.getNode(0).start();
+    scenario.runFor(5 * SECOND);
+    TandemClient client;
+    do {
+      client = scenario.cluster.addClient().client();
+      scenario.runFor(Scenario.STEP_NANOS);
+    } while (!damagedNode.getAddress().equals(client.getGatewayAddress()));
+
+    assertThat(scenario.cluster.waitFor(client.admin("status", "{}"))).contains("no leader");
   }
 }

@@ -1,5 +1,6 @@
 package io.tandemlog.server.control.bootstrap;
 
+import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.server.control.command.CommandException;
 import io.tandemlog.server.control.command.CommandHandler;
 import io.tandemlog.server.control.command.JsonObject;
@@ -43,7 +44,8 @@ public final class UnusableDisk implements CommandHandler {
 
   @Override
   public void executeCommand(String command, JsonObject arguments, AdminService.Reply reply) {
-    throw CommandException.ofUnavailable(problem);
+    // With this code a client tries its other servers, instead of retrying here.
+    throw new CommandException(ErrorCode.NOT_INITIALIZED, problem);
   }
 
   /** Adds the address of a possible member. */
