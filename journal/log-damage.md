@@ -51,6 +51,9 @@ With real processes, one flipped bit on each of 1, 2 and 3 killed nodes lost non
 
 A later run of 1,500 seeds found that `trust-disk` gave up entries without asking a replica that had just restarted. Every member that is not retired must now answer.
 
+Seed 200586 stopped a partition for good. The leader could export neither an entry nor a snapshot for its lagging follower. The third replica had released that entry, and lacked proof, which needs a
+commit. The leader tried to hand over, but only to a voter with proof. A leader that takes any successor now needs only a log that has caught up.
+
 ## Speed of the repair
 
 The audit saw 13 repairs a second. One node of three was restarted with 1,235 of 120,000 records of 2 KB damaged. The machine was overloaded, and the runs were not alternated.

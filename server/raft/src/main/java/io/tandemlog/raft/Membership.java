@@ -74,7 +74,8 @@ final class Membership {
     if (target == null || !state.log.getConfiguration().isVoter(target.memberId)) {
       return ChangeResult.INVALID;
     }
-    if (!isCaughtUp(target.memberId)) {
+    // A voter may get no proof until another leader has replaced one that cannot commit.
+    if (memberId == Raft.NO_MEMBER ? !isLogCaughtUp(target) : !isCaughtUp(memberId)) {
       return ChangeResult.NOT_CAUGHT_UP;
     }
     successor = target;
@@ -112,10 +113,12 @@ final class Membership {
 
   boolean isCaughtUp(int memberId) {
     Progress follower = leader.findFollower(memberId);
-    return follower == null
-        ? memberId == state.id
-        : state.environment.isAlive(memberId)
-            && follower.isCaughtUp(state.commitIndex, state.environment.getNanos());
+    return follower == null ? memberId == state.id : follower.hasProof && isLogCaughtUp(follower);
+  }
+
+  private boolean isLogCaughtUp(Progress follower) {
+    return state.environment.isAlive(follower.memberId)
+        && follower.isLogCaughtUp(state.commitIndex, state.environment.getNanos());
   }
 
   private @Nullable Progress findBestSuccessor() {
@@ -123,6 +126,7 @@ final class Membership {
         .filter(follower -> state.log.getConfiguration().isVoter(follower.memberId))
         .max(
             Comparator.comparing((Progress follower) -> isCaughtUp(follower.memberId))
+                .thenComparing(this::isLogCaughtUp)
                 .thenComparingLong(Progress::getMatchIndex))
         .orElse(null);
   }

@@ -75,9 +75,8 @@ public final class Progress {
     }
   }
 
-  boolean isCaughtUp(long commitIndex, long nowNanos) {
+  boolean isLogCaughtUp(long commitIndex, long nowNanos) {
     return mode == Mode.REPLICATE
-        && hasProof
         && (matchIndex >= commitIndex || (wasRoundFast && nowNanos < roundDeadlineNanos));
   }
 }

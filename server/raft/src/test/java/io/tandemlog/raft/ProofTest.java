@@ -2,6 +2,7 @@ package io.tandemlog.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -82,5 +83,22 @@ class ProofTest {
   void groupWaitsOnlyIfLostEntriesMayBeCommitted(
       String name, int voterCount, String steps, String upNames, boolean isServed) {
     assertThat(new ProofScript(voterCount, steps).isServedBy(upNames)).as(name).isEqualTo(isServed);
+  }
+
+  @Test
+  void leaderThatCannotSupplyAFollowerHandsOverToAVoterWithoutProof() {
+    TestGroup group = new ProofScript(3, "write AB; stall C; reboot B; send ABC").group;
+    group.dropFilter =
+        packet -> packet.sourceId() == 1 && packet.destinationId() == 3 && packet.entry() != null;
+    group.runMillis(1000); // Member 3 counts as caught up for CAUGHT_UP_LAG_NANOS.
+    assertThat(group.getMember(2).raft.hasProof()).isFalse();
+
+    assertThat(group.getMember(1).raft.transferLeadership(Raft.NO_MEMBER))
+        .isEqualTo(ChangeResult.STARTED);
+    group.runMillis(1000);
+
+    assertThat(group.findLeader().id).isEqualTo(2);
+    assertThat(group.getMember(2).raft.hasProof()).isTrue();
+    assertThat(group.getMember(3).getCommittedValues()).containsExactly(1);
   }
 }
