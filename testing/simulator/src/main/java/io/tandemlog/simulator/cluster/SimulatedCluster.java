@@ -211,10 +211,15 @@ public final class SimulatedCluster {
     changedHistoryGroupIds.add(groupId);
   }
 
-  /** Returns whether a read or follow of {@code stream} may end with {@code HISTORY_CHANGED}. */
+  /**
+   * Returns whether a read or follow of {@code stream} may end with {@code HISTORY_CHANGED}. In an
+   * intact partition, that also needs a mixed outcome of an inherited transaction.
+   */
   public boolean isHistoryChangeAllowed(String stream) {
     return changedHistoryGroupIds.contains(
-        Names.getPartition(stream.getBytes(UTF_8), settings.partitionCount()));
+            Names.getPartition(stream.getBytes(UTF_8), settings.partitionCount()))
+        || (!changedHistoryGroupIds.isEmpty()
+            && getCounts().containsKey("commit.stream_epoch_raised"));
   }
 
   /** Returns the sum of every node's counters, over all its restarts. */

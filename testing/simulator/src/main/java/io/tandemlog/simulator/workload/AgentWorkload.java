@@ -85,13 +85,18 @@ public final class AgentWorkload {
     cluster.waitUntilNoProblem(() -> findUnansweredInput(endOffset));
     checkReplies();
     for (CompletableFuture<Void> result : hostResults) {
-      if (result.isCompletedExceptionally()
-          && TandemException.unwrap(result.exceptionNow()).getCode() != ErrorCode.CLIENT_CLOSED) {
+      if (result.isCompletedExceptionally() && !isExpectedError(result.exceptionNow())) {
         throw new AssertionError("an agent failed", result.exceptionNow());
       }
     }
     hosts.forEach(host -> host.client().close());
     requester.close();
+  }
+
+  private boolean isExpectedError(Throwable error) {
+    ErrorCode code = TandemException.unwrap(error).getCode();
+    return code == ErrorCode.CLIENT_CLOSED
+        || (code == ErrorCode.HISTORY_CHANGED && cluster.isHistoryChangeAllowed(INBOX));
   }
 
   private static void setLongTimeouts(ClientBuilder builder) {

@@ -242,6 +242,7 @@ final class AttemptDriver {
     attempt.recoveryNumber = Vote.MIXED;
     for (int i = 0; attempt.isInherited && i < attempt.writes.length; i++) {
       Rows.writeEpoch(entries.addRow(), attempt.writes[i].stream);
+      overlay.countEvent("commit.stream_epoch_raised");
     }
   }
 

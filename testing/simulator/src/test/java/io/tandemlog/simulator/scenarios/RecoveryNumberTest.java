@@ -1,0 +1,85 @@
+package io.tandemlog.simulator.scenarios;
+
+import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+import static io.tandemlog.simulator.scenarios.Scenario.STEP_NANOS;
+import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tandemlog.client.Position;
+import io.tandemlog.protocol.Names;
+import io.tandemlog.server.kernel.Messenger;
+import io.tandemlog.server.messages.operation.AbortReason;
+import io.tandemlog.server.messages.operation.CommitProtocol;
+import io.tandemlog.server.messages.operation.TransactionId;
+import io.tandemlog.server.messages.operation.Vote;
+import io.tandemlog.server.messages.operation.VoteMessage;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** No outcome and no order rests on a vote that a recovery with data loss may have revoked. */
+class RecoveryNumberTest extends TwoPartitionFixture {
+  /** The coordinator has committed recovery number 1 when the vote arrives. */
+  @ParameterizedTest
+  @CsvSource({"0, 0", "1, 1", "2, 0"})
+  void voteCountsOnlyUnderTheCommittedRecoveryNumber(int voteNumber, long expectedAbortCount) {
+    injectNoVote(new TransactionId(otherClient.getClientId(), 99), 1);
+    scenario.holdMessages(participant, coordinator);
+    var result = startCommit(client, appendToAll("first", sender, receiver));
+    injectNoVote(new TransactionId(client.getClientId(), 1), voteNumber);
+
+    assertThat(result).isNotDone();
+    assertThat(getAbortCount()).isEqualTo(expectedAbortCount);
+  }
+
+  @Test
+  void overtakenCommitKeepsItsTimestampWithoutItsParticipant() {
+    scenario.holdMessages(gateway, participant);
+    scenario.holdMessages(thirdLeader, coordinator);
+    var _ = startCommit(client, appendToAll("overtaken", sender, receiver).ordered(false));
+    var overtaking = startCommit(client, appendToAll("overtaking", sender).ordered(false));
+    var _ = startCommit(client, appendToAll("blocker", sender, thirdStream).ordered(false));
+    scenario.network.heal();
+    scenario.holdMessages(thirdLeader, coordinator);
+    scenario.runFor(STEP_NANOS);
+    assertThat(overtaking).isCompleted();
+
+    participant.kill();
+    coordinator.kill();
+    scenario.network.heal();
+    coordinator.start();
+    var records = otherClient.readAll(List.of(sender), Position.earliest());
+    scenario.runFor(10 * SECOND);
+
+    assertThat(records).isCompleted();
+    assertThat(Scenario.getTexts(records.join()))
+        .containsExactly("overtaking", "blocker", "overtaken");
+  }
+
+  /** Sends the coordinator a no vote of the participant's partition, from another node. */
+  private void injectNoVote(TransactionId id, int recoveryNumber) {
+    VoteMessage message =
+        new VoteMessage(
+            0,
+            id,
+            getPartition(receiver),
+            recoveryNumber,
+            0,
+            0,
+            Vote.ofAbort(recoveryNumber, AbortReason.UNKNOWN));
+    Messenger messenger = thirdLeader.getNode().getSessionLayer().getMessenger();
+    int nodeId = coordinator.getNode().getNodeId();
+    thirdLeader
+        .getProcess()
+        .getLoop()
+        .execute(() -> messenger.send(nodeId, getPartition(sender), CommitProtocol.VOTE, message));
+    scenario.runFor(20 * MILLISECOND);
+  }
+
+  private int getPartition(String stream) {
+    return Names.getPartition(stream.getBytes(UTF_8), cluster.getSettings().partitionCount());
+  }
+}
