@@ -45,7 +45,7 @@ stream per `PUBLISH` row, and one client per `PREPARE`.
 11.0% for applying rows, 7.8% for `PREPARE`s, 7.3% for votes and 3.3% after commits. Nearly all of it was dependent cache misses of about 200 ns. A partition gets
 only two `PREPARE`s per cycle at that rate, so a plain loop over one entry overlaps none of them. Now a node collects the votes and `PREPARE`s of all its partitions,
 and a follower up to 16 KiB of entries, and loads their state in passes of independent reads. A leader also no longer looks a stream up a second time when
-it applies its own row. These changes were made together, so the gain of each is unknown.
+it applies its own row. These changes were made together, so the gain of each is unknown. [partition-hot-path.md](partition-hot-path.md) continues from there.
 
 **A transaction that is 200 ms old is a straggler.** The mark first passed every transaction at that age. In an overload all are that old. Each then cost a `RESULT` row, a tree node
 on every replica and a timer, collections took five times as much CPU, and throughput fell by a third and stayed there. The mark now passes a transaction that early only if at most one in 16 of its age remains.

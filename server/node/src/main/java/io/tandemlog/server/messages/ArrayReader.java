@@ -19,7 +19,6 @@ public final class ArrayReader {
   private final byte[] array;
   private int index;
 
-  /** A new reader is cheaper than a reused one, whose reference store needs G1's memory fence. */
   public ArrayReader(byte[] array, int index) {
     this.array = array;
     this.index = index;

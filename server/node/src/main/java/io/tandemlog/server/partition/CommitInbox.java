@@ -91,12 +91,7 @@ final class CommitInbox {
   private void handlePrepares() {
     List<QueuedPrepare> batch = prepares;
     prepares = new ArrayList<>(AttemptPrefetcher.BATCH_SIZE);
-    for (int pass = 0; pass < StreamCache.PREFETCH_PASS_COUNT; pass++) {
-      for (QueuedPrepare queued : batch) {
-        PartitionLeader leader = host.findLeader(queued.partitionId);
-        checksum += leader == null ? 0 : leader.getCommits().prefetchPrepare(queued.prepare, pass);
-      }
-    }
+    prefetchPrepares(batch);
     for (QueuedPrepare queued : batch) {
       PartitionLeader leader = router.findLeader(queued.sourceNodeId, queued.partitionId);
       if (leader != null) {
@@ -108,6 +103,26 @@ final class CommitInbox {
             .getCommits()
             .onPrepare(queued.sourceNodeId, queued.prepare, queued.seenTimestamp, buffer);
         buffer.setIndex(readerIndex, writerIndex);
+      }
+    }
+  }
+
+  private void prefetchPrepares(List<QueuedPrepare> batch) {
+    StreamCache[] caches = new StreamCache[batch.size()];
+    int[] nameHashes = new int[batch.size()];
+    int count = 0;
+    for (QueuedPrepare queued : batch) {
+      PartitionLeader leader = host.findLeader(queued.partitionId);
+      if (leader != null) {
+        checksum += leader.getCommits().prefetchPrepare(queued.prepare);
+        caches[count] = leader.getStreams();
+        nameHashes[count++] = queued.prepare.getFirstNameHash();
+      }
+    }
+    // Only the iterations of a short loop overlap.
+    for (int pass = 0; pass < StreamCache.PREFETCH_PASS_COUNT; pass++) {
+      for (int i = 0; i < count; i++) {
+        checksum += caches[i].prefetchStream(nameHashes[i], pass);
       }
     }
   }

@@ -33,6 +33,7 @@ import io.tandemlog.server.partition.state.PartitionObserver;
 import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.PendingWrite;
 import io.tandemlog.server.partition.state.Stream;
+import io.tandemlog.server.partition.state.StreamCache;
 import io.tandemlog.server.replication.Replica;
 import java.util.List;
 
@@ -88,6 +89,10 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
 
   public CommitDriver getCommits() {
     return commits;
+  }
+
+  StreamCache getStreams() {
+    return state.getStreams();
   }
 
   public StreamHistory getHistory() {

@@ -109,18 +109,12 @@ public final class CommitDriver {
     resolver.onPeerReset(nodeId);
   }
 
-  /** Like {@link StreamCache#prefetchStream}, for what {@link #onPrepare} reads. */
-  public long prefetchPrepare(Prepare prepare, int pass) {
+  /** Loads what {@link #onPrepare} reads other than streams. The caller must use the result. */
+  public long prefetchPrepare(Prepare prepare) {
     RecentAttempts recent = overlay.recentAttempts;
-    long checksum = overlay.state.getStreams().prefetchStream(prepare.getFirstNameHash(), pass);
-    return switch (pass) {
-      case 0 -> checksum + recent.getFirstCandidate(prepare.clientId, prepare.sequence);
-      case 1 ->
-          checksum
-              + recent.prefetchRecord(recent.getNextOrdinal())
-              + recent.prefetchRecord(recent.getFirstCandidate(prepare.clientId, prepare.sequence));
-      default -> checksum + clients.prefetchClient(prepare.clientId);
-    };
+    return recent.prefetchRecord(recent.getFirstCandidate(prepare.clientId, prepare.sequence))
+        + recent.prefetchRecord(recent.getNextOrdinal())
+        + clients.prefetchClient(prepare.clientId);
   }
 
   /** Loads the hash bucket of {@code id}, and returns the argument for {@link #prefetchAttempt}. */

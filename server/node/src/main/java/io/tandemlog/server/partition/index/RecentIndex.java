@@ -3,6 +3,7 @@ package io.tandemlog.server.partition.index;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The index entries of one partition's records since its last checkpoint.
@@ -30,6 +31,9 @@ public final class RecentIndex {
   private final ArrayList<ByteBuffer> blocks;
   private long firstEntry;
   private long endEntry;
+
+  /** The block that the next entry goes to, or null if it needs a new one. */
+  private @Nullable ByteBuffer openBlock;
 
   public RecentIndex(BlockPool pool) {
     this.pool = pool;
@@ -99,6 +103,7 @@ public final class RecentIndex {
         blocks.subList(0, isEmptied ? blocks.size() : getBlockIndex(view.endEntry));
     released.forEach(pool::releaseBlock);
     released.clear();
+    openBlock = isEmptied ? null : openBlock;
     firstEntry = view.endEntry;
   }
 
@@ -109,16 +114,21 @@ public final class RecentIndex {
   /** Adds an entry, and returns its number. A {@code slot} names one stream within one view. */
   public long append(
       int slot, long position, int length, long timestamp, long previousEntry, long skipEntry) {
-    if (getBlockIndex(endEntry) == blocks.size()) {
-      blocks.add(pool.acquireBlock());
+    ByteBuffer block = openBlock;
+    if (block == null) {
+      block = pool.acquireBlock();
+      blocks.add(block);
+      openBlock = block;
     }
-    ByteBuffer block = blocks.getLast();
     block.putLong(getByteIndex(endEntry, POSITION), position);
     block.putLong(getByteIndex(endEntry, TIMESTAMP), timestamp);
     block.putLong(getByteIndex(endEntry, SLOT_AND_LENGTH), (long) slot << Integer.SIZE | length);
     block.putLong(
         getByteIndex(endEntry, LINKS),
         getDistance(previousEntry) << Integer.SIZE | getDistance(skipEntry));
+    if ((endEntry + 1) % BLOCK_ENTRIES == 0) {
+      openBlock = null;
+    }
     return endEntry++;
   }
 

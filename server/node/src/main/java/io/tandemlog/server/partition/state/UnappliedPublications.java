@@ -3,7 +3,6 @@ package io.tandemlog.server.partition.state;
 import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.server.partition.index.IndexChunk;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's published writes whose PUBLISH rows are not applied, in the order of the rows. */
@@ -20,9 +19,13 @@ final class UnappliedPublications {
     if (endIndex == writes.length) {
       // Unlike a ring, these arrays stay in the young generation, where a store needs no fence.
       int count = endIndex - startIndex;
-      int limitIndex = startIndex + Math.max(MIN_CAPACITY, 2 * count);
-      streams = Arrays.copyOfRange(streams, startIndex, limitIndex);
-      writes = Arrays.copyOfRange(writes, startIndex, limitIndex);
+      // Arrays.copyOfRange would use reflection under the node's PerMethodTrapLimit.
+      Stream[] newStreams = new Stream[Math.max(MIN_CAPACITY, 2 * count)];
+      PendingWrite[] newWrites = new PendingWrite[newStreams.length];
+      System.arraycopy(streams, startIndex, newStreams, 0, count);
+      System.arraycopy(writes, startIndex, newWrites, 0, count);
+      streams = newStreams;
+      writes = newWrites;
       startIndex = 0;
       endIndex = count;
     }
