@@ -25,6 +25,24 @@ buffer of 32 MiB. The choice was to document that, not to refuse large transacti
 accept what any leader does. A second look found no simple fix: a later build with native memory tracking had 184 MiB with stalled readers and
 peaked at 245, so even a single copy of one frame would exceed 200 MB. The 9,000 connections were not run again. `tandem cluster start` has its own options for small nodes.
 
+### An I/O thread
+
+Three nodes of `tandem cluster start` with `-XX:MaxRAM=200m` have 70 MiB of direct memory each. 50 clients on one gateway each committed
+three records of 2 MiB. The figures are that gateway's peak of direct memory in each run, by native memory tracking.
+
+| Build | MiB |
+|---|---|
+| Before the single protocol thread (`8c098fec`) | 48, 52 |
+| No I/O thread | 56, 48 |
+| One I/O thread | 68; out of memory in two other runs |
+| No I/O thread, and an outbox buffer takes no message after a large one | 48, 44, 48 |
+| The same with one I/O thread | 68, 60; out of memory in three other runs |
+
+The first suspect was an outbox buffer that grew to 8 MiB, and the second was the thread's own allocator arena. Neither was the whole cause: with
+one arena, the node still ran out. The read buffers took 4 to 8 MiB. The rest was in the protocol thread's arena, where each
+record fills most of a chunk of 4 MiB; why it holds more of them was not established. So the default is one I/O thread per 160 MiB
+of heap. Just above that (`-XX:MaxRAM=480m`, a limit of 168 MiB), the peaks were 64 and 108 MiB, and 92 MiB with records of 4 MB.
+
 ## 3,000,000 followed streams
 
 This had been measured only with `-Xmx1200m`. With the defaults of a 2 GB container (`-XX:MaxRAM=2g`, no cgroup limit), one run of

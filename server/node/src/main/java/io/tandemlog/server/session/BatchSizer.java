@@ -15,9 +15,13 @@ final class BatchSizer {
   private int batchBytes;
   private int expectedBatchBytes;
 
-  /** Returns whether a message is likely to fit {@code buffer}: growing it would copy it. */
+  /**
+   * Returns whether a message is likely to fit {@code buffer}: growing it would copy it. A buffer
+   * that has grown for a large message takes no other, because it would grow again, and stay
+   * allocated until both are sent.
+   */
   boolean hasCapacity(ByteBuf buffer) {
-    return buffer.isWritable(largeMessageBytes);
+    return buffer.capacity() <= MAX_BATCH_BYTES && buffer.isWritable(largeMessageBytes);
   }
 
   int estimateBatchBytes() {

@@ -25,6 +25,9 @@ import picocli.CommandLine.Option;
 /** The options of the {@code server} command. */
 @Command
 final class ServerOptions {
+  /** An I/O thread adds about 20 MiB of direct buffers. See {@code journal/small-nodes.md}. */
+  private static final long HEAP_BYTES_PER_IO_THREAD = 160 << 20;
+
   private static final int MAX_IO_THREAD_COUNT = 16;
 
   @Option(names = "--config", paramLabel = "FILE", description = "A file of KEY = VALUE lines.")
@@ -150,7 +153,7 @@ final class ServerOptions {
             Ranges.selectLong(
                 "--io-threads",
                 ioThreadCount,
-                getDefaultIoThreadCount(tls != null),
+                getDefaultIoThreadCount(tls != null, heapBytes),
                 0,
                 MAX_IO_THREAD_COUNT),
         stopTimeout,
@@ -220,7 +223,9 @@ final class ServerOptions {
   }
 
   /** Leaves two processors to the protocol thread, the log's writer and the workers. */
-  private static int getDefaultIoThreadCount(boolean usesTls) {
-    return Math.clamp(Runtime.getRuntime().availableProcessors() - 2L, 0, usesTls ? 2 : 1);
+  private static int getDefaultIoThreadCount(boolean usesTls, long heapBytes) {
+    long spareProcessorCount = Runtime.getRuntime().availableProcessors() - 2L;
+    return Math.clamp(
+        Math.min(spareProcessorCount, heapBytes / HEAP_BYTES_PER_IO_THREAD), 0, usesTls ? 2 : 1);
   }
 }

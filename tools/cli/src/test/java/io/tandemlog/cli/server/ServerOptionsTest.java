@@ -49,6 +49,12 @@ class ServerOptionsTest {
   }
 
   @Test
+  void smallNodeHasNoIoThreadByDefault() throws IOException {
+    assertThat(parseSettings(Map.of(), "--data-dir=/data", "--memory=100MiB").ioThreadCount())
+        .isZero();
+  }
+
+  @Test
   void errorsNameTheirSource() throws IOException {
     assertRejected(
         "line 2: unknown key 'lsiten'", Map.of(), "--config=" + writeFile("zone=a\nlsiten=x"));
