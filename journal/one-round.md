@@ -57,6 +57,6 @@ outdated recovery number.
 
 ## Open
 
-- A leader still allocates about ten objects per transaction and partition, which live until it forgets the transaction.
+- A leader still allocates about ten objects per transaction and partition. About half live until it forgets the transaction.
 - A checkpoint encodes the live transactions and the clients in memory on the protocol thread.
 - Records have no codec byte yet. Each write has two unused flags that can announce one.

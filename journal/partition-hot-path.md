@@ -4,7 +4,7 @@
 
 After [commit in one round](one-round.md), the protocol thread saturated at about 95,000 exchanges/s, and half of its time outside
 the sockets was in the partitions. A leader visited each transaction five times, milliseconds apart: at its `PREPARE`, at that row's commit, at the vote,
-at the `PUBLISH` row's commit, and to forget it. By a count from the source that was about 80 cold cache lines. The goal was to halve the time. It fell by a quarter.
+at the `PUBLISH` row's commit, and to forget it. By a count from the source that was about 80 cold cache lines. The goal was to halve the time. It fell by 20 to 27%.
 
 ## Method
 
@@ -41,6 +41,10 @@ The first five were made together. Each gain is that of the part that the change
 | An attempt's write and stream are prefetched only for the event that will publish it. | 2, with the batches above |
 | The streams of a batch of `PREPARE`s are prefetched in loops that do nothing else. | 2 |
 
+A later change releases an attempt's `PREPARE` and writes once they are published. At 60,000/s, the new survivors of each node's last two young collections
+fell from 27 to 42 MB (mean 35) to 26 to 31 MB (mean 28), in one pair of runs. The partitions' totals in that pair were 76 without it and 84 with it. Parts that it
+does not touch rose as much, so that is probably the noise of this method. In an overload the collector's CPU was equal in both, at different latencies.
+
 Costs: capturing a checkpoint takes up to twice as long (0.4 to 0.9 in an overload). A stream has 8 more bytes. Held and kept attempts are in a
 `HashMap`, whose lookups cost 2 in an overload. A fetch of records whose rows are not applied scans an array of the partition's unapplied publications.
 
@@ -52,6 +56,8 @@ Costs: capturing a checkpoint takes up to twice as long (0.4 to 0.9 in an overlo
 - **A record without the start time.** The sweep then read every attempt that was over 200 ms old. In an overload most are, and it was no cheaper than before (10.1 against 9.8).
 - **A follower prefetched entries that were not committed yet**, and counted them as prefetched in its next burst, 60 ms later. It now starts again with each burst.
 - **Prefetching the clients of a leader's own entry** only moved the misses. An entry has two or three `PREPARE`s.
+- **Prefetching held successors when they resume, and keeping new timeouts out of the heap until the next tick.** No gain was visible, and both were removed.
+  The cost follows the latency, which differed by a factor of 3.5 between the two overloaded runs, so a small gain cannot be excluded.
 - **Huge pages for Netty's buffers** (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`) left the share of copies and checksums at 17 to 18% of the thread.
 
 ## Open

@@ -32,7 +32,10 @@ final class Attempt extends TransactionId {
   }
 
   Stage stage = Stage.AWAITING_PREPARE;
+
+  /** Null until it arrives, and after {@link #releaseWrites} unless it has a key. */
   @Nullable Prepare prepare;
+
   // Copies of the PREPARE's fields, so that later steps read one object less.
   long submitMicros;
   int contentDigest;
@@ -74,6 +77,9 @@ final class Attempt extends TransactionId {
 
   /** For the coordinator, the offsets in all streams, as far as they are known. */
   long[] offsets = Vote.NO_OFFSETS;
+
+  /** For a published participant, the {@link Vote#offsets} of its writes. */
+  private long[] offsetPairs = Vote.NO_OFFSETS;
 
   /** The node that sent the PREPARE, until a coordinator has answered it. */
   int gatewayNodeId = ClusterView.NO_NODE;
@@ -197,6 +203,22 @@ final class Attempt extends TransactionId {
     }
   }
 
+  /**
+   * Drops what it does not need once all its writes are published. In an overload it is forgotten
+   * only after seconds, and each collection copies what it retains.
+   */
+  void releaseWrites() {
+    if (!isCoordinator()) {
+      offsetPairs = new long[2 * writes.length];
+      for (int i = 0; i < writes.length; i++) {
+        offsetPairs[2 * i] = writes[i].streamIndex;
+        offsetPairs[2 * i + 1] = writes[i].offset;
+      }
+    }
+    writes = NO_WRITES;
+    prepare = (prepareFlags & Prepare.KEY_FLAG) == 0 ? null : prepare;
+  }
+
   /** Returns what the peers may know, once the PREPARE or the fence is committed. */
   Vote createVote() {
     if (isEffective && isAborted()) {
@@ -205,15 +227,7 @@ final class Attempt extends TransactionId {
     // Each of several participants needs all other votes, and so waits for the outcome.
     boolean sendsProposal = !isDecided() && votes.getCount() == 1 && !isLastVoter();
     long value = isEffective ? outcome : sendsProposal ? proposal : Vote.UNDECIDED;
-    long[] pairs = Vote.NO_OFFSETS;
-    if (isPublished() && !isCoordinator()) {
-      pairs = new long[2 * writes.length];
-      for (int i = 0; i < writes.length; i++) {
-        pairs[2 * i] = writes[i].streamIndex;
-        pairs[2 * i + 1] = writes[i].offset;
-      }
-    }
-    return new Vote(value, recoveryNumber, contentDigest, pairs, AbortReason.UNKNOWN);
+    return new Vote(value, recoveryNumber, contentDigest, offsetPairs, AbortReason.UNKNOWN);
   }
 
   void addListener(Runnable listener) {

@@ -249,6 +249,8 @@ final class AttemptDriver {
   private void onResolved(Attempt attempt) {
     if (attempt.isAborted()) {
       overlay.countEvent("commit.aborted");
+    } else {
+      attempt.releaseWrites();
     }
     sendReports(attempt);
     if (attempt.isInherited && --unresolvedInheritedCount == 0) {

@@ -209,7 +209,7 @@ public final class CommitDriver {
 
   private void onRepeatedPrepare(Attempt attempt, int gatewayNodeId, Prepare prepare) {
     overlay.countEvent("commit.prepare_repeated");
-    if (attempt.prepare == null) {
+    if (attempt.stage == Attempt.Stage.FENCED && attempt.prepare == null) {
       overlay.setPrepare(attempt, prepare);
     }
     attempt.gatewayNodeId = gatewayNodeId;

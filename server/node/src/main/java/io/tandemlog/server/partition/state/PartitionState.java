@@ -35,7 +35,7 @@ public final class PartitionState {
 
   boolean hasUnstoredTrims;
 
-  UnappliedPublications publications = new UnappliedPublications();
+  final UnappliedPublications publications = new UnappliedPublications();
 
   private PartitionObserver observer = PartitionObserver.NONE;
   private long publishedCount;
@@ -123,7 +123,7 @@ public final class PartitionState {
   /** Starts or ends a leadership. */
   public void setObserver(PartitionObserver observer) {
     this.observer = observer;
-    publications = new UnappliedPublications();
+    publications.dropAll();
   }
 
   /** Adds the write of the leader's next PUBLISH row, so that reads find its records. */

@@ -44,6 +44,14 @@ final class UnappliedPublications {
     }
   }
 
+  /** Drops all publications, also from their streams. */
+  void dropAll() {
+    for (int i = 0; i < endIndex - startIndex; i++) {
+      getStream(i).dropOverlay();
+    }
+    removeFirst(endIndex - startIndex);
+  }
+
   /** Sets the entries of {@code chunk} for the publications in {@code stream}. */
   @SuppressWarnings("ReferenceEquality") // The scan must read no other stream.
   void fillChunk(Stream stream, IndexChunk chunk) {
