@@ -23,7 +23,7 @@ The figures in this table are from a prototype with the same messages. Only the 
 
 | The model | The product | Reason |
 |---|---|---|
-| A watermark lists the ids that are not durable. | It has no exceptions. A leader asks about a transaction that stays uncovered. | The watermark is then 8 bytes in every vote, and the same for all receivers, so the leaders of one node share it. The price is two more messages per transaction while a peer has another one in doubt. |
+| A watermark lists the ids that are not durable. | It has no exceptions. A leader asks about a transaction that stays uncovered. | The watermark is then 8 bytes in every vote, and the same for all receivers, so the leaders of one loop share it. The price is two more messages per transaction while a peer has another one in doubt. |
 | A mixed commit is raised above a stream's last record. | A timestamp is logged before any record can overtake its proposal. | Streams do not store their last timestamp, and a raise would give one transaction two timestamps. |
 | A successor's row carries the predecessor's timestamp. | The predecessor gets its own `DECIDE` row. | A row then lives exactly as long as its transaction. |
 | The sender is always a written stream. | A coordinator without writes logs `DECIDE`. | It would otherwise count as durable without any row of its outcome. |
@@ -58,5 +58,5 @@ outdated recovery number.
 ## Open
 
 - A leader still allocates about ten objects per transaction and partition. About half live until it forgets the transaction.
-- A checkpoint encodes the live transactions and the clients in memory on the protocol thread.
+- A checkpoint encodes the live transactions and the clients in memory on the loop.
 - Records have no codec byte yet. Each write has two unused flags that can announce one.

@@ -1,5 +1,8 @@
 # The partitions' hot path
 
+These profiles are from a build with one protocol thread per node. With several loops, each loop forms its own batches, and handles
+the `PREPARE`s of one iteration together.
+
 ## Problem
 
 After [commit in one round](one-round.md), the protocol thread saturated at about 95,000 exchanges/s, and half of its time outside

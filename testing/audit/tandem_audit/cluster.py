@@ -22,7 +22,7 @@ from .workload import PROGRESS_TIMEOUT_SECONDS
 PORT = 12000
 # Small limits bring checkpoints, segment reuse, cache misses, overload and scrubs into a short run.
 SERVER_OPTIONS = (
-    "--checkpoint-interval=3s --cached-streams=8 --segment-size=4MiB "
+    "--loops=2 --checkpoint-interval=3s --cached-streams=8 --segment-size=4MiB "
     "--admission-limit=1MiB --scrub-interval=1s"
 )
 

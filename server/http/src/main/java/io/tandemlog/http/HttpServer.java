@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Serves HTTP for one node, on threads of its own: parsing, JSON and TLS never run on the node's
- * protocol thread. Until the first connection it has one idle thread, and loads no codec.
+ * loops. Until the first connection it has one idle thread, and loads no codec.
  */
 public final class HttpServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpServer.class);

@@ -30,7 +30,7 @@ class CommitOutcomeTest {
   void unknownOutcomeIsRetryableOnlyWithAKey() throws Exception {
     try (HttpCluster cluster = new HttpCluster(directory, 1, false, 24 << 20).initialize()) {
       waitUntil(() -> cluster.send("/v1/commit", KEYLESS).statusCode() == 200);
-      CompletableFuture<Void> resumption = cluster.pauseLoop();
+      CompletableFuture<Void> resumption = cluster.pauseLoops();
       try {
         String path = "/v1/commit?timeout_ms=200";
         assertThat(describeError(cluster.send(path, KEYLESS)))
@@ -82,7 +82,7 @@ class CommitOutcomeTest {
   void stoppingNodeFinishesItsCommitsAndRefusesNewOnes() throws Exception {
     try (HttpCluster cluster = new HttpCluster(directory, 1, false, 24 << 20).initialize()) {
       waitUntil(() -> cluster.send("/v1/commit", KEYLESS).statusCode() == 200);
-      CompletableFuture<Void> resumption = cluster.pauseLoop();
+      CompletableFuture<Void> resumption = cluster.pauseLoops();
       String head = "POST /v1/commit HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: ";
       try (Socket running = cluster.sendRaw(head + KEYLESS.length() + "\r\n\r\n" + KEYLESS)) {
         assertThat(new String(running.getInputStream().readNBytes(12), UTF_8)).endsWith("100");

@@ -74,8 +74,8 @@ final class HttpCluster implements AutoCloseable {
                       plain.dataDirectory(),
                       plain.continuityDirectory(),
                       address,
-                      plain.scheduler(),
-                      plain.ioThreadCount(),
+                      plain.loopCount(),
+                      plain.loopCadence(),
                       plain.stopTimeout(),
                       plain.storage(),
                       new NodeSettings(
@@ -159,10 +159,10 @@ final class HttpCluster implements AutoCloseable {
     httpServers.get(nodeIndex).stopWithNode(timeout);
   }
 
-  /** Blocks the first node's loop until the result is completed. */
-  CompletableFuture<Void> pauseLoop() {
+  /** Blocks the first node's loops until the result is completed. */
+  CompletableFuture<Void> pauseLoops() {
     CompletableFuture<Void> resumption = new CompletableFuture<>();
-    servers.getFirst().getLoop().execute(resumption::join);
+    servers.getFirst().getLoops().forEach(loop -> loop.execute(resumption::join));
     return resumption;
   }
 

@@ -91,7 +91,7 @@ class MemoryLimitTest {
     String[] otherCaller = {"Authorization", "Bearer other"};
     cluster.send("/v1/commit", formatAppend("s", ""), otherCaller);
     String body = formatAppend("s", "x".repeat(1_800_000));
-    var resumption = cluster.pauseLoop();
+    var resumption = cluster.pauseLoops();
     try {
       assertThat(cluster.send("/v1/commit?timeout_ms=200", body).body()).contains("unknown");
       assertThat(cluster.send("/v1/commit?timeout_ms=200", body, otherCaller).body())
@@ -146,7 +146,7 @@ class MemoryLimitTest {
       readUntil(sockets.getLast(), "}\n");
     }
     long startBytes = measureLiveHeapBytes();
-    var resumption = cluster.pauseLoop();
+    var resumption = cluster.pauseLoops();
     try {
       for (Socket socket : sockets) {
         socket.getOutputStream().write(requests.getBytes(ISO_8859_1));

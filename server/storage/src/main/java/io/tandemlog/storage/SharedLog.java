@@ -23,9 +23,7 @@ public interface SharedLog {
    */
   long append(ByteBuf... parts);
 
-  /**
-   * Requests a group commit of everything appended so far. A node calls it at most once per cycle.
-   */
+  /** Requests a group commit of everything appended so far. A loop calls it once per iteration. */
   void requestSync();
 
   /** Returns the position below which every record is durable. */

@@ -1,5 +1,7 @@
 package io.tandemlog.storage;
 
+import java.util.concurrent.TimeUnit;
+
 /**
  * The settings of a node's storage.
  *
@@ -9,11 +11,17 @@ package io.tandemlog.storage;
  *     its own.
  * @param reserveBytes the free space below which {@link SharedLog#isNearlyFull} is true
  * @param maxLogBytes a quota that the log treats as the size of its disk
+ * @param syncIntervalNanos the longest time between group commits. Light and very heavy loads wait
+ *     less, an idle log does not wait, and 0 never delays a commit.
  * @param storeMemoryBytes the budget for the store's write buffers, filters and block cache
  */
 public record StorageSettings(
-    int ringBytes, int segmentBytes, long reserveBytes, long maxLogBytes, long storeMemoryBytes) {
-
+    int ringBytes,
+    int segmentBytes,
+    long reserveBytes,
+    long maxLogBytes,
+    long syncIntervalNanos,
+    long storeMemoryBytes) {
   /** The value of {@code maxLogBytes} for no quota. */
   public static final long UNLIMITED = Long.MAX_VALUE;
 
@@ -24,7 +32,7 @@ public record StorageSettings(
     checkBufferSize("segmentBytes", segmentBytes);
     checkAtLeast("reserveBytes", reserveBytes, 0);
     checkAtLeast("maxLogBytes", maxLogBytes, 1);
-
+    checkAtLeast("syncIntervalNanos", syncIntervalNanos, 0);
     checkAtLeast("storeMemoryBytes", storeMemoryBytes, 1 << 20);
   }
 
@@ -37,12 +45,13 @@ public record StorageSettings(
         segmentBytes,
         4L * ringBytes,
         UNLIMITED,
+        TimeUnit.MILLISECONDS.toNanos(4),
         Math.clamp(memoryBytes / 12, 16L << 20, 512L << 20));
   }
 
   /** Returns small sizes that wrap the ring and fill segments often. Records are up to 192 KiB. */
   public static StorageSettings forSimulation() {
-    return new StorageSettings(256 << 10, 32 << 10, 512 << 10, UNLIMITED, 1 << 20);
+    return new StorageSettings(256 << 10, 32 << 10, 512 << 10, UNLIMITED, 0, 1 << 20);
   }
 
   /** Returns the size limit of one log record. */
@@ -52,16 +61,32 @@ public record StorageSettings(
 
   public StorageSettings withSizes(int newRingBytes, int newSegmentBytes) {
     return new StorageSettings(
-        newRingBytes, newSegmentBytes, reserveBytes, maxLogBytes, storeMemoryBytes);
+        newRingBytes,
+        newSegmentBytes,
+        reserveBytes,
+        maxLogBytes,
+        syncIntervalNanos,
+        storeMemoryBytes);
   }
 
   public StorageSettings withDiskLimits(long newReserveBytes, long newMaxLogBytes) {
     return new StorageSettings(
-        ringBytes, segmentBytes, newReserveBytes, newMaxLogBytes, storeMemoryBytes);
+        ringBytes,
+        segmentBytes,
+        newReserveBytes,
+        newMaxLogBytes,
+        syncIntervalNanos,
+        storeMemoryBytes);
+  }
+
+  public StorageSettings withSyncIntervalNanos(long intervalNanos) {
+    return new StorageSettings(
+        ringBytes, segmentBytes, reserveBytes, maxLogBytes, intervalNanos, storeMemoryBytes);
   }
 
   public StorageSettings withStoreMemoryBytes(long memoryBytes) {
-    return new StorageSettings(ringBytes, segmentBytes, reserveBytes, maxLogBytes, memoryBytes);
+    return new StorageSettings(
+        ringBytes, segmentBytes, reserveBytes, maxLogBytes, syncIntervalNanos, memoryBytes);
   }
 
   private static void checkBufferSize(String name, int value) {

@@ -284,6 +284,7 @@ class DataFormatTest {
             "--data-dir=" + fixture.resolve("data"),
             "--listen=" + address,
             "--secret-file=" + secretFile,
+            "--loops=2",
             "--memory=128MiB",
             "--segment-size=1MiB",
             "--checkpoint-interval=1h",

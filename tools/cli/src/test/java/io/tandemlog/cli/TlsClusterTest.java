@@ -212,6 +212,7 @@ class TlsClusterTest {
             List.of(
                 "--data-dir=" + directory.resolve("node-" + servers.size()),
                 "--listen=" + address,
+                "--loops=2",
                 "--handshake-timeout=500ms"));
     Arrays.stream(joinAddresses).forEach(join -> arguments.add("--join=" + join));
     if (files != null) {

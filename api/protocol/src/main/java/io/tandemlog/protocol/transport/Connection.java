@@ -18,9 +18,6 @@ public interface Connection {
   /** Suggests the limit on unsent output. A low limit lets the writer reorder what it holds. */
   default void setMaxOutputBytes(int maxOutputBytes) {}
 
-  /** Suggests the limit on input that was read and not yet handled. */
-  default void setMaxInputBytes(int maxInputBytes) {}
-
   /** Sets the highest accepted length field. It starts at 64 KiB, which covers a handshake. */
   void setMaxFrameBytes(int maxFrameBytes);
 
@@ -35,6 +32,16 @@ public interface Connection {
 
   /** Directs later events to {@code handler}, without an {@code onOpen} call. */
   void setHandler(ConnectionHandler handler);
+
+  /**
+   * Transfers an accepted connection to {@code loop}, which may be its present one. The present
+   * handler gets no further event. {@code handler} later gets {@code onOpen} on {@code loop}, or
+   * {@code onClosed} alone. The caller has written nothing, and the remote side must be waiting for
+   * an answer: frames that were already read may be dropped.
+   */
+  default void moveTo(EventLoop loop, ConnectionHandler handler) {
+    throw new UnsupportedOperationException("only an accepted connection can change its loop");
+  }
 
   /** Closes after a best-effort flush. No frame arrives afterwards; {@code onClosed} follows. */
   void close();

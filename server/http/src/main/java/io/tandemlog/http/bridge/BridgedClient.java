@@ -12,6 +12,7 @@ import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.node.runtime.Server;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -112,13 +113,14 @@ public final class BridgedClient {
   }
 
   private void connect(ConnectionHandler clientHandler) {
-    NodeLoop nodeLoop = server.getLoop();
-    // A node is replaced only after its loop has stopped, so a running loop gets its own node.
+    List<NodeLoop> loops = server.getLoops();
+    NodeLoop nodeLoop = loops.get(loop.getRandom().nextInt(loops.size()));
+    // A node is replaced only after its loops have stopped, so a running loop gets its own node.
     InProcessConnection.connect(
         loop,
         new FrameObserver(clientHandler),
         nodeLoop,
-        () -> server.getNode().createConnectionHandler());
+        () -> server.getNode().createConnectionHandler(nodeLoop.getIndex()));
   }
 
   private final class FrameObserver implements ConnectionHandler {

@@ -4,6 +4,8 @@ import io.tandemlog.http.metrics.NodeSample.Partition;
 import io.tandemlog.server.gateway.connection.GatewaySample;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.MessageTargets;
+import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.ScrubStatus;
 import io.tandemlog.server.node.DataPlane;
 import io.tandemlog.server.node.Node;
 import io.tandemlog.server.node.runtime.Server;
@@ -16,12 +18,28 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a node's figures on its protocol thread. Thread-safe. */
+/** Reads a node's figures, each on the loop that owns it. Thread-safe. */
 public final class NodeSampler {
   private static final long TIMEOUT_SECONDS = 5;
 
   private final Server server;
   private @Nullable CompletableFuture<NodeSample> latestSample;
+
+  private record LoopSample(
+      GatewaySample gateway, List<Partition> partitions, Map<String, Long> events) {
+    LoopSample plus(LoopSample other) {
+      partitions.addAll(other.partitions);
+      other.events.forEach((name, count) -> events.merge(name, count, Long::sum));
+      return new LoopSample(gateway.plus(other.gateway), partitions, events);
+    }
+  }
+
+  private record ControlSample(
+      int nodeId,
+      boolean isReady,
+      int directSessionCount,
+      int relayedSessionCount,
+      ScrubStatus scrub) {}
 
   public NodeSampler(Server server) {
     this.server = server;
@@ -29,58 +47,83 @@ public final class NodeSampler {
 
   /** Returns whether the node has opened its replicas and reaches most of its cluster. */
   public CompletableFuture<Boolean> checkReady() {
-    return CompletableFuture.supplyAsync(() -> isReady(server.getNode()), server.getLoop()::execute)
+    return sampleControlPlane()
+        .thenApply(ControlSample::isReady)
         .completeOnTimeout(false, TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
-  /** Concurrent callers share one sample, which bounds the work that callers give the node. */
+  /** Concurrent callers share one sample, which bounds the work that callers give the loops. */
   public synchronized CompletableFuture<NodeSample> collectSample() {
     if (latestSample == null || latestSample.isDone()) {
-      CompletableFuture<NodeSample> sample = new CompletableFuture<>();
-      server
-          .getLoop()
-          .execute(
-              () -> {
-                Node node = server.getNode();
-                node.getDataPlane()
-                    .collectGatewaySample(gateway -> sample.complete(createSample(node, gateway)));
-              });
-      latestSample = sample.orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      latestSample =
+          server.getLoops().stream()
+              .map(this::sampleLoop)
+              .reduce((first, second) -> first.thenCombine(second, LoopSample::plus))
+              .orElseThrow()
+              .thenCombine(sampleControlPlane(), this::createSample)
+              .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
     return latestSample;
   }
 
-  private static boolean isReady(Node node) {
-    ClusterView cluster = node.getClusterView();
-    return node.isServing() && cluster != null && cluster.isAcceptingWrites();
+  private NodeSample createSample(LoopSample loops, ControlSample control) {
+    return new NodeSample(
+        control.nodeId,
+        control.isReady,
+        control.directSessionCount,
+        control.relayedSessionCount,
+        server.getNode().getDiskUsage(),
+        control.scrub,
+        loops.gateway,
+        loops.partitions,
+        loops.events);
   }
 
-  private static NodeSample createSample(Node node, GatewaySample gateway) {
-    DataPlane dataPlane = node.getDataPlane();
-    List<Partition> partitions = new ArrayList<>();
-    for (ReplicaStatus replica : node.getReplicaStatuses()) {
-      int id = replica.groupId();
-      if (id != MessageTargets.CONTROLLER_GROUP) {
-        partitions.add(
-            new Partition(
-                id,
-                replica.isActiveLeader(),
-                replica.computeLag(),
-                dataPlane.getInDoubtCount(id),
-                dataPlane.getPublishedCount(id)));
-      }
-    }
-    Map<String, Long> events = new TreeMap<>();
-    node.getCounters().addTo(events);
-    return new NodeSample(
-        node.getNodeId(),
-        isReady(node),
-        node.countSessions(false),
-        node.countSessions(true),
-        node.getDiskUsage(),
-        node.getScrubStatus(),
-        gateway,
-        partitions,
-        events);
+  private CompletableFuture<ControlSample> sampleControlPlane() {
+    CompletableFuture<ControlSample> result = new CompletableFuture<>();
+    server
+        .getLoops()
+        .getFirst()
+        .execute(
+            () -> {
+              Node node = server.getNode();
+              ClusterView cluster = node.getClusterView(0);
+              boolean isReady = node.isServing() && cluster != null && cluster.isAcceptingWrites();
+              result.complete(
+                  new ControlSample(
+                      node.getNodeId(),
+                      isReady,
+                      node.countSessions(false),
+                      node.countSessions(true),
+                      node.getScrubStatus()));
+            });
+    return result;
+  }
+
+  private CompletableFuture<LoopSample> sampleLoop(NodeLoop loop) {
+    CompletableFuture<LoopSample> result = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          Node node = server.getNode();
+          DataPlane dataPlane = node.getDataPlane(loop.getIndex());
+          List<Partition> partitions = new ArrayList<>();
+          for (ReplicaStatus replica : node.getReplicaStatuses(loop.getIndex())) {
+            int id = replica.groupId();
+            if (id != MessageTargets.CONTROLLER_GROUP) {
+              partitions.add(
+                  new Partition(
+                      id,
+                      replica.isActiveLeader(),
+                      replica.computeLag(),
+                      dataPlane.getInDoubtCount(id),
+                      dataPlane.getPublishedCount(id)));
+            }
+          }
+          Map<String, Long> events = new TreeMap<>();
+          node.getCounters(loop.getIndex()).addTo(events);
+          dataPlane.collectGatewaySample(
+              gateway -> result.complete(new LoopSample(gateway, partitions, events)));
+        });
+    return result;
   }
 }

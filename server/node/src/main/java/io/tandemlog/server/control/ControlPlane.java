@@ -37,6 +37,7 @@ import io.tandemlog.server.control.metadata.MetadataService;
 import io.tandemlog.server.control.metadata.NodeRecord;
 import io.tandemlog.server.control.metadata.NodeState;
 import io.tandemlog.server.control.routing.LoopView;
+import io.tandemlog.server.control.routing.LoopViews;
 import io.tandemlog.server.control.routing.NodeCondition;
 import io.tandemlog.server.control.routing.RouteTable;
 import io.tandemlog.server.control.status.NodeReport;
@@ -60,6 +61,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -79,7 +81,7 @@ public final class ControlPlane {
   private final ControlSettings settings;
   private final SessionLayer sessions;
   private final ControlContext context;
-  private final LoopView view;
+  private final LoopViews views;
   private final MetadataService metadata;
   private final DiskWitness witness;
   private final PeerAdmission admission;
@@ -117,14 +119,23 @@ public final class ControlPlane {
     this.sessions = sessions;
     int nodeId = membership.identity().nodeId();
     context =
-        new ControlContext(nodeId, services.loop(), sessions.getMessenger(), services.counters());
-    view =
-        new LoopView(
-            services.loop(),
+        new ControlContext(
             nodeId,
-            membership.metadata(),
-            sessions.getClusterTime(),
-            this::onMisrouted);
+            services.getControlLoop(),
+            sessions.getMessenger(0),
+            services.counters().getFirst());
+    views =
+        new LoopViews(
+            services.loops().stream()
+                .map(
+                    loop ->
+                        new LoopView(
+                            loop,
+                            nodeId,
+                            membership.metadata(),
+                            sessions.getClusterTime(),
+                            this::onMisrouted))
+                .toList());
     metadata =
         new MetadataService(
             context,
@@ -138,8 +149,11 @@ public final class ControlPlane {
             context, services, membership, storedIncarnation, metadata, witness, admission);
     sessions.addLinkListener(incarnation);
     search = new MemberSearch(context, services, sessions, metadata, admission, incarnation);
-    routes = new RouteTable(membership.metadata().getPartitionCount(), view::setRoutes);
-    clock = new ClusterClock(context, settings, sessions.getClusterTime(), view, this::isUp);
+    routes =
+        new RouteTable(
+            membership.metadata().getPartitionCount(),
+            changes -> views.publishUpdate(view -> view.setRoutes(changes)));
+    clock = new ClusterClock(context, settings, sessions.getClusterTime(), views, this::isUp);
     probes =
         new ProbeService(
             context,
@@ -149,14 +163,14 @@ public final class ControlPlane {
             clock,
             sessions::isConnected,
             this::onReachabilityChanged);
-    peers = new PeerMonitor(context, settings, view, metadata, witness, this::onPeerSilent);
+    peers = new PeerMonitor(context, settings, views, metadata, witness, this::onPeerSilent);
     minority = new MinorityDetector(context, probes);
-    delays = new DelayMonitor(context, view);
+    delays = new DelayMonitor(context, views);
     probes.setRoundTripListener(delays::recordRoundTrip);
     controller = new ControllerService(context, services, settings, metadata, routes, probes);
     retention = new RetentionService(context, routes, controller);
-    replicas = new LocalReplicas(services.loop(), probes, this::updatePeers);
-    collector = new StatusCollector(context, metadata, probes, this::createReport);
+    replicas = new LocalReplicas(services, probes, this::updatePeers);
+    collector = new StatusCollector(context, metadata, probes, this::collectReport);
     TokenCommands tokens =
         new TokenCommands(context, services.authenticator(), metadata, controller, collector);
     commands =
@@ -190,7 +204,9 @@ public final class ControlPlane {
     context.messenger().register(MovePermit.TYPE, (_, _, permit) -> replicas.onMovePermit(permit));
     metadata.addListener(this::onMetadataChanged);
     context.runPeriodically(PeerMonitor.INTERVAL_NANOS, this::onTick);
-    new GatewayBalancer(context, probes, replicas, view, admission).start();
+    new GatewayBalancer(
+            context, services.loops().size(), probes, replicas, views.views().getFirst(), admission)
+        .start();
     incarnation.runWhenAdmitted(
         () -> {
           probes.getProbeStates().stream()
@@ -201,8 +217,9 @@ public final class ControlPlane {
     search.start();
   }
 
-  public ClusterView getView() {
-    return view;
+  /** Returns the view of a loop. May be called on that loop. */
+  public ClusterView getView(int loopIndex) {
+    return views.views().get(loopIndex);
   }
 
   public CommandHandler getCommands() {
@@ -214,6 +231,7 @@ public final class ControlPlane {
     return retention;
   }
 
+  /** Opens a loop's replicas, on that loop. */
   public ReplicationHost openReplicas(
       LoopContext loopContext,
       ReplicationNode replication,
@@ -225,9 +243,12 @@ public final class ControlPlane {
             loopContext,
             groupId -> groupId == MessageTargets.CONTROLLER_GROUP ? controllerStorage : partitions,
             replicas.createListener());
+    int loopIndex = loopContext.loop().getIndex();
     replicas.startManager(
+        loopIndex,
         new ReplicaManager(
-            view,
+            views.views().get(loopIndex),
+            services.loops().size(),
             host,
             partitionMetrics,
             loopContext,
@@ -236,7 +257,7 @@ public final class ControlPlane {
     return host;
   }
 
-  /** The node has opened its replicas. */
+  /** Every loop has opened its replicas. */
   public void onServing() {
     isServing = true;
     ZoneWarnings.findWarnings(metadata.getMetadata())
@@ -305,7 +326,7 @@ public final class ControlPlane {
         sessions.setAddress(node.id(), node.getAddress());
       }
     }
-    view.setMetadata(current);
+    views.publishUpdate(view -> view.setMetadata(current));
 
     probes.onMetadataChanged(current);
     clock.onMetadataChanged(current);
@@ -342,7 +363,8 @@ public final class ControlPlane {
       isDiskWorking = isWorking;
       LOGGER.warn(isWorking ? "The disk completes syncs again" : "The disk has stalled");
       context.counters().increment(isWorking ? "cluster.disk_resumed" : "cluster.disk_stalled");
-      view.setPeerState(context.nodeId(), new NodeCondition(isWorking, false, false));
+      views.publishUpdate(
+          view -> view.setPeerState(context.nodeId(), new NodeCondition(isWorking, false, false)));
     }
     peers.onTick();
     delays.onTick(peerIds, sessions::isConnected);
@@ -395,7 +417,7 @@ public final class ControlPlane {
         context.counters().increment("cluster.writes_refused");
       }
       updateGatewayAddresses();
-      view.setAcceptingWrites(isAccepting);
+      views.publishUpdate(view -> view.setAcceptingWrites(isAccepting));
     }
   }
 
@@ -413,36 +435,43 @@ public final class ControlPlane {
       Collections.shuffle(current, context.loop().getRandom());
       List<String> sample =
           List.copyOf(current.subList(0, Math.min(current.size(), MAX_GATEWAY_ADDRESSES)));
-      view.setGatewayAddresses(sample);
+      views.publishUpdate(view -> view.setGatewayAddresses(sample));
     }
   }
 
+  /** Called on any loop. */
   private void onMisrouted(int nodeId) {
-    context.counters().increment("cluster.misrouted");
-    probes.sendClaims(nodeId);
+    context
+        .loop()
+        .execute(
+            () -> {
+              context.counters().increment("cluster.misrouted");
+              probes.sendClaims(nodeId);
+            });
   }
 
-  private NodeReport createReport() {
+  private void collectReport(Consumer<NodeReport> consumer) {
     NodeStorage storage = services.storage();
     String disk =
         !isDiskWorking
             ? NodeReport.DISK_STALLED
             : storage.getLog().isNearlyFull() ? "nearly_full" : "ok";
-    Map<String, Long> counts = new TreeMap<>();
-    context.counters().addTo(counts);
-    return new NodeReport(
-        metadata.getLatestVersion(),
-        isAcceptingWrites,
-        routes.countUnrouted(),
-        disk,
-        storage.getDiskUsage(),
-        replicas.createReports(),
-        counts,
-        settings.maxFormatLevel(),
-        isServing,
-        witness.createReport(),
-        clock.createReport(),
-        services.scrubStatus().get());
+    boolean wasServing = isServing;
+    replicas.collectReport(
+        loops ->
+            consumer.accept(
+                new NodeReport(
+                    metadata.getLatestVersion(),
+                    isAcceptingWrites,
+                    routes.countUnrouted(),
+                    disk,
+                    storage.getDiskUsage(),
+                    loops,
+                    settings.maxFormatLevel(),
+                    wasServing,
+                    witness.createReport(),
+                    clock.createReport(),
+                    services.scrubStatus().get())));
   }
 
   private final class SessionEvents implements Messenger.Listener, LinkListener {

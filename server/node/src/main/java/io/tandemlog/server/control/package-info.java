@@ -1,6 +1,6 @@
 /**
- * Wires a node's control plane. Every class in this package and its subpackages runs on the
- * protocol thread unless it says otherwise.
+ * Wires a node's control plane. Every class in this package and its subpackages runs on loop 0
+ * unless it says otherwise.
  */
 @NullMarked
 package io.tandemlog.server.control;

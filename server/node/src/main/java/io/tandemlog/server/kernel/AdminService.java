@@ -7,7 +7,7 @@ public interface AdminService {
   /** The argument that {@link Reply#requestRepeat} adds. */
   String BASE_VERSION = "base_version";
 
-  /** Executes a command. {@code reply} is called once. */
+  /** Executes a command. May be called on any loop; {@code reply} is called once, on any loop. */
   void execute(String command, String argumentsJson, Reply reply);
 
   /** Receives the outcome of a command. */

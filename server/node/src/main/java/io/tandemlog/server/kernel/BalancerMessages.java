@@ -3,19 +3,19 @@ package io.tandemlog.server.kernel;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 
-/** The messages between a node's gateway and its balancer. */
+/** The messages between a node's gateways and its balancer. */
 public final class BalancerMessages {
-  /** Tells the balancer the load of the gateway's clients. */
-  public record ClientLoad(long load, long lightestMovableWeight) {
+  /** Tells the balancer the load of one loop's clients. */
+  public record ClientLoad(int loopIndex, long load, long lightestMovableWeight) {
     public static final MessageType<ClientLoad> TYPE =
         MessageType.of(MessageId.CLIENT_LOAD, Lane.CONTROL, ClientLoad::read, ClientLoad::write);
 
     private static ClientLoad read(ByteBuf input) {
-      return new ClientLoad(input.readLong(), input.readLong());
+      return new ClientLoad(input.readByte(), input.readLong(), input.readLong());
     }
 
     private void write(ByteBuf output) {
-      output.writeLong(load).writeLong(lightestMovableWeight);
+      output.writeByte(loopIndex).writeLong(load).writeLong(lightestMovableWeight);
     }
   }
 

@@ -1,10 +1,12 @@
 package io.tandemlog.server.kernel;
 
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts bytes against a limit. Budgets nest, for example as node, connection and destination
- * partition, and a charge counts in every ancestor. The protocol thread owns all budgets.
+ * Counts bytes against a limit. Budgets nest, for example as loop, connection and destination
+ * partition, and a charge counts in every ancestor. One thread owns a budget, unless it is a shared
+ * root.
  *
  * <p>A child may use its <em>minimum share</em> even if its ancestors are at their limits. Those
  * bytes come from the root's <em>reserve</em>, which lies above the root's limit. The owner of a
@@ -21,8 +23,15 @@ public final class Budget {
   private final long reserveBytes;
   private long usedBytes;
 
+  /** Replaces {@code usedBytes} in a shared root. */
+  private final @Nullable AtomicLong sharedUsedBytes;
+
   private Budget(
-      @Nullable Budget parent, long minimumShareBytes, long limitBytes, long reserveBytes) {
+      @Nullable Budget parent,
+      long minimumShareBytes,
+      long limitBytes,
+      long reserveBytes,
+      boolean isShared) {
     if (minimumShareBytes < 0 || minimumShareBytes > limitBytes) {
       throw new IllegalArgumentException(
           "minimumShareBytes is %d; expected 0 to limitBytes, %d"
@@ -32,12 +41,19 @@ public final class Budget {
     this.minimumShareBytes = minimumShareBytes;
     this.limitBytes = limitBytes;
     this.reserveBytes = reserveBytes;
-
+    sharedUsedBytes = isShared ? new AtomicLong() : null;
     root = parent == null ? this : parent.root;
   }
 
   public static Budget createRoot(long limitBytes, long reserveBytes) {
-    return new Budget(null, 0, limitBytes, reserveBytes);
+    return new Budget(null, 0, limitBytes, reserveBytes, /* isShared= */ false);
+  }
+
+  /**
+   * Creates a root whose children may belong to different threads. Each can exceed it by one item.
+   */
+  public static Budget createSharedRoot(long limitBytes, long reserveBytes) {
+    return new Budget(null, 0, limitBytes, reserveBytes, /* isShared= */ true);
   }
 
   /** Creates a child that only its ancestors limit. The parent keeps no reference to a child. */
@@ -46,7 +62,7 @@ public final class Budget {
   }
 
   public Budget createChild(long minimumShareBytes, long limitBytes) {
-    return new Budget(this, minimumShareBytes, limitBytes, 0);
+    return new Budget(this, minimumShareBytes, limitBytes, 0, /* isShared= */ false);
   }
 
   public long getLimitBytes() {
@@ -54,7 +70,7 @@ public final class Budget {
   }
 
   public long getUsedBytes() {
-    return usedBytes;
+    return sharedUsedBytes == null ? usedBytes : sharedUsedBytes.get();
   }
 
   /**
@@ -92,7 +108,11 @@ public final class Budget {
           "cannot release " + -bytes + " bytes: usedBytes is " + getUsedBytes());
     }
     for (Budget budget = this; budget != null; budget = budget.parent) {
-      budget.usedBytes += bytes;
+      if (budget.sharedUsedBytes == null) {
+        budget.usedBytes += bytes;
+      } else {
+        budget.sharedUsedBytes.addAndGet(bytes);
+      }
     }
   }
 

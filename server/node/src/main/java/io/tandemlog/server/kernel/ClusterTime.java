@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
 
 /**
  * A node's cluster time, in microseconds since 1970. It advances with the monotonic clock and never
- * decreases. See {@code docs/time.md}.
+ * decreases. All loops share one instance. See {@code docs/time.md}.
  */
 public final class ClusterTime {
   /** The time until {@link #raiseTo} has set one. */
@@ -49,7 +49,7 @@ public final class ClusterTime {
     this.monotonicClock = monotonicClock;
   }
 
-  /** Returns the time at {@code nowNanos}, which may be the loop's cached monotonic time. */
+  /** Returns the time at {@code nowNanos}, which may be a loop's cached monotonic time. */
   public long getMicros(long nowNanos) {
     return requireNonNull(base.get()).computeMicros(nowNanos / 1000);
   }

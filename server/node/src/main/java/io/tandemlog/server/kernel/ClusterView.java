@@ -3,7 +3,7 @@ package io.tandemlog.server.kernel;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** A node's view of the cluster. It may be stale: safety never depends on it. */
+/** One loop's view of the cluster. It may be stale: safety never depends on it. */
 public interface ClusterView {
   /** The node id that stands for no node. */
   int NO_NODE = 0;

@@ -3,7 +3,7 @@ package io.tandemlog.server.kernel;
 import java.util.HashMap;
 import java.util.Map;
 
-/** A node's named event counts, for metrics and for the simulator's coverage report. */
+/** One loop's named event counts, for metrics and for the simulator's coverage report. */
 public final class Counters {
   private final Map<String, long[]> counts = new HashMap<>();
 

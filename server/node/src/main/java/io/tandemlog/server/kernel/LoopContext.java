@@ -3,16 +3,23 @@ package io.tandemlog.server.kernel;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.SharedLog;
 
-/** The services of the protocol thread, on a node that belongs to a cluster. */
+/** The services of one loop of a node that belongs to a cluster. */
 public record LoopContext(
     NodeLoop loop,
     Messenger messenger,
     ClusterView cluster,
     SharedLog log,
     KeyValueStore store,
-    Counters counters) {
+    Counters counters,
+    BulkWork bulkWork) {
 
-  public LoopScheduler scheduler() {
-    return loop.getScheduler();
+  public LoopContext(
+      NodeLoop loop,
+      Messenger messenger,
+      ClusterView cluster,
+      SharedLog log,
+      KeyValueStore store,
+      Counters counters) {
+    this(loop, messenger, cluster, log, store, counters, new BulkWork(loop));
   }
 }

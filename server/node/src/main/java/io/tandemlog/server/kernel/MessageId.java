@@ -5,78 +5,78 @@ import org.jspecify.annotations.Nullable;
 /** The code of every message on the wire. The {@link MessageType} with that id has its layout. */
 public enum MessageId {
   // Replication.
-  RAFT(0),
-  SNAPSHOT_CHUNK(1),
-  SNAPSHOT_REPLY(2),
-  REPAIR_REQUEST(3),
-  REPAIR_REPLY(4),
-  REPAIR_HINT(5),
+  RAFT(0, Scope.EVERY_LOOP),
+  SNAPSHOT_CHUNK(1, Scope.EVERY_LOOP),
+  SNAPSHOT_REPLY(2, Scope.EVERY_LOOP),
+  REPAIR_REQUEST(3, Scope.EVERY_LOOP),
+  REPAIR_REPLY(4, Scope.EVERY_LOOP),
+  REPAIR_HINT(5, Scope.EVERY_LOOP),
 
   // The control plane.
-  HEARTBEAT(32),
-  PROBE(33),
-  METADATA_REQUEST(34),
-  METADATA_DELTA(35),
-  STATUS_REQUEST(36),
-  STATUS_REPORT(37),
-  RESTART_GROUP(38),
-  TRUST_DISK(39),
-  ADD_NODE(40),
-  CONFIRM_NODE(41),
-  SET_NODE_STATE(42),
-  MOVE_PROGRESS(43),
-  MOVE_PERMIT(44),
-  DECLARE_LOST(45),
-  RAISE_FORMAT_LEVEL(46),
-  CHANGE_TOKEN(47),
-  CLIENT_OFFER(48),
-  CLIENT_REQUEST(49),
-  DELAY_REPORT(50),
-  MEMBER_SEARCH(56),
-  ADDRESS_HISTORY(57),
-  REMOVAL_QUERY(58),
-  REMOVAL_CONFIRMATION(59),
-  CHANGE_RETENTION(61),
-  READ_RETENTION(62),
-  RETENTION_POLICY(63),
+  HEARTBEAT(32, Scope.CONTROL_LOOP),
+  PROBE(33, Scope.CONTROL_LOOP),
+  METADATA_REQUEST(34, Scope.CONTROL_LOOP),
+  METADATA_DELTA(35, Scope.CONTROL_LOOP),
+  STATUS_REQUEST(36, Scope.CONTROL_LOOP),
+  STATUS_REPORT(37, Scope.CONTROL_LOOP),
+  RESTART_GROUP(38, Scope.CONTROL_LOOP),
+  TRUST_DISK(39, Scope.CONTROL_LOOP),
+  ADD_NODE(40, Scope.CONTROL_LOOP),
+  CONFIRM_NODE(41, Scope.CONTROL_LOOP),
+  SET_NODE_STATE(42, Scope.CONTROL_LOOP),
+  MOVE_PROGRESS(43, Scope.CONTROL_LOOP),
+  MOVE_PERMIT(44, Scope.CONTROL_LOOP),
+  DECLARE_LOST(45, Scope.CONTROL_LOOP),
+  RAISE_FORMAT_LEVEL(46, Scope.CONTROL_LOOP),
+  CHANGE_TOKEN(47, Scope.CONTROL_LOOP),
+  CLIENT_OFFER(48, Scope.CONTROL_LOOP),
+  CLIENT_REQUEST(49, Scope.CONTROL_LOOP),
+  DELAY_REPORT(50, Scope.CONTROL_LOOP),
+  MEMBER_SEARCH(56, Scope.CONTROL_LOOP),
+  ADDRESS_HISTORY(57, Scope.CONTROL_LOOP),
+  REMOVAL_QUERY(58, Scope.EVERY_LOOP),
+  REMOVAL_CONFIRMATION(59, Scope.EVERY_LOOP),
+  CHANGE_RETENTION(61, Scope.CONTROL_LOOP),
+  READ_RETENTION(62, Scope.CONTROL_LOOP),
+  RETENTION_POLICY(63, Scope.CONTROL_LOOP),
 
   // The commit protocol.
-  PREPARE(64),
-  VOTE(65),
-  RESULT(69),
-  FINISH(70),
+  PREPARE(64, Scope.EVERY_LOOP),
+  VOTE(65, Scope.EVERY_LOOP),
+  RESULT(69, Scope.EVERY_LOOP),
+  FINISH(70, Scope.EVERY_LOOP),
 
   // Follows and requests to partitions.
-  UNSUBSCRIBE(71),
-  LIVE_RECORD(72),
-  TAIL(73),
-  RESPONSE(74),
-  SUBSCRIBE(80),
-  STAT(81),
-  STAT_AT(82),
-  FETCH(83),
-  TRIM(84),
-  DELETE(85),
-  LIST(86),
-  EXPLAIN(87),
-  CHECK_DISKS(95),
-  FOLLOW_LAG_QUERY(96),
-  FOLLOW_LAG_REPORT(97),
+  UNSUBSCRIBE(71, Scope.EVERY_LOOP),
+  LIVE_RECORD(72, Scope.EVERY_LOOP),
+  TAIL(73, Scope.EVERY_LOOP),
+  RESPONSE(74, Scope.EVERY_LOOP),
+  SUBSCRIBE(80, Scope.EVERY_LOOP),
+  STAT(81, Scope.EVERY_LOOP),
+  STAT_AT(82, Scope.EVERY_LOOP),
+  FETCH(83, Scope.EVERY_LOOP),
+  TRIM(84, Scope.EVERY_LOOP),
+  DELETE(85, Scope.EVERY_LOOP),
+  LIST(86, Scope.EVERY_LOOP),
+  EXPLAIN(87, Scope.EVERY_LOOP),
+  CHECK_DISKS(95, Scope.EVERY_LOOP),
+  FOLLOW_LAG_QUERY(96, Scope.EVERY_LOOP),
+  FOLLOW_LAG_REPORT(97, Scope.EVERY_LOOP),
 
-  // Within one node.
-  DAMAGE_NOTICE(94, /* isLocal= */ true),
-  GARBAGE_NOTICE(98, /* isLocal= */ true),
-  CLIENT_LOAD(99, /* isLocal= */ true),
-  MOVE_CLIENTS(100, /* isLocal= */ true),
+  // Between the loops of one node.
+  DAMAGE_NOTICE(94, Scope.LOCAL_CONTROL_LOOP),
+  GARBAGE_NOTICE(98, Scope.LOCAL_CONTROL_LOOP),
+  CLIENT_LOAD(99, Scope.LOCAL_CONTROL_LOOP),
+  MOVE_CLIENTS(100, Scope.LOCAL_EVERY_LOOP),
 
   // Retention.
-  RETENTION_POLL(110),
-  RETENTION_REPORT(111),
-  RETENTION_PERMIT(112),
+  RETENTION_POLL(110, Scope.EVERY_LOOP),
+  RETENTION_REPORT(111, Scope.CONTROL_LOOP),
+  RETENTION_PERMIT(112, Scope.EVERY_LOOP),
 
   // Relayed sessions.
-  RELAY_FORWARD(240),
-  RELAY_DELIVER(241);
+  RELAY_FORWARD(240, Scope.EVERY_LOOP),
+  RELAY_DELIVER(241, Scope.EVERY_LOOP);
 
   /** The number of values of a message's type byte. */
   public static final int CODE_COUNT = 256;
@@ -91,15 +91,19 @@ public enum MessageId {
   }
 
   private final int code;
-  private final boolean isLocal;
+  private final Scope scope;
 
-  MessageId(int code) {
-    this(code, /* isLocal= */ false);
+  /** The loops that handle a message. A local message never comes from another node. */
+  private enum Scope {
+    EVERY_LOOP,
+    CONTROL_LOOP,
+    LOCAL_EVERY_LOOP,
+    LOCAL_CONTROL_LOOP
   }
 
-  MessageId(int code, boolean isLocal) {
+  MessageId(int code, Scope scope) {
     this.code = code;
-    this.isLocal = isLocal;
+    this.scope = scope;
   }
 
   public static @Nullable MessageId findByCode(int code) {
@@ -114,8 +118,11 @@ public enum MessageId {
     return code <= LAST_REPLICATION_CODE;
   }
 
-  /** Returns whether the message never comes from another node. */
   public boolean isLocal() {
-    return isLocal;
+    return scope == Scope.LOCAL_EVERY_LOOP || scope == Scope.LOCAL_CONTROL_LOOP;
+  }
+
+  public boolean isHandledOnLoop(int loopIndex) {
+    return loopIndex == 0 || scope == Scope.EVERY_LOOP || scope == Scope.LOCAL_EVERY_LOOP;
   }
 }

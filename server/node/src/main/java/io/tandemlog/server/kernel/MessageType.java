@@ -38,7 +38,7 @@ public final class MessageType<M> {
 
   /**
    * Defines a message whose payload stays in the buffer, and is valid until its handler returns.
-   * The decoder must validate that payload up to the end of the body. Each node gets its own
+   * The decoder must validate that payload up to the end of the body. Each loop gets its own
    * decoder from {@code decoderFactory}, which may therefore reuse one view for all messages.
    */
   public static <M> MessageType<M> ofView(

@@ -3,12 +3,12 @@ package io.tandemlog.server.kernel;
 import io.netty.buffer.ByteBuf;
 
 /**
- * Sends and receives the messages of a node. Node ids are positive; this node is a valid
+ * Sends and receives the messages of one loop. Node ids are positive; this node is a valid
  * destination, and its messages are never lost nor handled before the sending call returns.
  *
- * <p>Messages to one node on one lane arrive in order and at most once. If any message between two
- * nodes is lost, then each of them gets {@link Listener#onPeerReset} afterwards, and before it
- * handles any message that was sent after the loss.
+ * <p>Messages from one loop to one target on one lane arrive in order and at most once. If any
+ * message between two nodes is lost, then every loop of both nodes gets {@link
+ * Listener#onPeerReset} afterwards, and before it handles any message that was sent after the loss.
  */
 public interface Messenger {
   /** The largest message body. */
@@ -16,8 +16,7 @@ public interface Messenger {
 
   /**
    * Starts a message, and returns the buffer to append its body to. The caller calls {@link #end}
-   * or {@link #cancel} before it starts another. Messages leave when the scheduler flushes their
-   * session.
+   * or {@link #cancel} before it starts another. Messages leave when the loop flushes.
    *
    * @param target see {@link MessageTargets}
    */
@@ -45,27 +44,32 @@ public interface Messenger {
 
   /**
    * Returns the largest payload that may be sent on the delivery or the bulk lane. It is unlimited
-   * while the undelivered bytes on those lanes, to all nodes including this one, are below {@code
-   * budgetBytes}. Above that, only a lane that holds little has capacity.
+   * while this loop's undelivered bytes on those lanes, to all nodes including this one, are below
+   * {@code budgetBytes}. Above that, only a lane that holds little has capacity.
    */
   default int getAvailableBytes(int nodeId, Lane lane, long budgetBytes) {
     return Integer.MAX_VALUE;
   }
 
-  /** Sets the handler, which gets only messages that {@code type} has decoded whole. */
+  /** Sets this loop's handler, which gets only messages that {@code type} has decoded whole. */
   <M> void register(MessageType<M> type, Handler<M> handler);
 
+  /** Sets what prepares the cache for a batch's messages of this type, before any is handled. */
+  default void registerWarmer(MessageType<?> type, Warmer warmer) {}
+
   void addListener(Listener listener);
+
+  /** Names the objects that a message's handler will need. It changes no state. */
+  interface Warmer {
+    void warmMessage(int target, ByteBuf body, CacheWarmer warmer);
+  }
 
   /** Handles one type of message. */
   interface Handler<M> {
     /**
-     * A buffer in {@code message} stays valid until {@link #onBatchEnd}, but its indexes change.
+     * A buffer in {@code message} is valid until this returns, and its reader index need not be 0.
      */
     void onMessage(int sourceNodeId, int target, M message);
-
-    /** Follows each run of consecutive messages of this type, before anything else happens. */
-    default void onBatchEnd() {}
   }
 
   /** Receives session events. */

@@ -4,13 +4,21 @@ import io.tandemlog.protocol.transport.EventLoop;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** A node's protocol thread. An exception that escapes a task stops the node. */
+/** One of a node's event loops. An exception that escapes a task stops the node. */
 public interface NodeLoop extends EventLoop {
+  /** The most loops that a node can have: a message target holds one bit for each. */
+  int MAX_LOOP_COUNT = 31;
 
-  LoopScheduler getScheduler();
+  /** Returns this loop's index in the node. Loop 0 also runs the control plane. */
+  int getIndex();
 
   /** Returns this machine's wall clock, which may be wrong and may jump. */
   long getWallMicros();
+
+  /** Returns the recent share of time that the loop spent working, from 0 to 1. */
+  default double getUtilization() {
+    return 0;
+  }
 
   /**
    * Runs {@code work} on a disk worker, then {@code completion} on this loop. Jobs start as {@link

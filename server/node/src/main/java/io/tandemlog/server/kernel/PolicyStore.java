@@ -3,7 +3,7 @@ package io.tandemlog.server.kernel;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The controller's replica on this node, as retention sees it. Called on the protocol thread. */
+/** The controller's replica on this node, as retention sees it. Called on loop 0. */
 public interface PolicyStore {
   /** Returns the committed policy if this node leads the controller, and otherwise null. */
   @Nullable RetentionPolicy getLeaderPolicy();

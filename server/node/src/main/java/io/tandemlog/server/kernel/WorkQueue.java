@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
  * {@link NodeLoop#runBlocking} bounds its outstanding jobs.
  */
 public final class WorkQueue<J> {
-  /** Catch-up makes many small direct reads, so its rate depends on the disk's queue depth. */
-  private static final int MAX_CATCH_UP_COUNT = 32;
-
   private final Map<Priority, Level<J>> levels = new EnumMap<>(Priority.class);
   private int idleSharedCount;
 
@@ -31,11 +28,11 @@ public final class WorkQueue<J> {
     }
   }
 
-  public WorkQueue() {
-
-    idleSharedCount = MAX_CATCH_UP_COUNT - getReservedCount(Priority.CATCH_UP);
+  public WorkQueue(int loopCount) {
+    // Catch-up makes many small direct reads, so its rate depends on the disk's queue depth.
+    idleSharedCount = Math.max(32, 8 * loopCount) - getReservedCount(Priority.CATCH_UP, loopCount);
     for (Priority priority : Priority.values()) {
-      levels.put(priority, new Level<>(getReservedCount(priority)));
+      levels.put(priority, new Level<>(getReservedCount(priority, loopCount)));
     }
   }
 
@@ -74,10 +71,11 @@ public final class WorkQueue<J> {
     return true;
   }
 
-  private static int getReservedCount(Priority priority) {
+  private static int getReservedCount(Priority priority, int loopCount) {
     return switch (priority) {
       case CONTROL -> 3; // One for each value that the control plane writes.
-      case COMMIT, DELIVERY, CATCH_UP -> 4;
+      case COMMIT -> 2 * loopCount;
+      case DELIVERY, CATCH_UP -> 4;
       case MAINTENANCE -> 2;
     };
   }

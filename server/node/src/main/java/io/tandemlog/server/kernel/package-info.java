@@ -1,5 +1,5 @@
 /**
- * The interfaces and values that all parts of a node share: its loop, messenger, view of the
+ * The interfaces and values that all parts of a node share: its loops, messenger, view of the
  * cluster and time.
  */
 @NullMarked

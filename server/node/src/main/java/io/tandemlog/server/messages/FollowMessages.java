@@ -5,6 +5,7 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.Decoder;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageId;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.MessageType;
 import java.util.List;
 
@@ -37,17 +38,17 @@ public final class FollowMessages {
     }
   }
 
-  /** Ends the sender's subscription. */
-  public record Unsubscribe(StreamName name) {
+  /** Ends the subscription of one of the sender's loops. */
+  public record Unsubscribe(int loopIndex, StreamName name) {
     public static final MessageType<Unsubscribe> TYPE =
         MessageType.of(MessageId.UNSUBSCRIBE, Lane.DELIVERY, Unsubscribe::read, Unsubscribe::write);
 
     private static Unsubscribe read(ByteBuf input) {
-      return new Unsubscribe(StreamName.read(input));
+      return new Unsubscribe(MessageTargets.readLoopIndex(input), StreamName.read(input));
     }
 
     private void write(ByteBuf output) {
-      name.writeName(output);
+      name.writeName(output.writeByte(loopIndex));
     }
   }
 
@@ -68,18 +69,22 @@ public final class FollowMessages {
   }
 
   /** Asks gateways about their follows of a stream. */
-  public record LagQuery(int partitionId, StreamName name, long token) {
+  public record LagQuery(int partitionId, StreamName name, int replyLoopIndex, long token) {
     public static final MessageType<LagQuery> TYPE =
         MessageType.of(MessageId.FOLLOW_LAG_QUERY, Lane.DELIVERY, LagQuery::read, LagQuery::write);
 
     private static LagQuery read(ByteBuf input) {
-      return new LagQuery(Wire.readVarintAsInt(input), StreamName.read(input), input.readLong());
+      return new LagQuery(
+          Wire.readVarintAsInt(input),
+          StreamName.read(input),
+          MessageTargets.readLoopIndex(input),
+          input.readLong());
     }
 
     private void write(ByteBuf output) {
       Wire.writeVarint(output, partitionId);
       name.writeName(output);
-      output.writeLong(token);
+      output.writeByte(replyLoopIndex).writeLong(token);
     }
   }
 

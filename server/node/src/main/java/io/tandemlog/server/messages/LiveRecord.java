@@ -1,27 +1,26 @@
 package io.tandemlog.server.messages;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageType;
 
-/**
- * A new record that a leader pushes to gateways. The {@link StoredRecord} is {@code length} bytes
- * at {@code index} of {@code buffer}.
- */
-public record LiveRecord(
-    int partitionId,
-    StreamName name,
-    int epoch,
-    long offset,
-    long timestamp,
-    ByteBuf buffer,
-    int index,
-    int length) {
+/** A view of a new record that a leader pushes to gateways. A loop reuses it for every message. */
+public final class LiveRecord {
   public static final MessageType<LiveRecord> TYPE =
       MessageType.ofView(
-          MessageId.LIVE_RECORD, Lane.DELIVERY, () -> LiveRecord::read, LiveRecord::write);
+          MessageId.LIVE_RECORD, Lane.DELIVERY, () -> new LiveRecord()::read, LiveRecord::write);
+
+  private int partitionId;
+  private StreamName name = new StreamName(new byte[0]);
+  private int epoch;
+  private long offset;
+  private long timestamp;
+  private ByteBuf storedRecord = Unpooled.EMPTY_BUFFER;
+
+  private LiveRecord() {}
 
   /** Starts a body. The caller appends the {@link StoredRecord}. */
   public static void writeHeader(
@@ -33,28 +32,43 @@ public record LiveRecord(
     output.writeLong(timestamp);
   }
 
-  private static LiveRecord read(ByteBuf input) {
-    LiveRecord live =
-        new LiveRecord(
-            Wire.readVarintAsInt(input),
-            StreamName.read(input),
-            Wire.readVarintAsInt(input),
-            Wire.readVarint(input),
-            input.readLong(),
-            input,
-            input.readerIndex(),
-            input.readableBytes());
-    StoredRecord.checkLayout(input, live.length);
-    return live;
+  public int getPartitionId() {
+    return partitionId;
   }
 
-  /** Sets the indexes of {@code buffer} to the stored record, and returns it. */
-  public ByteBuf selectStoredRecord() {
-    return buffer.setIndex(index, index + length);
+  public StreamName getName() {
+    return name;
+  }
+
+  public int getEpoch() {
+    return epoch;
+  }
+
+  public long getOffset() {
+    return offset;
+  }
+
+  public long getTimestamp() {
+    return timestamp;
+  }
+
+  public ByteBuf getStoredRecord() {
+    return storedRecord;
+  }
+
+  private LiveRecord read(ByteBuf input) {
+    partitionId = Wire.readVarintAsInt(input);
+    name = StreamName.read(input);
+    epoch = Wire.readVarintAsInt(input);
+    offset = Wire.readVarint(input);
+    timestamp = input.readLong();
+    StoredRecord.checkLayout(input, input.readableBytes());
+    storedRecord = input;
+    return this;
   }
 
   private void write(ByteBuf output) {
     writeHeader(output, partitionId, name, epoch, offset, timestamp);
-    output.writeBytes(buffer, index, length);
+    output.writeBytes(storedRecord);
   }
 }

@@ -11,8 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers one request from a gateway. */
 public record RequestResponder<R>(
-    Messenger messenger, RequestType<?, R> type, int partitionId, int nodeId, long token) {
-
+    Messenger messenger,
+    RequestType<?, R> type,
+    int partitionId,
+    int nodeId,
+    int loopIndex,
+    long token) {
   /** Starts the response, and returns the buffer for the result. The caller ends the message. */
   public ByteBuf beginResult(Lane lane) {
     return beginResponse(lane, null);
@@ -45,7 +49,8 @@ public record RequestResponder<R>(
   }
 
   private ByteBuf beginResponse(Lane lane, @Nullable ErrorDetail error) {
-    ByteBuf output = messenger.begin(nodeId, lane, Response.TYPE.getId(), MessageTargets.NODE);
+    ByteBuf output =
+        messenger.begin(nodeId, lane, Response.TYPE.getId(), MessageTargets.ofLoop(loopIndex));
     Response.TYPE.encode(new Response(partitionId, token, error, Unpooled.EMPTY_BUFFER), output);
     return output;
   }

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.server.kernel.Decoder;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageId;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Messenger;
 import java.util.function.BiConsumer;
@@ -17,7 +18,7 @@ public record RequestType<B, R>(
     Decoder<R> resultDecoder,
     BiConsumer<R, ByteBuf> resultEncoder) {
   /** A request on the wire. The response repeats {@code token}. */
-  public record Request<B>(long token, B body) {}
+  public record Request<B>(int replyLoopIndex, long token, B body) {}
 
   public static <B, R> RequestType<B, R> of(
       MessageId id,
@@ -36,12 +37,17 @@ public record RequestType<B, R>(
     return MessageType.of(
         id,
         Lane.DELIVERY,
-        input -> new Request<>(input.readLong(), bodyDecoder.read(input)),
-        (request, output) -> bodyEncoder.accept(request.body, output.writeLong(request.token)));
+        input ->
+            new Request<>(
+                MessageTargets.readLoopIndex(input), input.readLong(), bodyDecoder.read(input)),
+        (request, output) ->
+            bodyEncoder.accept(
+                request.body, output.writeByte(request.replyLoopIndex).writeLong(request.token)));
   }
 
   public RequestResponder<R> createResponder(
       Messenger messenger, int sourceNodeId, int partitionId, Request<B> request) {
-    return new RequestResponder<>(messenger, this, partitionId, sourceNodeId, request.token);
+    return new RequestResponder<>(
+        messenger, this, partitionId, sourceNodeId, request.replyLoopIndex, request.token);
   }
 }

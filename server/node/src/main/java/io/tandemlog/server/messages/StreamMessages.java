@@ -138,15 +138,28 @@ public final class StreamMessages {
   }
 
   /** The leader's description of a stream, and the gateways that follow it. */
-  public record ExplainResult(ObjectNode json, List<Integer> subscribers) {
+  public record ExplainResult(ObjectNode json, List<Subscriber> subscribers) {
 
     private static ExplainResult read(ByteBuf input) {
-      return new ExplainResult(readJsonObject(input), readList(input, Wire::readVarintAsInt));
+      return new ExplainResult(readJsonObject(input), readList(input, Subscriber::read));
     }
 
     private void write(ByteBuf output) {
       Wire.writeString(output, json.toString());
-      writeList(output, subscribers, (nodeId, buffer) -> Wire.writeVarint(buffer, nodeId));
+      writeList(output, subscribers, Subscriber::write);
+    }
+  }
+
+  /** The loops of one node that follow a stream. */
+  public record Subscriber(int nodeId, int loopMask) {
+
+    private static Subscriber read(ByteBuf input) {
+      return new Subscriber(Wire.readVarintAsInt(input), Wire.readVarintAsInt(input));
+    }
+
+    private void write(ByteBuf output) {
+      Wire.writeVarint(output, nodeId);
+      Wire.writeVarint(output, loopMask);
     }
   }
 

@@ -12,12 +12,12 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's requests to partition leaders. A request waits while its partition has no leader or the
- * session is congested, and is sent again after a route reset or a retryable error.
+ * One loop's requests to partition leaders. A request waits while its partition has no leader or
+ * the session is congested, and is sent again after a route reset or a retryable error.
  */
 public final class UpstreamRequests {
   /** Keeps a burst, such as a million resubscriptions, from stalling the loop or filling a lane. */
-  private static final int MAX_SENDS_PER_CYCLE = 2048;
+  private static final int MAX_SENDS_PER_ITERATION = 2048;
 
   private static final long BURST_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -152,7 +152,7 @@ public final class UpstreamRequests {
   }
 
   private void sendReady() {
-    int quota = Math.max(16, MAX_SENDS_PER_CYCLE / Math.max(1, readyRoutes.size()));
+    int quota = Math.max(16, MAX_SENDS_PER_ITERATION / Math.max(1, readyRoutes.size()));
     for (int remaining = readyRoutes.size(); remaining > 0; remaining--) {
       Route route = readyRoutes.remove();
       int nodeId = context.cluster().getLeader(route.partitionId);
@@ -187,6 +187,7 @@ public final class UpstreamRequests {
             nodeId,
             route.partitionId,
             request.type.messageType(),
-            new RequestType.Request<>(request.token, request.createBody()));
+            new RequestType.Request<>(
+                context.loop().getIndex(), request.token, request.createBody()));
   }
 }

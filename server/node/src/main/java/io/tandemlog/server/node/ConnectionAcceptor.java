@@ -21,7 +21,9 @@ import io.tandemlog.server.session.PeerHandshake;
 import io.tandemlog.server.session.SessionLayer;
 import io.tandemlog.server.session.SessionSettings;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -32,83 +34,97 @@ public final class ConnectionAcceptor {
   /** A client on a busy machine may take longer to send HELLO than a peer waits for an answer. */
   private static final int FIRST_FRAME_TIMEOUT_FACTOR = 5;
 
-  /** The limit on partly received HELLO frames. Those of a normal size are never refused. */
+  /** One loop's limit on partly received HELLO frames. Those of a normal size are never refused. */
   private static final int MAX_PARTIAL_HELLO_BYTES = 1 << 20;
 
   private static final int NORMAL_HELLO_BYTES = 512;
 
-  private final NodeLoop loop;
-  private final Counters counters;
+  private final List<? extends NodeLoop> loops;
+  private final List<Counters> counters;
   private final SessionSettings settings;
   private final Authenticator authenticator;
   private final ClientHandler clientHandler;
+  private final List<ConnectionCount> connectionCounts = new ArrayList<>();
+  private volatile @Nullable SessionLayer sessions;
+  private volatile Consumer<String> memberListener = _ -> {};
 
-  /** The connections that have not sent HELLO, oldest first. */
-  private final Set<FirstFrameHandler> pendingHandlers = new LinkedHashSet<>();
-
-  private int clientCount;
-  private int totalPartialHelloBytes;
-  private @Nullable SessionLayer sessions;
-  private Consumer<String> memberListener = _ -> {};
-
+  /** {@code counters} has one element for each loop. */
   public ConnectionAcceptor(
-      NodeLoop loop,
-      Counters counters,
+      List<? extends NodeLoop> loops,
+      List<Counters> counters,
       SessionSettings settings,
       Authenticator authenticator,
       ClientHandler clientHandler) {
-    this.loop = loop;
+    this.loops = loops;
     this.counters = counters;
     this.settings = settings;
     this.authenticator = authenticator;
     this.clientHandler = clientHandler;
+    loops.forEach(_ -> connectionCounts.add(new ConnectionCount()));
   }
 
-  /** Starts to accept peers, and to check cluster ids. */
+  /** Starts to accept peers, and to check cluster ids. May be called on any thread. */
   public void attachSessions(SessionLayer sessions) {
     this.sessions = sessions;
   }
 
   /**
    * Until sessions are attached, passes the address of each member that invites this node to {@code
-   * listener}.
+   * listener}, on loop 0.
    */
   public void setMemberListener(Consumer<String> listener) {
     memberListener = listener;
   }
 
-  /** Returns the handler for one accepted connection. */
-  public ConnectionHandler createHandler() {
-    return new FirstFrameHandler();
+  /** Returns the handler for one connection that is accepted on the loop {@code loopIndex}. */
+  public ConnectionHandler createHandler(int loopIndex) {
+    return new FirstFrameHandler(loops.get(loopIndex));
   }
 
-  /** Takes over a client's connection. */
+  /** Takes over a client's connection, on the loop that owns it. */
   public interface ClientHandler {
-    void acceptClient(Connection connection, Hello hello, Access access);
+    void acceptClient(int loopIndex, Connection connection, Hello hello, Access access);
+  }
+
+  /** One loop's share of the connection limit. */
+  private static final class ConnectionCount {
+    int clientCount;
+    int partialHelloBytes;
+
+    /** The connections that have not sent HELLO, oldest first. */
+    final Set<FirstFrameHandler> pendingHandlers = new LinkedHashSet<>();
   }
 
   private final class FirstFrameHandler implements ConnectionHandler {
-
+    private final NodeLoop loop;
+    private final ConnectionCount count;
+    private final int maxCountPerLoop = Math.ceilDiv(settings.maxConnectionCount(), loops.size());
     private @Nullable Connection connection;
     private int partialHelloBytes;
+
+    FirstFrameHandler(NodeLoop loop) {
+      this.loop = loop;
+      this.count = connectionCounts.get(loop.getIndex());
+    }
 
     @Override
     public void onOpen(Connection opened) {
       connection = opened;
       opened.setProbing(true);
       // Evicting the oldest keeps silent connections from locking out peers and clients.
-      if (pendingHandlers.size() >= settings.maxConnectionCount()) {
-        pendingHandlers
+      if (count.pendingHandlers.size() >= maxCountPerLoop) {
+        count
+            .pendingHandlers
             .iterator()
             .next()
             .refuse(ErrorCode.OVERLOADED, "too many connections have not sent HELLO");
       }
-      pendingHandlers.add(this);
+      count.pendingHandlers.add(this);
       Duration timeout = settings.handshakeTimeout().multipliedBy(FIRST_FRAME_TIMEOUT_FACTOR);
       loop.schedule(
           TimeUnit.NANOSECONDS.convert(timeout),
           () -> {
-            if (pendingHandlers.contains(this)) {
+            if (count.pendingHandlers.contains(this)) {
               refuse(ErrorCode.TIMEOUT, "no HELLO within " + timeout.toMillis() + " ms");
             }
           });
@@ -166,7 +182,7 @@ public final class ConnectionAcceptor {
     @Override
     public void onPartialFrame(int length, ByteBuf received) {
       setPartialHelloBytes(received.capacity());
-      if (length > NORMAL_HELLO_BYTES && totalPartialHelloBytes > MAX_PARTIAL_HELLO_BYTES) {
+      if (length > NORMAL_HELLO_BYTES && count.partialHelloBytes > MAX_PARTIAL_HELLO_BYTES) {
         refuse(ErrorCode.OVERLOADED, "too many connections have sent only a part of HELLO");
       }
     }
@@ -178,7 +194,7 @@ public final class ConnectionAcceptor {
 
     @Override
     public void onTlsFailure(String description) {
-      counters.increment("security.tls_failed");
+      counters.get(loop.getIndex()).increment("security.tls_failed");
     }
 
     @Override
@@ -186,13 +202,13 @@ public final class ConnectionAcceptor {
 
     @Override
     public void onClosed(String reason) {
-      pendingHandlers.remove(this);
+      count.pendingHandlers.remove(this);
       setPartialHelloBytes(0);
       connection = null;
     }
 
     private void setPartialHelloBytes(int bytes) {
-      totalPartialHelloBytes += bytes - partialHelloBytes;
+      count.partialHelloBytes += bytes - partialHelloBytes;
       partialHelloBytes = bytes;
     }
 
@@ -210,7 +226,7 @@ public final class ConnectionAcceptor {
                 + " bytes, expected "
                 + ClientIds.IDENTITY_BYTES);
       }
-      if (clientCount >= settings.maxConnectionCount()) {
+      if (count.clientCount >= maxCountPerLoop) {
         refuse(
             ErrorCode.OVERLOADED,
             "the node is at its limit of " + settings.maxConnectionCount() + " client connections");
@@ -221,22 +237,22 @@ public final class ConnectionAcceptor {
         refuse(limitError);
         return;
       }
-      clientCount++;
+      count.clientCount++;
       Connection client =
           new ObservedConnection(
               takeConnection(),
               () -> {
-                clientCount--;
+                count.clientCount--;
                 access.releaseConnection();
               });
       client.setMaxFrameBytes(Limits.MAX_FRAME_BYTES);
-      clientHandler.acceptClient(client, hello, access);
+      clientHandler.acceptClient(loop.getIndex(), client, hello, access);
     }
 
     private void admitPeer(@Nullable SessionLayer layer, PeerHandshake handshake) {
       if (layer == null) {
         if (handshake.origin().isInvitation()) {
-          memberListener.accept(handshake.advertisedAddress());
+          loops.getFirst().execute(() -> memberListener.accept(handshake.advertisedAddress()));
         }
         refuse(ErrorCode.NOT_INITIALIZED, "the node does not accept peers yet");
       } else if (handshake.targetNodeId() != layer.getIdentity().nodeId()) {
@@ -256,9 +272,9 @@ public final class ConnectionAcceptor {
     }
 
     private void refuse(ErrorDetail error) {
-      counters.increment("connection.refused");
+      counters.get(loop.getIndex()).increment("connection.refused");
       if (error.code() == ErrorCode.UNAUTHENTICATED) {
-        counters.increment("security.credential_refused");
+        counters.get(loop.getIndex()).increment("security.credential_refused");
       }
       PeerFrames.refuse(takeConnection(), loop.getAllocator(), error);
     }
@@ -267,7 +283,7 @@ public final class ConnectionAcceptor {
     private Connection takeConnection() {
       Connection taken = requireNonNull(connection);
       connection = null;
-      pendingHandlers.remove(this);
+      count.pendingHandlers.remove(this);
       setPartialHelloBytes(0);
       return taken;
     }

@@ -28,32 +28,45 @@ import io.tandemlog.server.replication.StateMachine;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The partitions and the gateway of a node. */
+/** The partitions and the gateway of one loop. Every method is called on that loop. */
 public final class DataPlane implements PartitionMetrics {
-
+  private final int loopCount;
   private final DataSettings settings;
   private final Gateway gateway;
-
+  private final FollowMemory followMemory;
   private @Nullable PartitionHost partitions;
 
-  public DataPlane(NodeLoop loop, AdminService admin, DataSettings settings) {
+  public DataPlane(
+      NodeLoop loop,
+      int loopCount,
+      AdminService admin,
+      DataSettings settings,
+      FollowMemory followMemory) {
+    this.followMemory = followMemory;
+    this.loopCount = loopCount;
     this.settings = settings;
-    gateway = new Gateway(loop, admin, settings.admissionBytes(), settings.clientBufferBytes());
+    gateway =
+        new Gateway(
+            loop,
+            admin,
+            settings.admissionBytes() / loopCount,
+            settings.clientBufferBytes() / loopCount);
   }
 
   /**
    * Starts to serve data, once the node belongs to a cluster and before any replica is opened.
-   * Returns the factory for the state machines of the node's partitions.
+   * Returns the factory for the state machines of this loop's partitions.
    */
   public StateMachine.Factory start(LoopContext context) {
     UpstreamRequests upstream = new UpstreamRequests(context);
-    gateway.start(context, upstream, new FollowMemory(settings.followBytes()));
-    partitions = new PartitionHost(context, settings, new RecordRepair(context, upstream));
+    gateway.start(context, upstream, followMemory);
+    partitions =
+        new PartitionHost(context, loopCount, settings, new RecordRepair(context, upstream));
     partitions.start();
     return partitions;
   }
 
-  /** Starts to free log space. Called once the replicas are open. */
+  /** Starts to free log space. Called on loop 0, once its replicas are open. */
   public void startCleaner(Cleaner.LogOwner logOwner) {
     LoopContext context = requireNonNull(partitions).context;
     // The admission budget grows with the node's memory, and so with its rate of writes.
@@ -61,7 +74,7 @@ public final class DataPlane implements PartitionMetrics {
     new Cleaner(context, logOwner, settings.maintenanceInterval().toNanos(), maxCopyBytes).start();
   }
 
-  /** Starts to drive retention whenever this node leads the controller. */
+  /** Starts to drive retention whenever this node leads the controller. Called on loop 0. */
   public void startRetentionCoordinator(PolicyStore policies) {
     LoopContext context = requireNonNull(partitions).context;
     new RetentionCoordinator(context, policies, settings.maintenanceInterval().toNanos()).start();
@@ -81,7 +94,7 @@ public final class DataPlane implements PartitionMetrics {
     gateway.acceptClient(connection, hello, access);
   }
 
-  /** Passes the gateway's figures to {@code consumer}, in this or a later cycle. */
+  /** Passes the gateway's figures to {@code consumer}, in this or a later iteration. */
   public void collectGatewaySample(Consumer<GatewaySample> consumer) {
     gateway.collectSample(consumer);
   }

@@ -15,6 +15,7 @@ import io.tandemlog.server.control.context.NodeDescription;
 import io.tandemlog.server.control.context.NodeServices;
 import io.tandemlog.server.control.disk.DiskNotNeededException;
 import io.tandemlog.server.control.disk.StoredMembership;
+import io.tandemlog.server.gateway.follow.FollowMemory;
 import io.tandemlog.server.kernel.AdminService;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Counters;
@@ -37,7 +38,9 @@ import io.tandemlog.storage.NodeStorage;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,9 +50,8 @@ import org.slf4j.LoggerFactory;
  * join a cluster if the disk belongs to none, check with other nodes that the disk is not an old
  * copy, and open the replicas.
  *
- * <p>Methods are called on the loop, unless they say otherwise. The host owns the loop and the
- * storage. If an exception stops the node and {@link #requiresQuarantine} is true for it, the host
- * sets the data aside and starts a new node.
+ * <p>The host owns the loops and the storage. If an exception stops the node and {@link
+ * #requiresQuarantine} is true for it, the host sets the data aside and starts a new node.
  */
 public final class Node {
   private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
@@ -57,44 +59,63 @@ public final class Node {
   /** Lets the last acknowledgements and route updates leave before the sessions close. */
   private static final long STOP_LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private final NodeLoop loop;
+  private final List<? extends NodeLoop> loops;
+  private final NodeLoop controlLoop;
   private final NodeStorage storage;
   private final ContinuityMemory continuityMemory;
   private final NodeSettings settings;
-  private final Counters counters = new Counters();
-  private final DataPlane dataPlane;
+  private final List<Counters> counters;
+  private final List<DataPlane> dataPlanes;
   private final TokenAuthenticator authenticator;
   private final ConnectionAcceptor acceptor;
 
-  private @Nullable ReplicationHost host;
+  /** Each element is read and written only on its own loop. */
+  private final @Nullable ReplicationHost[] hosts;
+
+  // The remaining fields belong to loop 0.
   private @Nullable CommandHandler commands;
   private @Nullable ControlPlane controlPlane;
   private @Nullable SessionLayer sessionLayer;
   private @Nullable Scrubber scrubber;
   private int nodeId;
-
+  private int openLoopCount;
   private boolean isStopping;
 
   public Node(
-      NodeLoop loop,
+      List<? extends NodeLoop> loops,
       NodeStorage storage,
       ContinuityMemory continuityMemory,
       NodeSettings settings) {
     this.continuityMemory = continuityMemory;
-    this.loop = loop;
+    this.loops = List.copyOf(loops);
     this.storage = storage;
     this.settings = settings;
-    dataPlane = new DataPlane(loop, getAdminService(), settings.data());
+    controlLoop = loops.getFirst();
+    counters = loops.stream().map(_ -> new Counters()).toList();
+    FollowMemory followMemory = new FollowMemory(settings.data().followBytes());
+    dataPlanes =
+        loops.stream()
+            .map(
+                loop ->
+                    new DataPlane(
+                        loop, loops.size(), getAdminService(), settings.data(), followMemory))
+            .toList();
+    hosts = new ReplicationHost[loops.size()];
     authenticator = new TokenAuthenticator(settings.authenticator());
     acceptor =
         new ConnectionAcceptor(
-            loop, counters, settings.sessions(), authenticator, dataPlane::acceptClient);
+            loops,
+            counters,
+            settings.sessions(),
+            authenticator,
+            (loopIndex, connection, hello, access) ->
+                dataPlanes.get(loopIndex).acceptClient(connection, hello, access));
   }
 
   /**
    * Returns whether {@code failure}, which stopped a node, means that a majority of the cluster
    * does not need its data. The host then calls {@link NodeStorage#quarantine} and starts a new
-   * node on a new loop.
+   * node on new loops.
    */
   public static boolean requiresQuarantine(Throwable failure) {
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
@@ -107,47 +128,47 @@ public final class Node {
 
   /** Starts the node in the background. May be called on any thread. */
   public void start() {
-    loop.execute(
+    controlLoop.execute(
         () -> {
-          long newDiskId = loop.getRandom().nextLong();
+          long newDiskId = controlLoop.getRandom().nextLong();
           runStartStep(() -> recoverDisk(newDiskId), Runnable::run);
         });
   }
 
   /**
-   * Sends the clients away, hands over the leaderships, and runs {@code onStopped} on the loop. The
-   * host then closes the threads and the storage. A stalled disk blocks the stop, which the host
+   * Sends the clients away, hands over the leaderships, and runs {@code onStopped} on loop 0. The
+   * host then closes the loops and the storage. A stalled disk blocks the stop, which the host
    * limits with its stop timeout. May be called on any thread.
    */
   public void stop(Runnable onStopped) {
-    loop.execute(
+    controlLoop.execute(
         () -> {
           isStopping = true;
-          Runnable linger = () -> loop.schedule(STOP_LINGER_NANOS, onStopped);
-          ReplicationHost openHost = host;
-          if (controlPlane == null || openHost == null) {
+          Runnable linger = () -> controlLoop.schedule(STOP_LINGER_NANOS, onStopped);
+          ReplicationHost host = hosts[0];
+          if (controlPlane == null || host == null) {
             linger.run();
           } else {
             // The checkpoint only shortens the next start.
-            controlPlane.stop(() -> openHost.checkpointNode(linger));
+            controlPlane.stop(() -> host.checkpointNode(linger));
           }
-          dataPlane.sendGoAwayToAll("the node is stopping");
+          runOnEachLoop(index -> dataPlanes.get(index).sendGoAwayToAll("the node is stopping"));
         });
   }
 
-  /** Returns the handler of a connection that the loop has accepted. */
-  public ConnectionHandler createConnectionHandler() {
-    return acceptor.createHandler();
+  /** Returns the handler of a connection that the loop has accepted. Called on that loop. */
+  public ConnectionHandler createConnectionHandler(int loopIndex) {
+    return acceptor.createHandler(loopIndex);
   }
 
-  /** Returns the node's id, or 0 while it has none. */
+  /** Returns the node's id, or 0 while it has none. Called on loop 0. */
   public int getNodeId() {
     return nodeId;
   }
 
-  /** Returns whether the node has opened its replicas. */
+  /** Returns whether every loop has opened its replicas. Called on loop 0. */
   public boolean isServing() {
-    return host != null;
+    return openLoopCount == loops.size();
   }
 
   /** Returns what checks the secret and the tokens. May be used on any thread. */
@@ -158,41 +179,44 @@ public final class Node {
   /** The caller checks rights; see {@code Access.checkCommand}. */
   public AdminService getAdminService() {
     return (command, argumentsJson, reply) ->
-        loop.execute(
+        controlLoop.execute(
             () ->
                 CommandException.runStep(
                     reply, () -> executeCommand(command, argumentsJson, reply)));
   }
 
-  /** Returns the view of the cluster, or null while the node has no id. */
-  public @Nullable ClusterView getClusterView() {
-    return controlPlane == null ? null : controlPlane.getView();
+  /** Returns a loop's view of the cluster, or null while the node has no id. Called on loop 0. */
+  public @Nullable ClusterView getClusterView(int loopIndex) {
+    return controlPlane == null ? null : controlPlane.getView(loopIndex);
   }
 
-  public Counters getCounters() {
-    return counters;
+  /** The result belongs to that loop. */
+  public Counters getCounters(int loopIndex) {
+    return counters.get(loopIndex);
   }
 
-  public DataPlane getDataPlane() {
-    return dataPlane;
+  /** The result belongs to that loop. */
+  public DataPlane getDataPlane(int loopIndex) {
+    return dataPlanes.get(loopIndex);
   }
 
-  public List<ReplicaStatus> getReplicaStatuses() {
-
+  /** Called on that loop. */
+  public List<ReplicaStatus> getReplicaStatuses(int loopIndex) {
+    ReplicationHost host = hosts[loopIndex];
     return host == null ? List.of() : host.getStatuses();
   }
 
-  /** Returns the replicas, or null until they are open. */
-  public @Nullable ReplicationHost getReplicationHost() {
-    return host;
+  /** Returns a loop's replicas, or null until they are open. The result belongs to that loop. */
+  public @Nullable ReplicationHost getReplicationHost(int loopIndex) {
+    return hosts[loopIndex];
   }
 
-  /** Returns null while the node has no id. */
+  /** Returns null while the node has no id. Called on loop 0. */
   public @Nullable SessionLayer getSessionLayer() {
     return sessionLayer;
   }
 
-  /** Returns the number of open sessions that are relayed, or direct. */
+  /** Returns the number of open sessions that are relayed, or direct. Called on loop 0. */
   public int countSessions(boolean isRelayed) {
     return sessionLayer == null ? 0 : sessionLayer.countSessions(isRelayed);
   }
@@ -202,6 +226,7 @@ public final class Node {
     return storage.getDiskUsage();
   }
 
+  /** Called on loop 0. */
   public ScrubStatus getScrubStatus() {
     return scrubber == null ? ScrubStatus.NOT_STARTED : scrubber.getStatus();
   }
@@ -216,7 +241,8 @@ public final class Node {
   /** Blocks, and returns the next step of the start. */
   private Runnable recoverDisk(long newDiskId) {
     try {
-      RecoveredDisk disk = RecoveredDisk.recoverDisk(storage, settings.replication(), newDiskId);
+      RecoveredDisk disk =
+          RecoveredDisk.recoverDisk(storage, loops.size(), settings.replication(), newDiskId);
       return () -> onRecovered(disk, _ -> {});
     } catch (CorruptionException e) {
       return () -> {
@@ -231,12 +257,12 @@ public final class Node {
 
   private NodeServices createServices(long diskId) {
     return new NodeServices(
-        loop,
+        loops,
         counters,
         storage,
         new NodeDescription(diskId, settings.advertisedAddress(), settings.zone()),
         settings.joinAddresses(),
-        loop.getRandom().nextLong(1, Long.MAX_VALUE),
+        controlLoop.getRandom().nextLong(1, Long.MAX_VALUE),
         authenticator,
         this::getScrubStatus);
   }
@@ -280,7 +306,7 @@ public final class Node {
         "Starting as node {} of cluster {}", nodeId, membership.metadata().formatClusterId());
     SessionLayer sessions =
         new SessionLayer(
-            loop,
+            loops,
             counters,
             new NodeIdentity(
                 membership.metadata().clusterId(),
@@ -296,32 +322,41 @@ public final class Node {
     controlPlane = control;
     sessionLayer = sessions;
     commands = control.getCommands();
-    control.start(() -> openReplicas(control, sessions, replication));
+    control.start(() -> runOnEachLoop(index -> openLoop(index, control, sessions, replication)));
     acceptor.attachSessions(sessions);
   }
 
-  private void openReplicas(
-      ControlPlane control, SessionLayer sessions, ReplicationNode replication) {
+  private void openLoop(
+      int index, ControlPlane control, SessionLayer sessions, ReplicationNode replication) {
     LoopContext context =
         new LoopContext(
-            loop,
-            sessions.getMessenger(),
-            control.getView(),
+            loops.get(index),
+            sessions.getMessenger(index),
+            control.getView(index),
             storage.getLog(),
             storage.getStore(),
-            counters);
-    ReplicationHost openHost =
+            counters.get(index));
+    DataPlane dataPlane = dataPlanes.get(index);
+    ReplicationHost host =
         control.openReplicas(context, replication, dataPlane, dataPlane.start(context));
-    host = openHost;
-    dataPlane.startRetentionCoordinator(control.getPolicyStore());
-    dataPlane.startCleaner(new LogOwner(replication, openHost));
-    scrubber =
-        new Scrubber(
-            context, settings.scrub(), new NodeScrubTarget(loop, dataPlane, replication, openHost));
-    scrubber.start();
-    sessions.completeRegistration();
-    LOGGER.info("Node {} is serving", nodeId);
-    control.onServing();
+    hosts[index] = host;
+    if (index == 0) {
+      dataPlane.startRetentionCoordinator(control.getPolicyStore());
+      dataPlane.startCleaner(new LogOwner(replication, host));
+      scrubber =
+          new Scrubber(
+              context, settings.scrub(), new NodeScrubTarget(loops, dataPlanes, replication, host));
+      scrubber.start();
+    }
+    sessions.completeRegistration(index);
+    controlLoop.execute(
+        () -> {
+          openLoopCount++;
+          if (isServing()) {
+            LOGGER.info("Node {} is serving", nodeId);
+            control.onServing();
+          }
+        });
   }
 
   private record LogOwner(ReplicationNode replication, ReplicationHost host)
@@ -348,12 +383,17 @@ public final class Node {
   }
 
   private <T> void runStartStep(Supplier<T> work, Consumer<T> nextStep) {
-    loop.runInStoreOrder(
+    controlLoop.runInStoreOrder(
         work,
         result -> {
           if (!isStopping) {
             nextStep.accept(result);
           }
         });
+  }
+
+  private void runOnEachLoop(IntConsumer task) {
+    IntStream.range(0, loops.size())
+        .forEach(index -> loops.get(index).execute(() -> task.accept(index)));
   }
 }

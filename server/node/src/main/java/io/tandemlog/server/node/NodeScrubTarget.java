@@ -1,14 +1,19 @@
 package io.tandemlog.server.node;
 
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.maintenance.ScrubTarget;
 import io.tandemlog.server.replication.ReplicationHost;
 import io.tandemlog.server.replication.ReplicationNode;
+import java.util.List;
 
 /** Connects the scrub to the other parts of its node. */
 record NodeScrubTarget(
-    NodeLoop loop, DataPlane dataPlane, ReplicationNode replication, ReplicationHost host)
+    List<? extends NodeLoop> loops,
+    List<DataPlane> dataPlanes,
+    ReplicationNode replication,
+    ReplicationHost controlHost)
     implements ScrubTarget {
   @Override
   public long getRecoveryPosition() {
@@ -17,11 +22,15 @@ record NodeScrubTarget(
 
   @Override
   public void checkpointNode(Runnable onDurable) {
-    host.checkpointNode(onDurable);
+    controlHost.checkpointNode(onDurable);
   }
 
   @Override
   public void repairRecord(int partitionId, StreamName name, long offset, Runnable onFinished) {
-    dataPlane.repairRecord(partitionId, name, offset, () -> loop.execute(onFinished));
+    Runnable reportFinish = () -> loops.getFirst().execute(onFinished);
+    int index = MessageTargets.getLoopIndex(partitionId, loops.size());
+    loops
+        .get(index)
+        .execute(() -> dataPlanes.get(index).repairRecord(partitionId, name, offset, reportFinish));
   }
 }

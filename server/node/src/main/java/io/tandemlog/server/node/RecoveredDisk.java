@@ -39,7 +39,7 @@ record RecoveredDisk(
    * @throws CorruptionException if a part of the disk is damaged or missing
    */
   static RecoveredDisk recoverDisk(
-      NodeStorage storage, ReplicationSettings settings, long newDiskId) {
+      NodeStorage storage, int loopCount, ReplicationSettings settings, long newDiskId) {
     byte[] storedIdentity = storage.readMetadata();
     KeyValueStore store = storage.getStore();
     ClusterMetadata metadata = StoredMetadata.readMetadata(store);
@@ -57,7 +57,8 @@ record RecoveredDisk(
           "the store of node " + identity.nodeId() + " has no cluster metadata");
     }
     StoredMetadata.flushNodeValues(store);
-    ReplicationNode replication = ReplicationNode.recover(storage.getLog(), store, settings);
+    ReplicationNode replication =
+        ReplicationNode.recover(storage.getLog(), store, loopCount, settings);
     return new RecoveredDisk(
         identity, replication, isMember ? metadata : null, storedIdentity == null);
   }

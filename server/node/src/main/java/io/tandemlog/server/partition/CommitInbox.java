@@ -1,9 +1,8 @@
 package io.tandemlog.server.partition;
 
 import io.netty.buffer.ByteBuf;
-import io.tandemlog.server.kernel.LoopScheduler;
+import io.tandemlog.server.kernel.DeferredTask;
 import io.tandemlog.server.kernel.Messenger;
-import io.tandemlog.server.kernel.Phase;
 import io.tandemlog.server.messages.operation.CommitProtocol;
 import io.tandemlog.server.messages.operation.Prepare;
 import io.tandemlog.server.messages.operation.VoteMessage;
@@ -13,13 +12,17 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Collects the PREPAREs and the votes for all partitions, and handles them in batches whose state
- * is prefetched together. One partition alone gets too few for that. A PREPARE can overtake a vote.
+ * Collects the PREPAREs and the votes for one loop's partitions, and handles them in batches whose
+ * state is prefetched together. One partition alone gets too few for that. A PREPARE can overtake a
+ * vote.
  */
-final class CommitInbox {
+final class CommitInbox implements Messenger.Listener {
   private final PartitionHost host;
   private final LeaderRouter router;
-  private final LoopScheduler.Task voteTask;
+  private final DeferredTask handleTask;
+
+  /** The buffers of the queued PREPAREs. Consecutive ones share a reference. */
+  private final List<ByteBuf> retainedBuffers = new ArrayList<>();
 
   // Each batch gets a new list, because G1 executes a memory fence for a store into an old one.
   private List<QueuedPrepare> prepares = new ArrayList<>();
@@ -32,6 +35,7 @@ final class CommitInbox {
   /** The payload starts at {@code payloadIndex} of the {@code buffer} in which it arrived. */
   private record QueuedPrepare(
       int sourceNodeId,
+      int replyLoopIndex,
       int partitionId,
       Prepare prepare,
       long seenTimestamp,
@@ -43,32 +47,32 @@ final class CommitInbox {
   CommitInbox(PartitionHost host, LeaderRouter router) {
     this.host = host;
     this.router = router;
-    voteTask = host.context.scheduler().createTask(Phase.HANDLE, this::handleVotes);
+    handleTask = new DeferredTask(host.context.loop(), this::handleMessages);
   }
 
   void registerHandlers() {
     Messenger messenger = host.context.messenger();
     messenger.register(CommitProtocol.VOTE, this::addVote);
-    messenger.register(
-        CommitProtocol.PREPARE,
-        new Messenger.Handler<>() {
-          @Override
-          public void onMessage(int sourceNodeId, int target, CommitProtocol.PrepareView view) {
-            addPrepare(sourceNodeId, target, view);
-          }
-
-          @Override
-          public void onBatchEnd() {
-            handlePrepares();
-          }
-        });
+    messenger.register(CommitProtocol.PREPARE, this::addPrepare);
+    messenger.addListener(this);
   }
 
+  /** The recovery that a reset starts must find the PREPAREs that arrived before it. */
+  @Override
+  public void onPeerReset(int nodeId) {
+    handlePrepares();
+  }
+
+  @SuppressWarnings("ReferenceEquality")
   private void addPrepare(int sourceNodeId, int partitionId, CommitProtocol.PrepareView view) {
     ByteBuf payload = view.getPayload();
+    if (retainedBuffers.isEmpty() || retainedBuffers.getLast() != payload) {
+      retainedBuffers.add(payload.retain());
+    }
     prepares.add(
         new QueuedPrepare(
             sourceNodeId,
+            view.getReplyLoopIndex(),
             partitionId,
             view.getPrepare(),
             view.getSeenTimestamp(),
@@ -76,19 +80,30 @@ final class CommitInbox {
             payload.readerIndex()));
     if (prepares.size() == AttemptPrefetcher.BATCH_SIZE) {
       handlePrepares();
+    } else {
+      handleTask.markReady();
     }
   }
 
   private void addVote(int sourceNodeId, int partitionId, VoteMessage message) {
     votes.add(new QueuedVote(sourceNodeId, partitionId, message));
     if (votes.size() == AttemptPrefetcher.BATCH_SIZE) {
-      handleVotes();
+      handleMessages();
     } else {
-      voteTask.markReady();
+      handleTask.markReady();
     }
   }
 
+  /** A query that overtook its PREPARE would fence the transaction. */
+  private void handleMessages() {
+    handlePrepares();
+    handleVotes();
+  }
+
   private void handlePrepares() {
+    if (prepares.isEmpty()) {
+      return;
+    }
     List<QueuedPrepare> batch = prepares;
     prepares = new ArrayList<>(AttemptPrefetcher.BATCH_SIZE);
     prefetchPrepares(batch);
@@ -101,10 +116,17 @@ final class CommitInbox {
         buffer.setIndex(queued.payloadIndex, queued.payloadIndex + queued.prepare.payloadBytes);
         leader
             .getCommits()
-            .onPrepare(queued.sourceNodeId, queued.prepare, queued.seenTimestamp, buffer);
+            .onPrepare(
+                queued.sourceNodeId,
+                queued.replyLoopIndex,
+                queued.prepare,
+                queued.seenTimestamp,
+                buffer);
         buffer.setIndex(readerIndex, writerIndex);
       }
     }
+    retainedBuffers.forEach(ByteBuf::release);
+    retainedBuffers.clear();
   }
 
   private void prefetchPrepares(List<QueuedPrepare> batch) {
@@ -128,6 +150,9 @@ final class CommitInbox {
   }
 
   private void handleVotes() {
+    if (votes.isEmpty()) {
+      return;
+    }
     List<QueuedVote> batch = votes;
     votes = new ArrayList<>(AttemptPrefetcher.BATCH_SIZE);
     prefetchAttempts(batch);

@@ -9,7 +9,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Passes a node's messages to the leaders that they address, and reports misrouted ones. */
+/** Passes one loop's messages to the leaders that they address, and reports misrouted ones. */
 final class LeaderRouter {
   private final LoopContext context;
   private final PartitionHost host;

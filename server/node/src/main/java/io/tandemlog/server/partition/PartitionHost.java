@@ -35,7 +35,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The partition replicas of a node: creates them, and routes messages and events to them. */
+/** The partition replicas of one loop: creates them, and routes messages and events to them. */
 public final class PartitionHost
     implements StateMachine.Factory, Messenger.Listener, ClusterView.Listener {
 
@@ -55,24 +55,26 @@ public final class PartitionHost
   /** By partition id. */
   private final @Nullable PartitionLeader[] leaders;
 
+  private final int loopCount;
   private final Int2ObjectLinkedOpenHashMap<PartitionMachine> machines =
       new Int2ObjectLinkedOpenHashMap<>();
   private final BlockPool blocks = new BlockPool();
   private final FetchServer fetches;
   private final RecordRepair repair;
 
-  public PartitionHost(LoopContext context, DataSettings settings, RecordRepair repair) {
+  public PartitionHost(
+      LoopContext context, int loopCount, DataSettings settings, RecordRepair repair) {
     this.repair = repair;
     this.context = context;
     this.settings = settings;
-
+    this.loopCount = loopCount;
     leaderSettings =
         new LeaderSettings(
             TimeUnit.MICROSECONDS.convert(settings.retryWindow()),
             TimeUnit.MICROSECONDS.convert(settings.keyWindow()),
             (int) Math.min(256 << 10, settings.admissionBytes() / 16),
             settings.admissionBytes(),
-            settings.clientBufferBytes(),
+            settings.clientBufferBytes() / loopCount,
             Math.min(
                 MAX_IDLE_CLIENT_BYTES,
                 settings.memory().streamCacheBytes() / 8 / context.cluster().getPartitionCount()),
@@ -83,7 +85,7 @@ public final class PartitionHost
         new LeaderServices(
             leaderSettings,
             new PeerWatermarks(partitionCount),
-            new CommittedPrepares(context.scheduler()));
+            new CommittedPrepares(context.loop()));
     undoQueue =
         new UndoQueue(
             context.loop(), Math.min(leaderSettings.deliveryBudgetBytes() / 4, MAX_UNDO_BYTES));
@@ -97,7 +99,6 @@ public final class PartitionHost
     new CommitInbox(this, router).registerHandlers();
 
     messenger.register(FetchRequest.TYPE.messageType(), this::onFetch);
-
     messenger.addListener(this);
     context.cluster().addListener(this);
     new IndexBuilder(
@@ -135,13 +136,15 @@ public final class PartitionHost
     return 2 * getShare(settings.memory().unstoredBytes());
   }
 
-  /** Returns whether the node's partitions together exceed {@code maxUnstoredBytes}. */
+  /**
+   * Returns whether this loop's partitions together exceed its part of {@code maxUnstoredBytes}.
+   */
   boolean isUnstoredLimitExceeded() {
     long unstoredBytes = 0;
     for (PartitionMachine machine : machines.values()) {
       unstoredBytes += machine.state.getUnstoredBytes();
     }
-    return unstoredBytes > settings.memory().maxUnstoredBytes();
+    return unstoredBytes > settings.memory().maxUnstoredBytes() / loopCount;
   }
 
   KeyPolicy getKeyPolicy(Replica replica) {
@@ -236,7 +239,7 @@ public final class PartitionHost
   }
 
   private long getShare(long nodeBudget) {
-    return nodeBudget / Math.max(1, machines.size());
+    return nodeBudget / ((long) loopCount * Math.max(1, machines.size()));
   }
 
   private void forEachLeader(Consumer<PartitionLeader> action) {

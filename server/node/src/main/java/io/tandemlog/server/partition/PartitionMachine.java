@@ -143,7 +143,7 @@ public final class PartitionMachine implements StateMachine {
   /** Starts to release the memory that exceeds this partition's shares of the budgets. */
   void releaseExcessMemory() {
     requestCheckpointIfDue();
-    state.getStreams().scheduleEviction(host.context.scheduler());
+    state.getStreams().scheduleEviction(host.context.bulkWork());
   }
 
   private boolean applyEntry(byte[] operations, long payloadPosition) {

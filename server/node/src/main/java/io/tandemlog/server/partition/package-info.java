@@ -1,4 +1,4 @@
-/** Hosts a node's partition replicas, and routes messages and events to their leaders. */
+/** Hosts one loop's partition replicas, and routes messages and events to their leaders. */
 @NullMarked
 package io.tandemlog.server.partition;
 

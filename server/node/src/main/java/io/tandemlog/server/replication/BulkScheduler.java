@@ -9,8 +9,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * Runs a node's reads for catch-up and snapshots in turn, a few at a time and at a limited rate, so
- * that they leave disk and network to live traffic. Each sender queues at most a few jobs.
+ * Runs one loop's reads for catch-up and snapshots in turn, a few at a time and at a limited rate,
+ * so that they leave disk and network to live traffic. Each sender queues at most a few jobs.
  */
 final class BulkScheduler {
   private static final int MAX_RUNNING_COUNT = 12;
@@ -18,7 +18,7 @@ final class BulkScheduler {
 
   /**
    * After an idle period one more job may run at once per interval. The first jobs create threads
-   * and touch new memory, which stalls the protocol thread if all do it together.
+   * and touch new memory, which stalls the loops if all do it together.
    */
   private static final long RAMP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 

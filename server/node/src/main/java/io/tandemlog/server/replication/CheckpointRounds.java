@@ -1,28 +1,27 @@
 package io.tandemlog.server.replication;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.replication.CheckpointSchedule.Round;
 import io.tandemlog.storage.SharedLog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Moves the position from which recovery replays the log. A round notes the end of the log and
  * checkpoints the groups that its {@link CheckpointSchedule} selects. Some rounds then make the
- * lowest position that all groups cover durable, with one flush of the store.
+ * lowest position that all groups cover durable, with one flush of the store. It runs on loop 0.
  */
 final class CheckpointRounds {
+  private static final long START_POLL_NANOS = 50_000_000;
 
+  private final ReplicationNode node;
   private final CheckpointSchedule schedule;
 
   /** Tasks that wait for a full round. */
   private final List<Runnable> nextRoundCallbacks = new ArrayList<>();
 
-  private @Nullable HostServices services;
   private boolean isRunning;
   private boolean isTimerScheduled;
   private boolean needsFinalCycle;
@@ -32,7 +31,7 @@ final class CheckpointRounds {
 
   CheckpointRounds(
       ReplicationNode node, long replayPosition, long recoveryPosition, long logStartPosition) {
-
+    this.node = node;
     this.schedule =
         new CheckpointSchedule(
             node.settings, Math.max(replayPosition, logStartPosition), recoveryPosition);
@@ -45,66 +44,83 @@ final class CheckpointRounds {
     return recoveryPosition;
   }
 
-  /** Starts rounds as the log grows. Called once, before the other methods that start a round. */
-  void start(HostServices host) {
-    services = host;
-    SharedLog log = host.log;
+  /** Starts rounds as the log grows. Called once, on loop 0. */
+  void watchLog(HostServices control) {
+    SharedLog log = control.log;
     if (log.getEndPosition() > durableReplayPosition) {
-      noteChange();
+      noteChange(control.loop);
     }
     log.addSyncListener(
         () -> {
           if (log.getSyncedPosition() >= triggerPosition) {
             triggerPosition = Long.MAX_VALUE;
-            host.loop.execute(this::startRoundIfDue);
+            runOnControlLoop(control.loop, this::startRoundIfDue);
           }
         });
   }
 
   /** Makes sure that every group is checkpointed durably within the checkpoint interval. */
-  void noteChange() {
-    NodeLoop loop = requireNonNull(services).loop;
-    schedule.noteChange(loop.getNanos());
-    needsFinalCycle = true;
-    loop.deferWork(this::startRoundIfDue);
+  void noteChange(NodeLoop caller) {
+    runOnControlLoop(
+        caller,
+        hosts -> {
+          schedule.noteChange(hosts.getFirst().loop.getNanos());
+          needsFinalCycle = true;
+          startRoundIfDue(hosts);
+        });
   }
 
-  /** Checkpoints all groups without pauses, and then runs {@code onDurable}. */
-  void requestFullRound(Runnable onDurable) {
-    nextRoundCallbacks.add(onDurable);
-    requireNonNull(services).loop.deferWork(this::startRoundIfDue);
+  /** Checkpoints all groups without pauses, and then runs {@code onDurable} on {@code caller}. */
+  void requestFullRound(NodeLoop caller, Runnable onDurable) {
+    runOnControlLoop(
+        caller,
+        hosts -> {
+          nextRoundCallbacks.add(() -> caller.execute(onDurable));
+          startRoundIfDue(hosts);
+        });
   }
 
-  private void startRoundIfDue() {
+  /** Runs {@code task} on loop 0, once all loops have started. Thread-safe. */
+  private void runOnControlLoop(NodeLoop caller, Consumer<List<HostServices>> task) {
+    List<HostServices> hosts = node.getStartedHosts();
+    if (hosts.size() < node.getLoopCount()) {
+      caller.execute(() -> caller.schedule(START_POLL_NANOS, () -> runOnControlLoop(caller, task)));
+    } else {
+      hosts.getFirst().loop.execute(() -> task.accept(hosts));
+    }
+  }
+
+  private void startRoundIfDue(List<HostServices> hosts) {
     if (isRunning) {
       return;
     }
-    HostServices host = requireNonNull(services);
-    long delayNanos = schedule.getDueNanos() - host.loop.getNanos();
+    HostServices control = hosts.getFirst();
+    long delayNanos = schedule.getDueNanos() - control.loop.getNanos();
     triggerPosition = schedule.getDuePosition();
     if (!nextRoundCallbacks.isEmpty()
-        || host.log.getSyncedPosition() >= schedule.getDuePosition()
+        || control.log.getSyncedPosition() >= schedule.getDuePosition()
         || (schedule.hasChanges() && delayNanos <= 0)) {
-      startRound();
+      startRound(hosts);
     } else if (schedule.hasChanges() && !isTimerScheduled) {
       isTimerScheduled = true;
-      host.loop.schedule(
+      control.loop.schedule(
           delayNanos,
           () -> {
             isTimerScheduled = false;
-            startRoundIfDue();
+            startRoundIfDue(hosts);
           });
     }
   }
 
-  private void startRound() {
+  private void startRound(List<HostServices> hosts) {
     isRunning = true;
     triggerPosition = Long.MAX_VALUE;
-    HostServices host = requireNonNull(services);
+    HostServices control = hosts.getFirst();
     List<Runnable> callbacks = List.copyOf(nextRoundCallbacks);
     nextRoundCallbacks.clear();
     Round round =
-        schedule.startRound(host.log.getEndPosition(), host.loop.getNanos(), !callbacks.isEmpty());
+        schedule.startRound(
+            control.log.getEndPosition(), control.loop.getNanos(), !callbacks.isEmpty());
     Runnable endRound =
         () -> {
           isRunning = false;
@@ -113,41 +129,67 @@ final class CheckpointRounds {
           // another.
           if (needsFinalCycle
               && !schedule.hasChanges()
-              && host.log.getEndPosition() > durableReplayPosition) {
+              && control.log.getEndPosition() > durableReplayPosition) {
             needsFinalCycle = false;
-            schedule.noteChange(host.loop.getNanos());
+            schedule.noteChange(control.loop.getNanos());
           }
           callbacks.forEach(Runnable::run);
-          startRoundIfDue();
+          startRoundIfDue(hosts);
         };
     LongConsumer onWritten =
         neededPosition -> {
-          schedule.finishRound(round, Math.min(round.position(), neededPosition));
+          schedule.finishRound(round, neededPosition);
           if (round.endsWithFlush()) {
-            flushStore(host, endRound);
+            flushStore(control, endRound);
           } else {
             endRound.run();
           }
         };
-    host.logSync.requestSync();
-    host.logSync
+    control.logSync.requestSync();
+    control
+        .logSync
         .createQueue()
-        .runWhenSynced(round.position(), () -> host.checkpointer.checkpointRound(round, onWritten));
+        .runWhenSynced(
+            round.position(), () -> visitHost(hosts, 0, round, round.position(), onWritten));
   }
 
-  private void flushStore(HostServices host, Runnable onFlushed) {
+  private void flushStore(HostServices control, Runnable onFlushed) {
     long replayPosition = schedule.getReplayPosition();
     HostServices.runMaintenance(
-        host.loop,
+        control.loop,
         () -> {
-          host.store.write(batch -> ReplicationTables.putReplayPosition(batch, replayPosition));
-          host.store.flush();
+          control.store.write(batch -> ReplicationTables.putReplayPosition(batch, replayPosition));
+          control.store.flush();
         },
         () -> {
-          host.counters.increment("replication.checkpoint_round");
+          control.counters.increment("replication.checkpoint_round");
           durableReplayPosition = replayPosition;
           recoveryPosition = schedule.getNeededPosition();
           onFlushed.run();
         });
+  }
+
+  private static void visitHost(
+      List<HostServices> hosts,
+      int loopIndex,
+      Round round,
+      long neededPosition,
+      LongConsumer onWritten) {
+    if (loopIndex == hosts.size()) {
+      hosts.getFirst().loop.execute(() -> onWritten.accept(neededPosition));
+      return;
+    }
+    HostServices host = hosts.get(loopIndex);
+    host.loop.execute(
+        () ->
+            host.checkpointer.checkpointRound(
+                round,
+                position ->
+                    visitHost(
+                        hosts,
+                        loopIndex + 1,
+                        round,
+                        Math.min(neededPosition, position),
+                        onWritten)));
   }
 }

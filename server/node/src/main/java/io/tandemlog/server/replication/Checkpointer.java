@@ -12,7 +12,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the checkpoints of a node's groups, one at a time. Every change of a group's stored Raft
+ * Writes the checkpoints of one loop's groups, one at a time. Every change of a group's stored Raft
  * state goes through this queue, so no two overlap.
  */
 final class Checkpointer {
@@ -50,7 +50,7 @@ final class Checkpointer {
   void noteChange() {
     if (!hasReportedChange) {
       hasReportedChange = true;
-      rounds.noteChange();
+      rounds.noteChange(loop);
     }
   }
 

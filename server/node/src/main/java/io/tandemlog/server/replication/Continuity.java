@@ -3,6 +3,7 @@ package io.tandemlog.server.replication;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.ProofClaim;
 import io.tandemlog.server.kernel.MessageTargets;
+import io.tandemlog.server.kernel.NodeLoop;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
@@ -12,14 +13,15 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.IntStream;
 
 /**
  * The proofs of a node's replicas, in {@link io.tandemlog.storage.ContinuityMemory}. A start keeps
- * them if it recovers everything that the previous start may have acknowledged.
+ * them if it recovers everything that the previous start may have acknowledged. A method that takes
+ * a group is called on its loop.
  *
  * <p>The memory is an array of longs: a header, and then one slot per group. The process can be
- * killed between any two stores, so their order never leaves a proof that does not hold. A new
- * layout needs another {@link #getByteCount}, because only memory of another size is cleared.
+ * killed between any two stores, so their order never leaves a proof that does not hold.
  */
 public final class Continuity {
   private static final int START_ID = 0;
@@ -30,9 +32,10 @@ public final class Continuity {
   /** 1 if continuity is unbroken since the disk was empty. */
   private static final int IS_UNBROKEN = 2;
 
-  private static final int SYNCED_POSITION = 3;
+  /** One log position per loop. The highest counts. */
+  private static final int SYNCED_POSITIONS = 3;
 
-  private static final int HEADER_LENGTH = 4;
+  private static final int HEADER_LENGTH = SYNCED_POSITIONS + NodeLoop.MAX_LOOP_COUNT;
 
   private static final int PROOF_TERM = 0;
   private static final int PROOF_INDEX = 1;
@@ -66,7 +69,9 @@ public final class Continuity {
     memory = bytes.asLongBuffer();
     claims = new AtomicReferenceArray<>((memory.capacity() - HEADER_LENGTH) / SLOT_LENGTH);
     lastStartId = new AtomicLong(startId);
-    isDiskOld = memory.get(SYNCED_POSITION) > disk.logPosition();
+    isDiskOld =
+        IntStream.range(SYNCED_POSITIONS, HEADER_LENGTH)
+            .anyMatch(index -> memory.get(index) > disk.logPosition());
     if (isDiskOld
         || (disk.startId() != memory.get(START_ID)
             && disk.startId() != memory.get(NEXT_START_ID))) {
@@ -101,7 +106,9 @@ public final class Continuity {
    */
   public void onStartStored(long logPosition) {
     storeValue(START_ID, memory.get(NEXT_START_ID));
-    recordSync(logPosition);
+    for (int index = SYNCED_POSITIONS; index < HEADER_LENGTH; index++) {
+      storeValue(index, logPosition);
+    }
   }
 
   /** Ends the proof of every replica, because any of them may have lost a vote or an entry. */
@@ -123,9 +130,9 @@ public final class Continuity {
     withdrawalListeners.add(listener);
   }
 
-  /** Called before the node acknowledges anything below {@code position}. */
-  void recordSync(long position) {
-    storeValue(SYNCED_POSITION, position);
+  /** Called before that loop acknowledges anything below {@code position}. */
+  void recordSync(int loopIndex, long position) {
+    storeValue(SYNCED_POSITIONS + loopIndex, position);
   }
 
   ProofClaim getClaim(int groupId) {

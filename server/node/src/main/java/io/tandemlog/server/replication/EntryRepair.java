@@ -242,11 +242,11 @@ final class EntryRepair {
    */
   private void startNewHistory() {
     host.counters.increment("replication.loss_accepted");
+    GroupMember member = requireNonNull(group.getMember());
+    member.withdrawProof();
     int epoch =
         Math.max(
             HistoryEpochs.getEpoch(state.hardState.term()), host.cluster.getHighestHistoryEpoch());
-    GroupMember member = requireNonNull(group.getMember());
-    member.withdrawProof();
     member.raft.giveUpLostEntries(HistoryEpochs.getFirstTerm(epoch + 1));
   }
 

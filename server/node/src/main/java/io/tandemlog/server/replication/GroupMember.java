@@ -123,7 +123,7 @@ final class GroupMember implements RaftEnvironment {
                                     && sender.follower.isCounted())));
   }
 
-  /** Acts on all of this cycle's inputs at once, after them. */
+  /** Acts on all of this iteration's inputs at once, after them. */
   void scheduleUpdate() {
     if (!isUpdateScheduled) {
       isUpdateScheduled = true;

@@ -14,7 +14,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 
-/** What the replicas of a node share. */
+/** What the replicas of one loop share. */
 final class HostServices {
 
   final NodeLoop loop;
@@ -64,7 +64,8 @@ final class HostServices {
     this.listener = listener;
     this.continuity = node.getContinuity();
     this.logSync = new LogSync(loop, log, continuity);
-    this.bulkScheduler = new BulkScheduler(loop, settings.catchUpBytesPerSecond());
+    this.bulkScheduler =
+        new BulkScheduler(loop, settings.catchUpBytesPerSecond() / node.getLoopCount());
     this.checkpointer = new Checkpointer(context, settings, groups.values(), node.rounds);
   }
 

@@ -18,7 +18,7 @@ final class LocalReplica implements Replica {
   private static final long NOT_LEADING = 0;
   private static final int PREFETCH_ENTRY_COUNT = 256;
 
-  /** Limits one cycle's work, so that a backlog does not delay the node's other groups. */
+  /** Limits one iteration's work, so that a backlog does not delay the loop's other groups. */
   private static final int MAX_APPLY_BYTES = 128 << 10;
 
   private static final long BURST_INTERVAL_NANOS = 60_000_000;
@@ -263,7 +263,7 @@ final class LocalReplica implements Replica {
           });
       return false;
     }
-    // The jitter keeps the bursts of a node's groups apart.
+    // The jitter keeps the bursts of a loop's groups apart.
     nextBurstNanos =
         host.loop.getNanos()
             + BURST_INTERVAL_NANOS

@@ -2,7 +2,7 @@ package io.tandemlog.server.replication;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
-/** The log positions that a node's transfers need. */
+/** The log positions that one loop's transfers need. */
 final class LogPins {
   private final LongArrayList positions = new LongArrayList();
   private volatile long lowestPosition = Long.MAX_VALUE;

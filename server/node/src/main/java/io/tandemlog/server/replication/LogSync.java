@@ -1,16 +1,14 @@
 package io.tandemlog.server.replication;
 
-import io.tandemlog.server.kernel.LoopScheduler;
 import io.tandemlog.server.kernel.NodeLoop;
-import io.tandemlog.server.kernel.Phase;
 import io.tandemlog.storage.SharedLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Replication's link to the log's group commit. The log's writer wakes the loop only when a task
- * waits for the position that was synced.
+ * One loop's link to the log's group commit. It requests one sync per iteration, and has the log's
+ * writer wake the loop only when a task waits for the position that was synced.
  */
 final class LogSync {
   private static final long CAPACITY_POLL_NANOS = 1_000_000;
@@ -18,11 +16,12 @@ final class LogSync {
   private final NodeLoop loop;
   private final SharedLog log;
   private final Continuity continuity;
-  private final LoopScheduler.Task syncTask;
-  private final LoopScheduler.Task watchTask;
+  private final Runnable flushTask = this::flush;
   private final Runnable completionTask = this::runCompletedTasks;
   private final List<Queue> waitingQueues = new ArrayList<>();
   private final List<Runnable> capacityWaiters = new ArrayList<>();
+  private boolean isFlushScheduled;
+  private boolean isSyncNeeded;
 
   /** Whoever sets it to the maximum also schedules {@link #runCompletedTasks}, which resets it. */
   private volatile long awaitedPosition = Long.MAX_VALUE;
@@ -31,8 +30,6 @@ final class LogSync {
     this.continuity = continuity;
     this.loop = loop;
     this.log = log;
-    syncTask = loop.getScheduler().createTask(Phase.SYNC, log::requestSync);
-    watchTask = loop.getScheduler().createTask(Phase.FLUSH, this::updateAwaitedPosition);
     log.addSyncListener(this::wakeIfSynced);
   }
 
@@ -41,13 +38,13 @@ final class LogSync {
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
     private boolean isListed;
 
-    /** Runs {@code task} in a later cycle, once the log is synced up to {@code position}. */
+    /** Runs {@code task} in a later iteration, once the log is synced up to {@code position}. */
     void runWhenSynced(long position, Runnable task) {
       waiters.add(new Waiter(position, task));
       if (!isListed) {
         isListed = true;
         waitingQueues.add(this);
-        watchTask.markReady();
+        scheduleFlush();
       }
     }
 
@@ -63,8 +60,10 @@ final class LogSync {
     return new Queue();
   }
 
+  /** Requests a sync at the end of this iteration. */
   void requestSync() {
-    syncTask.markReady();
+    isSyncNeeded = true;
+    scheduleFlush();
   }
 
   /** Runs {@code task} once an append that the log has just refused may succeed. */
@@ -92,7 +91,19 @@ final class LogSync {
         });
   }
 
-  private void updateAwaitedPosition() {
+  private void scheduleFlush() {
+    if (!isFlushScheduled) {
+      isFlushScheduled = true;
+      loop.deferFlush(flushTask);
+    }
+  }
+
+  private void flush() {
+    isFlushScheduled = false;
+    if (isSyncNeeded) {
+      isSyncNeeded = false;
+      log.requestSync();
+    }
     long position = Long.MAX_VALUE;
     for (Queue queue : waitingQueues) {
       position = Math.min(position, queue.waiters.getFirst().position());
@@ -110,7 +121,7 @@ final class LogSync {
 
   private void runCompletedTasks() {
     long syncedPosition = log.getSyncedPosition();
-    continuity.recordSync(syncedPosition);
+    continuity.recordSync(loop.getIndex(), syncedPosition);
     int queueCount = waitingQueues.size();
     for (int i = 0; i < queueCount; i++) {
       ArrayDeque<Waiter> waiters = waitingQueues.get(i).waiters;
@@ -120,7 +131,7 @@ final class LogSync {
     }
     waitingQueues.removeIf(Queue::unlistIfEmpty);
     if (!waitingQueues.isEmpty()) {
-      watchTask.markReady();
+      scheduleFlush();
     }
   }
 }

@@ -29,7 +29,7 @@ final class Operations {
     return bytes.length + OVERHEAD_BYTES;
   }
 
-  /** The heap that a node's unapplied operations may use. */
+  /** The heap that one loop's unapplied operations may use. */
   static final class Budget {
     long availableBytes;
 

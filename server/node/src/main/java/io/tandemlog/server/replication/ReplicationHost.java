@@ -22,7 +22,10 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A node's replicas. Only these methods create a replica; a message never does. */
+/**
+ * The replicas of one loop. Every method is called on the loop that owns the group. Only these
+ * methods create a replica; a message never does.
+ */
 public final class ReplicationHost {
   private final HostServices host;
   private final CheckpointRounds rounds;
@@ -153,9 +156,9 @@ public final class ReplicationHost {
     return statuses;
   }
 
-  /** Starts a node-wide checkpoint round, and runs {@code onDurable} after it. */
+  /** Starts a node-wide checkpoint round, and runs {@code onDurable} on this loop after it. */
   public void checkpointNode(Runnable onDurable) {
-    rounds.requestFullRound(onDurable);
+    rounds.requestFullRound(host.loop, onDurable);
   }
 
   private void bootstrapGroup(int groupId, Configuration configuration) {

@@ -2,7 +2,7 @@ package io.tandemlog.server.replication;
 
 import io.tandemlog.raft.Configuration;
 
-/** Receives the events of a node's replicas. It may call the host. */
+/** Receives the events of one loop's replicas, on that loop. It may call the host. */
 public interface ReplicationListener {
   /** The replica is the active leader. Follows {@link StateMachine#onLeaderStart}. */
   default void onLeaderStart(int groupId, long term) {}

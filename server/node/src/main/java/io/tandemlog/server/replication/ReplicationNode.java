@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.SharedLog;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,37 +26,52 @@ public final class ReplicationNode {
 
   final ReplicationSettings settings;
   final CheckpointRounds rounds;
-  private final Map<Integer, GroupState> recoveredGroups = new TreeMap<>();
-  private final Operations.Budget budget;
+  private final List<LoopSlot> slots = new ArrayList<>();
   private final SharedLog log;
   private final LostReplicas lostReplicas;
   private boolean hasReplayedDamage;
-  private volatile @Nullable HostServices services;
   private volatile long unreferencedPosition;
   private volatile @Nullable Continuity continuity;
 
-  private ReplicationNode(SharedLog log, KeyValueStore store, ReplicationSettings settings) {
+  /** One loop's recovered groups and, once it has started, its services. */
+  private static final class LoopSlot {
+    final Map<Integer, GroupState> recovered = new TreeMap<>();
+    final Operations.Budget budget;
+    volatile @Nullable HostServices services;
+
+    LoopSlot(long operationsBytes) {
+      budget = new Operations.Budget(operationsBytes);
+    }
+  }
+
+  private ReplicationNode(
+      SharedLog log, KeyValueStore store, int loopCount, ReplicationSettings settings) {
     this.settings = settings;
     this.log = log;
     this.lostReplicas = new LostReplicas(settings);
-    budget = new Operations.Budget(settings.operationsBytes());
+    for (int i = 0; i < loopCount; i++) {
+      slots.add(new LoopSlot(settings.operationsBytes() / loopCount));
+    }
     // After a crash of the process alone, the store can show writes that are not durable yet.
     store.flush();
     ReplicationTables.scanCheckpoints(
         store,
         (groupId, checkpoint) -> {
-          GroupState state = lostReplicas.createState(store, groupId, budget, checkpoint);
+          LoopSlot slot = getSlot(groupId);
+          GroupState state = lostReplicas.createState(store, groupId, slot.budget, checkpoint);
           state.importPosition = ReplicationTables.readImportPosition(store, groupId);
-          recoveredGroups.put(groupId, state);
+          slot.recovered.put(groupId, state);
         });
     long replayPosition = ReplicationTables.readReplayPosition(store);
     replayLog(replayPosition);
     lostReplicas.storeReplicas(store);
     long recoveryPosition = replayPosition;
-    for (GroupState state : recoveredGroups.values()) {
-      checkRecoveredGroup(state, store);
-      recoveryPosition = Math.min(recoveryPosition, state.checkpointPosition);
-      recoveryPosition = Math.min(recoveryPosition, state.importPosition);
+    for (LoopSlot slot : slots) {
+      for (GroupState state : slot.recovered.values()) {
+        checkRecoveredGroup(state, store);
+        recoveryPosition = Math.min(recoveryPosition, state.checkpointPosition);
+        recoveryPosition = Math.min(recoveryPosition, state.importPosition);
+      }
     }
     rounds = new CheckpointRounds(this, replayPosition, recoveryPosition, log.getStartPosition());
   }
@@ -66,8 +83,8 @@ public final class ReplicationNode {
    * @throws CorruptionException if the store refers to positions outside the log's segments
    */
   public static ReplicationNode recover(
-      SharedLog log, KeyValueStore store, ReplicationSettings settings) {
-    return new ReplicationNode(log, store, settings);
+      SharedLog log, KeyValueStore store, int loopCount, ReplicationSettings settings) {
+    return new ReplicationNode(log, store, loopCount, settings);
   }
 
   /** Sets the replicas' proofs. Called once, before {@link #startHost}. */
@@ -84,7 +101,7 @@ public final class ReplicationNode {
   }
 
   /**
-   * Opens the recovered replicas, which then vote. Called once.
+   * Opens the loop's recovered replicas, which then vote. Called once on each loop.
    *
    * @param factories gives the factory for a group id
    */
@@ -92,21 +109,25 @@ public final class ReplicationNode {
       LoopContext context,
       IntFunction<StateMachine.Factory> factories,
       ReplicationListener listener) {
-    HostServices started = new HostServices(context, this, factories, listener);
-    services = started;
-    rounds.start(started);
+    LoopSlot slot = slots.get(context.loop().getIndex());
+    HostServices services = new HostServices(context, this, factories, listener);
     List<Integer> lostGroupIds =
-        lostReplicas.getGroupIds().stream().filter(recoveredGroups::containsKey).toList();
-    lostGroupIds.forEach(started.continuity::withdrawProof);
-    ReplicationHost host = new ReplicationHost(started, rounds, budget, recoveredGroups.values());
+        lostReplicas.getGroupIds().stream().filter(slot.recovered::containsKey).toList();
+    lostGroupIds.forEach(services.continuity::withdrawProof);
+    ReplicationHost host =
+        new ReplicationHost(services, rounds, slot.budget, slot.recovered.values());
     lostGroupIds.forEach(
-        id -> lostReplicas.awaitRestoration(started, requireNonNull(started.groups.get(id))));
-    recoveredGroups.clear();
+        id -> lostReplicas.awaitRestoration(services, requireNonNull(services.groups.get(id))));
+    slot.recovered.clear();
+    slot.services = services;
+    if (context.loop().getIndex() == 0) {
+      rounds.watchLog(services);
+    }
     return host;
   }
 
   /**
-   * Returns the highest cluster time that the disk records, or 0. Called before the host starts.
+   * Returns the highest cluster time that the disk records, or 0. Called before any host starts.
    */
   public long getRecoveredClusterMicros() {
     return streamRecoveredGroups().mapToLong(state -> state.recoveredClusterMicros).max().orElse(0);
@@ -142,8 +163,29 @@ public final class ReplicationNode {
   }
 
   private long findLowestPin(Function<HostServices, LogPins> selectPins) {
-    HostServices host = services;
-    return host == null ? Long.MAX_VALUE : selectPins.apply(host).getLowestPosition();
+    return getStartedHosts().stream()
+        .mapToLong(host -> selectPins.apply(host).getLowestPosition())
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  int getLoopCount() {
+    return slots.size();
+  }
+
+  List<HostServices> getStartedHosts() {
+    List<HostServices> hosts = new ArrayList<>();
+    for (LoopSlot slot : slots) {
+      HostServices services = slot.services;
+      if (services != null) {
+        hosts.add(services);
+      }
+    }
+    return hosts;
+  }
+
+  private LoopSlot getSlot(int groupId) {
+    return slots.get(MessageTargets.getLoopIndex(groupId, slots.size()));
   }
 
   private void replayLog(long replayPosition) {
@@ -173,11 +215,11 @@ public final class ReplicationNode {
   }
 
   private Stream<GroupState> streamRecoveredGroups() {
-    return recoveredGroups.values().stream();
+    return slots.stream().flatMap(each -> each.recovered.values().stream());
   }
 
   private GroupState createGroupState(int groupId) {
-    GroupState state = new GroupState(groupId, budget);
+    GroupState state = new GroupState(groupId, getSlot(groupId).budget);
     state.hasReplayedDamage = hasReplayedDamage;
     return state;
   }
@@ -186,8 +228,8 @@ public final class ReplicationNode {
     int startIndex = record.readerIndex();
     if (record.readUnsignedByte() < RecordType.FIRST_FOREIGN) {
       int groupId = Wire.readVarintAsInt(record);
-
-      recoveredGroups
+      LoopSlot slot = getSlot(groupId);
+      slot.recovered
           .computeIfAbsent(groupId, this::createGroupState)
           .replayRecord(position, record.readerIndex(startIndex));
     }

@@ -6,7 +6,7 @@ import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.SharedLog;
 import java.util.function.Function;
 
-/** The replicated state of one Raft group. Called only on the protocol thread. */
+/** The replicated state of one Raft group. Called only on the group's loop. */
 public interface StateMachine {
   /** Announces an entry that will probably be applied soon, so that its state can be loaded. */
   default void prefetch(byte[] operations) {}

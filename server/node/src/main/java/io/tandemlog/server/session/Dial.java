@@ -18,7 +18,7 @@ final class Dial implements ConnectionHandler {
 
   private static final int EXTENDED_TIMEOUT_FACTOR = 4;
 
-  private final SessionLayer layer;
+  private final SessionShard shard;
   private final long startNanos;
   private final PeerHandshake handshake;
   private final Outcome outcome;
@@ -28,12 +28,12 @@ final class Dial implements ConnectionHandler {
   private boolean hasErrorAnswer;
 
   /** Creates the dial and starts its timeout. The caller opens a connection with it as handler. */
-  Dial(SessionLayer layer, PeerHandshake handshake, Outcome outcome) {
-    this.layer = layer;
-    this.startNanos = layer.loop.getNanos();
+  Dial(SessionShard shard, PeerHandshake handshake, Outcome outcome) {
+    this.shard = shard;
+    this.startNanos = shard.loop.getNanos();
     this.handshake = handshake;
     this.outcome = outcome;
-    layer.loop.schedule(getTimeoutNanos(), this::checkTimeout);
+    shard.loop.schedule(getTimeoutNanos(), this::checkTimeout);
   }
 
   /** Lets the answer take longer, provided that the connection opens in time. */
@@ -66,9 +66,9 @@ final class Dial implements ConnectionHandler {
     }
     connection = opened;
     opened.setProbing(true);
-    ByteBuf output = layer.loop.getAllocator().buffer();
+    ByteBuf output = shard.loop.getAllocator().buffer();
     handshake
-        .toHello(layer.identity.clusterId(), layer.authenticator.getOwnCredential())
+        .toHello(shard.layer.identity.clusterId(), shard.layer.authenticator.getOwnCredential())
         .writeFrame(output);
     opened.write(output);
   }
@@ -78,7 +78,7 @@ final class Dial implements ConnectionHandler {
     switch (frameType) {
       case PeerFrames.ACCEPT -> {
         PeerHandshake answer = PeerHandshake.read(body);
-        PeerRefusal refusal = layer.getRules().findRefusal(answer);
+        PeerRefusal refusal = shard.layer.getRules().findRefusal(answer);
         if (answer.sourceNodeId() != handshake.targetNodeId()
             || answer.targetNodeId() != handshake.sourceNodeId()) {
           fail(Cause.REFUSED, "node " + answer.sourceNodeId() + " answered");
@@ -97,7 +97,7 @@ final class Dial implements ConnectionHandler {
       case PeerFrames.REFUSE -> {
         PeerRefusal refusal = PeerRefusal.read(body);
         hasErrorAnswer = true;
-        layer.reportRefusal(handshake.targetNodeId(), refusal);
+        shard.reportRefusal(handshake.targetNodeId(), refusal);
         fail(Cause.REFUSED, refusal.getDescription());
       }
       case FrameType.CONNECTION_ERROR -> {
@@ -119,18 +119,18 @@ final class Dial implements ConnectionHandler {
 
   @Override
   public void onClosed(String reason) {
-    boolean isLate = layer.loop.getNanos() - startNanos > MAX_REFUSAL_NANOS;
+    boolean isLate = shard.loop.getNanos() - startNanos > MAX_REFUSAL_NANOS;
     fail(isLate ? Cause.TIMED_OUT : Cause.REFUSED, reason);
   }
 
   private long getTimeoutNanos() {
-    return layer.settings.handshakeTimeout().toNanos();
+    return shard.layer.settings.handshakeTimeout().toNanos();
   }
 
   private void checkTimeout() {
     if (isTimeoutExtended && hasSentHello() && !isFinished) {
       isTimeoutExtended = false;
-      layer.loop.schedule((EXTENDED_TIMEOUT_FACTOR - 1) * getTimeoutNanos(), this::checkTimeout);
+      shard.loop.schedule((EXTENDED_TIMEOUT_FACTOR - 1) * getTimeoutNanos(), this::checkTimeout);
     } else {
       fail(Cause.TIMED_OUT, "the handshake timed out");
     }

@@ -8,21 +8,21 @@ import org.jspecify.annotations.Nullable;
 final class DirectLinkProbe implements Dial.ProbeOutcome {
   private static final long MEAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private final SessionLayer layer;
+  private final SessionShard shard;
   private final PeerHandshake handshake;
   private final Runnable onHealed;
   private @Nullable Dial dial;
   private boolean isStopped;
 
-  DirectLinkProbe(SessionLayer layer, PeerHandshake handshake, Runnable onHealed) {
-    this.layer = layer;
+  DirectLinkProbe(SessionShard shard, PeerHandshake handshake, Runnable onHealed) {
+    this.shard = shard;
     this.handshake = handshake;
     this.onHealed = onHealed;
   }
 
   void scheduleProbe() {
-    layer.loop.schedule(
-        MEAN_INTERVAL_NANOS / 2 + layer.loop.getRandom().nextLong(MEAN_INTERVAL_NANOS),
+    shard.loop.schedule(
+        MEAN_INTERVAL_NANOS / 2 + shard.loop.getRandom().nextLong(MEAN_INTERVAL_NANOS),
         this::probe);
   }
 
@@ -44,10 +44,10 @@ final class DirectLinkProbe implements Dial.ProbeOutcome {
   }
 
   private void probe() {
-    String address = layer.findAddress(handshake.targetNodeId());
+    String address = shard.findAddress(handshake.targetNodeId());
     if (!isStopped && address != null) {
-      dial = new Dial(layer, handshake, this);
-      layer.loop.connect(address, dial);
+      dial = new Dial(shard, handshake, this);
+      shard.loop.connect(address, dial);
     }
   }
 }

@@ -8,24 +8,34 @@ import io.tandemlog.server.kernel.Messenger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One lane of one link, at the receiver. It handles each message where it was read, without a copy.
+ * One lane of one link, at the receiver. It validates frames, posts their messages to the target
+ * loops, and computes the credit that those loops have freed.
  */
 final class InboundLane {
-  private final SessionLayer layer;
+  private final SessionShard shard;
   private final int nodeId;
   private final int windowBytes;
+  private final Runnable creditListener;
+
+  /** The bytes that each loop has handled and not reported. Each loop owns its own element. */
+  private final int[] unreportedBytesByLoop;
 
   /** The credit that the sender still has, counting the frames that have arrived. */
-  private int senderCreditBytes;
+  private long senderCreditBytes;
+
+  /** The posted bytes that no loop has reported as handled, counted once for each target loop. */
+  private long unhandledBytes;
 
   private @Nullable ByteBuf partialMessage;
-  private boolean isClosed;
 
-  InboundLane(SessionLayer layer, int nodeId, Lane lane) {
-    this.layer = layer;
+  /** {@code creditListener} is called when {@link #takeCredit} has something to return. */
+  InboundLane(SessionShard shard, int nodeId, Lane lane, Runnable creditListener) {
+    this.shard = shard;
     this.nodeId = nodeId;
-    windowBytes = PeerFrames.getWindowBytes(lane, layer.settings.laneWindowBytes());
-    senderCreditBytes = windowBytes;
+    this.windowBytes = PeerFrames.getWindowBytes(lane, shard.layer.settings.laneWindowBytes());
+    this.creditListener = creditListener;
+    this.unreportedBytesByLoop = new int[shard.loopCount];
+    this.senderCreditBytes = windowBytes;
   }
 
   void receiveMessages(ByteBuf body) {
@@ -33,42 +43,41 @@ final class InboundLane {
       throw new MalformedFrameException("MESSAGES frame interrupts a fragmented message");
     }
     chargeCredit(body);
-    handleMessages(body);
+    postMessages(body);
+    announceCredit();
   }
 
+  /** A fragment's credit is returned at once, because a message may exceed the window. */
   void receiveFragment(ByteBuf body) {
     chargeCredit(body);
-    int messageBytes = readMessageBytes(partialMessage == null ? body : partialMessage);
+    ByteBuf firstFragment = partialMessage == null ? body : partialMessage;
+    int messageBytes = readMessageBytes(firstFragment, firstFragment.readerIndex());
     ByteBuf message =
-        Reassembly.append(layer.loop.getAllocator(), partialMessage, body, messageBytes);
+        Reassembly.append(shard.loop.getAllocator(), partialMessage, body, messageBytes);
     partialMessage = message;
     if (body.isReadable()) {
       throw new MalformedFrameException(
           "FRAGMENT frame extends " + body.readableBytes() + " bytes past its message");
     }
     if (message.readableBytes() == messageBytes) {
-      partialMessage = null;
-      try {
-        handleMessages(message);
-      } finally {
-        message.release();
+      for (int mask = readLoopMask(message, message.readerIndex()); mask != 0; mask &= mask - 1) {
+        int loopIndex = Integer.numberOfTrailingZeros(mask);
+        addDeliveryCallback(
+            shard.sorter.shareMessage(loopIndex, nodeId, message), loopIndex, messageBytes);
       }
+      releasePartialMessage();
     }
+    announceCredit();
   }
 
-  boolean hasReturnableCredit() {
-    return windowBytes - senderCreditBytes >= windowBytes / 4;
-  }
-
+  /** Returns the credit to send now, or 0. */
   int takeCredit() {
-    int creditBytes = windowBytes - senderCreditBytes;
-    senderCreditBytes = windowBytes;
+    int creditBytes = computeReturnableCredit();
+    senderCreditBytes += creditBytes;
     return creditBytes;
   }
 
-  /** Drops the rest of the current frame too, because a handler can end the link. */
-  void close() {
-    isClosed = true;
+  void releasePartialMessage() {
     if (partialMessage != null) {
       partialMessage.release();
       partialMessage = null;
@@ -86,32 +95,77 @@ final class InboundLane {
     senderCreditBytes -= body.readableBytes();
   }
 
-  private void handleMessages(ByteBuf messages) {
-    // A reset must precede the messages that were sent after the loss.
-    layer.runEvents();
-    try {
-      while (!isClosed && messages.isReadable()) {
-        int messageBytes = readMessageBytes(messages);
-        if (messageBytes > messages.readableBytes()) {
-          throw new MalformedFrameException(
-              "message of " + messageBytes + " bytes extends past its frame");
-        }
-        layer.handlers.handleNextMessage(nodeId, messages);
-      }
-    } finally {
-      layer.handlers.endBatch();
+  private int computeReturnableCredit() {
+    long creditBytes = windowBytes - unhandledBytes - senderCreditBytes;
+    return creditBytes >= windowBytes / 4 ? (int) creditBytes : 0;
+  }
+
+  private void announceCredit() {
+    if (computeReturnableCredit() > 0) {
+      creditListener.run();
     }
   }
 
-  private static int readMessageBytes(ByteBuf messages) {
-    if (!messages.isReadable(PeerFrames.MESSAGE_HEADER_BYTES)) {
+  private void postMessages(ByteBuf messages) {
+    int[] bytesByLoop = new int[shard.loopCount];
+    @Nullable InboundBatch[] lastBatchByLoop = new InboundBatch[shard.loopCount];
+    for (int index = messages.readerIndex(); index < messages.writerIndex(); ) {
+      int messageBytes = readMessageBytes(messages, index);
+      if (messageBytes > messages.writerIndex() - index) {
+        throw new MalformedFrameException(
+            "message of " + messageBytes + " bytes extends past its frame");
+      }
+      for (int mask = readLoopMask(messages, index); mask != 0; mask &= mask - 1) {
+        int loopIndex = Integer.numberOfTrailingZeros(mask);
+        lastBatchByLoop[loopIndex] = shard.sorter.copyMessage(loopIndex, nodeId, messages, index);
+        bytesByLoop[loopIndex] += messageBytes;
+      }
+      index += messageBytes;
+    }
+    for (int loopIndex = 0; loopIndex < bytesByLoop.length; loopIndex++) {
+      InboundBatch batch = lastBatchByLoop[loopIndex];
+      if (batch != null) {
+        addDeliveryCallback(batch, loopIndex, bytesByLoop[loopIndex]);
+      }
+    }
+  }
+
+  private int readLoopMask(ByteBuf messages, int index) {
+    return PeerFrames.getLoopMask(
+        messages.getInt(index + PeerFrames.MESSAGE_TARGET_OFFSET), shard.loopCount);
+  }
+
+  private void addDeliveryCallback(InboundBatch batch, int loopIndex, int bytes) {
+    unhandledBytes += bytes;
+    batch.addDeliveryCallback(() -> reportFromTargetLoop(loopIndex, bytes));
+  }
+
+  private static int readMessageBytes(ByteBuf messages, int index) {
+    if (messages.writerIndex() - index < PeerFrames.MESSAGE_HEADER_BYTES) {
       throw new MalformedFrameException("frame ends inside a message header");
     }
-    long bodyBytes = messages.getUnsignedInt(messages.readerIndex());
+    long bodyBytes = messages.getUnsignedInt(index);
     if (bodyBytes > Messenger.MAX_MESSAGE_BYTES) {
       throw new MalformedFrameException(
           "message body has " + bodyBytes + " bytes, the limit is " + Messenger.MAX_MESSAGE_BYTES);
     }
-    return PeerFrames.MESSAGE_HEADER_BYTES + (int) bodyBytes;
+    return PeerFrames.getMessageBytes(messages, index);
+  }
+
+  private void reportFromTargetLoop(int loopIndex, int bytes) {
+    SessionShard target = shard.layer.getShard(loopIndex);
+    int handledBytes = unreportedBytesByLoop[loopIndex] + bytes;
+    // All loops together withhold under a quarter of the window, so the sender cannot deadlock.
+    if (handledBytes < windowBytes / (4 * shard.loopCount)) {
+      unreportedBytesByLoop[loopIndex] = handledBytes;
+      return;
+    }
+    unreportedBytesByLoop[loopIndex] = 0;
+    target.mailboxes.post(
+        shard.loop.getIndex(),
+        () -> {
+          unhandledBytes -= handledBytes;
+          announceCredit();
+        });
   }
 }

@@ -1,8 +1,8 @@
 package io.tandemlog.server.session;
 
-/** Receives the state of this node's sessions. */
+/** Receives the state of this node's sessions, on loop 0. */
 public interface LinkListener {
-  /** A session was established. It precedes the session's messages. */
+  /** A session was established. It precedes the session's messages to loop 0. */
   default void onConnected(int nodeId, String advertisedAddress) {}
 
   /** An established session ended, or a direct dial failed. Failed dials repeat this. */

@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
-/** The state of all of a node's sessions, as the listeners have been told it. */
+/** The state of all of a node's sessions, as known to loop 0, which owns it. */
 final class LinkTable {
   private final Int2ObjectOpenHashMap<LinkState> statesByNode = new Int2ObjectOpenHashMap<>();
   private final IntArrayList directNodeIds = new IntArrayList();

@@ -1,47 +1,125 @@
 package io.tandemlog.server.session;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
-import io.tandemlog.server.kernel.Lane;
-import io.tandemlog.server.kernel.LoopScheduler;
-import io.tandemlog.server.kernel.Phase;
+import io.tandemlog.protocol.Wire;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** A node's messages to itself. They are encoded like any other, and are never lost. */
+/** One loop's messages to its own node, which it writes straight into the receivers' batches. */
 final class LocalMessages {
-  private final SessionLayer layer;
-  private final Outbox[] outboxes = new Outbox[PeerFrames.LANE_COUNT];
-  private final LoopScheduler.Task deliveryTask;
+  private final SessionShard shard;
+  private final LoopMessenger messenger;
+  private final int localNodeId;
+  private final Destination[] destinations;
+  private int messageType;
+  private int target;
+  private int startIndex;
 
-  LocalMessages(SessionLayer layer) {
-    this.layer = layer;
-    Arrays.setAll(
-        outboxes, index -> new Outbox(layer, layer.identity.nodeId(), PeerFrames.LANES.get(index)));
-    deliveryTask =
-        layer.loop.getScheduler().createTask(Phase.LOCAL_MESSAGES, this::deliverMessages);
-  }
+  /** The batches for one loop, and what they have added to the budget for records. */
+  private final class Destination {
+    final int loopIndex;
+    final BatchSizer sizer = new BatchSizer();
+    final List<InboundBatch> fullBatches = new ArrayList<>();
+    final int[] bytesByLane = new int[PeerFrames.LANE_COUNT];
+    @Nullable InboundBatch openBatch;
 
-  Outbox getOutbox(Lane lane) {
-    return outboxes[PeerFrames.getIndex(lane)];
-  }
+    Destination(int loopIndex) {
+      this.loopIndex = loopIndex;
+    }
 
-  void onEnqueued() {
-    deliveryTask.markReady();
-  }
+    InboundBatch prepareBatch() {
+      InboundBatch batch = openBatch;
+      if (batch == null || !sizer.hasCapacity(batch.bodies)) {
+        closeBatch();
+        batch =
+            new InboundBatch(
+                shard.layer.getShard(loopIndex).handlers,
+                shard.loop.getAllocator().buffer(sizer.estimateBatchBytes()));
+        openBatch = batch;
+      }
+      return batch;
+    }
 
-  /** The messages that these cause in the same lane wait for the next run. */
-  private void deliverMessages() {
-    for (Outbox outbox : outboxes) {
-      for (long remainingBytes = outbox.getQueuedBytes(); remainingBytes > 0; ) {
-        ByteBuf messages = outbox.getFirstBuffer();
-        int byteCount = messages.readableBytes();
-        while (messages.isReadable()) {
-          layer.handlers.handleNextMessage(outbox.nodeId, messages);
+    void closeBatch() {
+      InboundBatch batch = openBatch;
+      if (batch == null) {
+        return;
+      }
+      openBatch = null;
+      fullBatches.add(batch);
+      for (int laneIndex = 0; laneIndex < bytesByLane.length; laneIndex++) {
+        int bytes = bytesByLane[laneIndex];
+        if (bytes > 0) {
+          Outbox outbox = messenger.getOutbox(localNodeId, PeerFrames.LANES.get(laneIndex));
+          batch.addDeliveryCallback(() -> messenger.recordDelivered(outbox, bytes));
+          bytesByLane[laneIndex] = 0;
         }
-        layer.handlers.endBatch();
-        messages.clear();
-        outbox.recordRead(byteCount);
-        remainingBytes -= byteCount;
       }
     }
+  }
+
+  LocalMessages(SessionShard shard, LoopMessenger messenger) {
+    this.shard = shard;
+    this.messenger = messenger;
+    localNodeId = shard.layer.identity.nodeId();
+    destinations = new Destination[shard.loopCount];
+    Arrays.setAll(destinations, Destination::new);
+  }
+
+  /** Starts a message, and returns the buffer to append its body to. */
+  ByteBuf beginMessage(int newMessageType, int newTarget) {
+    messageType = newMessageType;
+    target = newTarget;
+    ByteBuf bodies = getFirstDestination().prepareBatch().bodies;
+    startIndex = bodies.writerIndex();
+    return bodies;
+  }
+
+  /** Completes the message in {@code bodies}, and copies it if it addresses further loops. */
+  void endMessage(ByteBuf bodies, Outbox outbox) {
+    int bodyBytes = bodies.writerIndex() - startIndex;
+    Destination first = getFirstDestination();
+    for (int mask = getLoopMask(); mask != 0; mask &= mask - 1) {
+      Destination destination = destinations[Integer.numberOfTrailingZeros(mask)];
+      boolean isFirst = destination.loopIndex == first.loopIndex;
+      InboundBatch batch = isFirst ? requireNonNull(first.openBatch) : destination.prepareBatch();
+      if (!isFirst) {
+        Wire.reserveBytes(batch.bodies, bodyBytes).writeBytes(bodies, startIndex, bodyBytes);
+      }
+      batch.addMessage(localNodeId, messageType, target, batch.bodies.writerIndex() - bodyBytes);
+      destination.sizer.recordMessage(bodyBytes);
+      if (outbox.carriesRecords()) {
+        int chargedBytes = PeerFrames.MESSAGE_HEADER_BYTES + bodyBytes;
+        messenger.recordUndelivered(outbox, chargedBytes);
+        destination.bytesByLane[PeerFrames.getIndex(outbox.lane)] += chargedBytes;
+      }
+    }
+  }
+
+  void postBatches() {
+    for (Destination destination : destinations) {
+      if (destination.openBatch != null) {
+        destination.closeBatch();
+        destination.sizer.endIteration();
+        for (InboundBatch batch : destination.fullBatches) {
+          shard.mailboxes.post(destination.loopIndex, batch);
+        }
+        destination.fullBatches.clear();
+      }
+    }
+  }
+
+  private int getLoopMask() {
+    return PeerFrames.getLoopMask(target, destinations.length);
+  }
+
+  /** A message that addresses no loop is written to the last one's batch, and never listed. */
+  private Destination getFirstDestination() {
+    return destinations[
+        Math.min(Integer.numberOfTrailingZeros(getLoopMask()), destinations.length - 1)];
   }
 }

@@ -2,11 +2,13 @@ package io.tandemlog.server.session;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.MalformedFrameException;
+import io.tandemlog.server.kernel.CacheWarmer;
 import io.tandemlog.server.kernel.Decoder;
 import io.tandemlog.server.kernel.MalformedMessageException;
 import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Messenger;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -14,20 +16,20 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Decodes messages, and passes them to their handlers. */
+/** Decodes one loop's messages, and passes them to their handlers. */
 final class MessageHandlers {
   private static final Logger LOGGER = LoggerFactory.getLogger(MessageHandlers.class);
 
-  private static final int NO_BATCH = -1;
-
-  private final SessionLayer layer;
+  final CacheWarmer cacheWarmer = new CacheWarmer();
+  private final SessionShard shard;
   private final @Nullable Registration<?>[] registrations =
       new Registration<?>[MessageId.CODE_COUNT];
+  private final Messenger.@Nullable Warmer[] warmers = new Messenger.Warmer[MessageId.CODE_COUNT];
+
+  /** A rejected message is a lost one, so its sender's later ones are dropped until the reset. */
+  private final IntOpenHashSet rejectedNodeIds = new IntOpenHashSet();
 
   private boolean isRegistrationComplete;
-
-  /** The type of the messages that were handled since the last {@link #endBatch}. */
-  private int batchCode = NO_BATCH;
 
   private record Registration<M>(
       MessageType<M> type, Decoder<M> decoder, Messenger.Handler<M> handler, boolean isLocal) {
@@ -36,8 +38,8 @@ final class MessageHandlers {
     }
   }
 
-  MessageHandlers(SessionLayer layer) {
-    this.layer = layer;
+  MessageHandlers(SessionShard shard) {
+    this.shard = shard;
   }
 
   <M> void register(MessageType<M> type, Messenger.Handler<M> handler) {
@@ -51,11 +53,13 @@ final class MessageHandlers {
   }
 
   void completeRegistration() {
-
+    int loopIndex = shard.loop.getIndex();
     List<MessageId> missingIds =
-        Arrays.stream(MessageId.values()).filter(id -> findType(id) == null).toList();
+        Arrays.stream(MessageId.values())
+            .filter(id -> id.isHandledOnLoop(loopIndex) && findType(id) == null)
+            .toList();
     if (!missingIds.isEmpty()) {
-      throw new IllegalStateException("no handler is registered for " + missingIds);
+      throw new IllegalStateException("loop " + loopIndex + " has no handler for " + missingIds);
     }
     isRegistrationComplete = true;
   }
@@ -65,60 +69,46 @@ final class MessageHandlers {
     return registration == null ? null : registration.type;
   }
 
-  /**
-   * Consumes one whole message from {@code messages}. The caller calls {@link #endBatch} after the
-   * last.
-   *
-   * @throws MalformedFrameException if a peer's message cannot be decoded
-   */
-  void handleNextMessage(int sourceNodeId, ByteBuf messages) {
-    int startIndex = messages.readerIndex();
-    int endIndex = startIndex + PeerFrames.getMessageBytes(messages, startIndex);
-    int limitIndex = messages.writerIndex();
-    int code = messages.getUnsignedByte(startIndex + PeerFrames.MESSAGE_TYPE_OFFSET);
-    int target = messages.getInt(startIndex + PeerFrames.MESSAGE_TARGET_OFFSET);
-    if (code != batchCode) {
-      endBatch();
-      batchCode = code;
+  void registerWarmer(int code, Messenger.Warmer warmer) {
+    warmers[code] = warmer;
+  }
+
+  void warmMessage(int code, int target, ByteBuf body) {
+    Messenger.Warmer warmer = warmers[code];
+    if (warmer != null) {
+      try {
+        warmer.warmMessage(target, body, cacheWarmer);
+      } catch (MalformedFrameException | IndexOutOfBoundsException _) {
+        // The decoder rejects this message after the earlier ones have been handled.
+      }
     }
-    messages.setIndex(startIndex + PeerFrames.MESSAGE_HEADER_BYTES, endIndex);
+  }
+
+  void handleMessage(int code, int sourceNodeId, int target, ByteBuf body) {
+    if (!rejectedNodeIds.isEmpty() && rejectedNodeIds.contains(sourceNodeId)) {
+      return;
+    }
     Registration<?> registration = registrations[code];
     try {
       if (registration != null && (!registration.isLocal || isLocalNode(sourceNodeId))) {
-        registration.handleMessage(sourceNodeId, target, messages);
+        registration.handleMessage(sourceNodeId, target, body);
       } else if (registration == null && !isRegistrationComplete) {
         // Peers send to a starting node before it has opened its replicas.
-        layer.counters.increment("session.message_without_handler");
+        shard.counters.increment("session.message_without_handler");
       } else {
-        throw new MalformedMessageException("this type is not accepted from that node");
+        throw new MalformedMessageException(
+            "loop " + shard.loop.getIndex() + " does not accept this type from that node");
       }
     } catch (MalformedMessageException e) {
-      throw createRejection(code, sourceNodeId, e);
-    } catch (MalformedFrameException e) {
-      throw createDefect(code, e);
-    }
-    messages.setIndex(endIndex, limitIndex);
-  }
-
-  void endBatch() {
-    Registration<?> registration = batchCode == NO_BATCH ? null : registrations[batchCode];
-    batchCode = NO_BATCH;
-    if (registration != null) {
-      try {
-        registration.handler.onBatchEnd();
-      } catch (MalformedFrameException e) {
-        throw createDefect(registration.type.getId().getCode(), e);
-      }
+      rejectMessage(code, sourceNodeId, e);
     }
   }
 
-  /** The message was decoded, so the transport must not take {@code cause} for bad input. */
-  private static RuntimeException createDefect(int code, MalformedFrameException cause) {
-    return new IllegalStateException("the handler of message type " + code + " failed", cause);
+  void onPeerReset(int nodeId) {
+    rejectedNodeIds.remove(nodeId);
   }
 
-  private RuntimeException createRejection(
-      int code, int sourceNodeId, MalformedMessageException cause) {
+  private void rejectMessage(int code, int sourceNodeId, MalformedMessageException cause) {
     String reason =
         "message of type %d (%s) from node %d is malformed: %s"
             .formatted(
@@ -127,13 +117,15 @@ final class MessageHandlers {
                 sourceNodeId,
                 cause.getMessage());
     if (isLocalNode(sourceNodeId)) {
-      return new IllegalStateException(reason, cause);
+      throw new IllegalStateException(reason, cause);
     }
     LOGGER.warn("Ending a session: {}", reason);
-    return new MalformedFrameException(reason);
+    shard.counters.increment("session.malformed_frame");
+    rejectedNodeIds.add(sourceNodeId);
+    shard.layer.closeSession(sourceNodeId, reason);
   }
 
   private boolean isLocalNode(int nodeId) {
-    return nodeId == layer.identity.nodeId();
+    return nodeId == shard.layer.identity.nodeId();
   }
 }

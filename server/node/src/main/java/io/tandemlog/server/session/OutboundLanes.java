@@ -1,7 +1,8 @@
 package io.tandemlog.server.session;
 
 import io.netty.buffer.ByteBuf;
-import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.session.Outbox.Batch;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 
 /** A session's unsent messages. It cuts them into frames, and shares the link by lane weight. */
@@ -9,31 +10,38 @@ final class OutboundLanes {
   /** The cost of a byte in each lane: backlogged lanes share the link 16 : 8 : 4 : 1. */
   private static final int[] BYTE_COSTS = {1, 2, 4, 16};
 
+  /** What a queued batch is charged for its objects and its unused capacity. */
+  private static final int BATCH_OVERHEAD_BYTES = 512;
+
+  private final SessionShard shard;
   private final LaneQueue[] queues = new LaneQueue[PeerFrames.LANE_COUNT];
   private long virtualTime;
+  private long queuedBytes;
 
-  OutboundLanes(SessionLayer layer, int nodeId) {
-    Arrays.setAll(
-        queues,
-        index -> new LaneQueue(index, new Outbox(layer, nodeId, PeerFrames.LANES.get(index))));
+  OutboundLanes(SessionShard shard) {
+    this.shard = shard;
+    Arrays.setAll(queues, LaneQueue::new);
   }
 
   long getQueuedBytes() {
-    long queuedBytes = 0;
-    for (LaneQueue queue : queues) {
-      queuedBytes += queue.outbox.getQueuedBytes();
-    }
     return queuedBytes;
   }
 
-  Outbox getOutbox(Lane lane) {
-    return queues[PeerFrames.getIndex(lane)].outbox;
+  /** Queues {@code batch}, and returns false if its lane now exceeds the hard limit. */
+  boolean add(Batch batch) {
+    LaneQueue queue = queues[PeerFrames.getIndex(batch.outbox.lane)];
+    queue.batches.add(batch);
+    queue.queuedBytes += batch.messages.readableBytes();
+    queuedBytes += batch.messages.readableBytes();
+    long overheadBytes = (long) queue.batches.size() * BATCH_OVERHEAD_BYTES;
+    return queue.queuedBytes + overheadBytes <= shard.layer.settings.hardLimitBytes();
   }
 
   /** Sets the credit of a new link from the receiver's {@code laneWindowBytes}. */
   void resetCredit(int laneWindowBytes) {
     for (LaneQueue queue : queues) {
-      queue.creditBytes = PeerFrames.getWindowBytes(queue.outbox.lane, laneWindowBytes);
+      queue.creditBytes =
+          PeerFrames.getWindowBytes(PeerFrames.LANES.get(queue.index), laneWindowBytes);
     }
   }
 
@@ -45,7 +53,7 @@ final class OutboundLanes {
   boolean writeNextFrame(FrameOutput output) {
     LaneQueue selected = null;
     for (LaneQueue queue : queues) {
-      if (queue.outbox.getQueuedBytes() > 0 && queue.creditBytes >= PeerFrames.MAX_BODY_BYTES) {
+      if (!queue.batches.isEmpty() && queue.creditBytes >= PeerFrames.MAX_BODY_BYTES) {
         // A lane does not accumulate a share while it has nothing to send.
         queue.startTime = Math.max(queue.startTime, virtualTime);
         if (selected == null || queue.startTime < selected.startTime) {
@@ -63,13 +71,20 @@ final class OutboundLanes {
 
   void dropAll() {
     for (LaneQueue queue : queues) {
-      queue.outbox.dropMessages();
+      for (Batch batch : queue.batches) {
+        shard.reportDequeued(batch.outbox, batch.messages.readableBytes());
+        batch.messages.release();
+      }
+      queue.batches.clear();
+      queue.queuedBytes = 0;
       queue.remainingFragmentBytes = 0;
     }
+    queuedBytes = 0;
   }
 
   private int writeFrame(LaneQueue queue, FrameOutput output) {
-    ByteBuf messages = queue.outbox.getFirstBuffer();
+    Batch batch = queue.batches.element();
+    ByteBuf messages = batch.messages;
     int bodyBytes = queue.remainingFragmentBytes > 0 ? 0 : measureWholeMessages(messages);
     if (bodyBytes > 0) {
       output.writeFrame(PeerFrames.MESSAGES + queue.index, messages, bodyBytes);
@@ -81,8 +96,13 @@ final class OutboundLanes {
       queue.remainingFragmentBytes -= bodyBytes;
       output.writeFrame(PeerFrames.FRAGMENT + queue.index, messages, bodyBytes);
     }
+    if (!messages.isReadable()) {
+      queue.batches.remove().messages.release();
+    }
     queue.creditBytes -= bodyBytes;
-    queue.outbox.recordRead(bodyBytes);
+    queue.queuedBytes -= bodyBytes;
+    queuedBytes -= bodyBytes;
+    shard.reportDequeued(batch.outbox, bodyBytes);
     return bodyBytes;
   }
 
@@ -105,7 +125,8 @@ final class OutboundLanes {
 
   private static final class LaneQueue {
     final int index;
-    final Outbox outbox;
+    final ArrayDeque<Batch> batches = new ArrayDeque<>(1);
+    long queuedBytes;
     long creditBytes;
 
     /** The virtual time at which the lane's next frame is due. */
@@ -113,8 +134,7 @@ final class OutboundLanes {
 
     int remainingFragmentBytes;
 
-    LaneQueue(int index, Outbox outbox) {
-      this.outbox = outbox;
+    LaneQueue(int index) {
       this.index = index;
     }
   }

@@ -1,99 +1,60 @@
 package io.tandemlog.server.session;
 
-import static java.util.Objects.requireNonNull;
-
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.server.kernel.Lane;
-import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
-/** The queued messages of one lane to one node. Senders encode them straight into its buffers. */
+/** One loop's output to one lane of one node. The sending loop owns it, except where noted. */
 final class Outbox {
+
+  final int loopIndex;
   final int nodeId;
   final Lane lane;
 
-  private final SessionLayer layer;
-  private final BatchSizer sizer = new BatchSizer();
-  private final ArrayDeque<ByteBuf> buffers = new ArrayDeque<>(1);
+  /** Counts only if {@link #carriesRecords}. Unlike {@code unsentBytes}, it does not lag. */
+  final UndeliveredBytes undelivered = new UndeliveredBytes();
 
-  /**
-   * The last buffer, until a reader has seen it. Growing it would then free what a socket reads.
-   */
-  private @Nullable ByteBuf openBuffer;
+  /** The batch that this iteration appends to. */
+  @Nullable Batch openBatch;
 
-  private long queuedBytes;
-  private boolean isAwaitingDrain;
+  /** The bytes that the session has not yet reported as sent or dropped. */
+  long unsentBytes;
 
-  Outbox(SessionLayer layer, int nodeId, Lane lane) {
-    this.layer = layer;
+  boolean isAwaitingDrain;
+
+  /** The bytes sent or dropped and not yet reported. The session's loop owns this field. */
+  long unreportedBytes;
+
+  final BatchSizer sizer = new BatchSizer();
+
+  Outbox(int loopIndex, int nodeId, Lane lane) {
+    this.loopIndex = loopIndex;
     this.nodeId = nodeId;
     this.lane = lane;
   }
 
-  long getQueuedBytes() {
-    return queuedBytes;
+  boolean carriesRecords() {
+    return lane == Lane.DELIVERY || lane == Lane.BULK;
   }
 
-  boolean isCongested() {
-    isAwaitingDrain |= queuedBytes > layer.settings.softLimitBytes();
-    return isAwaitingDrain;
-  }
-
-  /** Returns the buffer to append the next message to. */
-  ByteBuf beginMessage() {
-    ByteBuf buffer = openBuffer;
-    if (buffer == null || !sizer.hasCapacity(buffer)) {
-      buffer = layer.loop.getAllocator().buffer(sizer.estimateBatchBytes());
-      buffers.add(buffer);
-      openBuffer = buffer;
-    }
-    return buffer;
-  }
-
-  void endMessage(int messageBytes) {
-    sizer.recordMessage(messageBytes);
-    addQueuedBytes(messageBytes);
-  }
-
-  void cancelMessage(int startIndex) {
-    if (!requireNonNull(openBuffer).writerIndex(startIndex).isReadable()) {
-      buffers.removeLast().release();
-      openBuffer = null;
+  void endIteration() {
+    if (openBatch != null) {
+      openBatch = null;
+      sizer.endIteration();
     }
   }
 
-  /** Returns the oldest bytes. The caller reads some, and then calls {@link #recordRead}. */
-  ByteBuf getFirstBuffer() {
-    if (openBuffer != null && buffers.size() == 1) {
-      openBuffer = null;
-      sizer.endBatch();
-    }
-    return buffers.element();
-  }
+  /** Consecutive messages of one outbox. The batch is handed over whole, with its buffer. */
+  static final class Batch {
+    final Outbox outbox;
+    final ByteBuf messages;
 
-  void recordRead(int byteCount) {
-    if (!buffers.element().isReadable()) {
-      buffers.remove().release();
-    }
-    addQueuedBytes(-byteCount);
-    if (isAwaitingDrain && queuedBytes <= layer.settings.softLimitBytes() / 2) {
-      isAwaitingDrain = false;
-      layer.messenger.postDrained(nodeId, lane);
-    }
-  }
+    /** That of the most urgent message. */
+    Urgency urgency = Urgency.NORMAL;
 
-  void dropMessages() {
-    while (!buffers.isEmpty()) {
-      int byteCount = getFirstBuffer().readableBytes();
-      getFirstBuffer().skipBytes(byteCount);
-      recordRead(byteCount);
-    }
-  }
-
-  private void addQueuedBytes(int byteCount) {
-    queuedBytes += byteCount;
-    if (lane.compareTo(Lane.DELIVERY) >= 0) {
-      layer.messenger.addQueuedRecordBytes(byteCount);
+    Batch(Outbox outbox, ByteBuf messages) {
+      this.outbox = outbox;
+      this.messages = messages;
     }
   }
 }

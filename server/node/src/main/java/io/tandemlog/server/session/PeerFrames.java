@@ -8,6 +8,7 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.FrameSplitter;
 import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.MessageTargets;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -65,6 +66,13 @@ public final class PeerFrames {
   /** Returns the size, header included, of the message that starts at {@code index}. */
   static int getMessageBytes(ByteBuf messages, int index) {
     return MESSAGE_HEADER_BYTES + messages.getInt(index);
+  }
+
+  /** Returns the loops, out of {@code loopCount}, that {@code target} addresses. */
+  static int getLoopMask(int target, int loopCount) {
+    return target < 0
+        ? target & (-1 >>> (Integer.SIZE - loopCount))
+        : 1 << MessageTargets.getLoopIndex(target, loopCount);
   }
 
   /** Returns a lane's initial credit, given the receiver's {@code laneWindowBytes} setting. */

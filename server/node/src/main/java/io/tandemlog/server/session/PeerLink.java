@@ -6,9 +6,6 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.server.kernel.ClusterTime;
-import io.tandemlog.server.kernel.LoopScheduler;
-import io.tandemlog.server.kernel.Pace;
-import io.tandemlog.server.kernel.Phase;
 import io.tandemlog.server.session.LinkListener.Cause;
 import java.util.Arrays;
 
@@ -23,14 +20,20 @@ final class PeerLink implements ConnectionHandler {
   /** The receiver of any frame has a cluster time at most this far below its sender's. */
   private static final long TIME_RESOLUTION_MICROS = ClusterTime.MAX_TIMESTAMP_LEAD_MICROS / 2;
 
-  private final SessionLayer layer;
+  private static final long NOT_HELD = Long.MAX_VALUE;
+
+  private final SessionShard shard;
   private final PeerSession session;
   private final OutboundLanes outbound;
   private final Connection connection;
   private final FrameOutput output;
   private final InboundLane[] inbound = new InboundLane[PeerFrames.LANE_COUNT];
   private final SilenceDetector silenceDetector;
-  private final LoopScheduler.Task flushTask;
+  private final Runnable flushTask = this::flush;
+  private final Runnable endHoldTask = this::endHold;
+  private boolean isFlushDeferred;
+  private long holdEndNanos = NOT_HELD;
+  private long lastWriteNanos = Long.MIN_VALUE / 2;
   private long sentClusterMicros;
   private boolean isPingDue;
   private boolean isPongDue;
@@ -40,32 +43,35 @@ final class PeerLink implements ConnectionHandler {
   private long challengingStartId;
   private long unansweredStartId;
 
-  PeerLink(SessionLayer layer, PeerSession session, Connection connection) {
-    this.layer = layer;
+  PeerLink(SessionShard shard, PeerSession session, Connection connection) {
+    this.shard = shard;
     this.session = session;
     this.outbound = session.outbound;
     this.connection = connection;
-    this.output = new FrameOutput(connection, layer.loop.getAllocator());
+    this.output = new FrameOutput(connection, shard.loop.getAllocator());
     this.silenceDetector =
         new SilenceDetector(
-            layer.loop,
-            layer.settings,
+            shard.loop,
+            shard.layer.settings,
             this::sendPing,
             () ->
                 fail(
                     Cause.TIMED_OUT,
-                    "no answer within " + layer.settings.silenceTimeout().toMillis() + " ms"));
-    flushTask = layer.loop.getScheduler().createTask(Phase.FLUSH, this::flush);
+                    "no answer within "
+                        + shard.layer.settings.silenceTimeout().toMillis()
+                        + " ms"));
+    Runnable creditListener = this::requestFlush;
     Arrays.setAll(
-        inbound, index -> new InboundLane(layer, session.nodeId, PeerFrames.LANES.get(index)));
+        inbound,
+        index ->
+            new InboundLane(shard, session.nodeId, PeerFrames.LANES.get(index), creditListener));
   }
 
   void start() {
     connection.setHandler(this);
     connection.setMaxOutputBytes(MAX_OUTPUT_BYTES);
-    connection.setMaxInputBytes(layer.settings.laneWindowBytes());
     silenceDetector.start();
-    flushTask.markReady();
+    requestFlush();
   }
 
   boolean isRelayed() {
@@ -76,16 +82,33 @@ final class PeerLink implements ConnectionHandler {
     return silenceDetector;
   }
 
-  void onEnqueued(Outbox outbox, Pace pace) {
-    silenceDetector.recordSend(layer.getSessionCount());
-    flushTask.markReady(outbox.getQueuedBytes() < MAX_HELD_BYTES ? pace : Pace.IMMEDIATE);
+  void onEnqueued(Urgency urgency) {
+    silenceDetector.recordSend(shard.estimateNodeSessionCount());
+    if (isFlushDeferred) {
+      return;
+    }
+    long nowNanos = shard.loop.getNanos();
+    long writeNanos = shard.holdPolicy.computeWriteNanos(urgency, lastWriteNanos);
+    if (writeNanos <= nowNanos || outbound.getQueuedBytes() >= MAX_HELD_BYTES) {
+      requestFlush();
+    } else if (writeNanos < holdEndNanos) {
+      holdEndNanos = writeNanos;
+      shard.loop.schedule(writeNanos - nowNanos, endHoldTask);
+    }
+  }
+
+  /** Timers cannot be cancelled, so this one may belong to a hold that a write has ended. */
+  private void endHold() {
+    if (holdEndNanos <= shard.loop.getNanos()) {
+      requestFlush();
+    }
   }
 
   void close() {
     isClosed = true;
     silenceDetector.stop();
     for (InboundLane lane : inbound) {
-      lane.close();
+      lane.releasePartialMessage();
     }
     connection.close();
   }
@@ -98,20 +121,22 @@ final class PeerLink implements ConnectionHandler {
   @Override
   public void onFrame(int frameType, ByteBuf body) {
     silenceDetector.recordReceive();
-    if (frameType >= PeerFrames.MESSAGES && frameType < PeerFrames.CREDIT) {
-      receiveLaneFrame(frameType, body);
+    if (frameType >= PeerFrames.MESSAGES && frameType < PeerFrames.FRAGMENT) {
+      inbound[frameType - PeerFrames.MESSAGES].receiveMessages(body);
+    } else if (frameType >= PeerFrames.FRAGMENT && frameType < PeerFrames.CREDIT) {
+      inbound[frameType - PeerFrames.FRAGMENT].receiveFragment(body);
     } else if (frameType == PeerFrames.CREDIT) {
       receiveCredit(Wire.readUnsignedByte(body), Wire.readInt(body));
     } else if (frameType == PeerFrames.CHALLENGE) {
       unansweredStartId = Wire.readLong(body);
-      flushTask.markReady();
+      requestFlush();
     } else if (frameType == PeerFrames.CHALLENGE_ANSWER) {
       session.onChallengeAnswered(Wire.readLong(body));
     } else if (frameType == PeerFrames.TIME) {
       receiveTime(Wire.readLong(body));
     } else if (frameType == PeerFrames.PING) {
       isPongDue = true;
-      flushTask.markReady();
+      requestFlush();
     } else if (frameType != PeerFrames.PONG) {
       throw new MalformedFrameException("frame type " + frameType + " is not valid in a session");
     }
@@ -119,13 +144,13 @@ final class PeerLink implements ConnectionHandler {
 
   @Override
   public void onMalformedFrame(String description) {
-    layer.counters.increment("session.malformed_frame");
+    shard.counters.increment("session.malformed_frame");
     fail(Cause.RESET_LOCALLY, description);
   }
 
   @Override
   public void onWritable() {
-    flushTask.markReady();
+    requestFlush();
   }
 
   @Override
@@ -139,58 +164,58 @@ final class PeerLink implements ConnectionHandler {
     }
   }
 
-  private void receiveLaneFrame(int frameType, ByteBuf body) {
-    InboundLane lane = inbound[(frameType - PeerFrames.MESSAGES) % PeerFrames.LANE_COUNT];
-    if (frameType < PeerFrames.FRAGMENT) {
-      lane.receiveMessages(body);
-    } else {
-      lane.receiveFragment(body);
-    }
-    if (lane.hasReturnableCredit()) {
-      flushTask.markReady();
-    }
-  }
-
   private void receiveCredit(int laneIndex, int bytes) {
     if (laneIndex >= PeerFrames.LANE_COUNT || bytes < 0) {
       throw new MalformedFrameException(
           "CREDIT has lane " + laneIndex + " and " + bytes + " bytes");
     }
     outbound.addCredit(laneIndex, bytes);
-    flushTask.markReady();
+    requestFlush();
   }
 
   private void receiveTime(long clusterMicros) {
     if (clusterMicros > getClusterMicros()) {
-      layer.getClusterTime().raiseTo(clusterMicros);
+      shard.layer.getClusterTime().raiseTo(clusterMicros);
     }
   }
 
   private long getClusterMicros() {
-    return layer.getClusterTime().getMicros(layer.loop.getNanos());
+    return shard.layer.getClusterTime().getMicros(shard.loop.getNanos());
   }
 
   /** {@code startId} is that of another process with the peer's node id. */
   void sendChallenge(long startId) {
     challengingStartId = startId;
     silenceDetector.probe();
-    flushTask.markReady();
+    requestFlush();
   }
 
   private void sendPing() {
     isPingDue = true;
-    flushTask.markReady();
+    requestFlush();
+  }
+
+  private void requestFlush() {
+    if (!isFlushDeferred) {
+      isFlushDeferred = true;
+      shard.loop.deferFlush(flushTask);
+    }
   }
 
   private void flush() {
-
+    isFlushDeferred = false;
+    holdEndNanos = NOT_HELD;
     if (isClosed || !connection.isWritable()) {
       return;
     }
     writeControlFrames();
-    boolean hasWritten = outbound.writeNextFrame(output);
-    while (hasWritten && connection.isWritable()) {
-      hasWritten = outbound.writeNextFrame(output);
+    if (outbound.writeNextFrame(output)) {
+      lastWriteNanos = shard.loop.getNanos();
+      shard.holdPolicy.recordWrite();
+      boolean hasWritten = true;
+      while (hasWritten && connection.isWritable()) {
+        hasWritten = outbound.writeNextFrame(output);
+      }
     }
     output.finish();
   }
@@ -218,11 +243,12 @@ final class PeerLink implements ConnectionHandler {
       unansweredStartId = 0;
     }
     for (int laneIndex = 0; laneIndex < inbound.length; laneIndex++) {
-      if (inbound[laneIndex].hasReturnableCredit()) {
+      int creditBytes = inbound[laneIndex].takeCredit();
+      if (creditBytes > 0) {
         output
             .writeHeader(PeerFrames.CREDIT, 1 + Integer.BYTES)
             .writeByte(laneIndex)
-            .writeInt(inbound[laneIndex].takeCredit());
+            .writeInt(creditBytes);
       }
     }
   }

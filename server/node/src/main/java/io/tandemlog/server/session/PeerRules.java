@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which nodes may have a session with this one. No message of any other node reaches a
- * handler. Immutable.
+ * handler. Immutable, and read on every loop.
  *
  * @param incarnationId the id that a peer must have too, or {@link #NO_INCARNATION}
  * @param nextNodeId above every node id that {@code metadataVersion} has assigned

@@ -3,8 +3,9 @@ package io.tandemlog.server.session;
 import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.protocol.transport.Connection;
-import io.tandemlog.server.kernel.Pace;
+import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.session.LinkListener.Cause;
+import io.tandemlog.server.session.Outbox.Batch;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -14,8 +15,8 @@ import org.slf4j.LoggerFactory;
  * The life cycle of the session with one node. It has a link, a dial, or neither.
  *
  * <p>Messages are lost only in {@link #reset}, or in a link that then ends with a reset on both
- * sides. A reset is posted to this node's listeners at once. It is also stated in the next
- * handshake, and both sides post another before they read the new link.
+ * sides. A reset is posted to this node's loops at once. It is also stated in the next handshake,
+ * and both sides post another before they read the new link.
  */
 final class PeerSession implements Dial.Outcome {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerSession.class);
@@ -29,7 +30,7 @@ final class PeerSession implements Dial.Outcome {
   final int nodeId;
   final OutboundLanes outbound;
 
-  private final SessionLayer layer;
+  private final SessionShard shard;
   private final RedialTimer redialTimer;
   private final long sequenceId;
   private long dialSequence;
@@ -51,12 +52,12 @@ final class PeerSession implements Dial.Outcome {
   private boolean isRelayPreferred;
   private String loggedDialFailure = "";
 
-  PeerSession(SessionLayer layer, int nodeId) {
-    this.layer = layer;
+  PeerSession(SessionShard shard, int nodeId) {
+    this.shard = shard;
     this.nodeId = nodeId;
-    this.outbound = new OutboundLanes(layer, nodeId);
-    this.redialTimer = new RedialTimer(layer.loop, this::startDial);
-    this.sequenceId = layer.loop.getRandom().nextLong();
+    this.outbound = new OutboundLanes(shard);
+    this.redialTimer = new RedialTimer(shard.loop, this::startDial);
+    this.sequenceId = shard.loop.getRandom().nextLong();
   }
 
   /** Returns whether the direct link is up, or has not failed yet. */
@@ -64,16 +65,15 @@ final class PeerSession implements Dial.Outcome {
     return link == null ? !hasLostMessages : !link.isRelayed();
   }
 
-  void onEnqueued(Outbox outbox, Pace pace) {
-    if (layer.isClosed()) {
-      outbound.dropAll();
-    } else if (outbox.getQueuedBytes() > layer.settings.hardLimitBytes()) {
-      layer.counters.increment("session.hard_limit");
+  void enqueue(Batch batch) {
+    Lane lane = batch.outbox.lane;
+    if (!outbound.add(batch)) {
+      shard.counters.increment("session.hard_limit");
       reset(
           Cause.RESET_LOCALLY,
-          "lane " + outbox.lane + " exceeds " + layer.settings.hardLimitBytes() + " unsent bytes");
+          "lane " + lane + " exceeds " + shard.layer.settings.hardLimitBytes() + " unsent bytes");
     } else if (link != null) {
-      link.onEnqueued(outbox, pace);
+      link.onEnqueued(batch.urgency);
     } else {
       scheduleDial();
     }
@@ -106,7 +106,7 @@ final class PeerSession implements Dial.Outcome {
             && hello.dialSequence() <= peer.dialSequence();
     // When both sides have sent HELLO, the lower node id's connection is kept.
     boolean isOwnDialPreferred =
-        dial != null && dial.hasSentHello() && layer.identity.nodeId() < nodeId;
+        dial != null && dial.hasSentHello() && shard.layer.identity.nodeId() < nodeId;
     if (hello.dialSequence() == PeerHandshake.PROBE || isStale || isOwnDialPreferred) {
       declineDial(connection);
       return;
@@ -115,7 +115,7 @@ final class PeerSession implements Dial.Outcome {
     if (link != null && startId != requireNonNull(peer).origin().startId()) {
       // After a reboot the old link fails its challenge, and the next dial is accepted.
       if (startId == duplicateStartId) {
-        layer.refusePeer(connection, PeerRefusal.DUPLICATE);
+        shard.refusePeer(connection, PeerRefusal.DUPLICATE);
       } else {
         link.sendChallenge(startId);
         declineDial(connection);
@@ -123,13 +123,13 @@ final class PeerSession implements Dial.Outcome {
       return;
     }
     if (link != null) {
-      layer.counters.increment("session.link_replaced");
+      shard.counters.increment("session.link_replaced");
       reset(Cause.CLOSED, "the peer opened a new connection");
     }
     cancelDial();
     PeerFrames.send(
         connection,
-        layer.loop.getAllocator(),
+        shard.loop.getAllocator(),
         PeerFrames.ACCEPT,
         createHandshake(dialSequence)::write);
     establishLink(connection, hello);
@@ -144,7 +144,8 @@ final class PeerSession implements Dial.Outcome {
   }
 
   void onRulesChanged(boolean isNewIncarnation) {
-    PeerRefusal refusal = link == null ? null : layer.getRules().findRefusal(requireNonNull(peer));
+    PeerRefusal refusal =
+        link == null ? null : shard.layer.getRules().findRefusal(requireNonNull(peer));
     if (refusal != null) {
       reset(Cause.RESET_LOCALLY, refusal.getDescription());
     }
@@ -163,7 +164,7 @@ final class PeerSession implements Dial.Outcome {
     }
     outbound.dropAll();
     hasLostMessages = true;
-    layer.messenger.postReset(nodeId);
+    shard.postReset(nodeId);
     redialTimer.recordFailure();
     scheduleDial();
   }
@@ -173,21 +174,21 @@ final class PeerSession implements Dial.Outcome {
     PeerLink probedLink = link;
     if (probedLink == null
         || probedLink.isRelayed()
-        || !layer.settings.isRelayEnabled()
-        || layer.loop.getNanos() - probedLink.getSilenceDetector().getLastHeardNanos()
+        || !shard.layer.settings.isRelayEnabled()
+        || shard.loop.getNanos() - probedLink.getSilenceDetector().getLastHeardNanos()
             < MIN_CUT_SILENCE_NANOS) {
       return;
     }
     Runnable onLinkCut =
         () -> {
           if (probedLink.equals(link)) {
-            layer.counters.increment("session.link_cut");
+            shard.counters.increment("session.link_cut");
             reset(
                 Cause.TIMED_OUT, "the direct link is silent, and the node answers through a relay");
           }
         };
     RelayProbe probe = new RelayProbe(probedLink.getSilenceDetector(), onLinkCut);
-    layer.relay.connect(nodeId, new Dial(layer, createHandshake(PeerHandshake.PROBE), probe));
+    shard.relay.connect(nodeId, new Dial(shard, createHandshake(PeerHandshake.PROBE), probe));
   }
 
   void dispose() {
@@ -219,16 +220,17 @@ final class PeerSession implements Dial.Outcome {
       redialTimer.skipShortDelays();
     }
     if (isRelayPreferred) {
-      layer.counters.increment("session.relayed_dial_failed");
+      shard.counters.increment("session.relayed_dial_failed");
     } else {
-      layer.counters.increment("session.dial_failed");
-      layer.postEvent(() -> layer.links.markDisconnected(nodeId, cause));
+      shard.counters.increment("session.dial_failed");
+      shard.mailboxes.post(0, () -> shard.layer.links.markDisconnected(nodeId, cause));
       if (!reason.equals(loggedDialFailure)) {
         loggedDialFailure = reason;
         LOGGER.info("dial to node {} failed: {}", nodeId, reason);
       }
     }
-    isRelayPreferred = !isRelayPreferred && !isPeerNotReady && layer.settings.isRelayEnabled();
+    isRelayPreferred =
+        !isRelayPreferred && !isPeerNotReady && shard.layer.settings.isRelayEnabled();
     if (outbound.getQueuedBytes() > 0) {
       reset(cause, reason);
     } else {
@@ -238,8 +240,8 @@ final class PeerSession implements Dial.Outcome {
   }
 
   private void declineDial(Connection connection) {
-    layer.counters.increment("session.dial_declined");
-    PeerFrames.send(connection, layer.loop.getAllocator(), PeerFrames.DECLINE, _ -> {});
+    shard.counters.increment("session.dial_declined");
+    PeerFrames.send(connection, shard.loop.getAllocator(), PeerFrames.DECLINE, _ -> {});
     connection.close();
   }
 
@@ -250,8 +252,8 @@ final class PeerSession implements Dial.Outcome {
       listener.run();
     }
     boolean hasWaitingMessages = outbound.getQueuedBytes() > 0;
-    boolean mustReportLoss = hasLostMessages && layer.findAddress(nodeId) != null;
-    boolean mayDial = layer.getRules().incarnationId() != PeerRules.NO_INCARNATION;
+    boolean mustReportLoss = hasLostMessages && shard.findAddress(nodeId) != null;
+    boolean mayDial = shard.layer.getRules().incarnationId() != PeerRules.NO_INCARNATION;
     if (mayDial && link == null && dial == null && (hasWaitingMessages || mustReportLoss)) {
       redialTimer.schedule(hasWaitingMessages);
     }
@@ -261,21 +263,21 @@ final class PeerSession implements Dial.Outcome {
     if (areDialsSuspended && !isRelayPreferred) {
       return;
     }
-    String address = layer.findAddress(nodeId);
+    String address = shard.findAddress(nodeId);
     if (address == null) {
-      layer.counters.increment("session.unknown_address");
+      shard.counters.increment("session.unknown_address");
       reset(Cause.REFUSED, "its address is unknown");
       return;
     }
-    dial = new Dial(layer, createHandshake(++dialSequence), this);
+    dial = new Dial(shard, createHandshake(++dialSequence), this);
     if (isRelayPreferred) {
-      layer.relay.connect(nodeId, dial);
+      shard.relay.connect(nodeId, dial);
     } else {
       // When a whole cluster starts, abandoning slow handshakes would make all of them slower.
       if (!hasConnected) {
         dial.extendAnswerTimeout();
       }
-      layer.loop.connect(address, dial);
+      shard.loop.connect(address, dial);
     }
   }
 
@@ -288,39 +290,40 @@ final class PeerSession implements Dial.Outcome {
   }
 
   private PeerHandshake createHandshake(long sequence) {
-    NodeIdentity identity = layer.identity;
-    PeerRules rules = layer.getRules();
+    NodeIdentity identity = shard.layer.identity;
+    PeerRules rules = shard.layer.getRules();
     return new PeerHandshake(
         identity.nodeId(),
         nodeId,
         sequenceId,
         sequence,
         hasLostMessages,
-        layer.settings.laneWindowBytes(),
+        shard.layer.settings.laneWindowBytes(),
         identity.advertisedAddress(),
         new PeerHandshake.Origin(
             identity.diskId(),
             identity.startId(),
             rules.incarnationId(),
             rules.metadataVersion(),
-            rules.invitesAddress(layer.findAddress(nodeId))));
+            rules.invitesAddress(shard.findAddress(nodeId))));
   }
 
   private void establishLink(Connection connection, PeerHandshake peer) {
     connection.setProbing(false);
-    PeerLink newLink = new PeerLink(layer, this, connection);
+    PeerLink newLink = new PeerLink(shard, this, connection);
     link = newLink;
     hasConnected = true;
-    linkStartNanos = layer.loop.getNanos();
+    linkStartNanos = shard.loop.getNanos();
     this.peer = peer;
     duplicateStartId = 0;
     loggedDialFailure = "";
-    layer.setAddress(nodeId, peer.advertisedAddress());
+    shard.setAddress(nodeId, peer.advertisedAddress());
     outbound.resetCredit(peer.laneWindowBytes());
     newLink.start();
-    layer.postEvent(
+    shard.mailboxes.post(
+        0,
         () ->
-            layer.links.markConnected(
+            shard.layer.links.markConnected(
                 nodeId,
                 peer.advertisedAddress(),
                 newLink.isRelayed(),
@@ -328,19 +331,19 @@ final class PeerSession implements Dial.Outcome {
     if (hasLostMessages || peer.hasLostMessages()) {
       hasLostMessages = false;
       LOGGER.info("session with node {} resumed with {}", nodeId, connection.getRemoteAddress());
-      layer.messenger.postReset(nodeId);
+      shard.postReset(nodeId);
     }
     if (newLink.isRelayed()) {
-      layer.counters.increment("session.relayed");
+      shard.counters.increment("session.relayed");
       directLinkProbe =
           new DirectLinkProbe(
-              layer, createHandshake(PeerHandshake.PROBE), this::returnToDirectLink);
+              shard, createHandshake(PeerHandshake.PROBE), this::returnToDirectLink);
       directLinkProbe.scheduleProbe();
     }
   }
 
   private void returnToDirectLink() {
-    layer.counters.increment("session.direct_link_healed");
+    shard.counters.increment("session.direct_link_healed");
     reset(Cause.RESET_LOCALLY, "the direct link works again");
   }
 
@@ -351,11 +354,11 @@ final class PeerSession implements Dial.Outcome {
       directLinkProbe.stop();
       directLinkProbe = null;
     }
-    if (layer.loop.getNanos() - linkStartNanos >= STABLE_LINK_NANOS) {
+    if (shard.loop.getNanos() - linkStartNanos >= STABLE_LINK_NANOS) {
       redialTimer.resetBackoff();
     }
     // After a close the direct dial goes first: its refusal is the evidence of a dead process.
-    isRelayPreferred = cause == Cause.TIMED_OUT && layer.settings.isRelayEnabled();
-    layer.postEvent(() -> layer.links.markDisconnected(nodeId, cause));
+    isRelayPreferred = cause == Cause.TIMED_OUT && shard.layer.settings.isRelayEnabled();
+    shard.mailboxes.post(0, () -> shard.layer.links.markDisconnected(nodeId, cause));
   }
 }

@@ -7,7 +7,6 @@ import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MalformedMessageException;
 import io.tandemlog.server.kernel.MessageId;
-import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.session.LinkListener.Cause;
@@ -16,7 +15,8 @@ import java.util.List;
 
 /**
  * Carries sessions through a third node. The endpoints of a {@link Tunnel} exchange packets as
- * ordinary messages, and the third node forwards them without keeping state.
+ * ordinary messages, and the third node forwards them without keeping state. One instance runs on
+ * each loop.
  */
 final class Relay implements Messenger.Listener {
   static final Lane LANE = Lane.COMMIT;
@@ -29,7 +29,7 @@ final class Relay implements Messenger.Listener {
   private static final MessageType<Packet> DELIVER =
       MessageType.ofView(MessageId.RELAY_DELIVER, LANE, () -> Packet::read, Packet::write);
 
-  private final SessionLayer layer;
+  private final SessionShard shard;
   private final Messenger messenger;
   private final Long2ObjectLinkedOpenHashMap<Tunnel> tunnelsById =
       new Long2ObjectLinkedOpenHashMap<>();
@@ -44,8 +44,8 @@ final class Relay implements Messenger.Listener {
     }
   }
 
-  Relay(SessionLayer layer, Messenger messenger) {
-    this.layer = layer;
+  Relay(SessionShard shard, Messenger messenger) {
+    this.shard = shard;
     this.messenger = messenger;
     registerPacketHandler(FORWARD, this::forward);
     registerPacketHandler(DELIVER, this::deliver);
@@ -54,10 +54,14 @@ final class Relay implements Messenger.Listener {
 
   /** Opens a tunnel to the node, with the contract of {@link EventLoop#connect}. */
   void connect(int nodeId, ConnectionHandler handler) {
-    layer.postEvent(
-        () ->
-            connectThrough(
-                layer.links.selectRelay(nodeId, layer.loop.getRandom()), nodeId, handler));
+    SessionShard controlShard = shard.layer.getShard(0);
+    shard.mailboxes.post(
+        0,
+        () -> {
+          int relayNodeId = shard.layer.links.selectRelay(nodeId, controlShard.loop.getRandom());
+          controlShard.mailboxes.post(
+              shard.loop.getIndex(), () -> connectThrough(relayNodeId, nodeId, handler));
+        });
   }
 
   /** Sends a packet to the tunnel's other end. */
@@ -88,13 +92,14 @@ final class Relay implements Messenger.Listener {
   private void registerPacketHandler(MessageType<Packet> type, Messenger.Handler<Packet> handler) {
     messenger.register(
         type,
-        (sourceNodeId, _, packet) -> {
+        (sourceNodeId, target, packet) -> {
           int otherEndNodeId = packet.otherEndNodeId;
           if (otherEndNodeId <= 0
-              || otherEndNodeId == layer.identity.nodeId()
-              || otherEndNodeId == sourceNodeId) {
+              || otherEndNodeId == shard.layer.identity.nodeId()
+              || otherEndNodeId == sourceNodeId
+              || target != SessionLayer.getSessionTarget(otherEndNodeId)) {
             throw new MalformedMessageException(
-                "relay packet from node " + sourceNodeId + " names node " + otherEndNodeId);
+                "relay packet for target " + target + " names node " + otherEndNodeId);
           }
           handler.onMessage(sourceNodeId, otherEndNodeId, packet);
         });
@@ -113,30 +118,30 @@ final class Relay implements Messenger.Listener {
       handler.onClosed("no node can relay");
     } else {
       openTunnel(
-          new Tunnel.Route(relayNodeId, nodeId, layer.loop.getRandom().nextLong()), true, handler);
+          new Tunnel.Route(relayNodeId, nodeId, shard.loop.getRandom().nextLong()), true, handler);
     }
   }
 
   private Tunnel openTunnel(Tunnel.Route route, boolean isDialer, ConnectionHandler handler) {
-    Tunnel tunnel = new Tunnel(layer, route, isDialer, handler);
+    Tunnel tunnel = new Tunnel(shard, route, isDialer, handler);
     tunnelsById.put(route.tunnelId(), tunnel);
     handler.onOpen(tunnel);
     return tunnel;
   }
 
   private void sendPacket(int nodeId, MessageType<Packet> type, Packet packet) {
-    messenger.send(nodeId, MessageTargets.NODE, type, packet);
+    messenger.send(nodeId, SessionLayer.getSessionTarget(packet.otherEndNodeId), type, packet);
   }
 
-  /** Runs on the relay node. */
+  /** Runs on the relay node, on the loop of its session with the destination. */
   private void forward(int originNodeId, int destinationNodeId, Packet packet) {
     long tunnelId = packet.tunnelId;
-    PeerSession session = layer.findSession(destinationNodeId);
+    PeerSession session = shard.findSession(destinationNodeId);
     boolean isReachable =
         session == null
-            ? layer.findAddress(destinationNodeId) != null
+            ? shard.findAddress(destinationNodeId) != null
             : session.isDirectlyReachable();
-    if (isReachable && layer.settings.isRelayEnabled()) {
+    if (isReachable && shard.layer.settings.isRelayEnabled()) {
       sendPacket(
           destinationNodeId,
           DELIVER,
@@ -149,13 +154,13 @@ final class Relay implements Messenger.Listener {
     }
   }
 
-  /** Runs on an endpoint. */
+  /** Runs on an endpoint, on the loop of its session with the origin. */
   private void deliver(int relayNodeId, int originNodeId, Packet packet) {
     Tunnel.Route route = new Tunnel.Route(relayNodeId, originNodeId, packet.tunnelId);
     long sequence = packet.sequence;
     Tunnel tunnel = tunnelsById.get(route.tunnelId());
     if (tunnel == null && sequence == Tunnel.OPEN) {
-      TunnelAcceptor arrival = new TunnelAcceptor(layer);
+      InboundHandshakeHandler arrival = new InboundHandshakeHandler(shard, null);
       tunnel = openTunnel(route, false, arrival);
       tunnel.receive(sequence, packet.bytes);
       // The first packet holds the whole HELLO, so a tunnel needs no handshake timeout.

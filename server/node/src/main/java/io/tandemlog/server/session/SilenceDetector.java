@@ -20,7 +20,8 @@ final class SilenceDetector {
   private final Runnable sendPing;
   private final Runnable onTimeout;
 
-  private long lastHeardNanos;
+  /** Written on the link's loop, and also read by the control plane on loop 0. */
+  private volatile long lastHeardNanos;
 
   private long firstUnansweredSendNanos = NEVER;
   private long unansweredPingNanos = NEVER;
@@ -52,7 +53,7 @@ final class SilenceDetector {
     unansweredPingNanos = NEVER;
   }
 
-  /** {@code sessionCount} is the node's. */
+  /** {@code sessionCount} is the node's, and may be an estimate. */
   void recordSend(int sessionCount) {
     if (firstUnansweredSendNanos == NEVER) {
       firstUnansweredSendNanos = loop.getNanos();

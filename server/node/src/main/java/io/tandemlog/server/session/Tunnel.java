@@ -23,19 +23,19 @@ final class Tunnel implements Connection {
 
   final Route route;
 
-  private final SessionLayer layer;
+  private final SessionShard shard;
   private final FrameSplitter splitter;
   private long nextSendSequence;
   private long nextReceiveSequence;
   private @Nullable Cause closeCause;
 
-  Tunnel(SessionLayer layer, Route route, boolean isDialer, ConnectionHandler handler) {
+  Tunnel(SessionShard shard, Route route, boolean isDialer, ConnectionHandler handler) {
     // An answer that arrives after its dial was cancelled must not open a tunnel.
     this.nextSendSequence = isDialer ? OPEN : OPEN + 1;
     this.nextReceiveSequence = isDialer ? OPEN + 1 : OPEN;
-    this.layer = layer;
+    this.shard = shard;
     this.route = route;
-    this.splitter = new FrameSplitter(layer.loop.getAllocator(), handler);
+    this.splitter = new FrameSplitter(shard.loop.getAllocator(), handler);
   }
 
   Cause getCloseCause() {
@@ -46,7 +46,7 @@ final class Tunnel implements Connection {
     if (sequence == CLOSE) {
       fail(Cause.CLOSED, "closed by the peer or by relay node " + route.relayNodeId);
     } else if (sequence != nextReceiveSequence++) {
-      layer.counters.increment("session.tunnel_gap");
+      shard.counters.increment("session.tunnel_gap");
       fail(Cause.TIMED_OUT, "relay node " + route.relayNodeId + " lost packets");
     } else if (!splitter.feed(bytes.retainedSlice())) {
       close();
@@ -63,24 +63,24 @@ final class Tunnel implements Connection {
     }
     closeCause = cause;
     splitter.close();
-    layer.relay.remove(route);
+    shard.relay.remove(route);
     if (cause != Cause.CLOSED) {
-      layer.relay.send(route, CLOSE, Unpooled.EMPTY_BUFFER);
+      shard.relay.send(route, CLOSE, Unpooled.EMPTY_BUFFER);
     }
-    layer.loop.execute(() -> splitter.getHandler().onClosed(reason));
+    shard.loop.execute(() -> splitter.getHandler().onClosed(reason));
   }
 
   @Override
   public void write(ByteBuf bytes) {
     if (closeCause == null) {
-      layer.relay.send(route, nextSendSequence++, bytes);
+      shard.relay.send(route, nextSendSequence++, bytes);
     }
     bytes.release();
   }
 
   @Override
   public boolean isWritable() {
-    return closeCause == null && !layer.messenger.isCongested(route.relayNodeId, Relay.LANE);
+    return closeCause == null && !shard.messenger.isCongested(route.relayNodeId, Relay.LANE);
   }
 
   @Override

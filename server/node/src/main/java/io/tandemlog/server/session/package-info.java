@@ -1,4 +1,4 @@
-/** Carries messages between nodes, over one session per node pair. */
+/** Carries messages between the loops of all nodes, over one session per node pair. */
 @NullMarked
 package io.tandemlog.server.session;
 

@@ -3,6 +3,7 @@ package io.tandemlog.server.kernel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class BudgetTest {
@@ -73,6 +74,19 @@ class BudgetTest {
     }
 
     assertThat(node.getUsedBytes()).isEqualTo(1150);
+  }
+
+  @Test
+  void sharedRootCountsTheChargesOfAllThreads() {
+    Budget root = Budget.createSharedRoot(400_000, 0);
+
+    IntStream.range(0, 4)
+        .parallel()
+        .mapToObj(_ -> root.createChild(0))
+        .forEach(child -> IntStream.range(0, 100_000).forEach(_ -> child.chargeBytes(1)));
+
+    assertThat(root.getUsedBytes()).isEqualTo(400_000);
+    assertThat(root.createChild(0).canAdmit(1)).isFalse();
   }
 
   @Test

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class WorkQueueTest {
-  private final WorkQueue<String> queue = new WorkQueue<>();
+  private final WorkQueue<String> queue = new WorkQueue<>(2);
 
   @Test
   void replaysLeaveWorkersToEveryOtherPriority() {

@@ -19,7 +19,7 @@ class ContinuityTest {
     first.onStartStored(0);
     first.onReplicaOpened(0, 5, 9);
     first.saveProof(0, PROOF);
-    first.recordSync(4096);
+    first.recordSync(1, 4096);
   }
 
   @Test

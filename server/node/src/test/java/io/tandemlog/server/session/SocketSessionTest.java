@@ -20,10 +20,10 @@ import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.NodeLoop;
-import io.tandemlog.server.kernel.SchedulerSettings;
 import io.tandemlog.server.kernel.security.SharedSecret;
 import io.tandemlog.server.node.ConnectionAcceptor;
-import io.tandemlog.server.node.runtime.NodeThreads;
+import io.tandemlog.server.node.runtime.LoopGroup;
+import io.tandemlog.server.node.runtime.ServerSettings;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -39,16 +39,9 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The acceptor and the session layer on real threads and loopback sockets. */
-@ParameterizedClass
-@ValueSource(ints = {0, 2})
 class SocketSessionTest {
-  @Parameter int ioThreadCount;
-
   private static final MessageType<ByteBuf> MESSAGE_TYPE =
       MessageType.ofView(
           MessageId.RAFT,
@@ -60,7 +53,8 @@ class SocketSessionTest {
   private static final String SECRET = "correct secret";
   private static final byte[] IDENTITY = new byte[ClientIds.IDENTITY_BYTES];
   private static final int TIMEOUT_SECONDS = 30;
-  private static final int MAX_CLIENT_COUNT = 6;
+  private static final int MAX_CLIENTS_PER_LOOP = 2;
+  private static final int LOOP_COUNT = 3;
 
   private final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
   private final List<Socket> sockets = new ArrayList<>();
@@ -108,7 +102,7 @@ class SocketSessionTest {
   @Test
   void thirdNodeRelaysWhenTheDirectDialFails() throws Exception {
     TestNode third = new TestNode(3);
-    try (NodeThreads _ = third.group) {
+    try (LoopGroup _ = third.group) {
       first.sessions.setAddress(2, "none");
       first.sessions.setAddress(3, third.address);
       third.sessions.setAddress(2, second.address);
@@ -194,7 +188,7 @@ class SocketSessionTest {
 
   @Test
   void connectionLimitRefusesClientsButNotPeers() throws Exception {
-    for (int i = 0; i < MAX_CLIENT_COUNT; i++) {
+    for (int i = 0; i < LOOP_COUNT * MAX_CLIENTS_PER_LOOP; i++) {
       assertThat(readFrame(sendHello(Hello.ofClient(0, SECRET, IDENTITY))).readByte())
           .isEqualTo((byte) FrameType.WELCOME);
     }
@@ -206,7 +200,7 @@ class SocketSessionTest {
   @Test
   void escapedExceptionStopsAllLoopsBeforeTheyFlush() throws Exception {
     assertSessionWorks();
-    NodeLoop loop = first.group.getLoop();
+    NodeLoop loop = first.group.getLoops().get(1);
     loop.execute(
         () -> {
           first.sendOnLoop(2, new byte[1]);
@@ -220,14 +214,7 @@ class SocketSessionTest {
   @Test
   void addressInUseIsReported() {
     assertThatThrownBy(
-            () ->
-                new NodeThreads(
-                        first.address,
-                        SchedulerSettings.createDefault(),
-                        ioThreadCount,
-                        null,
-                        failures::add)
-                    .close())
+            () -> new LoopGroup(first.address, 1, Duration.ZERO, null, failures::add).close())
         .isInstanceOf(IOException.class)
         .hasMessageContaining("cannot listen on " + first.address);
   }
@@ -295,9 +282,9 @@ class SocketSessionTest {
   }
 
   private final class TestNode {
-    final NodeThreads group =
-        new NodeThreads(
-            "127.0.0.1:0", SchedulerSettings.createDefault(), ioThreadCount, null, failures::add);
+    final LoopGroup group =
+        new LoopGroup(
+            "127.0.0.1:0", LOOP_COUNT, ServerSettings.DEFAULT_LOOP_CADENCE, null, failures::add);
     final String address = "127.0.0.1:" + group.getPort();
     final BlockingQueue<byte[]> messages = new LinkedBlockingQueue<>();
     final BlockingQueue<Integer> resetNodeIds = new LinkedBlockingQueue<>();
@@ -307,23 +294,31 @@ class SocketSessionTest {
       Duration timeout = Duration.ofSeconds(TIMEOUT_SECONDS);
       SessionSettings settings =
           new SessionSettings(
-              timeout, timeout, timeout, 1 << 20, 1 << 20, 64 << 20, MAX_CLIENT_COUNT, true);
-
-      NodeLoop loop = group.getLoop();
-      Counters counters = new Counters();
+              timeout,
+              timeout,
+              timeout,
+              Duration.ofMillis(4),
+              3000,
+              1 << 20,
+              1 << 20,
+              64 << 20,
+              LOOP_COUNT * MAX_CLIENTS_PER_LOOP,
+              true);
+      List<NodeLoop> loops = group.getLoops();
+      List<Counters> counters = loops.stream().map(_ -> new Counters()).toList();
       SharedSecret secret = new SharedSecret(SECRET, false);
       sessions =
           new SessionLayer(
-              loop,
+              loops,
               counters,
               new NodeIdentity(CLUSTER_ID, nodeId, nodeId, System.nanoTime(), address),
               settings,
               secret);
       sessions
-          .getMessenger()
+          .getMessenger(2)
           .register(MESSAGE_TYPE, (_, _, body) -> messages.add(ByteBufUtil.getBytes(body)));
       sessions
-          .getMessenger()
+          .getMessenger(2)
           .addListener(
               new Messenger.Listener() {
                 @Override
@@ -333,23 +328,24 @@ class SocketSessionTest {
               });
       ConnectionAcceptor acceptor =
           new ConnectionAcceptor(
-              loop,
+              loops,
               counters,
               settings,
               secret,
-              (connection, _, _) ->
-                  PeerFrames.send(connection, loop.getAllocator(), FrameType.WELCOME, _ -> {}));
+              (loopIndex, connection, _, _) ->
+                  PeerFrames.send(
+                      connection, loops.get(loopIndex).getAllocator(), FrameType.WELCOME, _ -> {}));
       acceptor.attachSessions(sessions);
       group.startAccepting(acceptor::createHandler);
     }
 
     void send(int nodeId, byte[] payload) {
-      group.getLoop().execute(() -> sendOnLoop(nodeId, payload));
+      group.getLoops().get(1).execute(() -> sendOnLoop(nodeId, payload));
     }
 
     void sendOnLoop(int nodeId, byte[] payload) {
-      Messenger messenger = sessions.getMessenger();
-      messenger.begin(nodeId, MessageTargets.NODE, MESSAGE_TYPE).writeBytes(payload);
+      Messenger messenger = sessions.getMessenger(1);
+      messenger.begin(nodeId, MessageTargets.ofLoop(2), MESSAGE_TYPE).writeBytes(payload);
       messenger.end();
     }
   }

@@ -32,6 +32,7 @@ public final class LogDriver implements AutoCloseable {
   private static final int MIN_POPULATED_RING_BYTES = 128 << 20;
 
   private final SegmentedLog log;
+  private final SyncPacer pacer;
   private final Consumer<Throwable> failureHandler;
   private final LongSupplier foreignReserve;
 
@@ -60,12 +61,12 @@ public final class LogDriver implements AutoCloseable {
     ByteBuffer ringMemory = directory.allocateBuffer(settings.ringBytes());
     this.log =
         new SegmentedLog(directory, settings, ringMemory, () -> LockSupport.unpark(idleWriter));
-
+    this.pacer = new SyncPacer(settings.syncIntervalNanos(), System.nanoTime());
     this.foreignReserve = foreignReserve;
     this.failureHandler = failureHandler;
     this.maintenanceThread = addThread("log-maintenance", this::runMaintenance);
     if (ringMemory.capacity() >= MIN_POPULATED_RING_BYTES) {
-      // Takes the first lap's page faults off the protocol thread.
+      // Takes the first lap's page faults off the event loops.
       addThread("ring-populator", () -> Libc.populateMemory(ringMemory));
     }
     addThread("log-writer", this::runWriter);
@@ -111,7 +112,11 @@ public final class LogDriver implements AutoCloseable {
         return false;
       }
     }
-
+    for (long delayNanos;
+        (delayNanos = pacer.getDelayNanos(System.nanoTime())) > 0 && !isStopped; ) {
+      LockSupport.parkNanos(delayNanos);
+    }
+    pacer.chargeSync(System.nanoTime(), log.getUnsealedBytes());
     return log.writeBatch();
   }
 

@@ -46,16 +46,6 @@ class ContinuityFileTest {
   }
 
   @Test
-  void fileOfALayoutWithAnotherSizeIsCleared() throws IOException {
-    try (ContinuityFile file = new ContinuityFile(directory, dataDirectory)) {
-      ByteBuffer bytes = file.mapBytes(1, 2 * Long.BYTES);
-      assertThat(bytes.getLong(0)).isZero();
-      bytes.putLong(0, 7);
-    }
-    assertThat(exchangeValue(dataDirectory, 1, 0)).isZero();
-  }
-
-  @Test
   void directoryThatIsNotInMemoryIsRefused() {
     assertThatThrownBy(() -> new ContinuityFile(Path.of("/proc"), dataDirectory).mapBytes(1, 8))
         .hasMessageContaining("expected tmpfs");

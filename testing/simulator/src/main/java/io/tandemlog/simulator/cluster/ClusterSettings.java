@@ -4,7 +4,6 @@ import static io.tandemlog.simulator.runtime.Scheduler.MICROSECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 
 import io.tandemlog.server.control.context.ControlSettings;
-import io.tandemlog.server.kernel.SchedulerSettings;
 import io.tandemlog.server.kernel.security.SharedSecret;
 import io.tandemlog.server.node.NodeSettings;
 import io.tandemlog.server.partition.DataSettings;
@@ -23,18 +22,16 @@ import java.util.random.RandomGenerator;
  *
  * @param zoneCount how many zones the nodes are spread over; 0 for none
  * @param syncDelayNanos the typical duration of a group commit
- * @param wakeDelayNanos the typical delay before a loop with input starts a cycle
- * @param loopUtilization the utilization that the schedulers measure, which sets their intervals
+ * @param wakeDelayNanos the typical delay before a loop with input iterates
  */
 public record ClusterSettings(
     int nodeCount,
     int replicaCount,
     int partitionCount,
+    int loopCount,
     int zoneCount,
     long syncDelayNanos,
     long wakeDelayNanos,
-    double loopUtilization,
-    SchedulerSettings scheduler,
     NetworkSettings network,
     StorageSettings storage,
     SessionSettings sessions,
@@ -60,11 +57,10 @@ public record ClusterSettings(
         nodeCount,
         Math.min(3, nodeCount),
         partitionCount,
+        2,
         0,
         500 * MICROSECOND,
         50 * MICROSECOND,
-        0,
-        SchedulerSettings.createDefault(),
         NetworkSettings.createDefault(),
         StorageSettings.forSimulation().withSizes(1 << 20, 32 << 10),
         SessionSettings.createDefault(),
@@ -79,18 +75,17 @@ public record ClusterSettings(
     int ringBytes = isReplicationTiny ? 256 << 10 : 1 << 20;
     int replicaCount = nodeCount >= 5 && random.nextInt(3) == 0 ? 5 : 3;
     int partitionCount = random.nextInt(1, nodeCount > 7 ? nodeCount : 7);
-
+    int loopCount = random.nextInt(1, 4);
     int zoneCount = random.nextInt(4) == 0 ? 3 : 0;
     long syncDelayNanos = (100 * MICROSECOND) << random.nextInt(8);
     return new ClusterSettings(
         nodeCount,
         replicaCount,
         partitionCount,
+        loopCount,
         zoneCount,
         syncDelayNanos,
         (10 * MICROSECOND) << random.nextInt(7),
-        random.nextBoolean() ? 0 : random.nextDouble(0.1, 0.6),
-        createRandomSchedulerSettings(random),
         NetworkSettings.createRandom(random),
         StorageSettings.forSimulation()
             .withSizes(ringBytes, 16 << 10 << random.nextInt(4))
@@ -117,11 +112,10 @@ public record ClusterSettings(
         nodeCount,
         replicaCount,
         partitionCount,
+        loopCount,
         newZoneCount,
         syncDelayNanos,
         wakeDelayNanos,
-        loopUtilization,
-        scheduler,
         network,
         storage,
         sessions,
@@ -153,26 +147,16 @@ public record ClusterSettings(
         nodeCount,
         replicaCount,
         partitionCount,
+        loopCount,
         zoneCount,
         syncDelayNanos,
         wakeDelayNanos,
-        loopUtilization,
-        scheduler,
         network,
         storage,
         sessions,
         newReplication,
         newData,
         control);
-  }
-
-  private static SchedulerSettings createRandomSchedulerSettings(RandomGenerator random) {
-    SchedulerSettings defaults = SchedulerSettings.createDefault();
-    return new SchedulerSettings(
-        defaults.cycleInterval(),
-        defaults.syncInterval(),
-        random.nextBoolean() ? defaults.maxHold() : Duration.ZERO,
-        random.nextBoolean() ? defaults.packetsPerSecond() : 300);
   }
 
   private static SessionSettings createRandomSessionSettings(RandomGenerator random) {
@@ -182,6 +166,8 @@ public record ClusterSettings(
         defaults.handshakeTimeout(),
         defaults.keepaliveInterval(),
         defaults.silenceTimeout(),
+        random.nextBoolean() ? defaults.maxHold() : Duration.ZERO,
+        random.nextBoolean() ? defaults.packetsPerSecond() : 300,
         isTiny ? 256 << 10 : defaults.laneWindowBytes(),
         isTiny ? 2 << 10 << random.nextInt(5) : defaults.softLimitBytes(),
         isTiny ? 4 << 20 : defaults.hardLimitBytes(),

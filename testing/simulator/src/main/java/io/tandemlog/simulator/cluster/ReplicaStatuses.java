@@ -62,9 +62,9 @@ public final class ReplicaStatuses {
     if (leader == null) {
       return "a leader of partition " + partitionId + ": " + getMembers(partitionId);
     }
-    long expectedHash = leader.node.getDataPlane().computeStateHash(partitionId);
+    long expectedHash = leader.node.getDataPlane(partitionId).computeStateHash(partitionId);
     for (Member voter : getVoters(leader)) {
-      DataPlane dataPlane = voter.node.getDataPlane();
+      DataPlane dataPlane = voter.node.getDataPlane(partitionId);
       if (!voter.status.isCaughtUp()
           || voter.status.appliedIndex() != leader.status.appliedIndex()) {
         return "equal applied indexes: " + getMembers(partitionId);

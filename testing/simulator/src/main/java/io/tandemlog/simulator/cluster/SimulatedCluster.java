@@ -133,12 +133,12 @@ public final class SimulatedCluster {
   /** Starts a client on a new host. By default it knows the address of every node. */
   public SimulatedClient addClient(Consumer<ClientBuilder> configurer) {
     SimulatedProcess process =
-        network.addHost(hostPrefix + "client" + clientCount++).startProcess();
+        network.addHost(hostPrefix + "client" + clientCount++).startProcess(1);
     ClientBuilder builder =
         TandemClient.builder()
             .token(secret)
-            .eventLoop(process.getLoop())
-            .handlerExecutor(process.getLoop()::execute);
+            .eventLoop(process.getLoop(0))
+            .handlerExecutor(process.getLoop(0)::execute);
     if (!nodes.isEmpty()) {
       builder.servers(nodes.stream().map(SimulatedNode::getAddress).toList());
     }

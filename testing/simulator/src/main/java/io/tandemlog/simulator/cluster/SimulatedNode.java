@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.server.control.context.ControlSettings;
 import io.tandemlog.server.control.disk.DiskIdentity;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.node.DataPlane;
 import io.tandemlog.server.node.Node;
 import io.tandemlog.server.node.NodeSalvager;
@@ -18,6 +19,7 @@ import io.tandemlog.storage.StoreDamageException;
 import io.tandemlog.storage.memory.MemoryStorage;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,7 +54,6 @@ public final class SimulatedNode {
     this.host = host;
     this.clusterSettings = clusterSettings;
     this.nodeSettings = nodeSettings;
-    host.setLoopUtilization(clusterSettings.loopUtilization());
     disk = new SimulatedDisk(scheduler, clusterSettings);
   }
 
@@ -63,7 +64,7 @@ public final class SimulatedNode {
     }
     addNodeCountsTo(earlierCounts);
     scheduler.trace(() -> host + " starts");
-    process = host.startProcess(clusterSettings.scheduler());
+    process = host.startProcess(clusterSettings.loopCount());
     process.setWakeDelayNanos(clusterSettings.wakeDelayNanos());
     process.setWorkDelayNanos(clusterSettings.syncDelayNanos());
     process.setFailureHandler(this::handleFailure);
@@ -74,14 +75,14 @@ public final class SimulatedNode {
     disk.attach(process);
     Node startedNode =
         new Node(
-            process.getLoop(),
+            process.getLoops(),
             disk.getStorage(),
             (diskId, byteCount) ->
                 continuityFiles.computeIfAbsent(diskId, _ -> ByteBuffer.allocate(byteCount)),
             nodeSettings);
     node = startedNode;
     startedNode.start();
-    process.listen(PORT, _ -> startedNode.createConnectionHandler());
+    process.listen(PORT, loop -> startedNode.createConnectionHandler(loop.getIndex()));
   }
 
   /** Ends the process as SIGKILL does. What it wrote without a sync stays in the page cache. */
@@ -202,11 +203,17 @@ public final class SimulatedNode {
 
   /** Returns the status of each replica, or nothing unless the node is serving. */
   public List<ReplicaStatus> getReplicaStatuses() {
-    return isServing() ? getNode().getReplicaStatuses() : List.of();
+    List<ReplicaStatus> statuses = new ArrayList<>();
+    for (int i = 0; isServing() && i < clusterSettings.loopCount(); i++) {
+      statuses.addAll(getNode().getReplicaStatuses(i));
+    }
+    return statuses;
   }
 
-  public DataPlane getDataPlane() {
-    return getNode().getDataPlane();
+  /** Returns the data plane of the loop that owns {@code partitionId}. */
+  public DataPlane getDataPlane(int partitionId) {
+    return getNode()
+        .getDataPlane(MessageTargets.getLoopIndex(partitionId, clusterSettings.loopCount()));
   }
 
   /** Adds the counters of every process that has run here to {@code totals}. */
@@ -238,8 +245,8 @@ public final class SimulatedNode {
   }
 
   private void addNodeCountsTo(Map<String, Long> totals) {
-    if (node != null) {
-      node.getCounters().addTo(totals);
+    for (int i = 0; node != null && i < clusterSettings.loopCount(); i++) {
+      node.getCounters(i).addTo(totals);
     }
   }
 

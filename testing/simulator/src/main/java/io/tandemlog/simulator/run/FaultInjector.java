@@ -318,7 +318,7 @@ final class FaultInjector {
     cluster.getNetwork().heal();
   }
 
-  /** Writes several MiB a second through busy nodes, often onto a disk that cannot keep up. */
+  /** Writes several MiB a second through busy loops, often onto a disk that cannot keep up. */
   private void issueLoadSpike(SimulatedNode node) {
     transientFaults.changeLoopUtilization();
     switch (random.nextInt(4)) {

@@ -83,11 +83,10 @@ final class FaultyClients {
 
   /** Each connection sends {@code bytes} after its handshake, and reads nothing more. */
   private void openConnections(
-      String description, SimulatedNode node, int minConnectionCount, ByteBuf bytes) {
-    int connectionCount = minConnectionCount * random.nextInt(1, 4);
-    SimulatedProcess process = cluster.getNetwork().addHost("faulty" + hostCount++).startProcess();
-    for (int i = 0; i < connectionCount; i++) {
-      process.getLoop().connect(node.getAddress(), new Sender(bytes));
+      String description, SimulatedNode node, int countPerLoop, ByteBuf bytes) {
+    SimulatedProcess process = cluster.getNetwork().addHost("faulty" + hostCount++).startProcess(1);
+    for (int i = 0; i < countPerLoop * cluster.getSettings().loopCount(); i++) {
+      process.getLoop(0).connect(node.getAddress(), new Sender(bytes));
     }
     transientFaults.scheduleRepair(description + " at " + node, process::crash);
   }

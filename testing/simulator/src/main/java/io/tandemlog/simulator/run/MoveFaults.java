@@ -90,7 +90,7 @@ final class MoveFaults {
   private boolean isRetired(int nodeId) {
     return cluster.getNodes().stream()
         .filter(SimulatedNode::isServing)
-        .anyMatch(node -> requireNonNull(node.getNode().getClusterView()).isRetired(nodeId));
+        .anyMatch(node -> requireNonNull(node.getNode().getClusterView(0)).isRetired(nodeId));
   }
 
   private void runWithoutVolumes(List<SimulatedNode> nodes) {

@@ -148,7 +148,7 @@ final class TransientFaults {
 
   /** A busy loop coalesces more, and throttles catch-up and new follows. */
   void changeLoopUtilization() {
-    scheduler.trace(() -> "FAULT busy nodes");
+    scheduler.trace(() -> "FAULT busy loops");
     cluster.getNodes().forEach(node -> node.getHost().setLoopUtilization(random.nextDouble()));
   }
 

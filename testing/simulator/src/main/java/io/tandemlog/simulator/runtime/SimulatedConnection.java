@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.ConnectionHandler;
+import io.tandemlog.protocol.transport.EventLoop;
 import io.tandemlog.protocol.transport.FrameSplitter;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -58,7 +59,7 @@ final class SimulatedConnection implements Connection {
   private boolean isWritable = true;
   private boolean isReading = true;
   private boolean isReadPending;
-
+  private boolean isMoving;
   private boolean isClosed;
 
   SimulatedConnection(SimulatedLoop loop, String remoteAddress) {
@@ -115,6 +116,21 @@ final class SimulatedConnection implements Connection {
   @Override
   public void setHandler(ConnectionHandler handler) {
     this.handler = handler;
+  }
+
+  @Override
+  public void moveTo(EventLoop newLoop, ConnectionHandler newHandler) {
+    loop = (SimulatedLoop) newLoop;
+    isMoving = true;
+    loop.execute(
+        () -> {
+          isMoving = false;
+          handler = newHandler;
+          if (!isClosed) {
+            newHandler.onOpen(this);
+            requestRead();
+          }
+        });
   }
 
   @Override
@@ -258,7 +274,7 @@ final class SimulatedConnection implements Connection {
   @SuppressWarnings("ReferenceEquality")
   private void read() {
     isReadPending = false;
-    while (isReading && !unread.isEmpty()) {
+    while (isReading && !isMoving && !unread.isEmpty()) {
       byte[] segment = unread.remove();
       if (segment == END_OF_STREAM) {
         closeWithReason("closed by the peer");
@@ -319,7 +335,7 @@ final class SimulatedConnection implements Connection {
         body.setByte(index, (int) (body.getByte(index) & ~getRemoteHost().hiddenFeatures));
       }
       network.getFrameObserver().onFrame(getRemoteHost(), getHost(), frameType, body);
-      if (!isClosed) {
+      if (!isClosed && !isMoving) {
         boolean isCorrupted =
             isHandshakeDone && frameType >= MIN_SESSION_FRAME_TYPE && network.takeCorruption();
         isHandshakeDone = true;

@@ -1,7 +1,5 @@
 package io.tandemlog.simulator.runtime;
 
-import io.tandemlog.server.kernel.SchedulerSettings;
-
 /** A machine: a network name and a wall clock, both of which outlive its processes. */
 public final class SimulatedHost {
   /** The true wall time at the start of every run. */
@@ -25,17 +23,13 @@ public final class SimulatedHost {
     return name;
   }
 
-  public SimulatedProcess startProcess() {
-    return startProcess(SchedulerSettings.createDefault());
-  }
-
-  /** Starts a process, and powers the host on if it was off. */
-  public SimulatedProcess startProcess(SchedulerSettings settings) {
+  /** Starts a process with {@code loopCount} loops, and powers the host on if it was off. */
+  public SimulatedProcess startProcess(int loopCount) {
     if (!isPoweredOn) {
       isPoweredOn = true;
       network.resumeConnections();
     }
-    return new SimulatedProcess(this, settings);
+    return new SimulatedProcess(this, loopCount);
   }
 
   public long getWallMicros() {
@@ -51,7 +45,7 @@ public final class SimulatedHost {
     this.clockOffsetMicros = clockOffsetMicros;
   }
 
-  /** Sets the utilization that the host's loop reports. Its tasks still take no time. */
+  /** Sets the utilization that the host's loops report. Their tasks still take no time. */
   public void setLoopUtilization(double loopUtilization) {
     this.loopUtilization = loopUtilization;
   }

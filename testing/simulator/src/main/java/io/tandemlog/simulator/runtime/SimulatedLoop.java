@@ -2,49 +2,35 @@ package io.tandemlog.simulator.runtime;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.tandemlog.protocol.transport.ConnectionHandler;
-import io.tandemlog.server.kernel.LoopScheduler;
 import io.tandemlog.server.kernel.NodeLoop;
-import io.tandemlog.server.kernel.Phase;
 import io.tandemlog.server.kernel.Priority;
-import io.tandemlog.server.kernel.SchedulerSettings;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
-/** A {@link NodeLoop} whose cycles are events of the {@link Scheduler}. */
-final class SimulatedLoop implements NodeLoop, LoopScheduler.Runner {
-  private static final int MAX_TASKS_PER_CYCLE = 1_000_000;
-
-  /** What the scheduler is told that one step of a job has taken. */
-  private static final long STEP_NANOS = 30 * Scheduler.MICROSECOND;
-
-  /** The longest slice, and the one step that each priority always gets. */
-  private static final long MAX_STEPS_PER_CYCLE =
-      LoopScheduler.MAX_URGENT_SLICE_NANOS / STEP_NANOS + Priority.values().length;
+/** A {@link NodeLoop} whose iterations are events of the {@link Scheduler}. */
+final class SimulatedLoop implements NodeLoop {
+  private static final int MAX_DEFERRED_TASKS_PER_ITERATION = 1_000_000;
 
   final SimulatedProcess process;
+  private final int index;
   private final RandomGenerator random;
-  private final LoopScheduler loopScheduler;
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
-  private final Runnable cycle = this::runCycle;
-  private boolean isCyclePending;
-  private int cycleTaskCount;
-  private int cycleStepCount;
-  private long cycleStartNanos;
-  private long cycleWorkNanos;
-  private long pauseNanos;
+  private final ArrayDeque<Runnable> deferredWork = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> deferredFlushes = new ArrayDeque<>();
+  private final Runnable iteration = this::runIteration;
+  private boolean isIterationPending;
 
-  SimulatedLoop(SimulatedProcess process, SchedulerSettings settings) {
+  SimulatedLoop(SimulatedProcess process, int index) {
     this.process = process;
+    this.index = index;
     random = process.scheduler.splitRandom();
-    cycleStartNanos = getNanos();
-    loopScheduler = new LoopScheduler(this, settings);
   }
 
   @Override
-  public LoopScheduler getScheduler() {
-    return loopScheduler;
+  public int getIndex() {
+    return index;
   }
 
   @Override
@@ -55,6 +41,11 @@ final class SimulatedLoop implements NodeLoop, LoopScheduler.Runner {
   @Override
   public long getNanos() {
     return process.scheduler.getNanos() + process.monotonicOffsetNanos;
+  }
+
+  @Override
+  public double getUtilization() {
+    return process.host.loopUtilization;
   }
 
   @Override
@@ -69,10 +60,7 @@ final class SimulatedLoop implements NodeLoop, LoopScheduler.Runner {
 
   @Override
   public void execute(Runnable task) {
-    if (process.isAlive()) {
-      tasks.add(task);
-      requestCycle();
-    }
+    enqueue(tasks, task);
   }
 
   @Override
@@ -82,12 +70,12 @@ final class SimulatedLoop implements NodeLoop, LoopScheduler.Runner {
 
   @Override
   public void deferWork(Runnable task) {
-    loopScheduler.runInPhase(Phase.HANDLE, task);
+    enqueue(deferredWork, task);
   }
 
   @Override
   public void deferFlush(Runnable task) {
-    loopScheduler.runInPhase(Phase.FLUSH, task);
+    enqueue(deferredFlushes, task);
   }
 
   @Override
@@ -97,66 +85,50 @@ final class SimulatedLoop implements NodeLoop, LoopScheduler.Runner {
 
   @Override
   public <T> void runBlocking(Priority priority, Supplier<T> work, Consumer<T> completion) {
-    process.runBlocking(priority, work, completion);
+    process.runBlocking(this, priority, work, completion);
   }
 
   @Override
   public <T> void runInStoreOrder(Supplier<T> work, Consumer<T> completion) {
-    process.runInStoreOrder(work, completion);
+    process.runInStoreOrder(this, work, completion);
   }
 
   @Override
   public <T> void runComputation(Supplier<T> work, Consumer<T> completion) {
-    process.runComputation(work, completion);
+    process.runComputation(this, work, completion);
   }
 
-  /** The scheduler asks before each task, so this also detects a cycle that never ends. */
-  @Override
-  public boolean isRunning() {
-    if (++cycleTaskCount > MAX_TASKS_PER_CYCLE) {
-      throw new IllegalStateException("livelock: the deferred tasks of a cycle never end");
-    }
-    return process.isAlive();
-  }
-
-  /**
-   * The scheduler measures after the phases, and after each step. The simulated clock stands still.
-   */
-  @Override
-  public long measureCycleNanos() {
-    if (cycleStepCount > MAX_STEPS_PER_CYCLE) {
-      throw new IllegalStateException(
-          "the jobs of a cycle exceed their slice of " + MAX_STEPS_PER_CYCLE + " steps");
-    }
-    process.reportStepCount(cycleStepCount++);
-    cycleWorkNanos += STEP_NANOS;
-    return cycleWorkNanos - STEP_NANOS;
-  }
-
-  @Override
-  public void requestCycle() {
-    if (!isCyclePending && process.isAlive()) {
-      isCyclePending = true;
-      long remainingPauseNanos = cycleStartNanos + pauseNanos - getNanos();
-      process.schedule(Math.max(remainingPauseNanos, process.drawWakeDelay()), cycle);
+  private void enqueue(ArrayDeque<Runnable> queue, Runnable task) {
+    if (process.isAlive()) {
+      queue.add(task);
+      requestIteration();
     }
   }
 
-  private void runCycle() {
-    cycleWorkNanos = (long) (process.host.loopUtilization * (getNanos() - cycleStartNanos));
-    cycleStartNanos = getNanos();
-    cycleTaskCount = 0;
-    cycleStepCount = 0;
-    for (int remainingCount = tasks.size();
-        remainingCount > 0 && process.isAlive();
-        remainingCount--) {
-      tasks.remove().run();
+  private void requestIteration() {
+    if (!isIterationPending) {
+      isIterationPending = true;
+      process.schedule(process.drawWakeDelay(), iteration);
     }
-    long idleNanos = loopScheduler.finishCycle();
-    pauseNanos = idleNanos == 0 ? 0 : cycleWorkNanos + idleNanos;
-    isCyclePending = false;
-    if (!tasks.isEmpty() || loopScheduler.hasReadyWork()) {
-      requestCycle();
+  }
+
+  private void runIteration() {
+    runTasks(tasks, tasks.size());
+    runTasks(deferredWork, MAX_DEFERRED_TASKS_PER_ITERATION);
+    boolean isWorkLeft = !deferredWork.isEmpty();
+    runTasks(deferredFlushes, MAX_DEFERRED_TASKS_PER_ITERATION);
+    if ((isWorkLeft || !deferredFlushes.isEmpty()) && process.isAlive()) {
+      throw new IllegalStateException("livelock: deferred tasks of loop " + index + " never end");
+    }
+    isIterationPending = false;
+    if (!tasks.isEmpty() || !deferredWork.isEmpty()) {
+      requestIteration();
+    }
+  }
+
+  private void runTasks(ArrayDeque<Runnable> queue, int maxTaskCount) {
+    for (int i = 0; i < maxTaskCount && !queue.isEmpty() && process.isAlive(); i++) {
+      queue.remove().run();
     }
   }
 }

@@ -230,7 +230,7 @@ public final class SimulatedNetwork {
       attempt.loop.execute(() -> attempt.handler.onClosed("connection refused"));
       return;
     }
-    SimulatedLoop serverLoop = listener.process.loop;
+    SimulatedLoop serverLoop = listener.process.pickLoop();
     String clientAddress = attempt.loop.process.host.getName() + ":" + nextEphemeralPort++;
     SimulatedConnection client = new SimulatedConnection(attempt.loop, attempt.address);
     SimulatedConnection server = new SimulatedConnection(serverLoop, clientAddress);

@@ -3,18 +3,16 @@ package io.tandemlog.simulator.runtime;
 import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.Priority;
-import io.tandemlog.server.kernel.SchedulerSettings;
 import io.tandemlog.server.kernel.WorkQueue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/** One run of a program on a {@link SimulatedHost}: its loop, workers and sockets. */
+/** One run of a program on a {@link SimulatedHost}: its loops, workers and sockets. */
 public final class SimulatedProcess {
   final Scheduler scheduler;
   final SimulatedHost host;
@@ -22,7 +20,7 @@ public final class SimulatedProcess {
   /** The origin of {@code getNanos}, which differs between processes. */
   final long monotonicOffsetNanos;
 
-  final SimulatedLoop loop;
+  private final List<SimulatedLoop> loops = new ArrayList<>();
   private final TrackingAllocator allocator = new TrackingAllocator();
   private final ArrayDeque<Runnable> storeJobs = new ArrayDeque<>();
   private final WorkQueue<Runnable> workQueue;
@@ -30,7 +28,6 @@ public final class SimulatedProcess {
   private List<Runnable> blockedJobs = new ArrayList<>();
   private Predicate<RuntimeException> failureHandler = _ -> false;
   private Runnable taskListener = () -> {};
-  private IntConsumer stepListener = _ -> {};
   private long workDelayNanos = 300 * Scheduler.MICROSECOND;
   private long wakeDelayNanos = 50 * Scheduler.MICROSECOND;
   private long computationNanos;
@@ -38,16 +35,22 @@ public final class SimulatedProcess {
   private boolean isPaused;
   private boolean areWorkersBlocked;
 
-  SimulatedProcess(SimulatedHost host, SchedulerSettings settings) {
+  SimulatedProcess(SimulatedHost host, int loopCount) {
     this.host = host;
-    workQueue = new WorkQueue<>();
+    workQueue = new WorkQueue<>(loopCount);
     scheduler = host.network.scheduler;
     monotonicOffsetNanos = scheduler.getRandom().nextLong(1L << 50) - scheduler.getNanos();
-    loop = new SimulatedLoop(this, settings);
+    for (int i = 0; i < loopCount; i++) {
+      loops.add(new SimulatedLoop(this, i));
+    }
   }
 
-  public NodeLoop getLoop() {
-    return loop;
+  public NodeLoop getLoop(int index) {
+    return loops.get(index);
+  }
+
+  public List<NodeLoop> getLoops() {
+    return List.copyOf(loops);
   }
 
   public SimulatedHost getHost() {
@@ -67,8 +70,8 @@ public final class SimulatedProcess {
   }
 
   /**
-   * Accepts connections to {@code HOST:port} until the process ends. {@code acceptor} creates the
-   * handler of each before {@code onOpen}.
+   * Accepts connections to {@code HOST:port} until the process ends. Each is owned by a random
+   * loop, on which {@code acceptor} creates its handler before {@code onOpen}.
    */
   public void listen(int port, Function<NodeLoop, ConnectionHandler> acceptor) {
     host.network.addListener(host.getName() + ":" + port, this, acceptor);
@@ -85,10 +88,7 @@ public final class SimulatedProcess {
     stop(false);
   }
 
-  /**
-   * Freezes the loop and the workers, as SIGSTOP does. The kernel still accepts connections and
-   * data.
-   */
+  /** Freezes loops and workers, as SIGSTOP does. The kernel still accepts connections and data. */
   public void pause() {
     isPaused = true;
   }
@@ -133,16 +133,7 @@ public final class SimulatedProcess {
     this.failureHandler = failureHandler;
   }
 
-  /** Sets what runs before a cycle's jobs and after each step, with the cycle's step count. */
-  public void setStepListener(IntConsumer stepListener) {
-    this.stepListener = stepListener;
-  }
-
-  void reportStepCount(int finishedStepCount) {
-    stepListener.accept(finishedStepCount);
-  }
-
-  /** Sets what runs after each cycle and each worker job. */
+  /** Sets what runs after each loop iteration and each job. */
   public void setTaskListener(Runnable taskListener) {
     this.taskListener = taskListener;
   }
@@ -156,27 +147,33 @@ public final class SimulatedProcess {
     return scheduler.drawDelay(wakeDelayNanos);
   }
 
-  <T> void runBlocking(Priority priority, Supplier<T> work, Consumer<T> completion) {
-    Runnable job = createJob(work, completion, () -> finishDiskJob(priority));
+  SimulatedLoop pickLoop() {
+    return loops.get(scheduler.getRandom().nextInt(loops.size()));
+  }
+
+  <T> void runBlocking(
+      SimulatedLoop loop, Priority priority, Supplier<T> work, Consumer<T> completion) {
+    Runnable job = createJob(loop, work, completion, () -> finishDiskJob(priority));
     if (workQueue.submitJob(priority, job)) {
       scheduleJob(job);
     }
   }
 
-  <T> void runInStoreOrder(Supplier<T> work, Consumer<T> completion) {
-    storeJobs.add(createJob(work, completion, this::finishStoreJob));
+  <T> void runInStoreOrder(SimulatedLoop loop, Supplier<T> work, Consumer<T> completion) {
+    storeJobs.add(createJob(loop, work, completion, this::finishStoreJob));
     if (storeJobs.size() == 1) {
       scheduleJob(storeJobs.getFirst());
     }
   }
 
-  <T> void runComputation(Supplier<T> work, Consumer<T> completion) {
+  <T> void runComputation(SimulatedLoop loop, Supplier<T> work, Consumer<T> completion) {
     schedule(
         computationNanos + scheduler.drawDelay(workDelayNanos),
-        createJob(work, completion, () -> {}));
+        createJob(loop, work, completion, () -> {}));
   }
 
-  private <T> Runnable createJob(Supplier<T> work, Consumer<T> completion, Runnable onFinished) {
+  private <T> Runnable createJob(
+      SimulatedLoop loop, Supplier<T> work, Consumer<T> completion, Runnable onFinished) {
     return () -> {
       T result = work.get();
       schedule(

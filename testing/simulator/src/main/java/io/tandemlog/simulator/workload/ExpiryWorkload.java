@@ -120,7 +120,7 @@ public final class ExpiryWorkload {
   private void checkHorizons() {
     for (SimulatedNode node : cluster.getNodes()) {
       if (node.isServing()) {
-        long horizonMicros = node.getDataPlane().getHorizonMicros(partitionId);
+        long horizonMicros = node.getDataPlane(partitionId).getHorizonMicros(partitionId);
         checkAge(
             "id",
             cluster.getSettings().data().retryWindow(),

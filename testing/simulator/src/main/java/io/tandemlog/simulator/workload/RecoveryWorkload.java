@@ -115,7 +115,7 @@ public final class RecoveryWorkload {
     lossTimestamp = timestampOffsetMicros + cluster.getScheduler().getNanos() / 1000;
     // Cluster time can step forward after the offset was measured.
     for (SimulatedNode node : cluster.getNodes()) {
-      ClusterView view = node.getNode().getClusterView();
+      ClusterView view = node.getNode().getClusterView(0);
       if (view != null) {
         lossTimestamp = Math.max(lossTimestamp, view.getClusterMicros());
       }
@@ -204,7 +204,7 @@ public final class RecoveryWorkload {
   }
 
   private boolean isRecovered(String stream) {
-    ClusterView view = requireNonNull(cluster.getNode(0).getNode().getClusterView());
+    ClusterView view = requireNonNull(cluster.getNode(0).getNode().getClusterView(0));
     int partitionId = new StreamName(stream.getBytes(UTF_8)).getPartition(view.getPartitionCount());
     return view.getHistoryEpoch(partitionId) > 0;
   }

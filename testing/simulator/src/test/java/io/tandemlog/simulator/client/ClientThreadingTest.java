@@ -45,8 +45,9 @@ class ClientThreadingTest {
   @BeforeEach
   void connect() throws IOException {
     NettyListener listener =
-        NettyListener.bind(serverLoop, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-    listener.startAccepting(null, Long.MAX_VALUE, () -> null, () -> cluster.accept(serverLoop));
+        NettyListener.bind(
+            List.of(serverLoop), new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    listener.startAccepting(null, Long.MAX_VALUE, _ -> cluster.accept(serverLoop));
     client =
         TandemClient.builder()
             .servers("127.0.0.1:" + listener.getPort())

@@ -32,12 +32,12 @@ class ScriptedClientFixture {
   ScriptedClientFixture(long seed) {
     scheduler = new Scheduler(seed);
     network = new SimulatedNetwork(scheduler);
-    clientProcess = network.addHost("client").startProcess();
+    clientProcess = network.addHost("client").startProcess(1);
     startNode("n1", cluster);
   }
 
   final void startNode(String name, FakeCluster owner) {
-    SimulatedProcess process = network.addHost(name).startProcess();
+    SimulatedProcess process = network.addHost(name).startProcess(1);
     process.listen(7400, owner::accept);
     nodes.put(name + ":7400", process);
   }
@@ -45,7 +45,7 @@ class ScriptedClientFixture {
   final ClientBuilder createBuilder() {
     return TandemClient.builder()
         .servers("n1:7400")
-        .eventLoop(clientProcess.getLoop())
+        .eventLoop(clientProcess.getLoop(0))
         .handlerExecutor(Runnable::run);
   }
 

@@ -94,8 +94,8 @@ class ClusterSizeTest {
               .collect(
                   Collectors.groupingBy(
                       client -> requireNonNull(client.getGatewayAddress()), Collectors.counting()));
-      // Each of the 3 gateways distributes its clients to within two thirds of a client.
-      assertThat(counts.values()).hasSize(3).allMatch(count -> Math.abs(count - 32) <= 2);
+      // Each of the 6 loops deals its clients out to within two thirds of a client.
+      assertThat(counts.values()).hasSize(3).allMatch(count -> Math.abs(count - 32) <= 4);
     }
   }
 

@@ -135,7 +135,7 @@ final class ControlFixture {
   }
 
   static ClusterView getView(SimulatedNode node) {
-    return requireNonNull(node.getNode().getClusterView());
+    return requireNonNull(node.getNode().getClusterView(1));
   }
 
   /** Appends one record to every stream, through a new client. */

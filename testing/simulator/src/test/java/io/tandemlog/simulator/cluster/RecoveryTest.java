@@ -15,6 +15,7 @@ import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.replication.ReplicationHost;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -158,12 +159,13 @@ class RecoveryTest {
     appendText(cluster, writer, "lost");
     lost.kill();
     fixture.runFor(SECOND);
-
-    ReplicationHost host = requireNonNull(survivors.getLast().getNode().getReplicationHost());
+    int loopIndex = MessageTargets.getLoopIndex(0, cluster.getSettings().loopCount());
+    ReplicationHost host =
+        requireNonNull(survivors.getLast().getNode().getReplicationHost(loopIndex));
     survivors
         .getLast()
         .getProcess()
-        .getLoop()
+        .getLoop(loopIndex)
         .execute(
             () -> {
               host.removeReplica(0);

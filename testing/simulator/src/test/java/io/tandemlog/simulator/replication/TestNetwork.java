@@ -123,7 +123,7 @@ final class TestNetwork {
         });
   }
 
-  /** A node's end of the network. */
+  /** One loop's end of the network. */
   final class Endpoint implements Messenger {
     final List<Listener> listeners = new ArrayList<>();
     private final Map<MessageId, Handler<ByteBuf>> handlers = new HashMap<>();
@@ -148,7 +148,7 @@ final class TestNetwork {
                   lane,
                   body.readableBytes(),
                   () -> {
-                    TestNode.Loop loop = destination.getLoop();
+                    TestNode.Loop loop = destination.getLoop(target);
                     loop.eventLoop.execute(
                         () -> loop.endpoint.handlers.get(id).onMessage(node.id, target, body));
                   });

@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Counters;
 import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.replication.Continuity;
@@ -31,7 +32,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
-/** A node that runs only replication, on a simulated loop and a simulated disk. */
+/** A node that runs only replication, on simulated loops and a simulated disk. */
 final class TestNode {
   final int id;
   final MemoryStorage storage;
@@ -53,7 +54,7 @@ final class TestNode {
   private long startId;
   private final TestCluster cluster;
   private final SimulatedHost host;
-  private Loop loop;
+  private final List<Loop> loops = new ArrayList<>();
 
   TestNode(TestCluster cluster, int id, SimulatedHost host) {
     this.cluster = cluster;
@@ -75,14 +76,15 @@ final class TestNode {
     return isRunning() && !process.isPaused() && !isDiskHung;
   }
 
+  /** Starts a process, whose loop count may differ from the last one's. */
   void start() {
-
-    process = host.startProcess();
+    int loopCount = 1 + cluster.random.nextInt(3);
+    process = host.startProcess(loopCount);
     isDiskHung = false;
     machines.clear();
-
+    loops.clear();
     SharedLog log = interceptLog(storage.getLog());
-    replication = ReplicationNode.recover(log, storage.getStore(), cluster.settings);
+    replication = ReplicationNode.recover(log, storage.getStore(), loopCount, cluster.settings);
     if (continuityMemory == null) {
       continuityMemory = ByteBuffer.allocate(Continuity.getByteCount(cluster.groupCount));
     }
@@ -94,7 +96,9 @@ final class TestNode {
     startId += 1L << 32;
     continuity.onStartStored(log.getSyncedPosition());
     replication.setContinuity(continuity);
-    loop = new Loop(process.getLoop(), log);
+    for (NodeLoop eventLoop : process.getLoops()) {
+      loops.add(new Loop(eventLoop, log));
+    }
     cluster.nodes.forEach(other -> cluster.network.resetSession(this, other));
   }
 
@@ -148,35 +152,37 @@ final class TestNode {
     return Math.min(replication.getLowestNeededPosition(), replication.getLowestReadPosition());
   }
 
-  Loop getLoop() {
-    return loop;
+  Loop getLoop(int groupId) {
+    return loops.get(MessageTargets.getLoopIndex(groupId, loops.size()));
   }
 
   ReplicaStatus getStatus(int groupId) {
-    return isRunning() ? loop.host.getStatus(groupId) : null;
+    return isRunning() ? getLoop(groupId).host.getStatus(groupId) : null;
   }
 
   void runOnHost(int groupId, Consumer<ReplicationHost> action) {
     if (isRunning()) {
-
+      Loop loop = getLoop(groupId);
       loop.eventLoop.execute(() -> action.accept(loop.host));
     }
   }
 
   void notifyMessengers(Consumer<Messenger.Listener> event) {
-    if (loop != null) {
+    for (Loop loop : loops) {
       loop.eventLoop.execute(() -> loop.endpoint.listeners.forEach(event));
     }
   }
 
   void setPeerAlive(int nodeId, boolean isAlive) {
-    if (loop != null && loop.reportedAlive.get(nodeId) != isAlive) {
-      loop.reportedAlive.set(nodeId, isAlive);
-      loop.eventLoop.execute(
-          () -> {
-            loop.alive.set(nodeId, isAlive);
-            loop.listeners.forEach(listener -> listener.onPeerLivenessChanged(nodeId));
-          });
+    for (Loop loop : loops) {
+      if (loop.reportedAlive.get(nodeId) != isAlive) {
+        loop.reportedAlive.set(nodeId, isAlive);
+        loop.eventLoop.execute(
+            () -> {
+              loop.alive.set(nodeId, isAlive);
+              loop.listeners.forEach(listener -> listener.onPeerLivenessChanged(nodeId));
+            });
+      }
     }
   }
 
@@ -222,7 +228,7 @@ final class TestNode {
             });
   }
 
-  /** The loop, with a view of the cluster that supplies only liveness. */
+  /** One loop, with a view of the cluster that supplies only liveness. */
   final class Loop implements ClusterView {
     final NodeLoop eventLoop;
     final TestNetwork.Endpoint endpoint = cluster.network.new Endpoint(TestNode.this);

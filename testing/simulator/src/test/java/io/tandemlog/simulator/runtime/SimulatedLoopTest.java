@@ -13,8 +13,8 @@ import org.junit.jupiter.api.Test;
 class SimulatedLoopTest {
   private final Scheduler scheduler = new Scheduler(1);
   private final SimulatedProcess process =
-      new SimulatedNetwork(scheduler).addHost("host").startProcess();
-  private final NodeLoop loop = process.getLoop();
+      new SimulatedNetwork(scheduler).addHost("host").startProcess(1);
+  private final NodeLoop loop = process.getLoop(0);
   private final List<String> events = new ArrayList<>();
 
   @Test

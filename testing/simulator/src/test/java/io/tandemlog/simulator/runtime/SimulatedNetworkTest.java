@@ -20,8 +20,8 @@ class SimulatedNetworkTest {
       new SimulatedNetwork(scheduler, new NetworkSettings(100_000, 1 << 24, 8192, 4096, 40));
   private final SimulatedHost clientHost = network.addHost("client");
   private final SimulatedHost serverHost = network.addHost("server");
-  private final SimulatedProcess clientProcess = clientHost.startProcess();
-  private final SimulatedProcess serverProcess = serverHost.startProcess();
+  private final SimulatedProcess clientProcess = clientHost.startProcess(1);
+  private final SimulatedProcess serverProcess = serverHost.startProcess(2);
   private final RecordingHandler client = new RecordingHandler();
   private final RecordingHandler server = new RecordingHandler();
 
@@ -78,7 +78,7 @@ class SimulatedNetworkTest {
     serverProcess.crash();
     scheduler.runFor(SECOND);
     assertThat(client.closeCount).isOne();
-    clientProcess.getLoop().connect("server:1", client);
+    clientProcess.getLoop(0).connect("server:1", client);
     scheduler.runFor(SECOND);
     assertThat(client.closeCount).isEqualTo(2);
   }
@@ -90,14 +90,14 @@ class SimulatedNetworkTest {
     sendFrames();
     scheduler.runFor(10 * SECOND);
     assertThat(client.closeCount).isZero();
-    serverHost.startProcess();
+    serverHost.startProcess(1);
     scheduler.runFor(SECOND);
     assertThat(client.closeCount).isOne();
   }
 
   private void connect() {
     serverProcess.listen(1, _ -> server);
-    clientProcess.getLoop().connect("server:1", client);
+    clientProcess.getLoop(0).connect("server:1", client);
     scheduler.runFor(SECOND);
   }
 

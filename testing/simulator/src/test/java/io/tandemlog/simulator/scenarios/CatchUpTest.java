@@ -20,11 +20,7 @@ class CatchUpTest {
   private static final long CHECKPOINT_NANOS = 70 * SECOND;
   private static final int OLD_RECORD_COUNT = 10;
 
-  /** With this heap, a gateway has 1 MiB of fetches outstanding. */
-  private final Scenario scenario =
-      new Scenario(
-          1, ClusterSettings.createDefault(3, 3).withData(DataSettings.createDefault(16 << 20)));
-
+  private final Scenario scenario = Scenario.startCluster(3, 3);
   private final SimulatedNode gateway = scenario.cluster.getNode(0);
   private final TandemClient writer = scenario.connectClient(scenario.cluster.getNode(1));
   private final TandemClient reader = scenario.connectClient(gateway);

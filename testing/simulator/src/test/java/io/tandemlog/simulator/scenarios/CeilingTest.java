@@ -86,7 +86,7 @@ class CeilingTest {
   /** Moves the coordinator's clock ahead of cluster time. */
   private void raiseClock(RawClient client, long sequence) {
     RawClient.Commit commit = RawClient.Commit.of(sequence, "", sender);
-    long nowMicros = coordinator.getNode().getClusterView().getClusterMicros();
+    long nowMicros = coordinator.getNode().getClusterView(0).getClusterMicros();
     client.sendFrame(
         FrameType.COMMIT,
         output -> {

@@ -79,7 +79,7 @@ class ClientBufferTest {
 
   @Test
   void incompleteHellosAreBounded() {
-    EventLoop loop = scenario.network.addHost("hellos").startProcess().getLoop();
+    EventLoop loop = scenario.network.addHost("hellos").startProcess(1).getLoop(0);
     for (int i = 0; i < 600; i++) {
       loop.execute(() -> loop.connect(gateway.getAddress(), new IncompleteHello()));
     }

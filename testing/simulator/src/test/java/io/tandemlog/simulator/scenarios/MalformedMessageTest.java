@@ -12,6 +12,7 @@ import io.netty.buffer.Unpooled;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.server.kernel.Decoder;
 import io.tandemlog.server.kernel.MessageId;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.messages.RequestType;
@@ -62,7 +63,7 @@ class MalformedMessageTest {
     StreamName name = new StreamName("stream".getBytes(UTF_8));
     StreamMessages.Trim.TYPE
         .messageType()
-        .encode(new RequestType.Request<>(1, new StreamMessages.Trim(name, 1)), body);
+        .encode(new RequestType.Request<>(0, 1, new StreamMessages.Trim(name, 1)), body);
     String trim = ByteBufUtil.hexDump(body);
 
     sendBodies(sender, MessageId.TRIM, trim + "00", trim);
@@ -117,11 +118,11 @@ class MalformedMessageTest {
   }
 
   private void sendBodies(SimulatedNode source, MessageId id, String... hexBodies) {
-    Messenger messenger = source.getNode().getSessionLayer().getMessenger();
-    int target = PARTITION_ID;
+    Messenger messenger = source.getNode().getSessionLayer().getMessenger(0);
+    int target = id.isHandledOnLoop(1) ? PARTITION_ID : MessageTargets.CONTROL_LOOP;
     source
         .getProcess()
-        .getLoop()
+        .getLoop(0)
         .execute(
             () -> {
               for (String hex : hexBodies) {

@@ -31,9 +31,9 @@ class MalformedResultTest {
     UpstreamRequests upstream =
         new UpstreamRequests(
             new LoopContext(
-                node.getProcess().getLoop(),
+                node.getProcess().getLoop(0),
                 messenger,
-                node.getNode().getClusterView(),
+                node.getNode().getClusterView(0),
                 null,
                 null,
                 new Counters()));

@@ -72,8 +72,8 @@ class PartitionMemoryTest {
     follower.getProcess().setWorkDelayNanos(0);
     follower.getProcess().setWorkersBlocked(false);
     scenario.cluster.waitUntilQuiescent();
-    assertThat(follower.getDataPlane().computeStateHash(0))
-        .isEqualTo(leader.getDataPlane().computeStateHash(0));
+    assertThat(follower.getDataPlane(0).computeStateHash(0))
+        .isEqualTo(leader.getDataPlane(0).computeStateHash(0));
   }
 
   @Test
@@ -166,14 +166,14 @@ class PartitionMemoryTest {
   }
 
   private static long getPublishedCount(SimulatedNode node) {
-    return node.getDataPlane().getPublishedCount(0);
+    return node.getDataPlane(0).getPublishedCount(0);
   }
 
   private static ClusterSettings createSettings() {
     ClusterSettings settings = ClusterSettings.createDefault(3, 1);
     DataSettings data = settings.data();
     ReplicationSettings replication = settings.replication();
-
+    long loopCount = settings.loopCount();
     return settings
         .withData(
             new DataSettings(
@@ -182,7 +182,10 @@ class PartitionMemoryTest {
                 data.admissionBytes(),
                 data.clientBufferBytes(),
                 data.followBytes(),
-                new MemorySettings(CACHE_BYTES, UNSTORED_BYTES, MAX_UNSTORED_BYTES),
+                new MemorySettings(
+                    loopCount * CACHE_BYTES,
+                    loopCount * UNSTORED_BYTES,
+                    loopCount * MAX_UNSTORED_BYTES),
                 data.keyFilterBytes(),
                 data.maintenanceInterval()))
         .withReplication(

@@ -26,9 +26,9 @@ class PublishOrderTest {
   private static final long LATER_PROPOSAL = 1001;
 
   private final SimulatedProcess process =
-      new SimulatedNetwork(new Scheduler(1)).addHost("node").startProcess();
+      new SimulatedNetwork(new Scheduler(1)).addHost("node").startProcess(1);
   private final PendingWrite.Parser parser =
-      new PendingWrite.Parser(new StreamCache(0, process.getLoop(), new MemoryStore(), () -> 100));
+      new PendingWrite.Parser(new StreamCache(0, process.getLoop(0), new MemoryStore(), () -> 100));
 
   @ParameterizedTest
   @CsvSource({"1, 2", "2, 1"})

@@ -83,7 +83,7 @@ final class RawClient {
     this.scenario = scenario;
     identity = new byte[ClientIds.IDENTITY_BYTES];
     scenario.cluster.getScheduler().getRandom().nextBytes(identity);
-    process = scenario.network.addHost("raw-" + ClientIds.deriveClientId(identity)).startProcess();
+    process = scenario.network.addHost("raw-" + ClientIds.deriveClientId(identity)).startProcess(1);
     submitMicros = process.getHost().getWallMicros();
     connectTo(gateway);
   }
@@ -91,7 +91,9 @@ final class RawClient {
   /** Opens another connection with the same identity, and ignores the former one from now on. */
   void connectTo(SimulatedNode gateway) {
     connection = null;
-    process.getLoop().execute(() -> process.getLoop().connect(gateway.getAddress(), new Handler()));
+    process
+        .getLoop(0)
+        .execute(() -> process.getLoop(0).connect(gateway.getAddress(), new Handler()));
     scenario.cluster.waitUntil("a WELCOME", () -> connection != null);
   }
 
@@ -142,12 +144,12 @@ final class RawClient {
 
   void sendBytes(ByteBuf bytes) {
     Connection current = connection;
-    process.getLoop().execute(() -> current.write(bytes));
+    process.getLoop(0).execute(() -> current.write(bytes));
   }
 
   void stopReading() {
     Connection current = connection;
-    process.getLoop().execute(() -> current.setReading(false));
+    process.getLoop(0).execute(() -> current.setReading(false));
   }
 
   /** Returns the result of a commit that was sent, and sends it again while the outcome is open. */

@@ -70,11 +70,11 @@ class RecoveryNumberTest extends TwoPartitionFixture {
             0,
             0,
             Vote.ofAbort(recoveryNumber, AbortReason.UNKNOWN));
-    Messenger messenger = thirdLeader.getNode().getSessionLayer().getMessenger();
+    Messenger messenger = thirdLeader.getNode().getSessionLayer().getMessenger(0);
     int nodeId = coordinator.getNode().getNodeId();
     thirdLeader
         .getProcess()
-        .getLoop()
+        .getLoop(0)
         .execute(() -> messenger.send(nodeId, getPartition(sender), CommitProtocol.VOTE, message));
     scenario.runFor(20 * MILLISECOND);
   }

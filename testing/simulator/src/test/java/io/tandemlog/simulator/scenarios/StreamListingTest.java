@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.StreamSummary;
 import io.tandemlog.client.TandemClient;
-import io.tandemlog.server.kernel.LoopScheduler;
+import io.tandemlog.server.kernel.BulkWork;
 import io.tandemlog.server.replication.ReplicationSettings;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedNode;
@@ -60,7 +60,7 @@ class StreamListingTest {
       assertThat(scenario.cluster.waitFor(pages.get(i)))
           .containsExactly(new StreamSummary(formatName(i + 1), 0, 1));
     }
-    long indexStepCount = STREAM_COUNT / LoopScheduler.ITEMS_PER_STEP;
+    long indexStepCount = STREAM_COUNT / BulkWork.ITEMS_PER_STEP;
     assertThat(stepCount[0] - LISTING_COUNT).isBetween(indexStepCount / 2, indexStepCount);
     assertThat(maxStepsPerTask[0]).isLessThan(indexStepCount / 2);
   }

@@ -13,15 +13,15 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class MessageHandlerTest {
   private final SessionCluster cluster = new SessionCluster(1, 2);
-  private final SessionCluster.TestNode sender = cluster.startNode(1);
-  private final SessionCluster.TestNode receiver = cluster.startNode(2);
+  private final SessionCluster.TestNode sender = cluster.startNode(1, 1);
+  private final SessionCluster.TestNode receiver = cluster.startNode(2, 2);
 
   @Test
   void typeWithoutAHandlerFailsTheStart() {
-    assertThatThrownBy(() -> receiver.sessions.completeRegistration())
+    assertThatThrownBy(() -> receiver.sessions.completeRegistration(1))
         .isInstanceOf(IllegalStateException.class)
-        .hasMessageContainingAll("no handler", "FETCH", "HEARTBEAT")
-        .hasMessageNotContaining("PREPARE");
+        .hasMessageContainingAll("loop 1 has no handler", "FETCH")
+        .hasMessageNotContainingAny("PREPARE", "HEARTBEAT");
   }
 
   static List<RuntimeException> createDefects() {
@@ -42,8 +42,7 @@ class MessageHandlerTest {
 
     assertThatThrownBy(() -> cluster.runForMillis(1000))
         .isInstanceOf(ProcessFailedException.class)
-        .rootCause()
-        .isSameAs(defect);
+        .hasCause(defect);
     assertThat(receiver.getCount("session.malformed_frame")).isZero();
   }
 }

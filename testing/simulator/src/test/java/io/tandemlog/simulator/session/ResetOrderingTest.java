@@ -4,12 +4,14 @@ import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.simulator.runtime.NetworkSettings;
 import io.tandemlog.simulator.runtime.SimulatedHost;
 import io.tandemlog.simulator.session.SessionCluster.Message;
 import io.tandemlog.simulator.session.SessionCluster.TestNode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,7 +28,7 @@ class ResetOrderingTest {
   private static final int NODE_COUNT = 4;
 
   @Test
-  void everyLossIsFollowedByAResetOnBothNodes() {
+  void everyLossIsFollowedByAResetOnEveryLoopOfBothNodes() {
     Map<String, Long> counts = new TreeMap<>();
     for (long seed = 0; seed < SEED_COUNT; seed++) {
       try {
@@ -40,18 +42,21 @@ class ResetOrderingTest {
         .allSatisfy((name, count) -> assertThat(count).as(name).isPositive());
   }
 
-  /** The messages from one process to one node on one lane, which are ordered. */
-  private record Flow(TestNode sender, int destinationId, Lane lane) {}
+  /** The messages from one loop to one loop of one process on one lane, which are ordered. */
+  private record Flow(
+      TestNode sender, int senderLoop, int destinationId, int targetLoop, Lane lane) {}
 
   /** The message with {@code sendIndex} was known to be lost at {@code detectionIndex}. */
   private record Loss(long sendIndex, long detectionIndex) {}
+
+  private record Sent(TestNode sender, int senderLoop) {}
 
   private static final class FaultRun {
     private final SessionCluster cluster;
     private final Random random;
     private final Map<String, Long> counts;
     private final List<TestNode> nodes = new ArrayList<>();
-    private final Map<Long, TestNode> sendersByIndex = new HashMap<>();
+    private final Map<Long, Sent> sentByIndex = new HashMap<>();
     private final Map<Flow, ArrayDeque<Long>> undeliveredByFlow = new LinkedHashMap<>();
     private final Map<Set<Integer>, List<Loss>> lossesByPair = new HashMap<>();
 
@@ -66,7 +71,7 @@ class ResetOrderingTest {
               SessionCluster.createSettings(256 << 10, 64 << 10, 1 << 20));
       cluster.messageObserver = this::checkDelivery;
       for (int nodeId = 1; nodeId <= NODE_COUNT; nodeId++) {
-        nodes.add(cluster.startNode(nodeId));
+        nodes.add(cluster.startNode(nodeId, nodeId));
       }
     }
 
@@ -87,26 +92,37 @@ class ResetOrderingTest {
 
     private void sendRandomMessages() {
       TestNode sender = nodes.get(random.nextInt(NODE_COUNT));
-
+      int senderLoop = random.nextInt(sender.loopCount);
       TestNode receiver = nodes.get(random.nextInt(NODE_COUNT));
       Lane lane = List.of(Lane.values()).get(random.nextInt(2) + random.nextInt(3));
-
+      int loopMask = 1 + random.nextInt((1 << receiver.loopCount) - 1);
       int[] sizes =
           random
               .ints(1 + random.nextInt(4), 0, random.nextInt(100) == 0 ? 400_000 : 3000)
               .toArray();
       sender
           .process
-          .getLoop()
+          .getLoop(senderLoop)
           .execute(
               () -> {
                 for (int payloadBytes : sizes) {
-                  long sendIndex = sender.sendOnLoop(receiver.nodeId, lane, payloadBytes);
-                  sendersByIndex.put(sendIndex, sender);
-                  undeliveredByFlow
-                      .computeIfAbsent(
-                          new Flow(sender, receiver.nodeId, lane), _ -> new ArrayDeque<>())
-                      .add(sendIndex);
+                  long sendIndex =
+                      sender.sendOnLoop(
+                          senderLoop,
+                          receiver.nodeId,
+                          lane,
+                          MessageTargets.ofLoopMask(loopMask),
+                          payloadBytes);
+                  sentByIndex.put(sendIndex, new Sent(sender, senderLoop));
+                  BitSet.valueOf(new long[] {loopMask}).stream()
+                      .mapToObj(
+                          targetLoop ->
+                              new Flow(sender, senderLoop, receiver.nodeId, targetLoop, lane))
+                      .forEach(
+                          flow ->
+                              undeliveredByFlow
+                                  .computeIfAbsent(flow, _ -> new ArrayDeque<>())
+                                  .add(sendIndex));
                 }
               });
     }
@@ -134,16 +150,21 @@ class ResetOrderingTest {
     private void restartNode(int index, Runnable stop) {
       stop.run();
       addCounts(nodes.get(index));
-      nodes.set(index, cluster.startNode(index + 1));
+      nodes.set(index, cluster.startNode(index + 1, index + 1));
     }
 
     private void checkDelivery(Message message) {
       TestNode receiver = message.receiver();
-      TestNode sender = sendersByIndex.get(message.sendIndex());
-      assertThat(message.sourceNodeId()).isEqualTo(sender.nodeId);
+      Sent sent = sentByIndex.get(message.sendIndex());
+      assertThat(message.sourceNodeId()).isEqualTo(sent.sender.nodeId);
       ArrayDeque<Long> undelivered =
-          undeliveredByFlow.get(new Flow(sender, receiver.nodeId, message.lane()));
-
+          undeliveredByFlow.get(
+              new Flow(
+                  sent.sender,
+                  sent.senderLoop,
+                  receiver.nodeId,
+                  message.loopIndex(),
+                  message.lane()));
       assertThat(undelivered.contains(message.sendIndex()))
           .as("in order and at most once")
           .isTrue();
@@ -157,7 +178,7 @@ class ResetOrderingTest {
         assertThat(receiver.nodeId)
             .as("a local message is never lost")
             .isNotEqualTo(message.sourceNodeId());
-        checkResetFollows(index, receiver, message.sourceNodeId());
+        checkResetFollows(index, receiver, message.loopIndex(), message.sourceNodeId());
         losses.add(new Loss(index, cluster.nextEventIndex()));
         counts.merge("gaps", 1L, Long::sum);
       }
@@ -165,13 +186,16 @@ class ResetOrderingTest {
           .filter(loss -> loss.detectionIndex < message.sendIndex())
           .mapToLong(Loss::sendIndex)
           .max()
-          .ifPresent(index -> checkResetFollows(index, receiver, message.sourceNodeId()));
+          .ifPresent(
+              index ->
+                  checkResetFollows(index, receiver, message.loopIndex(), message.sourceNodeId()));
     }
 
     /** A process that started after the lost message was sent holds no state that depends on it. */
-    private static void checkResetFollows(long lostIndex, TestNode node, int peerId) {
-      assertThat(Math.max(node.startIndex, node.getLastResetIndex(peerId)))
-          .as("reset for node %d on node %d", peerId, node.nodeId)
+    private static void checkResetFollows(
+        long lostIndex, TestNode node, int loopIndex, int peerId) {
+      assertThat(Math.max(node.startIndex, node.getLastResetIndex(loopIndex, peerId)))
+          .as("reset for node %d on loop %d of node %d", peerId, loopIndex, node.nodeId)
           .isGreaterThan(lostIndex);
     }
 
@@ -181,8 +205,8 @@ class ResetOrderingTest {
             // A process that ends before its first handshake cannot report what it never sent.
             if (!undelivered.isEmpty() && flow.sender.process.isAlive()) {
               assertThat(flow.destinationId).isNotEqualTo(flow.sender.nodeId);
-              checkResetFollows(undelivered.getLast(), flow.sender, flow.destinationId);
-              checkResetFollows(
+              checkAllLoopsWereReset(undelivered.getLast(), flow.sender, flow.destinationId);
+              checkAllLoopsWereReset(
                   undelivered.getLast(), nodes.get(flow.destinationId - 1), flow.sender.nodeId);
             }
           });
@@ -198,6 +222,12 @@ class ResetOrderingTest {
       nodes.forEach(node -> nodes.forEach(peer -> node.send(peer.nodeId, Lane.BULK, 100_000)));
       cluster.waitUntil(
           () -> nodes.stream().allMatch(node -> node.messages.size() == NODE_COUNT), 2000);
+    }
+
+    private static void checkAllLoopsWereReset(long lostIndex, TestNode node, int peerId) {
+      for (int loopIndex = 0; loopIndex < node.loopCount; loopIndex++) {
+        checkResetFollows(lostIndex, node, loopIndex, peerId);
+      }
     }
 
     private void addCounts(TestNode node) {

@@ -12,7 +12,6 @@ import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.NodeLoop;
-import io.tandemlog.server.kernel.SchedulerSettings;
 import io.tandemlog.server.kernel.security.SharedSecret;
 import io.tandemlog.server.node.ConnectionAcceptor;
 import io.tandemlog.server.session.LinkListener;
@@ -47,7 +46,6 @@ final class SessionCluster {
   final SimulatedNetwork network;
   final SessionSettings settings;
   final List<SimulatedHost> hosts = new ArrayList<>();
-  SchedulerSettings schedulerSettings = SchedulerSettings.createDefault();
   Consumer<Message> messageObserver = _ -> {};
 
   /** Orders all sends, deliveries and resets of the simulation. */
@@ -73,6 +71,8 @@ final class SessionCluster {
         defaults.handshakeTimeout(),
         defaults.keepaliveInterval(),
         defaults.silenceTimeout(),
+        defaults.maxHold(),
+        defaults.packetsPerSecond(),
         windowBytes,
         softLimitBytes,
         hardLimitBytes,
@@ -80,12 +80,12 @@ final class SessionCluster {
         true);
   }
 
-  TestNode startNode(int nodeId) {
-    return startNode(hosts.get(nodeId - 1), CLUSTER_ID, nodeId);
+  TestNode startNode(int nodeId, int loopCount) {
+    return startNode(hosts.get(nodeId - 1), CLUSTER_ID, nodeId, loopCount);
   }
 
-  TestNode startNode(SimulatedHost host, long clusterId, int nodeId) {
-    return new TestNode(host.startProcess(schedulerSettings), clusterId, nodeId);
+  TestNode startNode(SimulatedHost host, long clusterId, int nodeId, int loopCount) {
+    return new TestNode(host.startProcess(loopCount), clusterId, nodeId);
   }
 
   void waitUntil(BooleanSupplier condition, long timeoutMillis) {
@@ -105,6 +105,7 @@ final class SessionCluster {
   /** A delivered message. {@code sendIndex} is the event index of its send. */
   record Message(
       TestNode receiver,
+      int loopIndex,
       int sourceNodeId,
       Lane lane,
       long sendIndex,
@@ -116,29 +117,31 @@ final class SessionCluster {
     final int nodeId;
     final SimulatedProcess process;
     final SessionLayer sessions;
-
+    final int loopCount;
     final long startIndex = nextEventIndex();
     final List<Message> messages = new ArrayList<>();
     final List<String> linkEvents = new ArrayList<>();
     int drainedCount;
     boolean isPayloadChecked = true;
 
-    private final Counters counters = new Counters();
-    private final Map<Integer, Long> lastResetIndexes = new HashMap<>();
+    private final List<Counters> counters = new ArrayList<>();
+    private final Map<List<Integer>, Long> lastResetIndexes = new HashMap<>();
 
     TestNode(SimulatedProcess process, long clusterId, int nodeId) {
       this.nodeId = nodeId;
       this.process = process;
-      NodeLoop loop = process.getLoop();
+      List<NodeLoop> loops = process.getLoops();
+      this.loopCount = loops.size();
+      loops.forEach(_ -> counters.add(new Counters()));
       NodeIdentity identity =
           new NodeIdentity(
               clusterId,
               nodeId,
               nodeId,
-              process.getLoop().getRandom().nextLong(),
+              process.getLoop(0).getRandom().nextLong(),
               process.getHost().getName() + ":7400");
-      this.sessions = new SessionLayer(loop, counters, identity, settings, SharedSecret.NONE);
-      observeMessages();
+      this.sessions = new SessionLayer(loops, counters, identity, settings, SharedSecret.NONE);
+      loops.forEach(loop -> observeLoop(loop.getIndex()));
       sessions.addLinkListener(
           new LinkListener() {
             @Override
@@ -156,26 +159,28 @@ final class SessionCluster {
       }
       ConnectionAcceptor acceptor =
           new ConnectionAcceptor(
-              loop,
+              loops,
               counters,
               settings,
               SharedSecret.NONE,
-              (connection, _, _) -> connection.close());
+              (_, connection, _, _) -> connection.close());
       acceptor.attachSessions(sessions);
-      process.listen(7400, _ -> acceptor.createHandler());
+      process.listen(7400, loop -> acceptor.createHandler(loop.getIndex()));
     }
 
-    /** Sends in a task. */
+    /** Sends from loop 0 to loop 0, in a task. */
     void send(int destinationId, Lane lane, int payloadBytes) {
-      process.getLoop().execute(() -> sendOnLoop(destinationId, lane, payloadBytes));
+      process
+          .getLoop(0)
+          .execute(
+              () -> sendOnLoop(0, destinationId, lane, MessageTargets.ofLoop(0), payloadBytes));
     }
 
     /** Returns the event index of the send. */
-    long sendOnLoop(int destinationId, Lane lane, int payloadBytes) {
+    long sendOnLoop(int loopIndex, int destinationId, Lane lane, int target, int payloadBytes) {
       long sendIndex = nextEventIndex();
-      Messenger messenger = sessions.getMessenger();
-      ByteBuf body =
-          messenger.begin(destinationId, lane, MESSAGE_TYPE.getId(), MessageTargets.NODE);
+      Messenger messenger = sessions.getMessenger(loopIndex);
+      ByteBuf body = messenger.begin(destinationId, lane, MESSAGE_TYPE.getId(), target);
       body.writeLong(sendIndex).writeLong(scheduler.getNanos());
       Wire.writeString(body, lane.name());
       body.writeBytes(createPayload(sendIndex, payloadBytes));
@@ -183,24 +188,25 @@ final class SessionCluster {
       return sendIndex;
     }
 
-    long getLastResetIndex(int peerId) {
-      return lastResetIndexes.getOrDefault(peerId, 0L);
+    long getLastResetIndex(int loopIndex, int peerId) {
+      return lastResetIndexes.getOrDefault(List.of(loopIndex, peerId), 0L);
     }
 
     long getCount(String name) {
       Map<String, Long> totals = new HashMap<>();
-      counters.addTo(totals);
+      counters.forEach(loopCounters -> loopCounters.addTo(totals));
       return totals.getOrDefault(name, 0L);
     }
 
-    private void observeMessages() {
-      Messenger messenger = sessions.getMessenger();
-      messenger.register(MESSAGE_TYPE, (sourceNodeId, _, body) -> receive(sourceNodeId, body));
+    private void observeLoop(int loopIndex) {
+      Messenger messenger = sessions.getMessenger(loopIndex);
+      messenger.register(
+          MESSAGE_TYPE, (sourceNodeId, _, body) -> receive(loopIndex, sourceNodeId, body));
       messenger.addListener(
           new Messenger.Listener() {
             @Override
             public void onPeerReset(int peerId) {
-              lastResetIndexes.put(peerId, nextEventIndex());
+              lastResetIndexes.put(List.of(loopIndex, peerId), nextEventIndex());
             }
 
             @Override
@@ -210,7 +216,7 @@ final class SessionCluster {
           });
     }
 
-    private void receive(int sourceNodeId, ByteBuf body) {
+    private void receive(int loopIndex, int sourceNodeId, ByteBuf body) {
       if (!isPayloadChecked) {
         return;
       }
@@ -220,7 +226,7 @@ final class SessionCluster {
       byte[] payload = ByteBufUtil.getBytes(body);
       assertThat(Arrays.mismatch(payload, createPayload(sendIndex, payload.length))).isEqualTo(-1);
       Message message =
-          new Message(this, sourceNodeId, lane, sendIndex, latencyNanos, payload.length);
+          new Message(this, loopIndex, sourceNodeId, lane, sendIndex, latencyNanos, payload.length);
       messages.add(message);
       messageObserver.accept(message);
     }

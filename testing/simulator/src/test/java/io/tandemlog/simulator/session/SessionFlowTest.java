@@ -8,12 +8,11 @@ import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.server.kernel.Lane;
-import io.tandemlog.server.kernel.SchedulerSettings;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.session.SessionSettings;
 import io.tandemlog.simulator.runtime.NetworkSettings;
 import io.tandemlog.simulator.session.SessionCluster.Message;
 import io.tandemlog.simulator.session.SessionCluster.TestNode;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -30,8 +29,8 @@ class SessionFlowTest {
   void smallMessagesOvertakeABulkBacklog() {
     SessionCluster cluster =
         new SessionCluster(1, 2, SLOW_NETWORK, SessionSettings.createDefault());
-    TestNode sender = cluster.startNode(1);
-    TestNode receiver = cluster.startNode(2);
+    TestNode sender = cluster.startNode(1, 2);
+    TestNode receiver = cluster.startNode(2, 2);
     sender.send(2, BULK, 20 << 20);
     cluster.runForMillis(20);
     for (int i = 0; i < 20; i++) {
@@ -48,8 +47,8 @@ class SessionFlowTest {
   void backloggedLanesShareTheLinkByWeight() {
     SessionCluster cluster =
         new SessionCluster(2, 2, SLOW_NETWORK, SessionSettings.createDefault());
-    TestNode sender = cluster.startNode(1);
-    TestNode receiver = cluster.startNode(2);
+    TestNode sender = cluster.startNode(1, 1);
+    TestNode receiver = cluster.startNode(2, 1);
     for (int i = 0; i < 200; i++) {
       for (Lane lane : Lane.values()) {
         sender.send(2, lane, 40_000);
@@ -67,48 +66,47 @@ class SessionFlowTest {
   }
 
   @Test
-  void creditBoundsWhatAPausedNodeHasNotHandled() {
+  void creditBoundsWhatASlowLoopHasNotHandled() {
     SessionSettings settings = SessionCluster.createSettings(WINDOW_BYTES, 64 << 10, 64 << 20);
-    NetworkSettings largeWindows =
-        new NetworkSettings(100 * MICROSECOND, 1L << 30, 16 << 20, 16 << 20, 0);
-    SessionCluster cluster = new SessionCluster(3, 2, largeWindows, settings);
-    TestNode sender = cluster.startNode(1);
-    TestNode receiver = cluster.startNode(2);
-    sender.send(2, CONTROL, 1);
-    cluster.waitUntil(() -> !receiver.messages.isEmpty(), 1000);
-    receiver.messages.clear();
-    receiver.process.pause();
+    SessionCluster cluster = new SessionCluster(3, 2, NetworkSettings.createDefault(), settings);
+    TestNode sender = cluster.startNode(1, 1);
+    TestNode receiver = cluster.startNode(2, 3);
+    receiver.process.setWakeDelayNanos(5 * MILLISECOND);
+    long[] unhandledBytes = new long[2];
+    cluster.network.setFrameObserver(
+        (_, destination, _, body) -> {
+          if (destination.equals(receiver.process.getHost())) {
+            unhandledBytes[0] += body.readableBytes();
+            unhandledBytes[1] = Math.max(unhandledBytes[1], unhandledBytes[0]);
+          }
+        });
+    cluster.messageObserver = message -> unhandledBytes[0] -= message.payloadBytes() + 32;
     sender
         .process
-        .getLoop()
+        .getLoop(0)
         .execute(
             () -> {
               for (int i = 0; i < 3000; i++) {
-                sender.sendOnLoop(2, COMMIT, 3000);
+                sender.sendOnLoop(0, 2, COMMIT, MessageTargets.ofLoop(i % 3), 3000);
               }
-              assertThat(sender.sessions.getMessenger().isCongested(2, COMMIT)).isTrue();
-              assertThat(sender.sessions.getMessenger().isCongested(2, BULK)).isFalse();
+              assertThat(sender.sessions.getMessenger(0).isCongested(2, COMMIT)).isTrue();
+              assertThat(sender.sessions.getMessenger(0).isCongested(2, BULK)).isFalse();
             });
-    cluster.runForMillis(100);
-    sender.process.pause();
-    receiver.process.resume();
-    cluster.runForMillis(100);
-    assertThat(3000 * receiver.messages.size()).isBetween(WINDOW_BYTES / 2, WINDOW_BYTES);
-
-    sender.process.resume();
     cluster.waitUntil(() -> receiver.messages.size() == 3000, 60_000);
+
+    assertThat(unhandledBytes[1]).isBetween(WINDOW_BYTES / 2L, WINDOW_BYTES + 100L);
     assertThat(sender.drainedCount).isEqualTo(1);
-    assertThat(sender.sessions.getMessenger().isCongested(2, COMMIT)).isFalse();
+    assertThat(sender.sessions.getMessenger(0).isCongested(2, COMMIT)).isFalse();
   }
 
   @Test
   void hardLimitResetsTheSession() {
     SessionSettings settings = SessionCluster.createSettings(WINDOW_BYTES, 64 << 10, 1 << 20);
     SessionCluster cluster = new SessionCluster(4, 2, NetworkSettings.createDefault(), settings);
-    TestNode sender = cluster.startNode(1);
-    TestNode receiver = cluster.startNode(2);
+    TestNode sender = cluster.startNode(1, 1);
+    TestNode receiver = cluster.startNode(2, 1);
     sender.send(2, BULK, 2 << 20);
-    cluster.waitUntil(() -> receiver.getLastResetIndex(1) > 0, 100);
+    cluster.waitUntil(() -> receiver.getLastResetIndex(0, 1) > 0, 100);
 
     assertThat(sender.getCount("session.hard_limit")).isEqualTo(1);
     assertThat(receiver.messages).isEmpty();
@@ -120,8 +118,8 @@ class SessionFlowTest {
   void lossDuringAHandshakeIsReportedToThePeer() {
     SessionSettings settings = SessionCluster.createSettings(WINDOW_BYTES, 64 << 10, 1 << 20);
     SessionCluster cluster = new SessionCluster(6, 2, NetworkSettings.createDefault(), settings);
-    TestNode sender = cluster.startNode(1);
-    TestNode receiver = cluster.startNode(2);
+    TestNode sender = cluster.startNode(1, 1);
+    TestNode receiver = cluster.startNode(2, 1);
     cluster.network.setExtraDelay(cluster.hosts.get(1), 50 * MILLISECOND);
     sender.send(2, COMMIT, 10);
     cluster.waitUntil(() -> receiver.sessions.isConnected(1), 1000);
@@ -133,7 +131,7 @@ class SessionFlowTest {
     cluster.waitUntil(() -> !receiver.messages.isEmpty(), 1000);
 
     assertThat(receiver.messages.getFirst().payloadBytes()).isEqualTo(20);
-    assertThat(receiver.getLastResetIndex(1)).isPositive();
+    assertThat(receiver.getLastResetIndex(0, 1)).isPositive();
   }
 
   @Test
@@ -143,13 +141,10 @@ class SessionFlowTest {
         new NetworkSettings(10 * MICROSECOND, 1L << 30, 256 << 10, 128 << 10, 0);
     SessionCluster cluster =
         new SessionCluster(5, peerCount + 1, network, SessionSettings.createDefault());
-    cluster.schedulerSettings =
-        new SchedulerSettings(Duration.ZERO, Duration.ZERO, Duration.ofMillis(12), 4000);
-    cluster.hosts.getFirst().setLoopUtilization(0.9);
     List<Message> messages = new ArrayList<>();
-    TestNode sender = cluster.startNode(1);
+    TestNode sender = cluster.startNode(1, 1);
     for (int nodeId = 2; nodeId <= peerCount + 1; nodeId++) {
-      cluster.startNode(nodeId);
+      cluster.startNode(nodeId, 1);
       sender.send(nodeId, CONTROL, 1);
     }
     cluster.runForMillis(1000);
@@ -165,7 +160,6 @@ class SessionFlowTest {
           100);
       cluster.scheduler.runFor(25 * MICROSECOND);
     }
-    cluster.hosts.getFirst().setLoopUtilization(0);
     cluster.runForMillis(100);
 
     assertThat(messages).hasSize(20_000);

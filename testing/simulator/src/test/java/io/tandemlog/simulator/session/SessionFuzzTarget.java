@@ -26,11 +26,11 @@ public final class SessionFuzzTarget {
       return;
     }
     SessionCluster cluster = new SessionCluster(input[0], 3);
-    TestNode receiver = cluster.startNode(1);
-    TestNode otherPeer = cluster.startNode(2);
+    TestNode receiver = cluster.startNode(1, 2);
+    TestNode otherPeer = cluster.startNode(2, 1);
     receiver.isPayloadChecked = false;
     receiver.send(2, Lane.COMMIT, 10);
-    NodeLoop loop = cluster.hosts.get(2).startProcess().getLoop();
+    NodeLoop loop = cluster.hosts.get(2).startProcess(1).getLoop(0);
     RawSender sender = new RawSender(input);
     loop.execute(() -> loop.connect("host1:7400", sender));
     cluster.runForMillis(200);
@@ -39,7 +39,7 @@ public final class SessionFuzzTarget {
     cluster.runForMillis(5000);
 
     assertThat(otherPeer.messages).hasSize(2);
-    assertThat(otherPeer.getLastResetIndex(1)).isZero();
+    assertThat(otherPeer.getLastResetIndex(0, 1)).isZero();
     assertThat(receiver.process.getAllocator().getLiveBufferCount()).as("leaked buffers").isZero();
   }
 

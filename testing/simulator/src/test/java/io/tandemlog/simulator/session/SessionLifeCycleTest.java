@@ -17,8 +17,8 @@ class SessionLifeCycleTest {
     long declinedCount = 0;
     for (long seed = 0; seed < 500; seed++) {
       SessionCluster cluster = new SessionCluster(seed, 2);
-      TestNode first = cluster.startNode(1);
-      TestNode second = cluster.startNode(2);
+      TestNode first = cluster.startNode(1, 2);
+      TestNode second = cluster.startNode(2, 3);
       for (TestNode node : List.of(first, second)) {
         long delayNanos = cluster.scheduler.getRandom().nextLong(Scheduler.MILLISECOND);
         cluster.scheduler.schedule(delayNanos, () -> node.send(3 - node.nodeId, COMMIT, 100));
@@ -59,10 +59,10 @@ class SessionLifeCycleTest {
     nodes.get(1).process.powerOff();
     nodes.get(0).messages.clear();
 
-    cluster.startNode(2).send(1, COMMIT, 10);
+    cluster.startNode(2, 1).send(1, COMMIT, 10);
     cluster.waitUntil(() -> !nodes.get(0).messages.isEmpty(), 50);
 
-    assertThat(nodes.get(0).getLastResetIndex(2)).isPositive();
+    assertThat(nodes.get(0).getLastResetIndex(0, 2)).isPositive();
     assertThat(cluster.network.getConnectedHosts(cluster.hosts.get(0))).hasSize(1);
   }
 
@@ -73,7 +73,7 @@ class SessionLifeCycleTest {
     TestNode first = nodes.get(0);
     for (int second = 0; second < 120; second++) {
       cluster.runForMillis(1000);
-      long silentNanos = first.process.getLoop().getNanos() - first.sessions.getLastHeardNanos(2);
+      long silentNanos = first.process.getLoop(0).getNanos() - first.sessions.getLastHeardNanos(2);
       assertThat(silentNanos).isLessThan(20 * Scheduler.SECOND);
     }
     assertThat(first.getCount("session.reset")).isZero();
@@ -86,15 +86,15 @@ class SessionLifeCycleTest {
   void otherNodeIdOrClusterAtTheAddressIsRefused() {
     for (long clusterId : List.of(SessionCluster.CLUSTER_ID, 78L)) {
       SessionCluster cluster = new SessionCluster(4, 2);
-      TestNode sender = cluster.startNode(1);
+      TestNode sender = cluster.startNode(1, 2);
       int nodeId = clusterId == SessionCluster.CLUSTER_ID ? 9 : 2;
-      TestNode other = cluster.startNode(cluster.hosts.get(1), clusterId, nodeId);
+      TestNode other = cluster.startNode(cluster.hosts.get(1), clusterId, nodeId, 1);
       sender.send(2, COMMIT, 10);
       cluster.runForMillis(1000);
 
       assertThat(other.messages).isEmpty();
       assertThat(sender.linkEvents).containsOnly("2 REFUSED");
-      assertThat(sender.getLastResetIndex(2)).isPositive();
+      assertThat(sender.getLastResetIndex(1, 2)).isPositive();
       assertThat(sender.getCount("session.dial_failed")).isLessThanOrEqualTo(6);
       assertThat(sender.getCount("session.relayed_dial_failed")).isZero();
     }
@@ -103,8 +103,8 @@ class SessionLifeCycleTest {
   @Test
   void firstHandshakeWaitsForASlowNode() {
     SessionCluster cluster = new SessionCluster(8, 2);
-    TestNode sender = cluster.startNode(1);
-    TestNode receiver = cluster.startNode(2);
+    TestNode sender = cluster.startNode(1, 1);
+    TestNode receiver = cluster.startNode(2, 1);
     receiver.process.pause();
     sender.send(2, COMMIT, 10);
     cluster.runForMillis(6000);
@@ -117,14 +117,14 @@ class SessionLifeCycleTest {
   @Test
   void unknownNodeIsDialedAtItsAdvertisedAddress() {
     SessionCluster cluster = new SessionCluster(5, 2);
-    TestNode member = cluster.startNode(1);
-    TestNode newNode = cluster.startNode(cluster.hosts.get(1), SessionCluster.CLUSTER_ID, 40);
+    TestNode member = cluster.startNode(1, 2);
+    TestNode newNode = cluster.startNode(cluster.hosts.get(1), SessionCluster.CLUSTER_ID, 40, 1);
     newNode.send(1, CONTROL, 10);
     cluster.waitUntil(() -> !member.messages.isEmpty(), 50);
     assertThat(member.linkEvents).containsExactly("40 at host2:7400");
 
     newNode.process.crash();
-    TestNode restarted = cluster.startNode(cluster.hosts.get(1), SessionCluster.CLUSTER_ID, 40);
+    TestNode restarted = cluster.startNode(cluster.hosts.get(1), SessionCluster.CLUSTER_ID, 40, 1);
     cluster.waitUntil(() -> restarted.sessions.isConnected(1), 100);
   }
 
@@ -191,7 +191,7 @@ class SessionLifeCycleTest {
   private static List<TestNode> startMesh(SessionCluster cluster) {
     List<TestNode> nodes = new ArrayList<>();
     for (int nodeId = 1; nodeId <= cluster.hosts.size(); nodeId++) {
-      nodes.add(cluster.startNode(nodeId));
+      nodes.add(cluster.startNode(nodeId, 1 + nodeId));
     }
     nodes.forEach(node -> nodes.forEach(peer -> node.send(peer.nodeId, CONTROL, 1)));
     cluster.runForMillis(2000);

@@ -33,7 +33,7 @@ public final class ServerCommand implements Callable<Integer> {
     HttpSettings httpSettings = merged.toHttpSettings(Runtime.getRuntime().maxMemory());
     // Shutdown hooks could wait for the failed thread, and state may be half changed.
     Server server = Server.start(settings, _ -> Runtime.getRuntime().halt(ExitCode.SOFTWARE));
-    ThreadNiceness.raiseForCompiler();
+    ThreadNiceness.raiseForCompiler(settings.loopCount());
     HttpServer http;
     try {
       http = httpSettings == null ? null : HttpServer.start(server, httpSettings);

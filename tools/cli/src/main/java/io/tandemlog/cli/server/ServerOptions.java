@@ -7,6 +7,7 @@ import io.tandemlog.cli.io.SecretOption;
 import io.tandemlog.http.HttpSettings;
 import io.tandemlog.protocol.transport.netty.Addresses;
 import io.tandemlog.protocol.transport.netty.TlsFiles;
+import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.security.SharedSecret;
 import io.tandemlog.server.node.NodeSettings;
 import io.tandemlog.server.node.runtime.ServerSettings;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,11 +27,6 @@ import picocli.CommandLine.Option;
 /** The options of the {@code server} command. */
 @Command
 final class ServerOptions {
-  /** An I/O thread adds about 20 MiB of direct buffers. See {@code journal/small-nodes.md}. */
-  private static final long HEAP_BYTES_PER_IO_THREAD = 160 << 20;
-
-  private static final int MAX_IO_THREAD_COUNT = 16;
-
   @Option(names = "--config", paramLabel = "FILE", description = "A file of KEY = VALUE lines.")
   @Nullable Path configFile;
 
@@ -98,10 +95,16 @@ final class ServerOptions {
   boolean isInsecure;
 
   @Option(
-      names = "--io-threads",
+      names = "--loops",
       paramLabel = "N",
-      description = "Threads for sockets and TLS. Default: by the number of processors.")
-  @Nullable Long ioThreadCount;
+      description = "Event loops. Default: three for every four processors, at most 8.")
+  int loopCount = ServerSettings.getDefaultLoopCount();
+
+  @Option(
+      names = "--loop-cadence-micros",
+      paramLabel = "N",
+      description = "The interval between iterations of a busy loop; 0 for none. Default: 500.")
+  long loopCadenceMicros = TimeUnit.MICROSECONDS.convert(ServerSettings.DEFAULT_LOOP_CADENCE);
 
   @Option(
       names = "--memory",
@@ -117,7 +120,6 @@ final class ServerOptions {
       description = "The limit on a graceful stop. Default: 20s.")
   Duration stopTimeout = ServerSettings.DEFAULT_STOP_TIMEOUT;
 
-  @Mixin SchedulerOptions scheduler = new SchedulerOptions();
   @Mixin SessionOptions sessions = new SessionOptions();
   @Mixin HttpOptions http = new HttpOptions();
   @Mixin DataOptions data = new DataOptions();
@@ -148,14 +150,8 @@ final class ServerOptions {
         dataDirectory,
         continuityDirectory,
         listenAddress,
-        scheduler.toSettings(),
-        (int)
-            Ranges.selectLong(
-                "--io-threads",
-                ioThreadCount,
-                getDefaultIoThreadCount(tls != null, heapBytes),
-                0,
-                MAX_IO_THREAD_COUNT),
+        (int) Ranges.checkRange("--loops", loopCount, 1, NodeLoop.MAX_LOOP_COUNT),
+        Ranges.checkMicros("--loop-cadence-micros", loopCadenceMicros),
         stopTimeout,
         data.toStorageSettings(heapBytes),
         new NodeSettings(
@@ -220,12 +216,5 @@ final class ServerOptions {
     } catch (IllegalArgumentException e) {
       throw new BadInputException(option + ": " + e.getMessage());
     }
-  }
-
-  /** Leaves two processors to the protocol thread, the log's writer and the workers. */
-  private static int getDefaultIoThreadCount(boolean usesTls, long heapBytes) {
-    long spareProcessorCount = Runtime.getRuntime().availableProcessors() - 2L;
-    return Math.clamp(
-        Math.min(spareProcessorCount, heapBytes / HEAP_BYTES_PER_IO_THREAD), 0, usesTls ? 2 : 1);
   }
 }

@@ -22,17 +22,12 @@ class ServerOptionsTest {
   void flagOverridesVariableWhichOverridesConfigFile() throws IOException {
     Path config =
         writeFile(
-            "# comment\r\ndata-dir = /data\nzone = file\npackets-per-second = 2\nkey-window=2h\nno-relay = true\n");
+            "# comment\r\ndata-dir = /data\nzone = file\nloops = 2\nkey-window=2h\nno-relay = true\n");
     ServerSettings settings =
         parseSettings(
             Map.of(
-                "TANDEM_CONFIG",
-                config.toString(),
-                "TANDEM_ZONE",
-                "variable",
-                "TANDEM_PACKETS_PER_SECOND",
-                "3"),
-            "--packets-per-second",
+                "TANDEM_CONFIG", config.toString(), "TANDEM_ZONE", "variable", "TANDEM_LOOPS", "3"),
+            "--loops",
             "4",
             "--join",
             "a:1,b:2",
@@ -40,18 +35,12 @@ class ServerOptionsTest {
             "[::1]:3");
 
     assertThat(settings.dataDirectory()).isEqualTo(Path.of("/data"));
-    assertThat(settings.scheduler().packetsPerSecond()).isEqualTo(4);
+    assertThat(settings.loopCount()).isEqualTo(4);
     assertThat(settings.node().zone()).isEqualTo("variable");
     assertThat(settings.node().joinAddresses()).containsExactly("a:1", "b:2", "[::1]:3");
     assertThat(settings.node().advertisedAddress()).isEqualTo("127.0.0.1:7400");
     assertThat(settings.node().data().keyWindow()).isEqualTo(Duration.ofHours(2));
     assertThat(settings.node().sessions().isRelayEnabled()).isFalse();
-  }
-
-  @Test
-  void smallNodeHasNoIoThreadByDefault() throws IOException {
-    assertThat(parseSettings(Map.of(), "--data-dir=/data", "--memory=100MiB").ioThreadCount())
-        .isZero();
   }
 
   @Test
@@ -61,17 +50,10 @@ class ServerOptionsTest {
     assertRejected(
         "line 2: key 'zone' is set twice", Map.of(), "--config=" + writeFile("zone=a\nzone=b"));
     assertRejected(
-        "line 1: Invalid value for option '--packets-per-second'",
-        Map.of(),
-        "--config=" + writeFile("packets-per-second=x"));
-    assertRejected(
-        "TANDEM_PACKETS_PER_SECOND: Invalid value", Map.of("TANDEM_PACKETS_PER_SECOND", "many"));
+        "line 1: Invalid value for option '--loops'", Map.of(), "--config=" + writeFile("loops=x"));
+    assertRejected("TANDEM_LOOPS: Invalid value", Map.of("TANDEM_LOOPS", "many"));
     assertRejected("--data-dir is required", Map.of());
-    assertRejected(
-        "--packets-per-second is 0, expected 1 to",
-        Map.of(),
-        "--data-dir=d",
-        "--packets-per-second=0");
+    assertRejected("--loops is 32, expected 1 to 31", Map.of(), "--data-dir=d", "--loops=32");
     assertRejected("--join: address \"host\"", Map.of(), "--data-dir=d", "--join=host");
     assertRejected("power of two", Map.of(), "--data-dir=d", "--log-buffer=100MB");
   }

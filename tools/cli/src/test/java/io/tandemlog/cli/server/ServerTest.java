@@ -86,7 +86,7 @@ class ServerTest {
   @Test
   void nodeServesWithEveryDurationAtItsMaximum() throws IOException {
     List<String> arguments =
-        new ArrayList<>(List.of("--data-dir=" + directory, "--listen=" + address));
+        new ArrayList<>(List.of("--data-dir=" + directory, "--listen=" + address, "--loops=2"));
     for (OptionSpec option : new CommandLine(new ServerCommand()).getCommandSpec().options()) {
       if (option.type() == Duration.class) {
         arguments.add(option.longestName() + "=36500d");
@@ -109,7 +109,7 @@ class ServerTest {
   }
 
   private static void failInWorker(Server server, RuntimeException failure) {
-    NodeLoop loop = server.getLoop();
+    NodeLoop loop = server.getLoops().get(1);
     Supplier<Object> work =
         () -> {
           throw failure;

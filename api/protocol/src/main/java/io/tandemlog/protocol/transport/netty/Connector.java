@@ -100,6 +100,6 @@ final class Connector {
     if (tls != null && channel.isActive()) {
       TlsPipeline.addDialingHandlers(channel, tls, address);
     }
-    new NettyConnection(loop, channel, handler).open();
+    new NettyConnection(loop, channel, handler, false).open();
   }
 }

@@ -10,6 +10,7 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.ConnectionHandler;
+import io.tandemlog.protocol.transport.EventLoop;
 import io.tandemlog.protocol.transport.FrameSplitter;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -18,22 +19,27 @@ import javax.net.ssl.SSLException;
 /** A TCP connection. Writes are gathered, and flushed once at the end of the loop's iteration. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed operation closes the channel.
 final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
-  static final int DEFAULT_MAX_OUTPUT_BYTES = 2 << 20;
+  private static final int DEFAULT_MAX_OUTPUT_BYTES = 2 << 20;
 
   private final NettyEventLoop loop;
   private final Channel channel;
   private final FrameSplitter splitter;
+  private final boolean isCountedAsAccepted;
   private final String remoteAddress;
   private final Runnable flushTask = this::flush;
   private boolean isFlushDeferred;
   private boolean isAwaitingWritable;
   private boolean isClosed;
 
-  NettyConnection(NettyEventLoop loop, Channel channel, ConnectionHandler handler) {
+  NettyConnection(
+      NettyEventLoop loop,
+      Channel channel,
+      ConnectionHandler handler,
+      boolean isCountedAsAccepted) {
     this.loop = loop;
     this.channel = channel;
     this.splitter = new FrameSplitter(loop.getAllocator(), handler);
-
+    this.isCountedAsAccepted = isCountedAsAccepted;
     this.remoteAddress =
         channel.remoteAddress() instanceof InetSocketAddress address
             ? Addresses.format(address.getHostString(), address.getPort())
@@ -41,10 +47,16 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   /** Registers a connected channel that is not reading with {@code loop}, and opens it there. */
-  static void adopt(NettyEventLoop loop, Channel channel, ConnectionHandler handler) {
+  static void adopt(
+      NettyEventLoop loop,
+      Channel channel,
+      ConnectionHandler handler,
+      boolean isCountedAsAccepted) {
     loop.register(channel)
         .addListener(
-            ignored -> loop.execute(() -> new NettyConnection(loop, channel, handler).open()));
+            ignored ->
+                loop.execute(
+                    () -> new NettyConnection(loop, channel, handler, isCountedAsAccepted).open()));
   }
 
   static String describe(Throwable cause) {
@@ -123,6 +135,16 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   @Override
+  public void moveTo(EventLoop targetLoop, ConnectionHandler handler) {
+    setReading(false);
+    markClosed();
+    channel.pipeline().remove(this);
+    channel
+        .deregister()
+        .addListener(ignored -> adopt((NettyEventLoop) targetLoop, channel, handler, false));
+  }
+
+  @Override
   public void close() {
     closeWithReason("closed locally");
   }
@@ -145,9 +167,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       return;
     }
     try {
-      if (splitter.getHandler() instanceof OffloadedConnection.SocketHandler offloaded) {
-        offloaded.onInput(input);
-      } else if (!splitter.feed(input)) {
+      if (!splitter.feed(input)) {
         closeWithReason("malformed frame");
       }
     } catch (Throwable e) {
@@ -210,12 +230,19 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (isClosed) {
       return;
     }
-    isClosed = true;
-    splitter.close();
+    markClosed();
     if (channel.isOpen()) {
       channel.flush();
       channel.close();
     }
     loop.execute(() -> splitter.getHandler().onClosed(reason));
+  }
+
+  private void markClosed() {
+    isClosed = true;
+    splitter.close();
+    if (isCountedAsAccepted) {
+      loop.acceptedConnectionCount.decrementAndGet();
+    }
   }
 }

@@ -13,6 +13,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -27,9 +28,13 @@ public class NettyEventLoop implements EventLoop, AutoCloseable {
   private static final long NO_WAIT = -1;
   private static final long UNLIMITED_WAIT = 0;
 
+  /** The accepted connections that are open on this loop, for the listener's choice of a loop. */
+  final AtomicInteger acceptedConnectionCount = new AtomicInteger();
+
   private final Thread thread;
   private final ManualIoEventLoop ioLoop;
   private final Consumer<Throwable> failureHandler;
+  private final Pacer pacer;
   private final RandomGenerator random = new SecureRandom();
   private final Queue<Runnable> submittedTasks = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> readyTasks = new ArrayDeque<>();
@@ -45,30 +50,38 @@ public class NettyEventLoop implements EventLoop, AutoCloseable {
   /**
    * Creates a loop that runs once {@link #startThread} is called.
    *
+   * @param maxCadenceNanos the interval between iterations when the loop is busy; 0 never pauses
    * @param failureHandler receives the exception that stopped the loop, on its thread
    */
-  public NettyEventLoop(String threadName, Consumer<Throwable> failureHandler) {
+  public NettyEventLoop(
+      String threadName, long maxCadenceNanos, Consumer<Throwable> failureHandler) {
     this.failureHandler = failureHandler;
-
+    this.pacer = new Pacer(maxCadenceNanos, System.nanoTime());
     this.thread = new FastThreadLocalThread(this::runUntilStopped, threadName);
     this.ioLoop =
         new ManualIoEventLoop(thread, Sockets.createIoHandlerFactory()) {
           @Override
           protected boolean canBlock() {
-            return submittedTasks.isEmpty() && !hasDeferredTasks() && !isStopped;
+            return submittedTasks.isEmpty() && deferredWork.isEmpty() && !isStopped;
           }
         };
     thread.setDaemon(true);
   }
 
+  /** Starts a loop that handles every event at once. */
   public static NettyEventLoop start(String threadName, Consumer<Throwable> failureHandler) {
-    NettyEventLoop loop = new NettyEventLoop(threadName, failureHandler);
+    NettyEventLoop loop = new NettyEventLoop(threadName, 0, failureHandler);
     loop.startThread();
     return loop;
   }
 
   public final void startThread() {
     thread.start();
+  }
+
+  /** Returns the share of about the last 80 ms that the loop spent working. */
+  public final double getUtilization() {
+    return pacer.getUtilization();
   }
 
   public final boolean inEventLoop() {
@@ -116,12 +129,12 @@ public class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   @Override
-  public void deferWork(Runnable task) {
+  public final void deferWork(Runnable task) {
     deferredWork.add(task);
   }
 
   @Override
-  public void deferFlush(Runnable task) {
+  public final void deferFlush(Runnable task) {
     deferredFlushes.add(task);
   }
 
@@ -155,28 +168,6 @@ public class NettyEventLoop implements EventLoop, AutoCloseable {
   public final void abort() {
     isStopped = true;
     ioLoop.wakeup();
-  }
-
-  /** Returns false once the loop has failed or was aborted. */
-  public final boolean isRunning() {
-    return !isStopped;
-  }
-
-  /** Returns whether the next iteration has work even without input. */
-  protected boolean hasDeferredTasks() {
-    return !deferredWork.isEmpty();
-  }
-
-  /** Ends an iteration, and returns how long to pause. During a pause no event wakes the thread. */
-  protected long runDeferredTasks() {
-    runAll(deferredWork);
-    runAll(deferredFlushes);
-    return 0;
-  }
-
-  /** Ends the current pause, or else the next one. May be called on any thread. */
-  final void endPause() {
-    LockSupport.unpark(thread);
   }
 
   /** Starts a socket callback, and returns false if it must do nothing. */
@@ -219,10 +210,17 @@ public class NettyEventLoop implements EventLoop, AutoCloseable {
     long waitNanos = computeWaitNanos();
     isClockCached = false;
     ioLoop.run(waitNanos);
+    long startNanos = getNanos();
     collectSubmittedTasks();
-    collectDueTimers(getNanos());
+    collectDueTimers(startNanos);
     runAll(readyTasks);
-    long pauseNanos = runDeferredTasks();
+    runAll(deferredWork);
+    // What other loops have posted meanwhile joins this flush, instead of waiting out the pause.
+    collectSubmittedTasks();
+    runAll(readyTasks);
+    runAll(deferredWork);
+    runAll(deferredFlushes);
+    long pauseNanos = pacer.computePauseNanos(startNanos, System.nanoTime());
     if (pauseNanos > 0) {
       LockSupport.parkNanos(pauseNanos);
     }

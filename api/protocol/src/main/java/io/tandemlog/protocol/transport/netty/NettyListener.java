@@ -8,33 +8,34 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.tandemlog.protocol.transport.ConnectionHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Accepts connections on a loop. */
+/** Accepts connections on the first loop, and gives each to the loop that has the fewest. */
 public final class NettyListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyListener.class);
   private static final long ACCEPT_RETRY_NANOS = 1_000_000_000;
 
-  private final NettyEventLoop loop;
+  private final List<? extends NettyEventLoop> loops;
   private final Channel serverChannel = Sockets.createServerChannel();
 
-  private NettyListener(NettyEventLoop loop) {
-    this.loop = loop;
+  private NettyListener(List<? extends NettyEventLoop> loops) {
+    this.loops = loops;
   }
 
   /**
-   * Binds {@code address}. The loop must be running, on another thread than the caller. The socket
-   * is closed with the loop.
+   * Binds {@code address}. The loops must be running, and the caller must not be one of them. The
+   * socket is closed with the first loop.
    */
-  public static NettyListener bind(NettyEventLoop loop, InetSocketAddress address)
+  public static NettyListener bind(List<? extends NettyEventLoop> loops, InetSocketAddress address)
       throws IOException {
-    NettyListener listener = new NettyListener(loop);
+    NettyListener listener = new NettyListener(loops);
     listener.serverChannel.config().setAutoRead(false);
-    ChannelFuture result = loop.register(listener.serverChannel).awaitUninterruptibly();
+    ChannelFuture result = loops.get(0).register(listener.serverChannel).awaitUninterruptibly();
     if (result.isSuccess()) {
       result = listener.serverChannel.bind(address).awaitUninterruptibly();
     }
@@ -58,38 +59,45 @@ public final class NettyListener {
    *
    * @param maxOpenCount the limit on open accepted sockets. Further ones are closed at once,
    *     because a busy loop would let them pile up.
-   * @param ioLoops returns the loop for the next socket, or null to keep it on this loop
-   * @param handlerFactory is called on the loop
+   * @param handlerFactory gets a loop's index, and is called on that loop
    */
   public void startAccepting(
-      @Nullable TlsContexts tls,
-      long maxOpenCount,
-      Supplier<@Nullable IoLoop> ioLoops,
-      Supplier<ConnectionHandler> handlerFactory) {
-    loop.execute(
-        () -> {
-          serverChannel
-              .pipeline()
-              .addLast(new AcceptHandler(tls, maxOpenCount, ioLoops, handlerFactory));
-          serverChannel.config().setAutoRead(true);
-        });
+      @Nullable TlsContexts tls, long maxOpenCount, IntFunction<ConnectionHandler> handlerFactory) {
+    loops
+        .get(0)
+        .execute(
+            () -> {
+              serverChannel
+                  .pipeline()
+                  .addLast(new AcceptHandler(tls, maxOpenCount, handlerFactory));
+              serverChannel.config().setAutoRead(true);
+            });
+  }
+
+  private int selectLoopIndex() {
+    // A tie goes to the highest index, because the first loop has other duties.
+    int bestIndex = 0;
+    for (int index = 1; index < loops.size(); index++) {
+      if (loops.get(index).acceptedConnectionCount.get()
+          <= loops.get(bestIndex).acceptedConnectionCount.get()) {
+        bestIndex = index;
+      }
+    }
+    return bestIndex;
   }
 
   private final class AcceptHandler extends ChannelInboundHandlerAdapter {
     private final @Nullable TlsContexts tls;
     private final long maxOpenCount;
-    private final Supplier<@Nullable IoLoop> ioLoops;
-    private final Supplier<ConnectionHandler> handlerFactory;
+    private final IntFunction<ConnectionHandler> handlerFactory;
     private final AtomicInteger openCount = new AtomicInteger();
 
     AcceptHandler(
         @Nullable TlsContexts tls,
         long maxOpenCount,
-        Supplier<@Nullable IoLoop> ioLoops,
-        Supplier<ConnectionHandler> handlerFactory) {
+        IntFunction<ConnectionHandler> handlerFactory) {
       this.tls = tls;
       this.maxOpenCount = maxOpenCount;
-      this.ioLoops = ioLoops;
       this.handlerFactory = handlerFactory;
     }
 
@@ -113,16 +121,11 @@ public final class NettyListener {
       if (tls != null) {
         TlsPipeline.addAcceptingHandlers(channel, tls);
       }
-      loop.execute(() -> adoptChannel(channel));
-    }
-
-    private void adoptChannel(Channel channel) {
-      IoLoop ioLoop = ioLoops.get();
-      if (ioLoop == null) {
-        NettyConnection.adopt(loop, channel, handlerFactory.get());
-      } else {
-        NettyConnection.adopt(ioLoop, channel, ioLoop.offload(handlerFactory.get()));
-      }
+      int loopIndex = selectLoopIndex();
+      NettyEventLoop loop = loops.get(loopIndex);
+      loop.acceptedConnectionCount.incrementAndGet();
+      loop.execute(
+          () -> NettyConnection.adopt(loop, channel, handlerFactory.apply(loopIndex), true));
     }
 
     @Override
@@ -130,7 +133,7 @@ public final class NettyListener {
       // Without a pause, a full file descriptor table would make the loop spin.
       LOGGER.warn("accept failed, retrying in 1 s: {}", NettyConnection.describe(cause));
       serverChannel.config().setAutoRead(false);
-      loop.schedule(ACCEPT_RETRY_NANOS, () -> serverChannel.config().setAutoRead(true));
+      loops.get(0).schedule(ACCEPT_RETRY_NANOS, () -> serverChannel.config().setAutoRead(true));
     }
   }
 }

@@ -6,7 +6,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.util.UncheckedBooleanSupplier;
 import io.netty.util.concurrent.FastThreadLocal;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads all of a loop's plain connections into one buffer, which stays in the processor's cache. A
@@ -15,19 +14,16 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("deprecation") // Handle is deprecated, but newHandle has to return one.
 final class ReadBuffers implements RecvByteBufAllocator {
-  private static final int SHARED_BUFFER_BYTES = 1 << 20;
-  private static final int MIN_READ_BYTES = 16 << 10;
-
-  private static final FastThreadLocal<LoopBuffer> LOOP_BUFFER =
+  private static final FastThreadLocal<ByteBuf> LOOP_BUFFER =
       new FastThreadLocal<>() {
         @Override
-        protected LoopBuffer initialValue() {
-          return new LoopBuffer();
+        protected ByteBuf initialValue() {
+          return Sockets.ALLOCATOR.directBuffer(0);
         }
 
         @Override
-        protected void onRemoval(LoopBuffer loopBuffer) {
-          loopBuffer.buffer.release();
+        protected void onRemoval(ByteBuf buffer) {
+          buffer.release();
         }
       };
 
@@ -44,28 +40,8 @@ final class ReadBuffers implements RecvByteBufAllocator {
     return new SharingHandle((ExtendedHandle) readSizes.newHandle());
   }
 
-  /** One loop's buffer. Reads are appended for as long as earlier ones are still in use. */
-  private static final class LoopBuffer {
-    ByteBuf buffer = Sockets.ALLOCATOR.directBuffer(0);
-    int usedBytes;
-
-    ByteBuf allocateSlice(int readBytes) {
-      boolean isInUse = buffer.refCnt() > 1;
-      usedBytes = isInUse ? usedBytes : 0;
-      if (buffer.capacity() - usedBytes < (isInUse ? MIN_READ_BYTES : readBytes)) {
-        buffer.release();
-        buffer = Sockets.ALLOCATOR.directBuffer(isInUse ? SHARED_BUFFER_BYTES : readBytes);
-        usedBytes = 0;
-      }
-      return buffer
-          .retainedSlice(usedBytes, Math.min(readBytes, buffer.capacity() - usedBytes))
-          .clear();
-    }
-  }
-
   private final class SharingHandle extends DelegatingHandle implements ExtendedHandle {
     private final ExtendedHandle sizes;
-    private @Nullable LoopBuffer loopBuffer;
 
     SharingHandle(ExtendedHandle sizes) {
       super(sizes);
@@ -77,16 +53,16 @@ final class ReadBuffers implements RecvByteBufAllocator {
       if (!(channel.pipeline().first() instanceof NettyConnection)) {
         return sizes.allocate(allocator);
       }
-      loopBuffer = LOOP_BUFFER.get();
-      return loopBuffer.allocateSlice(sizes.guess());
-    }
-
-    @Override
-    public void lastBytesRead(int byteCount) {
-      super.lastBytesRead(byteCount);
-      if (loopBuffer != null && byteCount > 0) {
-        loopBuffer.usedBytes += byteCount;
+      int readBytes = sizes.guess();
+      ByteBuf buffer = LOOP_BUFFER.get();
+      // A further reference means that a handler has kept some of the previous read.
+      if (buffer.refCnt() > 1 || buffer.capacity() < readBytes) {
+        buffer.release();
+        buffer = Sockets.ALLOCATOR.directBuffer(readBytes);
+        LOOP_BUFFER.set(buffer);
       }
+      int startIndex = buffer.capacity() - readBytes;
+      return buffer.setIndex(startIndex, startIndex).retain();
     }
 
     @Override

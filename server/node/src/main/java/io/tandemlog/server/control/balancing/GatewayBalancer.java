@@ -15,6 +15,7 @@ import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Messenger;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -54,9 +55,9 @@ public final class GatewayBalancer {
   private final LoopView view;
   private final PeerAdmission admission;
 
-  // In bytes per second.
-  private long load;
-  private long lightestMovableWeight = Long.MAX_VALUE;
+  // By loop, in bytes per second.
+  private final long[] loads;
+  private final long[] lightestMovableWeights;
 
   private long lastTickNanos;
   private long nextAcceptNanos;
@@ -102,6 +103,7 @@ public final class GatewayBalancer {
 
   public GatewayBalancer(
       ControlContext context,
+      int loopCount,
       ProbeService probes,
       LocalReplicas replicas,
       LoopView view,
@@ -112,6 +114,9 @@ public final class GatewayBalancer {
     this.replicas = replicas;
     this.view = view;
     this.admission = admission;
+    loads = new long[loopCount];
+    lightestMovableWeights = new long[loopCount];
+    Arrays.fill(lightestMovableWeights, Long.MAX_VALUE);
   }
 
   public void start() {
@@ -120,7 +125,7 @@ public final class GatewayBalancer {
     rebalancingEndNanos = lastTickNanos;
     Messenger messenger = context.messenger();
     messenger.register(BalancerMessages.ClientLoad.TYPE, (_, _, report) -> onLoad(report));
-    messenger.register(CLIENT_OFFER, (source, _, sourceLoad) -> onOffer(source, sourceLoad));
+    messenger.register(CLIENT_OFFER, (source, _, load) -> onOffer(source, load));
     messenger.register(
         ClientRequest.TYPE,
         (source, _, request) -> onRequest(source, request.maxWeight, request.isImbalanceSustained));
@@ -128,8 +133,8 @@ public final class GatewayBalancer {
   }
 
   private void onLoad(BalancerMessages.ClientLoad report) {
-    load = report.load();
-    lightestMovableWeight = report.lightestMovableWeight();
+    loads[report.loopIndex()] = report.load();
+    lightestMovableWeights[report.loopIndex()] = report.lightestMovableWeight();
   }
 
   private void onTick() {
@@ -138,8 +143,8 @@ public final class GatewayBalancer {
       nextAcceptNanos = nowNanos + STABLE_NANOS;
     }
     lastTickNanos = nowNanos;
-
-    if (lightestMovableWeight > MAX_WEIGHT_SHARE * load || view.isRecoveringFromFault()) {
+    long load = getLoad();
+    if (findBusiestLoop((long) (MAX_WEIGHT_SHARE * load)) < 0 || view.isRecoveringFromFault()) {
       return;
     }
     List<ProbeState> probeStates = List.copyOf(probes.getProbeStates());
@@ -157,7 +162,7 @@ public final class GatewayBalancer {
   }
 
   private void onOffer(int sourceId, long sourceLoad) {
-    long difference = sourceLoad - load;
+    long difference = sourceLoad - getLoad();
     boolean isRebalancing = context.getNanos() - rebalancingEndNanos < 0;
     if (difference <= sourceLoad * (isRebalancing ? STOP_SHARE : START_SHARE)
         || context.getNanos() - nextAcceptNanos < 0
@@ -172,14 +177,16 @@ public final class GatewayBalancer {
     if (isImbalanceSustained) {
       rebalancingEndNanos = context.getNanos() + STABLE_NANOS;
     }
-
-    // Catching up keeps the node busy, and a new client would wait for it.
-    if (replicas.createReports().stream()
-        .allMatch(replica -> replica.isLeader() || replica.isCaughtUp())) {
-      long maxWeight = (long) (MAX_WEIGHT_SHARE * difference);
-      context.sendMessage(
-          sourceId, ClientRequest.TYPE, new ClientRequest(maxWeight, isImbalanceSustained));
-    }
+    replicas.collectReport(
+        report -> {
+          // Catching up keeps the loops busy, and a new client would wait for them.
+          if (report.replicas().stream()
+              .allMatch(replica -> replica.isLeader() || replica.isCaughtUp())) {
+            long maxWeight = (long) (MAX_WEIGHT_SHARE * difference);
+            context.sendMessage(
+                sourceId, ClientRequest.TYPE, new ClientRequest(maxWeight, isImbalanceSustained));
+          }
+        });
   }
 
   /**
@@ -194,15 +201,30 @@ public final class GatewayBalancer {
 
   private void moveClients(int destinationId, long maxWeight) {
     NodeRecord destination = view.getMetadata().nodes().get(destinationId);
-
-    if (destination != null && lightestMovableWeight <= maxWeight) {
+    int loopIndex = findBusiestLoop(maxWeight);
+    if (destination != null && loopIndex >= 0) {
       context
           .messenger()
           .send(
               context.nodeId(),
-              MessageTargets.NODE,
+              MessageTargets.ofLoop(loopIndex),
               BalancerMessages.MoveClients.TYPE,
               new BalancerMessages.MoveClients(admission.getAddress(destination), maxWeight));
     }
+  }
+
+  private long getLoad() {
+    return Arrays.stream(loads).sum();
+  }
+
+  /** Returns the busiest loop that can move a client of at most {@code maxWeight}, or -1. */
+  private int findBusiestLoop(long maxWeight) {
+    int busiest = -1;
+    for (int i = 0; i < loads.length; i++) {
+      if (lightestMovableWeights[i] <= maxWeight && (busiest < 0 || loads[i] > loads[busiest])) {
+        busiest = i;
+      }
+    }
+    return busiest;
   }
 }

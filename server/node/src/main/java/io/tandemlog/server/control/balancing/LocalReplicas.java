@@ -1,11 +1,13 @@
 package io.tandemlog.server.control.balancing;
 
 import io.tandemlog.raft.Configuration;
+import io.tandemlog.server.control.context.NodeServices;
 import io.tandemlog.server.control.controller.MovePermit;
 import io.tandemlog.server.control.liveness.ProbeService;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.Placement;
-import io.tandemlog.server.control.status.ReplicaReport;
+import io.tandemlog.server.control.status.NodeReport;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.replication.ReplicationListener;
 import java.util.BitSet;
@@ -13,58 +15,68 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The control plane's access to the node's replicas, which open some time after it starts. */
+/**
+ * The control plane's access to the replicas of all loops. Its methods are called on loop 0 unless
+ * they say otherwise.
+ */
 public final class LocalReplicas {
   private static final long HANDOVER_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  private final NodeLoop loop;
+  private final NodeServices services;
   private final ProbeService probes;
   private final Runnable memberListener;
   private final Map<Integer, Configuration> configurations = new TreeMap<>();
 
-  private @Nullable ReplicaManager manager;
+  /** Each element is read and written only on its own loop. */
+  private final @Nullable ReplicaManager[] managers;
 
   /** {@code memberListener} runs when {@link #addMembers} would give another result. */
-  public LocalReplicas(NodeLoop loop, ProbeService probes, Runnable memberListener) {
-    this.loop = loop;
+  public LocalReplicas(NodeServices services, ProbeService probes, Runnable memberListener) {
+    this.services = services;
     this.probes = probes;
     this.memberListener = memberListener;
+    managers = new ReplicaManager[services.loops().size()];
   }
 
+  /** Returns a listener for the replicas of any loop. */
   public ReplicationListener createListener() {
-
+    NodeLoop controlLoop = services.getControlLoop();
     return new ReplicationListener() {
       @Override
       public void onLeaderStart(int groupId, long term) {
-        probes.onLeaderStart(groupId, term);
+        controlLoop.execute(() -> probes.onLeaderStart(groupId, term));
       }
 
       @Override
       public void onLeaderStop(int groupId, long term) {
-        probes.onLeaderStop(groupId);
+        controlLoop.execute(() -> probes.onLeaderStop(groupId));
       }
 
       @Override
       public void onConfigurationChanged(
           int groupId, Configuration configuration, boolean isCommitted) {
-
+        ReplicaManager manager = managers[MessageTargets.getLoopIndex(groupId, managers.length)];
         if (isCommitted && manager != null) {
           manager.getMoves().advanceMove(groupId);
         }
-
-        if (!configuration.equals(configurations.put(groupId, configuration))) {
-          memberListener.run();
-        }
+        controlLoop.execute(
+            () -> {
+              if (!configuration.equals(configurations.put(groupId, configuration))) {
+                memberListener.run();
+              }
+            });
       }
     };
   }
 
-  public void startManager(ReplicaManager newManager) {
-    manager = newManager;
-    newManager.start();
+  /** Called on the manager's loop. */
+  public void startManager(int loopIndex, ReplicaManager manager) {
+    managers[loopIndex] = manager;
+    manager.start();
   }
 
   /** Adds the members of the groups hosted here, by the placement and by their configurations. */
@@ -83,45 +95,95 @@ public final class LocalReplicas {
   }
 
   public void reconcileReplicas() {
-    visitManager(ReplicaManager::reconcileReplicas);
+    visitManagers(
+        (manager, done) -> {
+          manager.reconcileReplicas();
+          done.run();
+        },
+        () -> {});
   }
 
   public void onMovePermit(MovePermit permit) {
-    visitManager(open -> open.getMoves().onPermit(permit));
+    visitManager(
+        MessageTargets.getLoopIndex(permit.groupId(), managers.length),
+        (manager, _) -> manager.getMoves().onPermit(permit),
+        () -> {});
   }
 
   public void restartGroup(int groupId, List<Integer> lostIds, long term, int minEpoch) {
-    visitManager(open -> open.restartGroup(groupId, lostIds, term, minEpoch));
+    visitManager(
+        MessageTargets.getLoopIndex(groupId, managers.length),
+        (manager, _) -> manager.restartGroup(groupId, lostIds, term, minEpoch),
+        () -> {});
   }
 
   public void acceptLoss(int groupId) {
-    visitManager(open -> open.acceptLoss(groupId));
+    visitManager(
+        MessageTargets.getLoopIndex(groupId, managers.length),
+        (manager, _) -> manager.acceptLoss(groupId),
+        () -> {});
   }
 
   public void trustDisk(int groupId) {
-    visitManager(open -> open.trustDisk(groupId));
+    visitManager(
+        MessageTargets.getLoopIndex(groupId, managers.length),
+        (manager, _) -> manager.trustDisk(groupId),
+        () -> {});
   }
 
-  public List<ReplicaReport> createReports() {
-    return manager == null ? List.of() : manager.createReports();
+  public void collectReport(Consumer<NodeReport.LoopPart> consumer) {
+    NodeReport.LoopPart total = NodeReport.LoopPart.createEmpty();
+    visitManagers(
+        (manager, done) -> {
+          NodeReport.LoopPart part = manager.createReport();
+          services.getControlLoop().execute(() -> total.addPart(part));
+          done.run();
+        },
+        () -> consumer.accept(total));
   }
 
   /** Hands over every leadership that another node can take, then runs {@code onDone}. */
   public void handOverLeaderships(Runnable onDone) {
-    if (manager != null && manager.handOverLeaderships()) {
-      loop.schedule(HANDOVER_POLL_NANOS, () -> handOverLeaderships(onDone));
+    visitManagers(LocalReplicas::pollHandover, onDone);
+  }
+
+  private static void pollHandover(ReplicaManager manager, Runnable done) {
+    if (manager.handOverLeaderships()) {
+      manager.getLoop().schedule(HANDOVER_POLL_NANOS, () -> pollHandover(manager, done));
     } else {
-      onDone.run();
+      done.run();
     }
   }
 
-  /** Runs in a task of its own, because the caller may be applying an entry of the controller. */
-  private void visitManager(Consumer<ReplicaManager> visitor) {
-    loop.deferWork(
+  /**
+   * Runs {@code visitor} on each loop, and {@code onDone} once each has run its second argument.
+   */
+  private void visitManagers(BiConsumer<ReplicaManager, Runnable> visitor, Runnable onDone) {
+    int[] remainingCount = {managers.length};
+    Runnable countDown =
         () -> {
-          if (manager != null) {
-            visitor.accept(manager);
+          if (--remainingCount[0] == 0) {
+            onDone.run();
           }
-        });
+        };
+    for (int loopIndex = 0; loopIndex < managers.length; loopIndex++) {
+      visitManager(loopIndex, visitor, () -> services.getControlLoop().execute(countDown));
+    }
+  }
+
+  private void visitManager(
+      int loopIndex, BiConsumer<ReplicaManager, Runnable> visitor, Runnable done) {
+    services
+        .loops()
+        .get(loopIndex)
+        .execute(
+            () -> {
+              ReplicaManager manager = managers[loopIndex];
+              if (manager == null) {
+                done.run();
+              } else {
+                visitor.accept(manager, done);
+              }
+            });
   }
 }

@@ -14,7 +14,7 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 
 /**
- * Takes the {@link MoveStep}s of the groups that this node leads.
+ * Takes the {@link MoveStep}s of the groups that one loop leads. Runs on that loop.
  *
  * <p>Steps need the controller's permit, so that stale metadata cannot undo a later move. A permit
  * lasts for its term. A later move can finish only under this leader, which has then dropped the

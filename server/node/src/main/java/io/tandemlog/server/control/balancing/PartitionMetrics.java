@@ -1,8 +1,8 @@
 package io.tandemlog.server.control.balancing;
 
 /**
- * The figures of a node's partitions that the control plane reports and balances by. Each method
- * returns 0 for a partition that has no replica here.
+ * The figures of one loop's partitions that the control plane reports and balances by. Called on
+ * that loop. Each method returns 0 for a partition that has no replica there.
  */
 public interface PartitionMetrics {
   /** Returns the number of undecided transactions. */

@@ -3,7 +3,7 @@ package io.tandemlog.server.control.balancing;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The recent rates of published records of a node's replicas, leaders and followers alike. */
+/** The recent rates of published records of one loop's replicas, leaders and followers alike. */
 final class PartitionRates {
   /** The weight of one sample. Followers apply in bursts, so one sample says little. */
   private static final double SAMPLE_WEIGHT = 0.1;

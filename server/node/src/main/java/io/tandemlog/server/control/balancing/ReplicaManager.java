@@ -6,16 +6,17 @@ import io.tandemlog.server.control.metadata.NodeState;
 import io.tandemlog.server.control.metadata.Placement;
 import io.tandemlog.server.control.routing.LoopView;
 import io.tandemlog.server.control.routing.NodeDelays;
+import io.tandemlog.server.control.status.NodeReport;
 import io.tandemlog.server.control.status.ReplicaReport;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Counters;
 import io.tandemlog.server.kernel.HistoryEpochs;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MessageTargets;
+import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.replication.ReplicaStatus;
 import io.tandemlog.server.replication.ReplicationHost;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,8 +25,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes the node's replicas match the placement: it creates replicas, hands leadership over, and
- * runs the {@link MoveDriver} and {@link ReplicaRemover}.
+ * Makes one loop's replicas match the placement: it creates replicas, hands leadership over, and
+ * runs the loop's {@link MoveDriver} and {@link ReplicaRemover}. Runs on that loop.
  */
 public final class ReplicaManager {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaManager.class);
@@ -41,7 +42,7 @@ public final class ReplicaManager {
    */
   private static final long BUSY_STABLE_NANOS = TimeUnit.SECONDS.toNanos(15);
 
-  private static final long BUSY_TRANSFER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1300);
+  private static final long BUSY_TRANSFER_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
 
   /**
    * Under load, the mean time between a node's transfers for moves and drains. Each delays its
@@ -52,18 +53,18 @@ public final class ReplicaManager {
   private static final long BUSY_RECORDS_PER_TICK = 1000;
 
   /**
-   * How long the node still counts as loaded after a tick with {@link #BUSY_RECORDS_PER_TICK},
+   * How long the loop still counts as loaded after a tick with {@link #BUSY_RECORDS_PER_TICK},
    * because a fault also lowers the rate.
    */
   private static final long BUSY_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  /** A node weighs the nodes' delays from this rate on. A new leader tells every node of itself. */
+  /** A loop weighs the nodes' delays from this rate on. A new leader tells every node of itself. */
   private static final int MIN_BALANCED_RECORDS_PER_SECOND = 1000;
 
   private static final int MIN_BALANCED_RECORDS_PER_SECOND_AND_NODE = 20;
 
   private final LoopView view;
-
+  private final int loopCount;
   private final ReplicationHost host;
   private final PartitionMetrics partitionMetrics;
   private final Counters counters;
@@ -73,7 +74,6 @@ public final class ReplicaManager {
   private final int nodeId;
   private long reconciledVersion;
   private long publishedCount;
-  private long transferCount;
   private long nextReturnNanos;
   private long busyUntilNanos;
   private boolean isStopping;
@@ -81,12 +81,13 @@ public final class ReplicaManager {
 
   public ReplicaManager(
       LoopView view,
+      int loopCount,
       ReplicationHost host,
       PartitionMetrics partitionMetrics,
       LoopContext context,
       MoveDriver.Reporter moveReporter) {
     this.view = view;
-
+    this.loopCount = loopCount;
     this.host = host;
     this.partitionMetrics = partitionMetrics;
     counters = context.counters();
@@ -102,11 +103,16 @@ public final class ReplicaManager {
     view.getLoop().schedule(TICK_NANOS, this::onTick);
   }
 
+  NodeLoop getLoop() {
+    return view.getLoop();
+  }
+
   void reconcileReplicas() {
     ClusterMetadata metadata = view.getMetadata();
     for (Placement placement : metadata.placements()) {
       int groupId = placement.groupId();
-      if (placement.version() <= reconciledVersion) {
+      if (placement.version() <= reconciledVersion
+          || MessageTargets.getLoopIndex(groupId, loopCount) != view.getLoop().getIndex()) {
         continue;
       }
       if (placement.isHostedBy(nodeId)) {
@@ -172,7 +178,7 @@ public final class ReplicaManager {
     return isWaiting;
   }
 
-  List<ReplicaReport> createReports() {
+  NodeReport.LoopPart createReport() {
     List<ReplicaReport> replicas = new ArrayList<>();
     for (ReplicaStatus status : host.getStatuses()) {
       boolean isPartition = status.groupId() != MessageTargets.CONTROLLER_GROUP;
@@ -183,7 +189,9 @@ public final class ReplicaManager {
               isPartition ? partitionMetrics.getPublishedCount(status.groupId()) : 0,
               isPartition ? partitionMetrics.getClockMicros(status.groupId()) : 0));
     }
-    return replicas;
+    Map<String, Long> counts = new TreeMap<>();
+    counters.addTo(counts);
+    return new NodeReport.LoopPart(replicas, counts);
   }
 
   private void onTick() {
@@ -204,7 +212,8 @@ public final class ReplicaManager {
     // A draw, unlike a timer, also spreads the first transfers of nodes that are drained together.
     isTransferPermitted =
         isUnderLoad()
-            && view.getLoop().getRandom().nextLong(BUSY_DRAIN_INTERVAL_NANOS) < TICK_NANOS;
+            && view.getLoop().getRandom().nextLong(loopCount * BUSY_DRAIN_INTERVAL_NANOS)
+                < TICK_NANOS;
     for (ReplicaStatus status : statuses) {
       remover.checkReplica(status.groupId());
       if (status.isActiveLeader() && !moves.advanceMove(status) && !hasTransferred) {
@@ -231,7 +240,7 @@ public final class ReplicaManager {
         || (isUnderLoad() && (nowNanos - nextReturnNanos < 0 || view.isRecoveringFromFault()))) {
       return ClusterView.NO_NODE;
     }
-    // The jitter keeps the transfers of different nodes apart.
+    // The jitter keeps the transfers of different loops and nodes apart.
     nextReturnNanos =
         nowNanos
             + view.getLoop()
@@ -292,7 +301,7 @@ public final class ReplicaManager {
             MIN_BALANCED_RECORDS_PER_SECOND_AND_NODE * view.getNodeCount());
   }
 
-  /** Returns a voter that can take over now. Successors take turns, to spread the load. */
+  /** Returns a voter that can take over now. Successors rotate by group, to spread the load. */
   private int chooseSuccessor(ReplicaStatus status, long stableNanos) {
     List<Integer> candidates =
         new ArrayList<>(view.getMetadata().getPlacement(status.groupId()).target());
@@ -304,10 +313,9 @@ public final class ReplicaManager {
     if (candidates.stream().anyMatch(this::isEligibleLeader)) {
       candidates.removeIf(id -> !isEligibleLeader(id));
     }
-    Collections.sort(candidates);
     return candidates.isEmpty()
         ? ClusterView.NO_NODE
-        : candidates.get(Math.floorMod(transferCount, candidates.size()));
+        : candidates.get(status.groupId() % candidates.size());
   }
 
   private boolean isEligibleLeader(int memberId) {
@@ -320,7 +328,6 @@ public final class ReplicaManager {
     }
     ChangeResult result = host.transferLeadership(status.groupId(), successorId);
     if (result == ChangeResult.STARTED) {
-      transferCount++;
       counters.increment("cluster.leader_transfer_started");
     }
     return result;

@@ -12,7 +12,7 @@ import io.tandemlog.server.replication.ReplicaStatus;
 import io.tandemlog.server.replication.ReplicationHost;
 
 /**
- * Deletes a node's replicas that have moved away.
+ * Deletes one loop's replicas that have moved away. Runs on that loop.
  *
  * <p>This node's metadata only says which replicas to ask about, because it may be stale: a replica
  * can have moved back, and vote again. Memberships are told apart by their entry ids. The group's

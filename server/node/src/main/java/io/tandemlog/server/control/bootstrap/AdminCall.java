@@ -61,11 +61,11 @@ public final class AdminCall implements ConnectionHandler {
       Consumer<JsonObject> onResult,
       Consumer<ErrorDetail> onError) {
     AdminCall call = new AdminCall(services, address, command, arguments, onResult, onError);
-    services.loop().connect(address, call);
+    services.getControlLoop().connect(address, call);
     long timeoutSeconds =
         command.equals(JoinProtocol.REGISTER) ? REGISTER_TIMEOUT_SECONDS : TIMEOUT_SECONDS;
     services
-        .loop()
+        .getControlLoop()
         .schedule(
             TimeUnit.SECONDS.toNanos(timeoutSeconds),
             () -> call.onClosed("no answer in " + timeoutSeconds + " s"));
@@ -86,7 +86,7 @@ public final class AdminCall implements ConnectionHandler {
     }
     opened.setProbing(true);
     opened.setMaxFrameBytes(Messenger.MAX_MESSAGE_BYTES);
-    NodeLoop loop = services.loop();
+    NodeLoop loop = services.getControlLoop();
     byte[] identity = new byte[16];
     loop.getRandom().nextBytes(identity);
     ByteBuf output = loop.getAllocator().buffer();

@@ -93,7 +93,7 @@ public final class ClusterJoiner implements CommandHandler {
     List<String> joinAddresses = services.joinAddresses();
     this.services = services;
     this.listener = listener;
-    loop = services.loop();
+    loop = services.getControlLoop();
     pendingNodes = new PendingNodeTable(loop, services.self());
     String ownAddress = services.self().address();
     nextAddress =

@@ -30,7 +30,7 @@ public final class UnusableDisk implements CommandHandler {
 
   public UnusableDisk(NodeServices services, String cause) {
     this.services = services;
-    loop = services.loop();
+    loop = services.getControlLoop();
     problem = "the data of " + services.self().address() + " cannot be opened: " + cause;
     services.joinAddresses().forEach(this::addAddress);
   }

@@ -5,6 +5,7 @@ import io.tandemlog.server.control.context.ControlContext;
 import io.tandemlog.server.control.context.ControlSettings;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.routing.LoopView;
+import io.tandemlog.server.control.routing.LoopViews;
 import io.tandemlog.server.kernel.ClusterTime;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
@@ -15,7 +16,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Corrects {@link ClusterTime} towards the wall clocks of a majority of the members: at a cold
- * start, and after each period throughout which a majority differed from it.
+ * start, and after each period throughout which a majority differed from it. Runs on loop 0.
  */
 public final class ClusterClock {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterClock.class);
@@ -29,7 +30,7 @@ public final class ClusterClock {
 
   private final ControlContext context;
   private final ClusterTime time;
-  private final LoopView view;
+  private final LoopViews views;
   private final IntPredicate reachabilityTest;
 
   /** A period is counted in ticks, so that a paused process cannot end one with few samples. */
@@ -52,11 +53,11 @@ public final class ClusterClock {
       ControlContext context,
       ControlSettings settings,
       ClusterTime time,
-      LoopView view,
+      LoopViews views,
       IntPredicate reachabilityTest) {
     this.context = context;
     this.time = time;
-    this.view = view;
+    this.views = views;
     this.reachabilityTest = reachabilityTest;
     ticksPerPeriod = settings.clockPeriod().toNanos() / TICK_NANOS;
     coldStartEndNanos = context.getNanos();
@@ -129,7 +130,7 @@ public final class ClusterClock {
 
   private void confirmTime() {
     isConfirmed = true;
-    view.confirmClusterTime();
+    views.publishUpdate(LoopView::confirmClusterTime);
   }
 
   private void onTick() {

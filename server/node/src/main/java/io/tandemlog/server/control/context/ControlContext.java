@@ -10,7 +10,7 @@ import io.tandemlog.server.kernel.Priority;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** The services that the parts of the control plane share. */
+/** The services of loop 0 that the parts of the control plane share. */
 public record ControlContext(int nodeId, NodeLoop loop, Messenger messenger, Counters counters) {
   public long getNanos() {
     return loop.getNanos();
@@ -19,7 +19,7 @@ public record ControlContext(int nodeId, NodeLoop loop, Messenger messenger, Cou
   /** Sends a message to the control plane of {@code destinationId}, unless that is no node. */
   public <M> void sendMessage(int destinationId, MessageType<M> type, M message) {
     if (destinationId != ClusterView.NO_NODE) {
-      messenger.send(destinationId, MessageTargets.NODE, type, message);
+      messenger.send(destinationId, MessageTargets.CONTROL_LOOP, type, message);
     }
   }
 

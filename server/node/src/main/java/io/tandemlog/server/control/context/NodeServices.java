@@ -11,15 +11,21 @@ import java.util.function.Supplier;
 /**
  * What a node has before it belongs to a cluster.
  *
+ * @param counters one element for each loop
  * @param startId a random number, never 0, that tells this start of the node from all others
  * @param authenticator knows the tokens, and what this node presents to other nodes
  */
 public record NodeServices(
-    NodeLoop loop,
-    Counters counters,
+    List<? extends NodeLoop> loops,
+    List<Counters> counters,
     NodeStorage storage,
     NodeDescription self,
     List<String> joinAddresses,
     long startId,
     TokenAuthenticator authenticator,
-    Supplier<ScrubStatus> scrubStatus) {}
+    Supplier<ScrubStatus> scrubStatus) {
+
+  public NodeLoop getControlLoop() {
+    return loops.getFirst();
+  }
+}

@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state machine of the controller's Raft group.
+ * The state machine of the controller's Raft group. Runs on loop 0.
  *
  * <p>The leader collects requests, has a worker compute a {@link Plan} from them, and logs its
  * delta. One plan or delta is outstanding at a time. Requests are idempotent and unanswered: a

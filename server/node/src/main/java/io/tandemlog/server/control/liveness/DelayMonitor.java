@@ -1,7 +1,7 @@
 package io.tandemlog.server.control.liveness;
 
 import io.tandemlog.server.control.context.ControlContext;
-import io.tandemlog.server.control.routing.LoopView;
+import io.tandemlog.server.control.routing.LoopViews;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageType;
@@ -28,13 +28,13 @@ public final class DelayMonitor {
   private static final long MAX_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final ControlContext context;
-  private final LoopView view;
+  private final LoopViews views;
   private long meanNanos;
   private int ticksUntilReport;
 
-  public DelayMonitor(ControlContext context, LoopView view) {
+  public DelayMonitor(ControlContext context, LoopViews views) {
     this.context = context;
-    this.view = view;
+    this.views = views;
     context
         .messenger()
         .register(DELAY_REPORT, (source, _, delayNanos) -> publishDelay(source, delayNanos));
@@ -60,6 +60,7 @@ public final class DelayMonitor {
   }
 
   private void publishDelay(int nodeId, long delayNanos) {
-    view.getDelays().recordDelay(nodeId, delayNanos, context.getNanos());
+    views.publishUpdate(
+        view -> view.getDelays().recordDelay(nodeId, delayNanos, view.getLoop().getNanos()));
   }
 }

@@ -7,7 +7,7 @@ import io.tandemlog.server.control.context.ControlSettings;
 import io.tandemlog.server.control.disk.DiskStamp;
 import io.tandemlog.server.control.disk.DiskWitness;
 import io.tandemlog.server.control.metadata.MetadataService;
-import io.tandemlog.server.control.routing.LoopView;
+import io.tandemlog.server.control.routing.LoopViews;
 import io.tandemlog.server.control.routing.NodeCondition;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageId;
@@ -40,7 +40,7 @@ public final class PeerMonitor {
   private static final int HAS_ECHO = 2;
 
   private final ControlContext context;
-  private final LoopView view;
+  private final LoopViews views;
   private final MetadataService metadata;
   private final DiskWitness witness;
   private final IntConsumer silenceHandler;
@@ -105,12 +105,12 @@ public final class PeerMonitor {
   public PeerMonitor(
       ControlContext context,
       ControlSettings settings,
-      LoopView view,
+      LoopViews views,
       MetadataService metadata,
       DiskWitness witness,
       IntConsumer silenceHandler) {
     this.context = context;
-    this.view = view;
+    this.views = views;
     this.metadata = metadata;
     this.witness = witness;
     this.silenceHandler = silenceHandler;
@@ -234,7 +234,7 @@ public final class PeerMonitor {
       if (isSuspect) {
         context.counters().increment("cluster.peer_suspected");
       }
-      view.setSuspect(peer.nodeId, isSuspect);
+      views.publishUpdate(view -> view.setSuspect(peer.nodeId, isSuspect));
     }
   }
 
@@ -242,7 +242,7 @@ public final class PeerMonitor {
     NodeCondition condition = peer.isResponsive ? peer.reported : NodeCondition.DOWN;
     if (!condition.equals(peer.published)) {
       peer.published = condition;
-      view.setPeerState(peer.nodeId, condition);
+      views.publishUpdate(view -> view.setPeerState(peer.nodeId, condition));
     }
   }
 }

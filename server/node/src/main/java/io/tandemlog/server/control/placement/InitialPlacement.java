@@ -56,6 +56,13 @@ public final class InitialPlacement {
     int replicaCount = Math.min(replicationFactor, ring.length);
     ZoneRule zoneRule = new ZoneRule(nodes, replicaCount);
 
+    // A loop owns a contiguous range of this order, whatever the loop count. Dealing the
+    // partitions in turn therefore spreads each node's leaders and replicas over its loops.
+    List<Integer> partitionIds =
+        IntStream.range(0, partitionCount)
+            .boxed()
+            .sorted(Comparator.comparingInt(id -> MessageTargets.getLoopIndex(id, 1 << 30)))
+            .toList();
     Placement[] placements = new Placement[partitionCount + 1];
     int[] ringIndexes =
         IntStream.range(0, partitionCount)
@@ -65,17 +72,18 @@ public final class InitialPlacement {
     IntStream.of(ringIndexes).forEach(ringIndex -> replicaCounts[ring[ringIndex]]++);
     int maxReplicasPerNode =
         ZoneRule.getMaxReplicasPerNode(partitionCount, replicaCount, ring.length);
-    for (int partitionId = 0; partitionId < partitionCount; partitionId++) {
+    for (int rank = 0; rank < partitionCount; rank++) {
+      int partitionId = partitionIds.get(rank);
       IntList members =
           chooseCopyset(
               ring,
-              ringIndexes[partitionId],
+              ringIndexes[rank],
               replicaCount,
               zoneRule,
               nodeId -> replicaCounts[nodeId] < maxReplicasPerNode);
       members.intStream().skip(1).forEach(nodeId -> replicaCounts[nodeId]++);
       // The first follower succeeds a failed leader, so followers take turns at being first.
-      Collections.rotate(members.subList(1, replicaCount), partitionId / ring.length);
+      Collections.rotate(members.subList(1, replicaCount), rank / ring.length);
       placements[partitionId] = createPlacement(partitionId, members);
     }
     int controllerSize = getControllerSize(ring.length);

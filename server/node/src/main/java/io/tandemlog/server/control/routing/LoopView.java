@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
-/** What the control plane tells the rest of its node. */
+/** One loop's copy of what the control plane knows. Every method is called on that loop. */
 public final class LoopView implements ClusterView {
   private static final long ELECTION_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
   private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -43,7 +43,7 @@ public final class LoopView implements ClusterView {
   private boolean isAcceptingWrites;
   private boolean isClockConfirmed;
 
-  /** {@code misrouteHandler} is called at most once per node and cycle. */
+  /** {@code misrouteHandler} is called on this loop, at most once per node and iteration. */
   public LoopView(
       NodeLoop loop,
       int localNodeId,
@@ -135,7 +135,7 @@ public final class LoopView implements ClusterView {
   @Override
   public List<String> assignGateway() {
     List<String> addresses = new ArrayList<>(gatewayAddresses);
-    Collections.rotate(addresses, assignmentCount++);
+    Collections.rotate(addresses, assignmentCount++ + loop.getIndex());
     return addresses;
   }
 

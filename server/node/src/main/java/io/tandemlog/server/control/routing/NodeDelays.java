@@ -6,7 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** The delays of this node and of its replica peers. */
+/** One loop's copy of the delays of this node and of its replica peers. */
 public final class NodeDelays {
   /** A node gives work to one that is faster by this factor. */
   static final double SHEDDING_FACTOR = 2;

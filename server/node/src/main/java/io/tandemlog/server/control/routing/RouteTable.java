@@ -15,7 +15,7 @@ import java.util.function.Consumer;
  * node, and each claim message lists all that its sender leads, so it also retracts.
  *
  * <p>A lost session clears the node's routes and keeps their terms. Its next claims restore them,
- * and every route that is set is a route reset.
+ * and every route that is set is a route reset on all loops.
  */
 public final class RouteTable {
   private final int partitionCount;

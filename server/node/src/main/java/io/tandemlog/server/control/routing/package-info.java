@@ -1,4 +1,4 @@
-/** The leader of every group, and the node's view of the cluster. */
+/** The leader of every group, and each loop's view of the cluster. */
 @NullMarked
 package io.tandemlog.server.control.routing;
 

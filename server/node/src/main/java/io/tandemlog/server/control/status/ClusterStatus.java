@@ -24,7 +24,7 @@ public final class ClusterStatus {
     this.reports = reports;
     reports.forEach(
         (nodeId, report) -> {
-          for (ReplicaReport replica : report.replicas()) {
+          for (ReplicaReport replica : report.loops().replicas()) {
             replicasByGroup
                 .computeIfAbsent(replica.groupId(), _ -> new TreeMap<>())
                 .put(nodeId, replica);

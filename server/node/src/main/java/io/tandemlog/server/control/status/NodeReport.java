@@ -24,8 +24,7 @@ public record NodeReport(
     int unroutedCount,
     String disk,
     DiskUsage usage,
-    List<ReplicaReport> replicas,
-    Map<String, Long> counters,
+    LoopPart loops,
     int maxFormatLevel,
     boolean isServing,
     DiskReport continuity,
@@ -34,14 +33,25 @@ public record NodeReport(
 
   public static final String DISK_STALLED = "stalled";
 
+  /** The replicas and counters of one loop, or of several together. */
+  public record LoopPart(List<ReplicaReport> replicas, Map<String, Long> counters) {
+    public static LoopPart createEmpty() {
+      return new LoopPart(new ArrayList<>(), new TreeMap<>());
+    }
+
+    public void addPart(LoopPart other) {
+      replicas.addAll(other.replicas);
+      other.counters.forEach((name, count) -> counters.merge(name, count, Long::sum));
+    }
+  }
+
   static NodeReport read(ByteBuf input) {
-    List<ReplicaReport> replicas = new ArrayList<>();
-    Map<String, Long> counters = new TreeMap<>();
+    LoopPart loops = LoopPart.createEmpty();
     for (int count = Wire.readLength(input); count > 0; count--) {
-      replicas.add(ReplicaReport.read(input));
+      loops.replicas().add(ReplicaReport.read(input));
     }
     for (int count = Wire.readLength(input); count > 0; count--) {
-      counters.put(Wire.readString(input), Wire.readVarint(input));
+      loops.counters().put(Wire.readString(input), Wire.readVarint(input));
     }
     return new NodeReport(
         Wire.readVarint(input),
@@ -49,8 +59,7 @@ public record NodeReport(
         Wire.readVarintAsInt(input),
         Wire.readString(input),
         new DiskUsage(input.readLong(), input.readLong(), input.readLong(), input.readLong()),
-        replicas,
-        counters,
+        loops,
         Wire.readVarintAsInt(input),
         input.readBoolean(),
         DiskReport.read(input),
@@ -59,11 +68,11 @@ public record NodeReport(
   }
 
   void write(ByteBuf output, boolean includesCounters) {
-    Wire.writeVarint(output, replicas.size());
-    replicas.forEach(replica -> replica.write(output));
-    Map<String, Long> sentCounters = includesCounters ? counters : Map.of();
-    Wire.writeVarint(output, sentCounters.size());
-    sentCounters.forEach(
+    Wire.writeVarint(output, loops.replicas().size());
+    loops.replicas().forEach(replica -> replica.write(output));
+    Map<String, Long> counters = includesCounters ? loops.counters() : Map.of();
+    Wire.writeVarint(output, counters.size());
+    counters.forEach(
         (name, count) -> {
           Wire.writeString(output, name);
           Wire.writeVarint(output, count);

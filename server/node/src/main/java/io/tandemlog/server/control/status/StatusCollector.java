@@ -11,6 +11,7 @@ import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageType;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -59,12 +60,12 @@ public final class StatusCollector {
     }
   }
 
-  /** {@code reporter} returns this node's report. */
+  /** {@code reporter} passes this node's report to its argument, on loop 0. */
   public StatusCollector(
       ControlContext context,
       MetadataService metadata,
       ProbeService probes,
-      Supplier<NodeReport> reporter) {
+      Consumer<Consumer<NodeReport>> reporter) {
     this.context = context;
     this.metadata = metadata;
     this.probes = probes;
@@ -74,11 +75,13 @@ public final class StatusCollector {
         .register(
             StatusRequest.TYPE,
             (sourceId, _, request) ->
-                context.sendMessage(
-                    sourceId,
-                    StatusReport.TYPE,
-                    new StatusReport(
-                        request.roundNumber, reporter.get(), request.includesCounters)));
+                reporter.accept(
+                    report ->
+                        context.sendMessage(
+                            sourceId,
+                            StatusReport.TYPE,
+                            new StatusReport(
+                                request.roundNumber, report, request.includesCounters))));
   }
 
   /** Has a worker run {@code evaluator} on the next round's reports, which may lack counters. */

@@ -150,7 +150,7 @@ public final class StatusDocument {
     }
     if (includesCounters && report != null) {
       JsonObject counters = new JsonObject();
-      report.counters().forEach(counters::put);
+      report.loops().counters().forEach(counters::put);
       node.put("counters", counters);
     }
     return node;

@@ -7,13 +7,13 @@ import io.tandemlog.server.kernel.AdminService;
 /** The part of a command that runs on a worker, once a status round has ended. */
 public interface StatusEvaluator {
   /**
-   * Must read no state of the protocol thread, and leave every effect to the returned action.
+   * Must read no state of a loop, and leave every effect to the returned action.
    *
    * @throws CommandException to refuse the command
    */
   Action evaluateStatus(ClusterStatus status);
 
-  /** Runs on the protocol thread, once for each caller. It may throw {@link CommandException}. */
+  /** Runs on loop 0, once for each caller. It may throw {@link CommandException}. */
   interface Action {
     void run(AdminService.Reply reply);
 

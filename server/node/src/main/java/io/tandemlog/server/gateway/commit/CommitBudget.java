@@ -4,7 +4,7 @@ import io.tandemlog.protocol.Limits;
 import java.util.concurrent.TimeUnit;
 
 /**
- * A node's budget for transactions in flight, shared equally among the connections that commit.
+ * One loop's budget for transactions in flight, shared equally among the connections that commit.
  *
  * <p>The budget shrinks while most commits are slow, or some stay very slow, to what the cluster
  * completes within the target latency. A backlog then waits in the clients, where it costs nothing,

@@ -277,7 +277,8 @@ public final class ConnectionCommits {
     for (int partitionId : partitions) {
       int nodeId = context.cluster().getLeader(partitionId);
       ByteBuf message = messenger.begin(nodeId, partitionId, CommitProtocol.PREPARE);
-      frame.writePrepare(message, partitionId, survivesFailure);
+      frame.writePrepare(
+          message.writeByte(context.loop().getIndex()), partitionId, survivesFailure);
       messenger.end();
       touchedPartitions.set(partitionId);
     }

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 
-/** Counts latencies in fixed buckets, so that histograms of nodes can be added. */
+/** Counts latencies in fixed buckets, so that histograms of loops and nodes can be added. */
 public final class LatencyHistogram {
   private static final long[] UPPER_BOUND_NANOS =
       LongStream.of(
@@ -41,9 +41,13 @@ public final class LatencyHistogram {
   }
 
   public LatencyHistogram copy() {
-    LatencyHistogram copy = new LatencyHistogram();
-    System.arraycopy(counts, 0, copy.counts, 0, counts.length);
-    copy.sumNanos = sumNanos;
-    return copy;
+    return plus(new LatencyHistogram());
+  }
+
+  public LatencyHistogram plus(LatencyHistogram other) {
+    LatencyHistogram sum = new LatencyHistogram();
+    Arrays.setAll(sum.counts, index -> counts[index] + other.counts[index]);
+    sum.sumNanos = sumNanos + other.sumNanos;
+    return sum;
   }
 }

@@ -64,8 +64,11 @@ final class ClientConnection implements ConnectionHandler {
     GatewayServices services = gateway.services;
     output =
         new ClientOutput(
-            gateway.loop, connection, gateway.outputMonitor, () -> evict("output_stalled"));
-
+            gateway.loop,
+            connection,
+            gateway.coalescer,
+            gateway.outputMonitor,
+            () -> evict("output_stalled"));
     input = gateway.partialFrames.createAccount(this);
     requests =
         new ConnectionRequests(

@@ -9,9 +9,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 
-/**
- * Tells the node's balancer the gateway's client load, and moves the clients that it gives away.
- */
+/** Tells the node's balancer this loop's client load, and moves the clients that it gives away. */
 final class ClientMover {
   /** The weight of an idle client, so that idle clients spread too. */
   private static final long BASE_BYTES_PER_SECOND = 16 << 10;
@@ -26,7 +24,7 @@ final class ClientMover {
   private long reportedLoad;
   private long reportedLightestWeight = Long.MAX_VALUE;
 
-  /** {@code clients} is a live view of the gateway's connections. */
+  /** {@code clients} is a live view of the loop's connections. */
   ClientMover(LoopContext context, Collection<ClientConnection> clients) {
     this.context = context;
     this.clients = clients;
@@ -53,9 +51,9 @@ final class ClientMover {
           .messenger()
           .send(
               context.cluster().getLocalNodeId(),
-              MessageTargets.NODE,
+              MessageTargets.CONTROL_LOOP,
               BalancerMessages.ClientLoad.TYPE,
-              new BalancerMessages.ClientLoad(load, lightestWeight));
+              new BalancerMessages.ClientLoad(context.loop().getIndex(), load, lightestWeight));
     }
   }
 

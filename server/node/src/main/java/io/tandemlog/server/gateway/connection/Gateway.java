@@ -16,6 +16,7 @@ import io.tandemlog.server.gateway.follow.ConnectionFollows;
 import io.tandemlog.server.gateway.follow.FollowMemory;
 import io.tandemlog.server.gateway.follow.FollowScan;
 import io.tandemlog.server.gateway.follow.FollowService;
+import io.tandemlog.server.gateway.output.Coalescer;
 import io.tandemlog.server.gateway.output.OutputMonitor;
 import io.tandemlog.server.gateway.request.ExplainRequests;
 import io.tandemlog.server.gateway.request.RequestServices;
@@ -34,7 +35,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The client connections of a node. */
+/** The client connections of one loop. */
 public final class Gateway {
 
   private static final String CUT_OFF_REASON =
@@ -49,7 +50,7 @@ public final class Gateway {
   final OutputMonitor outputMonitor;
   final PartialFrames partialFrames;
   final Budget requestBudget;
-
+  final Coalescer coalescer;
   @Nullable GatewayServices services;
   private final Long2ObjectLinkedOpenHashMap<ClientConnection> clients =
       new Long2ObjectLinkedOpenHashMap<>();
@@ -62,7 +63,7 @@ public final class Gateway {
     requestBudget = Budget.createRoot(bufferBytes, Budget.UNLIMITED);
     this.loop = loop;
     this.admin = admin;
-
+    coalescer = new Coalescer(loop);
     budget = new CommitBudget(budgetBytes, loop.getNanos());
   }
 
@@ -143,7 +144,7 @@ public final class Gateway {
     clients.values().forEach(client -> client.sendGoAway(reason, getGatewayAddresses()));
   }
 
-  /** Passes the gateway's figures to {@code consumer}, in this or a later cycle. */
+  /** Passes the gateway's figures to {@code consumer}, in this or a later iteration. */
   public void collectSample(Consumer<GatewaySample> consumer) {
     List<ConnectionFollows> follows =
         clients.values().stream().map(client -> client.follows).filter(Objects::nonNull).toList();

@@ -4,7 +4,7 @@ import io.tandemlog.server.gateway.commit.LatencyHistogram;
 import io.tandemlog.server.gateway.follow.FollowSummary;
 
 /**
- * The figures of a gateway. Any thread may read them.
+ * The figures of one loop's gateway, or of several together. Any thread may read them.
  *
  * @param commitLatencies from a COMMIT frame to its result, for each committed transaction
  */
@@ -12,4 +12,12 @@ public record GatewaySample(
     int connectionCount,
     long inFlightBytes,
     LatencyHistogram commitLatencies,
-    FollowSummary follows) {}
+    FollowSummary follows) {
+  public GatewaySample plus(GatewaySample other) {
+    return new GatewaySample(
+        connectionCount + other.connectionCount,
+        inFlightBytes + other.inFlightBytes,
+        commitLatencies.plus(other.commitLatencies),
+        follows.plus(other.follows));
+  }
+}

@@ -6,7 +6,7 @@ import io.tandemlog.server.gateway.follow.FollowService;
 import io.tandemlog.server.gateway.request.RequestServices;
 import io.tandemlog.server.kernel.LoopContext;
 
-/** What the connections of a gateway share, once the node belongs to a cluster. */
+/** What the connections of one loop share, once the node belongs to a cluster. */
 record GatewayServices(
     LoopContext context,
     FollowService follows,

@@ -17,8 +17,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches records for a node's follows that are behind and have credit. Connections take turns, and
- * so do the follows of a connection, within the {@link FetchBudgets}.
+ * Fetches records for one loop's follows that are behind and have credit. Connections take turns,
+ * and so do the follows of a connection, within the {@link FetchBudgets}.
  */
 final class CatchUpScheduler {
 

@@ -15,9 +15,8 @@ import io.tandemlog.protocol.StreamState;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.gateway.output.ClientOutput;
 import io.tandemlog.server.kernel.Budget;
+import io.tandemlog.server.kernel.BulkWork;
 import io.tandemlog.server.kernel.HistoryEpochs;
-import io.tandemlog.server.kernel.LoopScheduler;
-import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.kernel.security.Right;
 import io.tandemlog.server.messages.StoredRecord;
@@ -29,6 +28,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectArrayFIFOQueue;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.Iterator;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The follows of one client connection, and the frames that concern them. */
@@ -40,6 +40,9 @@ public final class ConnectionFollows {
 
   /** Bounds the queue of a client that opens and closes faster than the loop attaches. */
   private static final int MAX_CLOSED_OPENINGS = 1024;
+
+  /** Less than a busy loop's cadence, so that a throttled job runs once in every iteration. */
+  private static final long OPEN_PAUSE_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
 
   private final FollowService service;
   final ClientOutput output;
@@ -117,11 +120,7 @@ public final class ConnectionFollows {
     openings.enqueue(new Opening(follow, name, startKind, startValue, cursor, isResumed));
     if (!isOpenJobSubmitted) {
       isOpenJobSubmitted = true;
-      // The records of a resumed follow are late already.
-      service
-          .context
-          .scheduler()
-          .submit(isResumed ? Priority.DELIVERY : Priority.CATCH_UP, this::runOpenStep);
+      service.context.bulkWork().submit(this::runOpenStep);
     } else if (openings.size() > follows.size() + MAX_CLOSED_OPENINGS) {
       attachFollows();
     }
@@ -163,11 +162,10 @@ public final class ConnectionFollows {
     Iterator<Follow> remaining = follows.iterator();
     service
         .context
-        .scheduler()
+        .bulkWork()
         .submit(
-            Priority.CATCH_UP,
             () -> {
-              for (int i = 0; i < LoopScheduler.ITEMS_PER_STEP && remaining.hasNext(); i++) {
+              for (int i = 0; i < BulkWork.ITEMS_PER_STEP && remaining.hasNext(); i++) {
                 release(remaining.next());
                 service.memory.releaseBytes(budget, FollowMemory.FOLLOW_BYTES);
               }
@@ -336,14 +334,27 @@ public final class ConnectionFollows {
         : error;
   }
 
+  /**
+   * Each new follow causes several more messages on this loop, so whole slices of them would delay
+   * every commit. Resumed follows never yield, because their records are late already.
+   */
   private boolean runOpenStep() {
     isOpenJobSubmitted = attachFollows();
+    if (isOpenJobSubmitted && !openings.first().isResumed && service.throttle.shouldYield()) {
+      service.context.counters().increment("follow.open_throttled");
+      attachFollows();
+      service
+          .context
+          .loop()
+          .schedule(OPEN_PAUSE_NANOS, () -> service.context.bulkWork().submit(this::runOpenStep));
+      return false;
+    }
     return isOpenJobSubmitted;
   }
 
   /** Starts one step's follows, and returns whether more are waiting. */
   private boolean attachFollows() {
-    for (int i = 0; i < LoopScheduler.ITEMS_PER_STEP && !openings.isEmpty(); i++) {
+    for (int i = 0; i < BulkWork.ITEMS_PER_STEP && !openings.isEmpty(); i++) {
       Opening opening = openings.dequeue();
       Follow follow = opening.follow;
       if (follow.getPhase() == Follow.Phase.ENDED) {

@@ -5,8 +5,8 @@ import io.tandemlog.server.kernel.ClusterView;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 
 /**
- * A node's budgets for the requested bytes of outstanding fetches. A fetch counts in its
- * partition's share of the node's budget, and in its partition's share of its connection's budget.
+ * One loop's budgets for the requested bytes of outstanding fetches. A fetch counts in its
+ * partition's share of the loop's budget, and in its partition's share of its connection's budget.
  * Partitions that do not answer cannot take the minimum shares of the others. See {@code
  * journal/budgets.md}.
  */

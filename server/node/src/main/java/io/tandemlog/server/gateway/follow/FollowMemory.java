@@ -6,7 +6,8 @@ import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.messages.StreamName;
 
 /**
- * The node's budget for the estimated heap memory of follows.
+ * The node's budget for the estimated heap memory of follows. One connection may need all of it, so
+ * the loops share it. Only opening and closing a follow change its atomic counter.
  *
  * <p>A gateway also pays for the stream at its leader, because on average a node leads as many
  * followed streams as its clients follow. See {@code journal/budgets.md}.
@@ -23,7 +24,7 @@ public final class FollowMemory {
   private final Budget budget;
 
   public FollowMemory(long limitBytes) {
-    budget = Budget.createRoot(limitBytes, limitBytes / RESERVE_DIVISOR);
+    budget = Budget.createSharedRoot(limitBytes, limitBytes / RESERVE_DIVISOR);
     refusal =
         ErrorDetail.of(
             ErrorCode.OVERLOADED,

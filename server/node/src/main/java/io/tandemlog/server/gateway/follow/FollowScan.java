@@ -9,10 +9,10 @@ import java.util.function.Consumer;
 
 /**
  * Computes a {@link FollowSummary} on demand, so that delivery keeps no statistics. The scan is
- * spread over cycles, so that it does not delay commits.
+ * spread over loop iterations, so that it does not delay commits.
  */
 public final class FollowScan {
-  private static final int FOLLOWS_PER_CYCLE = 2048;
+  private static final int FOLLOWS_PER_ITERATION = 2048;
 
   private final EventLoop loop;
   private final Iterator<ConnectionFollows> connections;
@@ -38,7 +38,7 @@ public final class FollowScan {
   }
 
   private void scanBatch() {
-    for (int count = 0; count < FOLLOWS_PER_CYCLE; count++) {
+    for (int count = 0; count < FOLLOWS_PER_ITERATION; count++) {
       if (nextIndex < follows.length) {
         addFollow(follows[nextIndex++]);
       } else if (connections.hasNext()) {

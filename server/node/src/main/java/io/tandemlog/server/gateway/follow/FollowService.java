@@ -3,12 +3,15 @@ package io.tandemlog.server.gateway.follow;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.gateway.output.ClientOutput;
 import io.tandemlog.server.gateway.output.OutputMonitor;
+import io.tandemlog.server.kernel.CacheWarmer;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.Messenger;
+import io.tandemlog.server.kernel.ReplayThrottle;
 import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.messages.FollowMessages.LagQuery;
 import io.tandemlog.server.messages.FollowMessages.LagReport;
@@ -21,7 +24,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A gateway's subscriptions at partition leaders. A leader pushes every new record of a subscribed
+ * One loop's subscriptions at partition leaders. A leader pushes every new record of a subscribed
  * stream; a follow takes it if it is the next one and there is credit, and otherwise falls behind.
  */
 public final class FollowService {
@@ -29,7 +32,7 @@ public final class FollowService {
   final UpstreamRequests upstream;
   final CatchUpScheduler catchUp;
   final FollowMemory memory;
-
+  final ReplayThrottle throttle;
   private final Int2ObjectOpenHashMap<PartitionSubscriptions> subscriptionsByPartition =
       new Int2ObjectOpenHashMap<>();
 
@@ -41,11 +44,11 @@ public final class FollowService {
     this.memory = memory;
     this.context = context;
     this.upstream = upstream;
-
+    throttle = new ReplayThrottle(context);
     catchUp = new CatchUpScheduler(context, upstream, outputMonitor);
     Messenger messenger = context.messenger();
-    messenger.register(LiveRecord.TYPE, new LiveRecordBatch(this));
-
+    messenger.register(LiveRecord.TYPE, (source, _, live) -> onLiveRecord(source, live));
+    messenger.registerWarmer(LiveRecord.TYPE, (_, body, warmer) -> warmPush(body, warmer));
     messenger.register(TailChange.TYPE, (source, _, change) -> onTail(source, change));
     messenger.register(LagQuery.TYPE, (source, _, query) -> onLagQuery(source, query));
   }
@@ -103,7 +106,13 @@ public final class FollowService {
 
   private void unsubscribe(int nodeId, int partitionId, StreamName name) {
     if (nodeId != ClusterView.NO_NODE) {
-      context.messenger().send(nodeId, partitionId, Unsubscribe.TYPE, new Unsubscribe(name));
+      context
+          .messenger()
+          .send(
+              nodeId,
+              partitionId,
+              Unsubscribe.TYPE,
+              new Unsubscribe(context.loop().getIndex(), name));
     }
   }
 
@@ -117,21 +126,23 @@ public final class FollowService {
     return subscription;
   }
 
-  /** Returns the subscription that a lookup for {@code live} examines first, without reading it. */
-  @Nullable StreamName guessSubscription(LiveRecord live) {
-    PartitionSubscriptions subscriptions = subscriptionsByPartition.get(live.partitionId());
-    return subscriptions == null ? null : subscriptions.getSlot(live.name());
+  private void warmPush(ByteBuf body, CacheWarmer warmer) {
+    PartitionSubscriptions subscriptions = subscriptionsByPartition.get(Wire.readVarintAsInt(body));
+    if (subscriptions != null) {
+      subscriptions.warmLookup(StreamName.read(body), warmer);
+    }
   }
 
-  void deliverLiveRecord(int sourceNodeId, LiveRecord live) {
-    Subscription subscription = findOrUnsubscribe(sourceNodeId, live.partitionId(), live.name());
-    if (subscription == null || !subscription.acceptEpoch(live.epoch())) {
+  private void onLiveRecord(int sourceNodeId, LiveRecord live) {
+    Subscription subscription =
+        findOrUnsubscribe(sourceNodeId, live.getPartitionId(), live.getName());
+    if (subscription == null || !subscription.acceptEpoch(live.getEpoch())) {
       return;
     }
-    long offset = live.offset();
-    ByteBuf record = live.selectStoredRecord();
+    long offset = live.getOffset();
+    ByteBuf record = live.getStoredRecord();
     for (Follow follow = subscription.firstFollow; follow != null; follow = follow.next) {
-      follow.owner.offerRecord(follow, offset, live.timestamp(), record, record.readableBytes());
+      follow.owner.offerRecord(follow, offset, live.getTimestamp(), record, record.readableBytes());
     }
     subscription.updateTail(offset + 1, false);
   }
@@ -157,8 +168,8 @@ public final class FollowService {
         lowestOffset = Math.min(lowestOffset, follow.nextOffset);
       }
     }
-
+    int target = MessageTargets.ofLoop(query.replyLoopIndex());
     LagReport report = new LagReport(query.token(), followCount, stalledCount, lowestOffset);
-    context.messenger().send(sourceNodeId, MessageTargets.NODE, LagReport.TYPE, report);
+    context.messenger().send(sourceNodeId, target, LagReport.TYPE, report);
   }
 }

@@ -2,6 +2,7 @@ package io.tandemlog.server.gateway.follow;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The state of a set of follows. A follow that has records to receive is either stalled or behind.
@@ -20,5 +21,16 @@ public record FollowSummary(
 
   public long getMaxLag() {
     return slowest.isEmpty() ? 0 : slowest.getFirst().lag();
+  }
+
+  public FollowSummary plus(FollowSummary other) {
+    return new FollowSummary(
+        followCount + other.followCount,
+        stalledCount + other.stalledCount,
+        behindCount + other.behindCount,
+        Stream.concat(slowest.stream(), other.slowest.stream())
+            .sorted(BY_LAG.reversed())
+            .limit(MAX_SLOWEST_COUNT)
+            .toList());
   }
 }

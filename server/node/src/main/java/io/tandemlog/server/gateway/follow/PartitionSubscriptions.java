@@ -1,22 +1,24 @@
 package io.tandemlog.server.gateway.follow;
 
+import io.tandemlog.server.kernel.CacheWarmer;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MalformedMessageException;
+import io.tandemlog.server.kernel.WarmableSet;
 import io.tandemlog.server.messages.FollowMessages;
 import io.tandemlog.server.messages.FollowMessages.Tail;
-import io.tandemlog.server.messages.NameTable;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.UpstreamRequest;
 import io.tandemlog.server.messages.UpstreamRequests;
+import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.objects.ObjectArrayFIFOQueue;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A gateway's subscriptions at one partition. They go to its leader in batches, a few at a time, so
- * that renewing all of them after an election is cheap and fills no cycle of either node.
+ * One loop's subscriptions at one partition. They go to its leader in batches, a few at a time, so
+ * that renewing all of them after an election is cheap and fills no iteration of either loop.
  */
 final class PartitionSubscriptions {
   private static final int MAX_BATCH_SIZE = 128;
@@ -25,7 +27,8 @@ final class PartitionSubscriptions {
   private final LoopContext context;
   private final UpstreamRequests upstream;
   private final int partitionId;
-  private final NameTable<Subscription> subscriptions = new NameTable<>();
+  private final WarmableSet<Subscription> subscriptions =
+      new WarmableSet<>(2, Hash.FAST_LOAD_FACTOR);
 
   /** May hold subscriptions that have ended since. */
   private final ObjectArrayFIFOQueue<Subscription> unsent = new ObjectArrayFIFOQueue<>();
@@ -44,15 +47,15 @@ final class PartitionSubscriptions {
   }
 
   @Nullable Subscription find(StreamName name) {
-    return subscriptions.find(name);
-  }
-
-  @Nullable StreamName getSlot(StreamName name) {
-    return subscriptions.getSlot(name.hashCode());
+    return subscriptions.get(name);
   }
 
   boolean isEmpty() {
-    return subscriptions.getSize() == 0;
+    return subscriptions.isEmpty();
+  }
+
+  void warmLookup(StreamName name, CacheWarmer warmer) {
+    subscriptions.warmLookup(name.hashCode(), warmer);
   }
 
   /** Adds a subscription. The caller links a follow to it in the same task. */
@@ -67,9 +70,9 @@ final class PartitionSubscriptions {
 
   void remove(Subscription subscription) {
     subscriptions.remove(subscription);
-    if (isEmpty()) {
+    if (subscriptions.isEmpty()) {
       cancelRequests();
-    } else if (unsent.size() > 2 * subscriptions.getSize() + MAX_BATCH_SIZE) {
+    } else if (unsent.size() > 2 * subscriptions.size() + MAX_BATCH_SIZE) {
       for (int remaining = unsent.size(); remaining > 0; remaining--) {
         Subscription queued = unsent.dequeue();
         if (!queued.isEnded()) {
@@ -83,14 +86,14 @@ final class PartitionSubscriptions {
     int epoch = context.cluster().getHistoryEpoch(partitionId);
     if (epoch != historyEpoch) {
       historyEpoch = epoch;
-      subscriptions.toList().forEach(Subscription::discardHistory);
+      List.copyOf(subscriptions).forEach(Subscription::discardHistory);
     }
   }
 
   /** Sends every subscription again. */
   void resubscribeStreams() {
     cancelRequests();
-    subscriptions.toList().forEach(unsent::enqueue);
+    subscriptions.forEach(unsent::enqueue);
     deferSend();
   }
 

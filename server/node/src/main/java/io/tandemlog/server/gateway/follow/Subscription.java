@@ -1,13 +1,14 @@
 package io.tandemlog.server.gateway.follow;
 
+import io.tandemlog.server.kernel.CacheWarmer;
 import io.tandemlog.server.messages.StreamName;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A gateway's interest in a stream, shared by all its follows of that stream. Its fields are sized
+ * One loop's interest in a stream, shared by all its follows of that stream. Its fields are sized
  * to fit 32 bytes; a cluster has at most 16,384 partitions.
  */
-final class Subscription extends StreamName {
+final class Subscription extends StreamName implements CacheWarmer.Source {
   static final long UNKNOWN_TAIL = -1;
 
   final short partitionId;
@@ -98,5 +99,11 @@ final class Subscription extends StreamName {
       follow.owner.advanceFollow(follow);
       follow = next;
     }
+  }
+
+  @Override
+  public void addReferences(CacheWarmer warmer) {
+    warmer.addLeaf(getBytes());
+    warmer.addLeaf(firstFollow);
   }
 }

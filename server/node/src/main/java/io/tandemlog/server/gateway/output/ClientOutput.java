@@ -5,17 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.protocol.transport.Connection;
+import io.tandemlog.protocol.transport.EventLoop;
 import io.tandemlog.server.kernel.Budget;
-import io.tandemlog.server.kernel.LoopScheduler;
-import io.tandemlog.server.kernel.NodeLoop;
-import io.tandemlog.server.kernel.Pace;
-import io.tandemlog.server.kernel.Phase;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
-/** Collects the frames for one client, and writes them at most once per cycle. */
+/** Collects the frames for one client, and writes them at most once per loop iteration. */
 public final class ClientOutput {
-  /** The most record bytes that one cycle adds. Further follows catch up later. */
+  /** The most record bytes that one iteration adds. Further follows catch up later. */
   private static final int MAX_BATCH_BYTES = 4 << 20;
 
   /**
@@ -33,13 +30,15 @@ public final class ClientOutput {
   /** About the most that the kernels of both sides accept for a client that never reads. */
   private static final int KERNEL_BUFFER_BYTES = 1 << 20;
 
-  private final NodeLoop loop;
+  private final EventLoop loop;
   private final Connection connection;
-  private final LoopScheduler.Task flushTask;
+  private final Runnable flushTask = this::flush;
+  private final Coalescer coalescer;
   private final OutputMonitor monitor;
   private final Runnable evictionHandler;
   private final ArrayDeque<UnsentBuffer> unsentBuffers = new ArrayDeque<>(1);
   final TransferProgress progress = new TransferProgress();
+  private final Runnable endHoldTask = this::endHold;
   private Runnable capacityListener = () -> {};
   private @Nullable ByteBuf buffer;
   private int frameStartIndex;
@@ -55,18 +54,23 @@ public final class ClientOutput {
   private boolean isClosed;
   private long unwritableBytes;
   private boolean isReadingSuspended;
+  private boolean isHeld;
+  private boolean isFlushDeferred;
 
   /** A buffer stays allocated in whole until the byte before {@code endPosition} is sent. */
   private record UnsentBuffer(long endPosition, int capacity) {}
 
   /** {@code evictionHandler} closes the connection, and must call {@link #close}. */
   public ClientOutput(
-      NodeLoop loop, Connection connection, OutputMonitor monitor, Runnable evictionHandler) {
-
+      EventLoop loop,
+      Connection connection,
+      Coalescer coalescer,
+      OutputMonitor monitor,
+      Runnable evictionHandler) {
     this.monitor = monitor;
     budget = monitor.createConnectionBudget();
     this.evictionHandler = evictionHandler;
-    flushTask = loop.getScheduler().createTask(Phase.FLUSH, this::flush);
+    this.coalescer = coalescer;
     this.loop = loop;
     this.connection = connection;
   }
@@ -86,7 +90,7 @@ public final class ClientOutput {
     return hasCapacity() && connection.isWritable();
   }
 
-  /** Returns the largest payload that the node's budget admits, beside {@code reservedBytes}. */
+  /** Returns the largest payload that the loop's budget admits, beside {@code reservedBytes}. */
   public int getAvailableBudgetBytes(long reservedBytes) {
     if (budget.getFreeBytes() > reservedBytes) {
       return Integer.MAX_VALUE;
@@ -131,8 +135,11 @@ public final class ClientOutput {
     if (buffer == null) {
       buffer =
           loop.getAllocator().buffer(monitor.isUnderPressure() ? 256 : Math.max(sizeHint, 256));
+      isHeld = isHeld || coalescer.tryHold(endHoldTask);
     }
-    flushTask.markReady(buffer.readableBytes() < MAX_HELD_BYTES ? Pace.CLIENT : Pace.IMMEDIATE);
+    if (!isHeld || buffer.readableBytes() >= MAX_HELD_BYTES) {
+      requestFlush();
+    }
     return buffer;
   }
 
@@ -146,7 +153,7 @@ public final class ClientOutput {
   }
 
   public void flush() {
-
+    isFlushDeferred = false;
     ByteBuf output = buffer;
     if (output == null) {
       return;
@@ -168,7 +175,7 @@ public final class ClientOutput {
     releaseSentBuffers();
     writtenBytes += size;
     unsentBuffers.add(new UnsentBuffer(writtenBytes, output.capacity()));
-
+    coalescer.recordWrite();
     connection.write(output);
     if (size >= MAX_BATCH_BYTES) {
       loop.execute(capacityListener);
@@ -227,5 +234,17 @@ public final class ClientOutput {
 
   private void updateReading() {
     connection.setReading(!isReadingSuspended && !isInputPaused);
+  }
+
+  private void endHold() {
+    isHeld = false;
+    requestFlush();
+  }
+
+  private void requestFlush() {
+    if (!isFlushDeferred) {
+      isFlushDeferred = true;
+      loop.deferFlush(flushTask);
+    }
   }
 }

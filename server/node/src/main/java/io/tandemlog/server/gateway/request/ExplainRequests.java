@@ -6,6 +6,7 @@ import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.messages.FollowMessages.LagQuery;
 import io.tandemlog.server.messages.FollowMessages.LagReport;
 import io.tandemlog.server.messages.StreamMessages;
+import io.tandemlog.server.messages.StreamMessages.Subscriber;
 import io.tandemlog.server.messages.StreamName;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
@@ -61,13 +62,14 @@ public final class ExplainRequests {
   }
 
   private void askGateways(
-      Collector collector, int partitionId, StreamName name, List<Integer> subscribers) {
+      Collector collector, int partitionId, StreamName name, List<Subscriber> subscribers) {
     long token = context.loop().getRandom().nextLong();
     collectors.put(token, collector);
-    LagQuery query = new LagQuery(partitionId, name, token);
-    collector.missingCount += subscribers.size();
-    for (int nodeId : subscribers) {
-      context.messenger().send(nodeId, MessageTargets.NODE, LagQuery.TYPE, query);
+    LagQuery query = new LagQuery(partitionId, name, context.loop().getIndex(), token);
+    for (Subscriber subscriber : subscribers) {
+      collector.missingCount += Integer.bitCount(subscriber.loopMask());
+      int target = MessageTargets.ofLoopMask(subscriber.loopMask());
+      context.messenger().send(subscriber.nodeId(), target, LagQuery.TYPE, query);
     }
     context
         .loop()

@@ -40,9 +40,7 @@ public final class TokenAuthenticator implements Authenticator {
     return configured.authenticate("", false) != null;
   }
 
-  /**
-   * Adopts {@code newTable}, and revokes each access that it lacks. Called on the protocol thread.
-   */
+  /** Adopts {@code newTable}, and revokes each access that it lacks. Called on loop 0. */
   public void updateTokens(TokenTable newTable) {
     Map<String, Access> previous = accessByHash;
     if (previous != null && newTable.equals(table)) {

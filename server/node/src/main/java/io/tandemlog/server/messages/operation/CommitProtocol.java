@@ -11,6 +11,7 @@ import io.tandemlog.server.kernel.Decoder;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MalformedMessageException;
 import io.tandemlog.server.kernel.MessageId;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.messages.ArrayReader;
 import io.tandemlog.server.messages.RequestType;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * the fields itself, after the decoder has checked that all are there.
  */
 public final class CommitProtocol {
-  /** To a partition: {@code seen_timestamp:i64 prepare:bytes payload}. */
+  /** To a partition: {@code reply_loop:u8 seen_timestamp:i64 prepare:bytes payload}. */
   public static final MessageType<PrepareView> PREPARE =
       MessageType.ofView(
           MessageId.PREPARE, Lane.COMMIT, () -> new PrepareView()::read, PrepareView::write);
@@ -48,15 +49,20 @@ public final class CommitProtocol {
 
   private CommitProtocol() {}
 
-  /** A view of a PREPARE message. The decoder reuses it for every message. */
+  /** A view of a PREPARE message. A loop reuses it for every message. */
   public static final class PrepareView {
 
     private final transient StreamWrite write = new StreamWrite();
+    private int replyLoopIndex;
     private long seenTimestamp;
     private @Nullable Prepare prepare;
     private ByteBuf payload = Unpooled.EMPTY_BUFFER;
 
     private PrepareView() {}
+
+    public int getReplyLoopIndex() {
+      return replyLoopIndex;
+    }
 
     public long getSeenTimestamp() {
       return seenTimestamp;
@@ -71,7 +77,7 @@ public final class CommitProtocol {
     }
 
     private PrepareView read(ByteBuf input) {
-
+      replyLoopIndex = MessageTargets.readLoopIndex(input);
       seenTimestamp = input.readLong();
       ArrayReader reader = new ArrayReader(Wire.readBytes(input), 0);
       prepare = new Prepare(reader);
@@ -90,7 +96,8 @@ public final class CommitProtocol {
     }
 
     private void write(ByteBuf output) {
-      Wire.writeBytes(output.writeLong(seenTimestamp), getPrepare().getEncoded());
+      output.writeByte(replyLoopIndex).writeLong(seenTimestamp);
+      Wire.writeBytes(output, getPrepare().getEncoded());
       output.writeBytes(payload);
     }
   }

@@ -11,6 +11,7 @@ import io.tandemlog.storage.disk.ContinuityFile;
 import io.tandemlog.storage.disk.DataDirectory;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -87,8 +88,8 @@ public final class Server implements AutoCloseable {
     return tls;
   }
 
-  public NodeLoop getLoop() {
-    return requireNonNull(instance).threads.getLoop();
+  public List<NodeLoop> getLoops() {
+    return requireNonNull(instance).loops.getLoops();
   }
 
   /** Hands over leadership and sends clients away, within the stop timeout, and then stops. */
@@ -110,7 +111,7 @@ public final class Server implements AutoCloseable {
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
       }
-      current.threads.close();
+      current.loops.close();
     }
     kill();
   }
@@ -121,8 +122,8 @@ public final class Server implements AutoCloseable {
       isClosed = true;
       Instance current = instance;
       if (current != null) {
-        current.threads.abort();
-        current.threads.close();
+        current.loops.abort();
+        current.loops.close();
       }
       tlsReloader.shutdown();
       directory.close();
@@ -146,11 +147,11 @@ public final class Server implements AutoCloseable {
 
   private synchronized void startInstance() throws IOException {
     CountDownLatch stopped = new CountDownLatch(1);
-    NodeThreads threads =
-        new NodeThreads(
+    LoopGroup loops =
+        new LoopGroup(
             settings.listenAddress(),
-            settings.scheduler(),
-            settings.ioThreadCount(),
+            settings.loopCount(),
+            settings.loopCadence(),
             tls,
             failure -> {
               handleFailure(failure);
@@ -158,15 +159,19 @@ public final class Server implements AutoCloseable {
             });
     Node node;
     try {
-      node = new Node(threads.getLoop(), directory, continuityFile, settings.node());
+      node = new Node(loops.getLoops(), directory, continuityFile, settings.node());
     } catch (RuntimeException e) {
-      threads.close();
+      loops.close();
       throw e;
     }
-    instance = new Instance(threads, node, stopped);
+    instance = new Instance(loops, node, stopped);
     node.start();
-    threads.startAccepting(node::createConnectionHandler);
-    LOGGER.info("listening on {}, data in {}", settings.listenAddress(), settings.dataDirectory());
+    loops.startAccepting(node::createConnectionHandler);
+    LOGGER.info(
+        "listening on {} with {} loops, data in {}",
+        settings.listenAddress(),
+        settings.loopCount(),
+        settings.dataDirectory());
   }
 
   private void handleFailure(Throwable failure) {
@@ -197,7 +202,7 @@ public final class Server implements AutoCloseable {
       return;
     }
     try {
-      requireNonNull(instance).threads.close();
+      requireNonNull(instance).loops.close();
       directory.quarantine();
       nextQuarantineNanos = System.nanoTime() + MIN_QUARANTINE_INTERVAL.toNanos();
       startInstance();
@@ -222,7 +227,7 @@ public final class Server implements AutoCloseable {
                 + " repairs; replace the disk",
             cause);
       }
-      requireNonNull(instance).threads.close();
+      requireNonNull(instance).loops.close();
       directory.repairStore(new NodeSalvager());
       startInstance();
     } catch (IOException | RuntimeException e) {
@@ -233,7 +238,7 @@ public final class Server implements AutoCloseable {
   private void failPermanently(Throwable failure) {
     Instance current = instance;
     if (current != null) {
-      current.threads.abort();
+      current.loops.abort();
       current.stopped.countDown();
     }
     try {
@@ -253,5 +258,5 @@ public final class Server implements AutoCloseable {
     }
   }
 
-  private record Instance(NodeThreads threads, Node node, CountDownLatch stopped) {}
+  private record Instance(LoopGroup loops, Node node, CountDownLatch stopped) {}
 }

@@ -1,7 +1,7 @@
 package io.tandemlog.server.node.runtime;
 
 import io.tandemlog.protocol.transport.netty.TlsFiles;
-import io.tandemlog.server.kernel.SchedulerSettings;
+import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.node.NodeSettings;
 import io.tandemlog.storage.StorageSettings;
 import io.tandemlog.storage.disk.ContinuityFile;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param continuityDirectory a directory on a memory file system
  * @param listenAddress the HOST:PORT for clients and peers
- * @param ioThreadCount the threads for sockets and TLS; with 0 the protocol thread does that work
+ * @param loopCadence the interval between the iterations of a busy loop; 0 reacts to every event
  * @param stopTimeout how long a graceful stop may take to hand over leadership
  * @param tls the files that secure every connection, or null for no TLS
  */
@@ -23,16 +23,29 @@ public record ServerSettings(
     Path dataDirectory,
     Path continuityDirectory,
     String listenAddress,
-    SchedulerSettings scheduler,
-    int ioThreadCount,
+    int loopCount,
+    Duration loopCadence,
     Duration stopTimeout,
     StorageSettings storage,
     NodeSettings node,
     @Nullable TlsFiles tls) {
 
+  public static final Duration DEFAULT_LOOP_CADENCE = Duration.ofMillis(1);
   public static final Duration DEFAULT_STOP_TIMEOUT = Duration.ofSeconds(20);
 
-  /** Returns the settings of a node that shares its process, as in a test. */
+  private static final int MAX_DEFAULT_LOOP_COUNT = 8;
+
+  /** Each loop may exceed its buffer budgets by one frame or record of the largest size. */
+  private static final long MIN_HEAP_BYTES_PER_LOOP = 96 << 20;
+
+  public ServerSettings {
+    if (loopCount < 1 || loopCount > NodeLoop.MAX_LOOP_COUNT) {
+      throw new IllegalArgumentException(
+          "loopCount is " + loopCount + ", expected 1 to " + NodeLoop.MAX_LOOP_COUNT);
+    }
+  }
+
+  /** Returns the settings of a node with two loops that shares its process, as in a test. */
   public static ServerSettings createEmbedded(
       Path dataDirectory, String address, List<String> joinAddresses) {
     long memoryBytes = 128 << 20;
@@ -40,11 +53,23 @@ public record ServerSettings(
         dataDirectory,
         ContinuityFile.DEFAULT_DIRECTORY,
         address,
-        SchedulerSettings.createDefault(),
-        /* ioThreadCount= */ 1,
+        2,
+        DEFAULT_LOOP_CADENCE,
         DEFAULT_STOP_TIMEOUT,
         StorageSettings.forMemory(memoryBytes),
         NodeSettings.createDefault(address, joinAddresses, "", memoryBytes),
         null);
+  }
+
+  /**
+   * Leaves a quarter of the processors to the log writer, the workers and the garbage collector.
+   */
+  public static int getDefaultLoopCount() {
+    Runtime runtime = Runtime.getRuntime();
+    return Math.clamp(
+        Math.min(
+            runtime.availableProcessors() * 3L / 4, runtime.maxMemory() / MIN_HEAP_BYTES_PER_LOOP),
+        1,
+        MAX_DEFAULT_LOOP_COUNT);
   }
 }

@@ -20,13 +20,13 @@ public final class ThreadNiceness {
   private ThreadNiceness() {}
 
   /**
-   * Makes the optimizing compiler's threads yield to the protocol thread, if there are several
-   * cores. A failover deoptimizes hundreds of methods, and compiling them would take half of the
+   * Makes the optimizing compiler's threads yield to the loops, if there are more cores than loops.
+   * A failover deoptimizes hundreds of methods, and compiling them would take half of the
    * processors. The first tier keeps its priority, because it ends interpretation. See {@code
    * journal/failover.md}.
    */
-  public static void raiseForCompiler() {
-    if (Runtime.getRuntime().availableProcessors() == 1) {
+  public static void raiseForCompiler(int loopCount) {
+    if (loopCount >= Runtime.getRuntime().availableProcessors()) {
       return;
     }
     try (DirectoryStream<Path> tasks = Files.newDirectoryStream(Path.of("/proc/self/task"))) {

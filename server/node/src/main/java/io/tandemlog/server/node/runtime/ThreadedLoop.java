@@ -1,14 +1,11 @@
 package io.tandemlog.server.node.runtime;
 
 import io.tandemlog.protocol.transport.ConnectionHandler;
-import io.tandemlog.protocol.transport.netty.IoLoop;
 import io.tandemlog.protocol.transport.netty.NettyEventLoop;
 import io.tandemlog.protocol.transport.netty.TlsContexts;
-import io.tandemlog.server.kernel.LoopScheduler;
 import io.tandemlog.server.kernel.NodeLoop;
-import io.tandemlog.server.kernel.Phase;
 import io.tandemlog.server.kernel.Priority;
-import io.tandemlog.server.kernel.SchedulerSettings;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -17,71 +14,32 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The production {@link NodeLoop}. */
-final class ThreadedLoop extends NettyEventLoop implements NodeLoop, LoopScheduler.Runner {
-  final IoThreads ioThreads;
-
-  private final LoopScheduler scheduler;
+final class ThreadedLoop extends NettyEventLoop implements NodeLoop {
+  private final int index;
   private final Workers workers;
   private final Executor executor = this::execute;
   private final @Nullable TlsContexts tls;
 
   ThreadedLoop(
-      SchedulerSettings settings,
-      int ioThreadCount,
+      int index,
+      Duration cadence,
       @Nullable TlsContexts tls,
       Workers workers,
       Consumer<Throwable> failureHandler) {
-    super("tandem-protocol", failureHandler);
-    scheduler = new LoopScheduler(this, settings);
-    ioThreads = new IoThreads(ioThreadCount, this, failureHandler);
+    super("tandem-loop-" + index, cadence.toNanos(), failureHandler);
+    this.index = index;
     this.workers = workers;
     this.tls = tls;
   }
 
   @Override
-  public LoopScheduler getScheduler() {
-    return scheduler;
-  }
-
-  @Override
-  public void deferWork(Runnable task) {
-    scheduler.runInPhase(Phase.HANDLE, task);
-  }
-
-  @Override
-  public void deferFlush(Runnable task) {
-    scheduler.runInPhase(Phase.FLUSH, task);
-  }
-
-  @Override
-  public long measureCycleNanos() {
-    return readClockNanos() - getNanos();
-  }
-
-  /** This thread runs code only within a cycle. */
-  @Override
-  public void requestCycle() {}
-
-  @Override
-  protected boolean hasDeferredTasks() {
-    return scheduler.hasReadyWork();
-  }
-
-  @Override
-  protected long runDeferredTasks() {
-    long pauseNanos = scheduler.finishCycle();
-    ioThreads.onCycleEnded(scheduler.getCycleIntervalNanos());
-    return pauseNanos;
+  public int getIndex() {
+    return index;
   }
 
   @Override
   public void connect(String address, ConnectionHandler handler) {
-    IoLoop ioLoop = ioThreads.selectLoop();
-    if (ioLoop == null) {
-      connect(address, tls, handler);
-    } else {
-      ioLoop.connect(address, tls, ioLoop.offload(handler));
-    }
+    connect(address, tls, handler);
   }
 
   @Override

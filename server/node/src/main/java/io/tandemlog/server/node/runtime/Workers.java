@@ -13,9 +13,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/**
- * A node's threads for work outside its protocol thread. They start on demand and end when idle.
- */
+/** A node's threads for work outside its loops. They start on demand and end when idle. */
 final class Workers {
   private static final long IDLE_SECONDS = 30;
   private static final int BACKGROUND_NICENESS = 8;
@@ -40,9 +38,9 @@ final class Workers {
 
   private record Job(Priority priority, Runnable task, Executor loop) {}
 
-  Workers(Consumer<Throwable> failureHandler) {
+  Workers(int loopCount, Consumer<Throwable> failureHandler) {
     this.failureHandler = failureHandler;
-    queue = new WorkQueue<>();
+    queue = new WorkQueue<>(loopCount);
   }
 
   /** {@code loop} is the caller's loop. */
@@ -135,10 +133,7 @@ final class Workers {
     return pool;
   }
 
-  /**
-   * A checkpoint, a replay or a plan keeps a core busy, and must not take it from the protocol
-   * thread.
-   */
+  /** A checkpoint, a replay or a plan keeps a core busy, and must not take it from a loop. */
   private static ThreadFactory createBackgroundFactory(String name) {
     ThreadFactory factory = new DefaultThreadFactory(name, true);
     return task ->

@@ -8,9 +8,8 @@ import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.server.kernel.ClusterTime;
 import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.DeferredTask;
 import io.tandemlog.server.kernel.LoopContext;
-import io.tandemlog.server.kernel.LoopScheduler;
-import io.tandemlog.server.kernel.Phase;
 import io.tandemlog.server.messages.operation.AbortReason;
 import io.tandemlog.server.messages.operation.IdempotencyKey;
 import io.tandemlog.server.messages.operation.Prepare;
@@ -46,7 +45,7 @@ final class Admission {
   private final StreamCache streams;
   private final KeyChecker keys;
   private final AttemptDriver driver;
-  private final LoopScheduler.Task resumeTask;
+  private final DeferredTask resumeTask;
 
   /** Held candidates to examine again. With a queue, a long chain needs no recursion. */
   private final ArrayDeque<Candidate> resumedCandidates = new ArrayDeque<>();
@@ -107,7 +106,7 @@ final class Admission {
     this.driver = driver;
     context = overlay.context;
     streams = overlay.state.getStreams();
-    resumeTask = context.scheduler().createTask(Phase.HANDLE, this::resumeCandidates);
+    resumeTask = new DeferredTask(context.loop(), this::resumeCandidates);
     diskCheckNanos = overlay.getNanos();
   }
 

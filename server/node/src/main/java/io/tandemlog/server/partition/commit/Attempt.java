@@ -84,6 +84,7 @@ final class Attempt extends TransactionId {
   /** The node that sent the PREPARE, until a coordinator has answered it. */
   int gatewayNodeId = ClusterView.NO_NODE;
 
+  int gatewayLoopIndex;
   boolean isPrepareRepeated;
   boolean isVoteSent;
 

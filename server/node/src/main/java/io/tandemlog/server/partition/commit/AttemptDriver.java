@@ -71,7 +71,9 @@ final class AttemptDriver {
     decideIfPossible(attempt);
   }
 
-  /** Queues the attempts whose PREPARE has just been applied, to advance later in this cycle. */
+  /**
+   * Queues the attempts whose PREPARE has just been applied, to advance later in this iteration.
+   */
   void queueCommittedPrepares() {
     long endOrdinal = overlay.state.getTransactions().getNextOrdinal();
     overlay.committedPrepares.addOrdinals(this, firstUncommittedOrdinal, endOrdinal);

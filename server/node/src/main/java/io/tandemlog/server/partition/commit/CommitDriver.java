@@ -129,23 +129,29 @@ public final class CommitDriver {
   }
 
   /** Handles a PREPARE, whose {@code payload} is valid only during the call. */
-  public void onPrepare(int gatewayNodeId, Prepare prepare, long seenTimestamp, ByteBuf payload) {
+  public void onPrepare(
+      int gatewayNodeId,
+      int gatewayLoopIndex,
+      Prepare prepare,
+      long seenTimestamp,
+      ByteBuf payload) {
     if (!archiver.isHistoryInMemory(prepare.clientId)) {
       ByteBuf copy = Unpooled.copiedBuffer(payload);
       archiver.deferMessage(
           prepare.clientId,
           prepare.getEncoded().length + prepare.payloadBytes,
-          () -> onPrepare(gatewayNodeId, prepare, seenTimestamp, copy));
+          () -> onPrepare(gatewayNodeId, gatewayLoopIndex, prepare, seenTimestamp, copy));
       return;
     }
     TransactionId id = new TransactionId(prepare.clientId, prepare.sequence);
     Attempt attempt = overlay.findAttempt(id);
     if (attempt != null && attempt.stage != Attempt.Stage.AWAITING_PREPARE) {
-      onRepeatedPrepare(attempt, gatewayNodeId, prepare);
-    } else if (!answerFinishedPrepare(id, gatewayNodeId, prepare)) {
+      onRepeatedPrepare(attempt, gatewayNodeId, gatewayLoopIndex, prepare);
+    } else if (!answerFinishedPrepare(id, gatewayNodeId, gatewayLoopIndex, prepare)) {
       attempt = attempt != null ? attempt : new Attempt(id, overlay.getNanos());
       attempt.stage = Attempt.Stage.HELD;
       attempt.gatewayNodeId = gatewayNodeId;
+      attempt.gatewayLoopIndex = gatewayLoopIndex;
       overlay.timeouts.cancelDeadline(attempt);
       overlay.setPrepare(attempt, prepare);
       attempt.runListeners();
@@ -207,12 +213,14 @@ public final class CommitDriver {
     return attempt;
   }
 
-  private void onRepeatedPrepare(Attempt attempt, int gatewayNodeId, Prepare prepare) {
+  private void onRepeatedPrepare(
+      Attempt attempt, int gatewayNodeId, int gatewayLoopIndex, Prepare prepare) {
     overlay.countEvent("commit.prepare_repeated");
     if (attempt.stage == Attempt.Stage.FENCED && attempt.prepare == null) {
       overlay.setPrepare(attempt, prepare);
     }
     attempt.gatewayNodeId = gatewayNodeId;
+    attempt.gatewayLoopIndex = gatewayLoopIndex;
     attempt.isPrepareRepeated = true;
     attempt.isVoteSent = false;
     attempt.isEndReported = false;
@@ -224,7 +232,8 @@ public final class CommitDriver {
   }
 
   /** Answers for an id that has a result or is obsolete, and returns whether it is either. */
-  private boolean answerFinishedPrepare(TransactionId id, int gatewayNodeId, Prepare prepare) {
+  private boolean answerFinishedPrepare(
+      TransactionId id, int gatewayNodeId, int gatewayLoopIndex, Prepare prepare) {
     TransactionResult result = clients.findResult(id);
     if (result == null && !clients.isObsolete(id, prepare.submitMicros)) {
       return false;
@@ -234,9 +243,10 @@ public final class CommitDriver {
     }
     if (prepare.isCoordinator() && result != null) {
       Vote vote = result.vote();
-      messages.sendResult(gatewayNodeId, id, vote.value(), result.offsets(), vote.reason());
+      messages.sendResult(
+          gatewayNodeId, gatewayLoopIndex, id, vote.value(), result.offsets(), vote.reason());
     } else if (prepare.isCoordinator()) {
-      messages.sendExpired(gatewayNodeId, id);
+      messages.sendExpired(gatewayNodeId, gatewayLoopIndex, id);
     }
     overlay.countEvent(result == null ? "commit.obsolete_id" : "commit.answer_repeated");
     return true;

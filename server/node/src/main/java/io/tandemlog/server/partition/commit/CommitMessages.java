@@ -128,14 +128,26 @@ final class CommitMessages {
     // A client takes EXPIRED for an abort, unless it has sent the transaction more than once.
     boolean isExpired = !attempt.isAborted() && offsets.length == 0 && !mayHaveLostData();
     if (attempt.gatewayNodeId != ClusterView.NO_NODE && (!isExpired || attempt.isPrepareRepeated)) {
-      sendResult(attempt.gatewayNodeId, attempt, attempt.outcome, offsets, attempt.abortReason);
+      sendResult(
+          attempt.gatewayNodeId,
+          attempt.gatewayLoopIndex,
+          attempt,
+          attempt.outcome,
+          offsets,
+          attempt.abortReason);
       attempt.gatewayNodeId = ClusterView.NO_NODE;
     }
   }
 
   /** A commit has no {@code offsets} if a participant has lost or forgotten its own. */
-  void sendResult(int nodeId, TransactionId id, long outcome, long[] offsets, AbortReason reason) {
-    ByteBuf output = beginResult(nodeId, id);
+  void sendResult(
+      int nodeId,
+      int loopIndex,
+      TransactionId id,
+      long outcome,
+      long[] offsets,
+      AbortReason reason) {
+    ByteBuf output = beginResult(nodeId, loopIndex, id);
     if (outcome == Vote.ABORT) {
       boolean isOriginalLost =
           reason instanceof AbortReason.UsedKey key && key.offsets().length == 0;
@@ -150,8 +162,8 @@ final class CommitMessages {
     messenger.end();
   }
 
-  void sendExpired(int nodeId, TransactionId id) {
-    beginResult(nodeId, id).writeByte(CommitStatus.EXPIRED);
+  void sendExpired(int nodeId, int loopIndex, TransactionId id) {
+    beginResult(nodeId, loopIndex, id).writeByte(CommitStatus.EXPIRED);
     messenger.end();
   }
 
@@ -196,8 +208,9 @@ final class CommitMessages {
     }
   }
 
-  private ByteBuf beginResult(int nodeId, TransactionId id) {
-    ByteBuf output = messenger.begin(nodeId, MessageTargets.NODE, CommitProtocol.RESULT);
+  private ByteBuf beginResult(int nodeId, int loopIndex, TransactionId id) {
+    ByteBuf output =
+        messenger.begin(nodeId, MessageTargets.ofLoop(loopIndex), CommitProtocol.RESULT);
     id.writeId(output);
     return output;
   }

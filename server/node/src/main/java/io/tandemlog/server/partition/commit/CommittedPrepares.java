@@ -1,15 +1,15 @@
 package io.tandemlog.server.partition.commit;
 
-import io.tandemlog.server.kernel.LoopScheduler;
-import io.tandemlog.server.kernel.Phase;
+import io.tandemlog.server.kernel.DeferredTask;
+import io.tandemlog.server.kernel.NodeLoop;
 import java.util.ArrayDeque;
 
 /**
- * Advances the attempts whose PREPAREs were committed in this cycle, for all leaders of a node
+ * Advances the attempts whose PREPAREs were committed in this iteration, for all leaders of a loop
  * together. One partition alone has too few for a prefetch.
  */
 public final class CommittedPrepares {
-  private final LoopScheduler.Task advanceTask;
+  private final DeferredTask advanceTask;
   private final ArrayDeque<OrdinalRange> ranges = new ArrayDeque<>();
 
   /** Keeps the compiler from removing the loads of a prefetch. */
@@ -18,8 +18,8 @@ public final class CommittedPrepares {
 
   private record OrdinalRange(AttemptDriver driver, long firstOrdinal, int count) {}
 
-  public CommittedPrepares(LoopScheduler scheduler) {
-    advanceTask = scheduler.createTask(Phase.HANDLE, this::advanceAttempts);
+  public CommittedPrepares(NodeLoop loop) {
+    advanceTask = new DeferredTask(loop, this::advanceAttempts);
   }
 
   void addOrdinals(AttemptDriver driver, long firstOrdinal, long endOrdinal) {

@@ -5,8 +5,6 @@ import io.netty.buffer.Unpooled;
 import io.netty.util.ReferenceCountUtil;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.LoopContext;
-import io.tandemlog.server.kernel.LoopScheduler;
-import io.tandemlog.server.kernel.Phase;
 import io.tandemlog.server.messages.ArrayWriter;
 import io.tandemlog.server.partition.state.Rows;
 import io.tandemlog.server.replication.Replica;
@@ -15,13 +13,19 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects a leader's rows into log entries: at most one per cycle, or more if they are large.
- * Entries that the replica cannot take yet wait here in order. The entries of one term are numbered
- * from 1, and the leader treats one as committed once it is applied.
+ * Collects a leader's rows into log entries: at most one per loop iteration, or more if they are
+ * large. Entries that the replica cannot take yet wait here in order. The entries of one term are
+ * numbered from 1, and the leader treats one as committed once it is applied.
  */
 public final class EntryWriter {
   /** How long rows that nobody waits for, such as publications, stay out of the log when idle. */
   private static final long FLUSH_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /**
+   * While an entry is in flight, the next is sealed at a multiple of this. An entry costs each
+   * replica as much as several rows, and entries that a loop seals together share their packets.
+   */
+  private static final long BUSY_SEAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   /** Above this, copying into a buffer costs far more than allocating it. */
   private static final int MAX_SPARE_BYTES = 64 << 10;
@@ -30,7 +34,9 @@ public final class EntryWriter {
   private final Replica replica;
   private final LeaderClock clock;
   private final int targetEntryBytes;
-  private final LoopScheduler.Task sealTask;
+  private final Runnable deferralTask = this::deferSeal;
+  private final Runnable sealTask = this::sealAndPropose;
+  private final Runnable busyTimeoutTask = this::onBusyTimeout;
   private final Runnable flushTask = this::onFlushTimeout;
   private final ArrayDeque<SealedEntry> unproposedEntries = new ArrayDeque<>();
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
@@ -49,6 +55,12 @@ public final class EntryWriter {
   private long appliedNumber;
   private long unproposedBytes;
   private int payloadSizeHint;
+  private long lastSealPeriod;
+  private boolean isSealScheduled;
+
+  /** Whether the open entry waits for the next multiple of {@link #BUSY_SEAL_NANOS}. */
+  private boolean isSealPostponed;
+
   private boolean isFlushScheduled;
   private boolean isClosed;
 
@@ -76,7 +88,6 @@ public final class EntryWriter {
     this.clock = clock;
     this.targetEntryBytes = targetEntryBytes;
     this.recoveryNumber = recoveryNumber;
-    sealTask = context.scheduler().createTask(Phase.SEAL, this::sealAndPropose);
   }
 
   /** Returns the output for one row. The row is logged with the next entry, or after a timeout. */
@@ -97,14 +108,17 @@ public final class EntryWriter {
     return rows;
   }
 
-  /** Logs the open entry in this cycle. */
+  /** Logs the open entry in this iteration, or within {@link #BUSY_SEAL_NANOS}. */
   void requestSeal() {
-    sealTask.markReady();
+    if (!isSealScheduled) {
+      isSealScheduled = true;
+      context.loop().deferWork(deferralTask);
+    }
   }
 
   /**
-   * Logs an entry in this cycle, even an empty one, whose ceiling covers the clock. Runs {@code
-   * callback} once it is applied, unless leadership ends.
+   * Logs an entry like {@link #requestSeal}, even an empty one, whose ceiling covers the clock.
+   * Runs {@code callback} once it is applied, unless leadership ends.
    */
   public void commitEntry(Runnable callback) {
     if (!isOpen) {
@@ -118,7 +132,7 @@ public final class EntryWriter {
    */
   public void commitRows(Runnable callback) {
     if (isOpen) {
-      sealTask.markReady();
+      requestSeal();
     }
     whenApplied(callback);
   }
@@ -153,7 +167,7 @@ public final class EntryWriter {
 
   void setRecoveryNumber(int number) {
     sealOpenEntry();
-    sealTask.markReady();
+    requestSeal();
     recoveryNumber = number;
   }
 
@@ -215,7 +229,7 @@ public final class EntryWriter {
     int size = rows.getSize() + (payload == null ? 0 : payload.readableBytes());
     if (size > 0 && size + addedPayloadBytes > targetEntryBytes) {
       sealOpenEntry();
-      sealTask.markReady();
+      requestSeal();
     }
     if (!isOpen) {
       isOpen = true;
@@ -231,14 +245,41 @@ public final class EntryWriter {
     isFlushScheduled = false;
     releaseSpareBuffers();
     if (isOpen) {
-      sealTask.markReady();
+      requestSeal();
     }
   }
 
+  private void onBusyTimeout() {
+    if (isSealPostponed) {
+      isSealPostponed = false;
+      requestSeal();
+    }
+  }
+
+  /** The second deferral lets the work that this iteration's input has deferred add its rows. */
+  private void deferSeal() {
+    context.loop().deferWork(sealTask);
+  }
+
   private void sealAndPropose() {
+    isSealScheduled = false;
     if (!isClosed) {
-      sealOpenEntry();
+      if (isOpen) {
+        sealOrPostpone();
+      }
       proposeSealed();
+    }
+  }
+
+  private void sealOrPostpone() {
+    long nowNanos = context.loop().getNanos();
+    long period = Math.floorDiv(nowNanos, BUSY_SEAL_NANOS);
+    if (isApplied(lastNumber - 1) || period != lastSealPeriod) {
+      lastSealPeriod = period;
+      sealOpenEntry();
+    } else if (!isSealPostponed) {
+      isSealPostponed = true;
+      context.loop().schedule((period + 1) * BUSY_SEAL_NANOS - nowNanos, busyTimeoutTask);
     }
   }
 
@@ -263,5 +304,6 @@ public final class EntryWriter {
     rows.clear();
     payload = null;
     isOpen = false;
+    isSealPostponed = false;
   }
 }

@@ -2,8 +2,7 @@ package io.tandemlog.server.partition.commit;
 
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
-import io.tandemlog.server.kernel.LoopScheduler;
-import io.tandemlog.server.kernel.Phase;
+import io.tandemlog.server.kernel.DeferredTask;
 import io.tandemlog.server.messages.operation.AbortReason;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -24,7 +23,7 @@ final class InDoubtResolver {
   private final AttemptDriver driver;
   private final CommitMessages messages;
   private final Forgetter forgetter;
-  private final LoopScheduler.Task resetTask;
+  private final DeferredTask resetTask;
 
   // A failed node resets many routes at once, and one pass over the attempts serves them all.
   private final BitSet resetPartitions = new BitSet();
@@ -39,7 +38,7 @@ final class InDoubtResolver {
     this.driver = driver;
     this.messages = messages;
     forgetter = new Forgetter(overlay);
-    resetTask = overlay.context.scheduler().createTask(Phase.HANDLE, this::recoverAfterResets);
+    resetTask = new DeferredTask(overlay.context.loop(), this::recoverAfterResets);
   }
 
   /** Makes sure that ticks run. They stop when the overlay is empty. */

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
-import io.tandemlog.server.kernel.Phase;
 import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.messages.operation.AbortReason;
 import io.tandemlog.server.messages.operation.IdempotencyKey;
@@ -131,7 +130,7 @@ final class KeyChecker {
     lookup.isReading = true;
     lookup.storeVersion = keys.getStoreVersion();
     if (nextReads.isEmpty()) {
-      overlay.context.scheduler().runInPhase(Phase.HANDLE, this::startReads);
+      overlay.context.loop().deferWork(this::startReads);
     }
     nextReads.add(lookup);
   }

@@ -3,7 +3,7 @@ package io.tandemlog.server.partition.commit;
 import io.tandemlog.server.messages.operation.VoteMessage;
 
 /**
- * The highest watermark that any leader on this node has received from each partition. A watermark
+ * The highest watermark that any leader on this loop has received from each partition. A watermark
  * is a fact about its source, so all can use it, but only under the same recovery number.
  */
 public final class PeerWatermarks {

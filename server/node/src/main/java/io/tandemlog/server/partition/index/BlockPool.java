@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A node's recycled memory for data that lives from its write until the next checkpoint.
+ * One loop's recycled memory for data that lives from its write until the next checkpoint.
  *
  * <p>Blocks are slices of large arrays, which the collector allocates outside the young generation
  * and never copies. See {@code journal/checkpoints.md}.

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A partition's idempotency keys. Each is in memory until a checkpoint has stored it. Owned by the
- * node's loop.
+ * partition's loop.
  */
 public final class KeyTable {
   private static final int FIRST_ARCHIVE_GENERATION_ID = 1 << 30;

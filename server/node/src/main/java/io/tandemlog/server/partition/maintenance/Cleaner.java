@@ -53,6 +53,7 @@ public final class Cleaner {
     this.releaser = new LogReleaser(context, logOwner, intervalNanos);
   }
 
+  /** Starts on loop 0. */
   public void start() {
     context.messenger().register(GARBAGE_NOTICE, (_, _, _) -> noteGarbage());
     // A new node has no checkpoint yet, and so no stored trim.
@@ -62,13 +63,13 @@ public final class Cleaner {
     scheduleCheck(0);
   }
 
-  /** Tells this node's cleaner that records in the store have become garbage. */
+  /** Tells this node's cleaner, from any loop, that records in the store have become garbage. */
   public static void reportGarbage(LoopContext context) {
     context
         .messenger()
         .send(
             context.cluster().getLocalNodeId(),
-            MessageTargets.NODE,
+            MessageTargets.CONTROL_LOOP,
             GARBAGE_NOTICE,
             MessageType.Empty.BODY);
   }

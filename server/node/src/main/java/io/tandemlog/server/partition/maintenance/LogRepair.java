@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes a node independent of the damaged ranges of its log, which are never rewritten. A round
  * checkpoints past them, searches the index for records in them, and has those fetched from other
- * replicas. Rounds repeat until one finds nothing.
+ * replicas. Rounds repeat until one finds nothing. It runs on loop 0.
  */
 final class LogRepair {
   private static final long MIN_ROUND_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);

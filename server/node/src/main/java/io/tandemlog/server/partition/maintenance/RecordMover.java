@@ -88,7 +88,7 @@ public final class RecordMover {
           .messenger()
           .send(
               context.cluster().getLocalNodeId(),
-              MessageTargets.NODE,
+              MessageTargets.CONTROL_LOOP,
               DamageNotice.TYPE,
               new DamageNotice(startPosition, damageEndPosition));
       damageEndPosition = 0;

@@ -2,7 +2,7 @@ package io.tandemlog.server.partition.maintenance;
 
 import io.tandemlog.server.messages.StreamName;
 
-/** What the scrub needs from the node that it verifies. Called on the protocol thread. */
+/** What the scrub needs from the node that it verifies. Called on loop 0. */
 public interface ScrubTarget {
   /** Returns the lowest log position that a restart reads. */
   long getRecoveryPosition();
@@ -12,7 +12,7 @@ public interface ScrubTarget {
 
   /**
    * Makes one attempt to replace a record by another replica's copy, and then runs {@code
-   * onFinished} on the protocol thread.
+   * onFinished} on loop 0.
    */
   void repairRecord(int partitionId, StreamName name, long offset, Runnable onFinished);
 }

@@ -2,12 +2,11 @@ package io.tandemlog.server.partition.publish;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.kernel.BulkWork;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
-import io.tandemlog.server.kernel.LoopScheduler;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.Messenger;
-import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.messages.FollowMessages.Tail;
 import io.tandemlog.server.messages.FollowMessages.TailChange;
 import io.tandemlog.server.messages.FollowMessages.Unsubscribe;
@@ -66,9 +65,7 @@ public final class LivePublisher {
     SubscribeReply reply = new SubscribeReply(responder);
     for (StreamName name : names) {
       Stream stream = streams.pin(name);
-      if (stream.addSubscriber(nodeId)) {
-        streamCountByNode.addTo(nodeId, 1);
-      }
+      setLoopMask(stream, nodeId, stream.findLoopMask(nodeId) | 1 << responder.loopIndex());
       reply.addStream(stream);
     }
     reply.run();
@@ -77,7 +74,7 @@ public final class LivePublisher {
   public void onUnsubscribe(int nodeId, Unsubscribe message) {
     Stream stream = streams.find(message.name());
     if (stream != null) {
-      removeSubscriber(stream, nodeId);
+      setLoopMask(stream, nodeId, stream.findLoopMask(nodeId) & ~(1 << message.loopIndex()));
     }
   }
 
@@ -95,7 +92,8 @@ public final class LivePublisher {
         sendTail(stream, nodeId);
         continue;
       }
-      ByteBuf output = messenger.begin(nodeId, MessageTargets.NODE, LiveRecord.TYPE);
+      int target = MessageTargets.ofLoopMask(stream.getSubscriberLoopMask(i));
+      ByteBuf output = messenger.begin(nodeId, target, LiveRecord.TYPE);
       LiveRecord.writeHeader(output, partitionId, stream, stream.getEpoch(), offset, timestamp);
       if (context.log().readCached(position, length, Wire.reserveBytes(output, length))) {
         messenger.end();
@@ -135,12 +133,7 @@ public final class LivePublisher {
           .loop()
           .schedule(
               SWEEP_DELAY_NANOS,
-              () ->
-                  context
-                      .scheduler()
-                      .submit(
-                          Priority.MAINTENANCE,
-                          () -> sweep.visitStreams(LoopScheduler.ITEMS_PER_STEP)));
+              () -> context.bulkWork().submit(() -> sweep.visitStreams(BulkWork.ITEMS_PER_STEP)));
     }
     staleStreamsByNode.remove(nodeId);
   }
@@ -153,9 +146,11 @@ public final class LivePublisher {
     }
   }
 
-  private void removeSubscriber(Stream stream, int nodeId) {
-    if (stream.removeSubscriber(nodeId)) {
-      streamCountByNode.addTo(nodeId, -1);
+  private void setLoopMask(Stream stream, int nodeId, int loopMask) {
+    int countBefore = stream.getSubscriberCount();
+    stream.setLoopMask(nodeId, loopMask);
+    streamCountByNode.addTo(nodeId, stream.getSubscriberCount() - countBefore);
+    if (loopMask == 0) {
       Set<Stream> staleStreams = staleStreamsByNode.get(nodeId);
       if (staleStreams != null) {
         staleStreams.remove(stream);
@@ -182,7 +177,7 @@ public final class LivePublisher {
   private void sendTail(Stream stream, int nodeId) {
     messenger.send(
         nodeId,
-        MessageTargets.NODE,
+        MessageTargets.ofLoopMask(stream.findLoopMask(nodeId)),
         TailChange.TYPE,
         new TailChange(partitionId, stream, getTail(stream)));
   }
@@ -236,7 +231,11 @@ public final class LivePublisher {
         snapshot = streams.copyStreams();
       }
       for (int i = 0; i < maxCount && nextIndex < snapshot.size() && !isClosed; i++) {
-        removeSubscriber(snapshot.get(nextIndex++), nodeId);
+        Stream stream = snapshot.get(nextIndex++);
+        // A stream without this subscriber may have been evicted and replaced.
+        if (stream.findLoopMask(nodeId) != 0) {
+          setLoopMask(stream, nodeId, 0);
+        }
       }
       if (nextIndex < snapshot.size() && !isClosed) {
         return true;

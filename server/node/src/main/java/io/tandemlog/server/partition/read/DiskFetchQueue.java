@@ -1,25 +1,19 @@
 package io.tandemlog.server.partition.read;
 
 import io.tandemlog.server.kernel.LoopContext;
-import io.tandemlog.server.kernel.LoopScheduler;
-import io.tandemlog.server.kernel.Phase;
 import io.tandemlog.server.kernel.Priority;
+import io.tandemlog.server.kernel.ReplayThrottle;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Runs a node's disk fetches as a bounded number of jobs, in order of arrival. Urgent fetches go
+ * Runs one loop's disk fetches as a bounded number of jobs, in order of arrival. Urgent fetches go
  * first, and only the others are throttled. See {@code journal/catch-up-convergence.md}.
  */
 final class DiskFetchQueue {
   private static final int MAX_JOB_COUNT = 32;
-
-  /**
-   * The limit on jobs falls to 7 when 70% of the protocol thread's time is spare, and to 2 at 50%.
-   */
-  private static final int SPARE_SHARE_EXPONENT = 4;
 
   /** A job's reads are serial, so it takes no further fetch once it has this many records. */
   private static final int TARGET_JOB_RECORDS = 16;
@@ -31,7 +25,7 @@ final class DiskFetchQueue {
 
   private final LoopContext context;
   private final long budgetBytes;
-  private final LoopScheduler.Task startTask;
+  private final ReplayThrottle throttle;
   private final Consumer<DiskFetch> completionHandler;
   private final ArrayDeque<Fetch> urgentFetches = new ArrayDeque<>();
   private final ArrayDeque<Fetch> otherFetches = new ArrayDeque<>();
@@ -41,11 +35,13 @@ final class DiskFetchQueue {
   /** The most that the results of the running jobs can hold. */
   private long jobBytes;
 
+  private boolean isStartScheduled;
+
   DiskFetchQueue(LoopContext context, long budgetBytes, Consumer<DiskFetch> completionHandler) {
     this.context = context;
     this.budgetBytes = budgetBytes;
     this.completionHandler = completionHandler;
-    startTask = context.scheduler().createTask(Phase.HANDLE, this::startJobs);
+    throttle = new ReplayThrottle(context);
   }
 
   boolean isFull() {
@@ -54,20 +50,24 @@ final class DiskFetchQueue {
 
   void add(Fetch fetch) {
     (fetch.isUrgent ? urgentFetches : otherFetches).add(fetch);
-    startTask.markReady();
+    scheduleJobs();
+  }
+
+  private void scheduleJobs() {
+    if (!isStartScheduled) {
+      isStartScheduled = true;
+      context.loop().deferWork(this::startJobs);
+    }
   }
 
   private void startJobs() {
-
+    isStartScheduled = false;
     while (hasJobCapacity() && !urgentFetches.isEmpty()) {
       new Job(urgentFetches, Priority.DELIVERY, /* isThrottled= */ false).start();
     }
-    double spareShare = 1 - context.scheduler().getUtilization();
-    int maxJobCount =
-        Math.max(1, (int) (MAX_JOB_COUNT * Math.pow(spareShare, SPARE_SHARE_EXPONENT)));
-    boolean isThrottled = maxJobCount <= MAX_JOB_COUNT / 4;
+    boolean isThrottled = throttle.shouldYield();
     while (hasJobCapacity() && !otherFetches.isEmpty()) {
-      if (isThrottled && throttledJobCount >= maxJobCount) {
+      if (isThrottled && throttledJobCount >= throttle.getMaxJobCount()) {
         context.counters().increment("follow.fetch_throttled");
         return;
       }
@@ -146,7 +146,7 @@ final class DiskFetchQueue {
         jobBytes -= maxBytes;
         jobCount--;
         throttledJobCount -= isThrottled ? 1 : 0;
-        startTask.markReady();
+        scheduleJobs();
       }
     }
   }

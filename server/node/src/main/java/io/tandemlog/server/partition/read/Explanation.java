@@ -2,6 +2,7 @@ package io.tandemlog.server.partition.read;
 
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.messages.StreamMessages.ExplainResult;
+import io.tandemlog.server.messages.StreamMessages.Subscriber;
 import io.tandemlog.server.partition.commit.CommitDriver;
 import io.tandemlog.server.partition.state.PendingWrite;
 import io.tandemlog.server.partition.state.Stream;
@@ -28,9 +29,9 @@ public final class Explanation {
     } else {
       describeBlocker(json.putObject("blocked_by"), blocker, cluster, commits);
     }
-    List<Integer> subscribers = new ArrayList<>();
+    List<Subscriber> subscribers = new ArrayList<>();
     for (int i = 0; i < stream.getSubscriberCount(); i++) {
-      subscribers.add(stream.getSubscriberNode(i));
+      subscribers.add(new Subscriber(stream.getSubscriberNode(i), stream.getSubscriberLoopMask(i)));
     }
     return new ExplainResult(json, subscribers);
   }

@@ -17,7 +17,7 @@ import io.tandemlog.server.partition.state.StreamCache;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves a node's catch-up reads. Published records never change, so any replica may answer.
+ * Serves one loop's catch-up reads. Published records never change, so any replica may answer.
  *
  * <p>A result holds at most the requested bytes of records. It ends with the timestamp and length
  * of the record that did not fit, so that the gateway can budget for it.

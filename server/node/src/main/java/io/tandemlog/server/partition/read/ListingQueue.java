@@ -1,9 +1,9 @@
 package io.tandemlog.server.partition.read;
 
 import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.server.kernel.BulkWork;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
-import io.tandemlog.server.kernel.LoopScheduler;
 import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.messages.RequestResponder;
 import io.tandemlog.server.messages.StreamMessages.ListEntry;
@@ -65,15 +65,15 @@ public final class ListingQueue {
       runningCount++;
       Request request = confirmedRequests.remove();
       ChangedStreamView changed = streams.createChangedView();
-      context.scheduler().submit(Priority.CATCH_UP, () -> !isClosed && runStep(request, changed));
+      context.bulkWork().submit(() -> !isClosed && runStep(request, changed));
     }
   }
 
   /** Returns whether steps remain. The last one passes the listing to a worker. */
   private boolean runStep(Request request, ChangedStreamView changed) {
     context.counters().increment("read.listing_step");
-    if (!changed.indexStreams(LoopScheduler.ITEMS_PER_STEP)
-        || !request.listing.addChanged(changed, LoopScheduler.ITEMS_PER_STEP)) {
+    if (!changed.indexStreams(BulkWork.ITEMS_PER_STEP)
+        || !request.listing.addChanged(changed, BulkWork.ITEMS_PER_STEP)) {
       return true;
     }
     context

@@ -4,7 +4,9 @@ import io.tandemlog.server.kernel.NodeLoop;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 
-/** Bounds all the {@link UndoLog}s of a node: it discards their oldest changes by size and age. */
+/**
+ * Bounds all the {@link UndoLog}s of one loop: it discards their oldest changes by size and age.
+ */
 public final class UndoQueue {
   private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long EXPIRY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /**
- * Builds the missing parts of the retention indexes of a node's replicas: after a change of the
+ * Builds the missing parts of the retention indexes of one loop's replicas: after a change of the
  * rules, a snapshot or an upgrade. It runs one step at a time, so that checkpoints run in between.
  * Leaders go first: only they trim, and their followers then have fewer streams to index.
  */

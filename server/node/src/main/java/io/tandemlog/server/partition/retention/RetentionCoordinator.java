@@ -18,8 +18,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Drives retention from the controller's leader. In each round it polls the partitions' leaders,
- * confirms that the policy is still current, and then permits those that reported to trim.
+ * Drives retention from the controller's leader, on loop 0. In each round it polls the partitions'
+ * leaders, confirms that the policy is still current, and then permits those that reported to trim.
  *
  * <p>A permit is valid only for the leader whose report preceded the confirmation, and only until
  * its next poll with another version. So once every partition has reported under a version, no

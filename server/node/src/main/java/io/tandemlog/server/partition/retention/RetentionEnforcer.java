@@ -146,7 +146,9 @@ public final class RetentionEnforcer {
               policyVersion == RetentionPolicy.UNMIGRATED.version()
                   ? partition.getLegacyRules()
                   : List.of());
-      context.messenger().send(nodeId, MessageTargets.NODE, RetentionMessages.Report.TYPE, report);
+      context
+          .messenger()
+          .send(nodeId, MessageTargets.CONTROL_LOOP, RetentionMessages.Report.TYPE, report);
     }
 
     private void runNextPage() {

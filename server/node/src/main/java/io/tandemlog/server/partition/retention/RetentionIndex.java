@@ -13,7 +13,7 @@ import java.util.function.Function;
 /**
  * What a partition's state tells retention, on every replica: its trims and its checkpoints. The
  * index is in the store, as of the last checkpoint, and each replica derives its own. Owned by the
- * node's loop.
+ * partition's loop.
  */
 public final class RetentionIndex {
   final int partitionId;

@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.protocol.Wire;
-import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.operation.CursorChange;
 import io.tandemlog.server.partition.index.RecentIndex;
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * public methods also include the overlay.
  */
 public final class Stream extends StreamName {
-  private static final int[] NO_SUBSCRIBERS = {};
+  private static final long[] NO_SUBSCRIBERS = {};
 
   /** This object, the header of its name's array, and its slots in the cache's tables. */
   static final int OVERHEAD_BYTES = 120;
@@ -50,9 +49,10 @@ public final class Stream extends StreamName {
   /** The number of its latest slot in {@link ChangedStreams}. */
   long changeNumber = -1;
 
-  // The ids of the nodes that subscribe.
-  private int firstSubscriber = ClusterView.NO_NODE;
-  private int[] otherSubscribers = NO_SUBSCRIBERS;
+  /** Each subscriber is a node id in the upper half and a mask of its loops in the lower. */
+  private long firstSubscriber;
+
+  private long[] otherSubscribers = NO_SUBSCRIBERS;
 
   Stream(StreamName name) {
     super(name);
@@ -192,38 +192,37 @@ public final class Stream extends StreamName {
   }
 
   public int getSubscriberCount() {
-    return firstSubscriber == ClusterView.NO_NODE ? 0 : 1 + otherSubscribers.length;
+    return firstSubscriber == 0 ? 0 : 1 + otherSubscribers.length;
   }
 
   public int getSubscriberNode(int index) {
-    return index == 0 ? firstSubscriber : otherSubscribers[index - 1];
+    return (int) (getSubscriber(index) >>> Integer.SIZE);
   }
 
-  /** Returns false if the node subscribes already. */
-  public boolean addSubscriber(int nodeId) {
-    int count = getSubscriberCount();
-    if (findSubscriber(nodeId) < count) {
-      return false;
-    }
-    resizeSubscribers(count + 1);
-    setSubscriber(count, nodeId);
-    return true;
+  public int getSubscriberLoopMask(int index) {
+    return (int) getSubscriber(index);
   }
 
-  /** Returns false if the node does not subscribe. */
-  public boolean removeSubscriber(int nodeId) {
+  /** Returns the mask of the node's loops that subscribe to this stream. */
+  public int findLoopMask(int nodeId) {
+    int index = findSubscriber(nodeId);
+    return index < getSubscriberCount() ? getSubscriberLoopMask(index) : 0;
+  }
+
+  public void setLoopMask(int nodeId, int loopMask) {
     int count = getSubscriberCount();
     int index = findSubscriber(nodeId);
-    if (index == count) {
-      return false;
+    if (loopMask != 0) {
+      resizeSubscribers(Math.max(count, index + 1));
+      setSubscriber(index, (long) nodeId << Integer.SIZE | loopMask);
+    } else if (index < count) {
+      setSubscriber(index, count == 1 ? 0 : getSubscriber(count - 1));
+      resizeSubscribers(count - 1);
     }
-    setSubscriber(index, count == 1 ? ClusterView.NO_NODE : getSubscriberNode(count - 1));
-    resizeSubscribers(count - 1);
-    return true;
   }
 
   public void clearSubscribers() {
-    firstSubscriber = ClusterView.NO_NODE;
+    firstSubscriber = 0;
     otherSubscribers = NO_SUBSCRIBERS;
   }
 
@@ -241,7 +240,11 @@ public final class Stream extends StreamName {
     }
   }
 
-  private void setSubscriber(int index, int subscriber) {
+  private long getSubscriber(int index) {
+    return index == 0 ? firstSubscriber : otherSubscribers[index - 1];
+  }
+
+  private void setSubscriber(int index, long subscriber) {
     if (index == 0) {
       firstSubscriber = subscriber;
     } else {

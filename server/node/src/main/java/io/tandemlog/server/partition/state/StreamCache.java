@@ -1,6 +1,6 @@
 package io.tandemlog.server.partition.state;
 
-import io.tandemlog.server.kernel.LoopScheduler;
+import io.tandemlog.server.kernel.BulkWork;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.kernel.StoreKeys;
@@ -244,14 +244,13 @@ public final class StreamCache {
   }
 
   /** Evicts the clean streams above the capacity, in slices, even if no entry is applied. */
-  public void scheduleEviction(LoopScheduler scheduler) {
+  public void scheduleEviction(BulkWork bulkWork) {
     if (cachedBytes > getLimitBytes()) {
       int[] remainingSteps = {evictionOrder.size()};
-      scheduler.submit(
-          Priority.MAINTENANCE,
+      bulkWork.submit(
           () -> {
-            evictExcess(LoopScheduler.ITEMS_PER_STEP);
-            remainingSteps[0] -= LoopScheduler.ITEMS_PER_STEP;
+            evictExcess(BulkWork.ITEMS_PER_STEP);
+            remainingSteps[0] -= BulkWork.ITEMS_PER_STEP;
             return !isClosed && remainingSteps[0] > 0 && cachedBytes > getLimitBytes();
           });
     }

@@ -68,6 +68,23 @@ class PlacementTest {
     }
   }
 
+  @Property(tries = 40)
+  void leadersAreSpreadOverLoops(
+      @ForAll @IntRange(min = 3, max = 12) int nodeCount,
+      @ForAll @IntRange(min = 1, max = 8) int loopCount) {
+    formCluster(nodeCount, 48, 3, _ -> "");
+
+    int[][] counts = new int[nodeCount][loopCount];
+    for (Placement placement : getPartitions()) {
+      counts[placement.target().getInt(0) - 1][
+          MessageTargets.getLoopIndex(placement.groupId(), loopCount)]++;
+    }
+    // An incomplete last round is spaced for even replica counts, which can add one leader.
+    int limit = Math.ceilDiv(48 / loopCount + 2, nodeCount) + (48 % nodeCount == 0 ? 0 : 1);
+    assertThat(Arrays.stream(counts).flatMapToInt(Arrays::stream).max().orElseThrow())
+        .isLessThanOrEqualTo(limit);
+  }
+
   @Property(tries = 30)
   void balancedClusterPlansNoMove(@ForAll @IntRange(min = 1, max = 60) int nodeCount) {
     formCluster(nodeCount, InitialPlacement.getDefaultPartitionCount(nodeCount), 3, _ -> "");

@@ -5,18 +5,20 @@ import io.tandemlog.protocol.transport.netty.Addresses;
 import io.tandemlog.protocol.transport.netty.NettyListener;
 import io.tandemlog.protocol.transport.netty.TlsContexts;
 import io.tandemlog.server.kernel.NodeLoop;
-import io.tandemlog.server.kernel.SchedulerSettings;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The threads and the listening socket of a node. The first failure stops all of them. */
-public final class NodeThreads implements AutoCloseable {
+public final class LoopGroup implements AutoCloseable {
+  private final List<ThreadedLoop> loops = new ArrayList<>();
   private final DescriptorBudget descriptors = DescriptorBudget.ofProcess();
-  private final ThreadedLoop loop;
   private final Workers workers;
   private final Consumer<Throwable> failureHandler;
   private final AtomicBoolean isAborted = new AtomicBoolean();
@@ -24,16 +26,15 @@ public final class NodeThreads implements AutoCloseable {
   private final @Nullable TlsContexts tls;
 
   /**
-   * Starts the protocol thread, and binds {@code listenAddress} without accepting yet.
+   * Starts the loops, and binds {@code listenAddress} without accepting yet.
    *
    * @param tls secures every accepted and dialed connection, unless it is null
-   * @param failureHandler gets the first exception that escapes the loop or a worker, on that
-   *     thread
+   * @param failureHandler gets the first exception that escapes a loop or a worker, on that thread
    */
-  public NodeThreads(
+  public LoopGroup(
       String listenAddress,
-      SchedulerSettings scheduler,
-      int ioThreadCount,
+      int loopCount,
+      Duration cadence,
       @Nullable TlsContexts tls,
       Consumer<Throwable> failureHandler)
       throws IOException {
@@ -46,45 +47,43 @@ public final class NodeThreads implements AutoCloseable {
     }
     this.tls = tls;
     this.failureHandler = failureHandler;
-    workers = new Workers(this::fail);
-    loop = new ThreadedLoop(scheduler, ioThreadCount, tls, workers, this::fail);
-    loop.ioThreads.start();
-    loop.startThread();
+    this.workers = new Workers(loopCount, this::fail);
+    for (int index = 0; index < loopCount; index++) {
+      loops.add(new ThreadedLoop(index, cadence, tls, workers, this::fail));
+    }
+    loops.forEach(ThreadedLoop::startThread);
     try {
-      listener = NettyListener.bind(loop, resolved);
+      this.listener = NettyListener.bind(loops, resolved);
     } catch (IOException e) {
       close();
       throw e;
     }
   }
 
-  public NodeLoop getLoop() {
-    return loop;
+  public List<NodeLoop> getLoops() {
+    return List.copyOf(loops);
   }
 
   public int getPort() {
     return listener.getPort();
   }
 
-  /** {@code handlerFactory} is called on the loop for each connection. */
-  public void startAccepting(Supplier<ConnectionHandler> handlerFactory) {
-    listener.startAccepting(
-        tls, descriptors.getMaxAcceptedCount(), loop.ioThreads::selectLoop, handlerFactory);
+  /** {@code handlerFactory} gets a loop's index, and is called on that loop for each connection. */
+  public void startAccepting(IntFunction<ConnectionHandler> handlerFactory) {
+    listener.startAccepting(tls, descriptors.getMaxAcceptedCount(), handlerFactory);
   }
 
   /** Stops every thread after its running task, and returns whether this is the first such call. */
   public boolean abort() {
     workers.abort();
-    loop.abort();
-    loop.ioThreads.abort();
+    loops.forEach(ThreadedLoop::abort);
     return !isAborted.getAndSet(true);
   }
 
   /** Closes all sockets, and waits until every thread has ended. */
   @Override
   public void close() {
-    loop.close();
-    loop.ioThreads.close();
+    loops.forEach(ThreadedLoop::close);
     workers.close();
   }
 

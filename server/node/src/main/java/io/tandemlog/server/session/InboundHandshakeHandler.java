@@ -8,16 +8,20 @@ import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.ConnectionHandler;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the HELLO of a tunnel that a peer has opened, and passes the tunnel to its session. */
-final class TunnelAcceptor implements ConnectionHandler {
-  private final SessionLayer layer;
+/** Handles a peer's connection on the loop of its session, until the session takes it over. */
+final class InboundHandshakeHandler implements ConnectionHandler {
+  private final SessionShard shard;
+  private final @Nullable PeerHandshake validatedHandshake;
   private @Nullable Connection connection;
   private boolean isAnswered;
 
-  TunnelAcceptor(SessionLayer layer) {
-    this.layer = layer;
+  /** {@code validatedHandshake} is null for a tunnel, whose first packet is still to be read. */
+  InboundHandshakeHandler(SessionShard shard, @Nullable PeerHandshake validatedHandshake) {
+    this.shard = shard;
+    this.validatedHandshake = validatedHandshake;
   }
 
+  /** Returns whether a tunnel's HELLO has been passed to its session. */
   boolean isAnswered() {
     return isAnswered;
   }
@@ -25,6 +29,9 @@ final class TunnelAcceptor implements ConnectionHandler {
   @Override
   public void onOpen(Connection opened) {
     connection = opened;
+    if (validatedHandshake != null) {
+      shard.accept(opened, validatedHandshake);
+    }
   }
 
   @Override
@@ -42,12 +49,12 @@ final class TunnelAcceptor implements ConnectionHandler {
               + tunnel.route.peerNodeId());
     }
     isAnswered = true;
-    layer.acceptPeer(tunnel, handshake);
+    shard.accept(tunnel, handshake);
   }
 
   @Override
   public void onMalformedFrame(String description) {
-    layer.counters.increment("session.malformed_frame");
+    shard.counters.increment("session.malformed_frame");
   }
 
   @Override

@@ -1,0 +1,233 @@
+package io.tandemlog.server.session;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.MessageId;
+import io.tandemlog.server.kernel.MessageType;
+import io.tandemlog.server.kernel.Messenger;
+import io.tandemlog.server.session.Outbox.Batch;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link Messenger} of one loop: it batches outgoing messages. */
+final class LoopMessenger implements Messenger {
+
+  /**
+   * What a lane may hold while the loop's budget is exhausted, so that small records still flow.
+   */
+  private static final int MIN_RESERVED_LANE_BYTES = 64 << 10;
+
+  private final SessionShard shard;
+  private final Int2ObjectOpenHashMap<@Nullable Outbox[]> outboxesByNode =
+      new Int2ObjectOpenHashMap<>();
+  private final LocalMessages localMessages;
+  private final List<Listener> listeners = new ArrayList<>();
+  private final List<Batch> batches = new ArrayList<>();
+  private final Runnable flushTask = this::flush;
+  private final int localNodeId;
+  private final int softLimitBytes;
+  private boolean isFlushDeferred;
+  private @Nullable Outbox startedOutbox;
+  private ByteBuf startedBuffer = Unpooled.EMPTY_BUFFER;
+  private int startedIndex;
+
+  /** The sum over this loop's outboxes. */
+  private final UndeliveredBytes undelivered = new UndeliveredBytes();
+
+  LoopMessenger(SessionShard shard) {
+    this.shard = shard;
+    this.localNodeId = shard.layer.identity.nodeId();
+    this.softLimitBytes = shard.layer.settings.softLimitBytes();
+    this.localMessages = new LocalMessages(shard, this);
+  }
+
+  @Override
+  public ByteBuf begin(int nodeId, Lane lane, MessageId id, int target) {
+    if (startedOutbox != null || nodeId <= 0) {
+      throw new IllegalStateException(
+          "cannot begin a message of type "
+              + id
+              + " to node "
+              + nodeId
+              + (nodeId <= 0 ? "" : ": the previous message has not ended"));
+    }
+    Outbox outbox = getOutbox(nodeId, lane);
+    startedOutbox = outbox;
+    if (!isFlushDeferred) {
+      isFlushDeferred = true;
+      shard.loop.deferFlush(flushTask);
+    }
+    if (nodeId == localNodeId) {
+      startedBuffer = localMessages.beginMessage(id.getCode(), target);
+      startedIndex = startedBuffer.writerIndex();
+      return startedBuffer;
+    }
+    Batch batch = prepareBatch(outbox);
+    batch.urgency = batch.urgency.selectMoreUrgent(Urgency.classifyMessage(lane, id));
+    startedBuffer = batch.messages;
+    startedIndex = startedBuffer.writerIndex();
+    return startedBuffer.writeInt(0).writeByte(id.getCode()).writeInt(target);
+  }
+
+  @Override
+  public void end() {
+    Outbox outbox = takeStartedOutbox();
+    boolean isLocal = outbox.nodeId == localNodeId;
+    int messageBytes = startedBuffer.writerIndex() - startedIndex;
+    int bodyBytes = messageBytes - (isLocal ? 0 : PeerFrames.MESSAGE_HEADER_BYTES);
+    if (bodyBytes < 0 || bodyBytes > MAX_MESSAGE_BYTES) {
+      throw new IllegalStateException(
+          "message body has " + bodyBytes + " bytes, expected 0 to " + MAX_MESSAGE_BYTES);
+    }
+    if (isLocal) {
+      localMessages.endMessage(startedBuffer, outbox);
+      return;
+    }
+    startedBuffer.setInt(startedIndex, bodyBytes);
+    outbox.sizer.recordMessage(messageBytes);
+    outbox.unsentBytes += messageBytes;
+    if (outbox.carriesRecords()) {
+      recordUndelivered(outbox, messageBytes);
+    }
+  }
+
+  @Override
+  public void cancel() {
+    takeStartedOutbox();
+    startedBuffer.writerIndex(startedIndex);
+  }
+
+  @Override
+  public boolean isCongested(int nodeId, Lane lane) {
+    Outbox outbox = getOutbox(nodeId, lane);
+    outbox.isAwaitingDrain |= outbox.unsentBytes > softLimitBytes;
+    return outbox.isAwaitingDrain;
+  }
+
+  @Override
+  public int getAvailableBytes(int nodeId, Lane lane, long budgetBytes) {
+    if (undelivered.getBytes() < budgetBytes) {
+      return Integer.MAX_VALUE;
+    }
+    return getOutbox(nodeId, lane).undelivered.getBytes() < MIN_RESERVED_LANE_BYTES
+        ? MIN_RESERVED_LANE_BYTES
+        : 0;
+  }
+
+  @Override
+  public <M> void register(MessageType<M> type, Handler<M> handler) {
+    shard.handlers.register(type, handler);
+  }
+
+  @Override
+  public void registerWarmer(MessageType<?> type, Warmer warmer) {
+    shard.handlers.registerWarmer(type.getId().getCode(), warmer);
+  }
+
+  @Override
+  public void addListener(Listener listener) {
+    listeners.add(listener);
+  }
+
+  void notifyReset(int nodeId) {
+    shard.handlers.onPeerReset(nodeId);
+    for (int i = 0; i < listeners.size(); i++) {
+      listeners.get(i).onPeerReset(nodeId);
+    }
+  }
+
+  /** Takes bytes that the session has sent or dropped off the outbox's count. */
+  void releaseUnsent(Outbox outbox, long bytes) {
+    outbox.unsentBytes -= bytes;
+    if (outbox.isAwaitingDrain && outbox.unsentBytes <= softLimitBytes / 2) {
+      outbox.isAwaitingDrain = false;
+      for (int i = 0; i < listeners.size(); i++) {
+        listeners.get(i).onDrained(outbox.nodeId, outbox.lane);
+      }
+    }
+  }
+
+  void recordUndelivered(Outbox outbox, int bytes) {
+    outbox.undelivered.add(bytes);
+    undelivered.add(bytes);
+  }
+
+  /** Takes bytes of one of this loop's outboxes off the budget. May be called on any loop. */
+  void recordDelivered(Outbox outbox, int bytes) {
+    if (outbox.carriesRecords()) {
+      outbox.undelivered.subtract(bytes);
+      undelivered.subtract(bytes);
+    }
+  }
+
+  void forgetNode(int nodeId) {
+    outboxesByNode.remove(nodeId);
+  }
+
+  Outbox getOutbox(int nodeId, Lane lane) {
+    @Nullable Outbox[] outboxes = outboxesByNode.get(nodeId);
+    if (outboxes == null) {
+      outboxes = new Outbox[PeerFrames.LANE_COUNT];
+      outboxesByNode.put(nodeId, outboxes);
+    }
+    int laneIndex = PeerFrames.getIndex(lane);
+    Outbox outbox = outboxes[laneIndex];
+    if (outbox == null) {
+      outbox = new Outbox(shard.loop.getIndex(), nodeId, lane);
+      outboxes[laneIndex] = outbox;
+    }
+    return outbox;
+  }
+
+  private Batch prepareBatch(Outbox outbox) {
+    Batch batch = outbox.openBatch;
+    if (batch == null || !outbox.sizer.hasCapacity(batch.messages)) {
+      batch =
+          new Batch(outbox, shard.loop.getAllocator().buffer(outbox.sizer.estimateBatchBytes()));
+      outbox.openBatch = batch;
+      batches.add(batch);
+    }
+    return batch;
+  }
+
+  private Outbox takeStartedOutbox() {
+    Outbox outbox = startedOutbox;
+    if (outbox == null) {
+      throw new IllegalStateException("no message was begun");
+    }
+    startedOutbox = null;
+    return outbox;
+  }
+
+  private void flush() {
+    if (startedOutbox != null) {
+      throw new IllegalStateException(
+          "a message to node " + startedOutbox.nodeId + " was begun and not ended");
+    }
+    // Handing a batch to a session can send relay messages, which extend the list.
+    for (int i = 0; i < batches.size(); i++) {
+      Batch batch = batches.get(i);
+      batch.outbox.endIteration();
+      if (batch.messages.isReadable()) {
+        handToSession(batch);
+      } else {
+        batch.messages.release();
+      }
+    }
+    batches.clear();
+    localMessages.postBatches();
+    isFlushDeferred = false;
+  }
+
+  private void handToSession(Batch batch) {
+    SessionShard owner = shard.layer.getOwningShard(batch.outbox.nodeId);
+    if (owner.loop.getIndex() == shard.loop.getIndex()) {
+      owner.enqueue(batch);
+    } else {
+      shard.mailboxes.post(owner.loop.getIndex(), () -> owner.enqueue(batch));
+    }
+  }
+}
