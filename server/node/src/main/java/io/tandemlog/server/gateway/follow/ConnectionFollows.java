@@ -230,11 +230,18 @@ public final class ConnectionFollows {
 
   /** Takes the next step that the follow's position, credit and stream call for. */
   void advanceFollow(Follow follow) {
+    advanceFollow(follow, /* isUrgent= */ false);
+  }
+
+  private void advanceFollow(Follow follow, boolean isUrgent) {
     Subscription subscription = follow.subscription;
-    if (subscription == null
-        || isClosed
-        || subscription.tailOffset == Subscription.UNKNOWN_TAIL
-        || follow.nextOffset == Follow.UNRESOLVED) {
+    if (subscription == null || isClosed || subscription.tailOffset == Subscription.UNKNOWN_TAIL) {
+      return;
+    }
+    if (follow.nextOffset == Follow.UNRESOLVED) {
+      if (requests.get(follow.id) instanceof StartRequest request) {
+        request.recordTail();
+      }
       return;
     }
     if (follow.getPhase() == Follow.Phase.OPENING) {
@@ -257,7 +264,7 @@ public final class ConnectionFollows {
               : ErrorDetail.ofDeleted(stream));
     } else if (follow.nextOffset < subscription.tailOffset) {
       if (follow.getPhase() == Follow.Phase.IDLE && follow.hasCredit()) {
-        service.catchUp.enqueue(follow, /* isUrgent= */ false);
+        service.catchUp.enqueue(follow, isUrgent);
       }
     } else if (!follow.hasCaughtUp()) {
       follow.markCaughtUp();
@@ -363,46 +370,12 @@ public final class ConnectionFollows {
       }
       service.attach(follow, opening.name);
       if (follow.nextOffset == Follow.UNRESOLVED) {
-        resolveStart(follow, opening.startKind, opening.startValue, opening.cursorName);
+        submitRequest(follow, new StartRequest(opening));
       } else {
         advanceFollow(follow);
       }
     }
     return !openings.isEmpty();
-  }
-
-  private void resolveStart(Follow follow, int startKind, long startValue, String cursorName) {
-    Subscription subscription = requireNonNull(follow.subscription);
-    submitRequest(
-        follow,
-        new UpstreamRequest<>(subscription.partitionId, Stat.TYPE) {
-          @Override
-          protected Stat createBody() {
-            return new Stat(subscription, /* isSnapshot= */ false);
-          }
-
-          @Override
-          protected void onResult(StatResult result) {
-            completeRequest(follow);
-            if (!subscription.acceptEpoch(result.epoch())) {
-              resolveStart(follow, startKind, startValue, cursorName);
-              return;
-            }
-            if (endIfHistoryChanged(follow, subscription)) {
-              return;
-            }
-            StreamState state = result.state();
-            long offset = state.resolveStart(startKind, startValue, cursorName);
-            ErrorDetail error = state.checkStart(subscription.toString(), offset, cursorName);
-            if (error != null) {
-              end(follow, error);
-              return;
-            }
-            follow.nextOffset = offset;
-            subscription.updateTail(state.nextOffset(), state.isDeleted());
-            advanceFollow(follow);
-          }
-        });
   }
 
   private void release(Follow follow) {
@@ -430,5 +403,57 @@ public final class ConnectionFollows {
   private void sendEvent(int frameType, int followId) {
     Wire.writeVarint(output.beginFrame(frameType), followId);
     output.endFrame();
+  }
+
+  /** Resolves a follow's start position at the stream's leader. */
+  private final class StartRequest extends UpstreamRequest<Stat, StatResult> {
+    private final Opening opening;
+    private final Subscription subscription;
+
+    /** The first tail that the gateway has known since it made this request. */
+    private long firstTailOffset;
+
+    StartRequest(Opening opening) {
+      super(requireNonNull(opening.follow.subscription).partitionId, Stat.TYPE);
+      this.opening = opening;
+      subscription = requireNonNull(opening.follow.subscription);
+      firstTailOffset = subscription.tailOffset;
+    }
+
+    void recordTail() {
+      if (firstTailOffset == Subscription.UNKNOWN_TAIL) {
+        firstTailOffset = subscription.tailOffset;
+      }
+    }
+
+    @Override
+    protected Stat createBody() {
+      return new Stat(subscription, /* isSnapshot= */ false);
+    }
+
+    @Override
+    protected void onResult(StatResult result) {
+      Follow follow = opening.follow;
+      completeRequest(follow);
+      if (!subscription.acceptEpoch(result.epoch())) {
+        submitRequest(follow, new StartRequest(opening));
+        return;
+      }
+      if (endIfHistoryChanged(follow, subscription)) {
+        return;
+      }
+      StreamState state = result.state();
+      long offset = state.resolveStart(opening.startKind, opening.startValue, opening.cursorName);
+      ErrorDetail error = state.checkStart(subscription.toString(), offset, opening.cursorName);
+      if (error != null) {
+        end(follow, error);
+        return;
+      }
+      subscription.updateTail(state.nextOffset(), state.isDeleted());
+      follow.nextOffset = offset;
+      // A busy stream's result waits for its pending writes, and so arrives after all the others.
+      recordTail();
+      advanceFollow(follow, /* isUrgent= */ subscription.tailOffset > firstTailOffset);
+    }
   }
 }
