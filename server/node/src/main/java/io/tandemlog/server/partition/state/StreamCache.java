@@ -60,6 +60,15 @@ public final class StreamCache {
   /** The heap of the streams in {@code evictionOrder}. */
   private long cachedBytes;
 
+  /**
+   * Streams with many cursors that were due for eviction, but changed. At the end of {@code
+   * evictionOrder}, each would displace many newer streams.
+   */
+  private final ArrayDeque<Stream> overdueStreams = new ArrayDeque<>();
+
+  /** How many of the first {@code overdueStreams} have not been examined since a checkpoint. */
+  private int unexaminedOverdueCount;
+
   /** Further steps for the next eviction, so that it keeps up with the loads of large streams. */
   private int extraEvictionSteps;
 
@@ -246,7 +255,7 @@ public final class StreamCache {
   /** Evicts the clean streams above the capacity, in slices, even if no entry is applied. */
   public void scheduleEviction(BulkWork bulkWork) {
     if (cachedBytes > getLimitBytes()) {
-      int[] remainingSteps = {evictionOrder.size()};
+      int[] remainingSteps = {countEvictionCandidates()};
       bulkWork.submit(
           () -> {
             evictExcess(BulkWork.ITEMS_PER_STEP);
@@ -266,11 +275,14 @@ public final class StreamCache {
   /** Examines about {@code stepCount} of the oldest streams while the cache is over capacity. */
   private void evictExcess(int stepCount) {
     long limitBytes = getLimitBytes();
-    int maxSteps = Math.min(stepCount + extraEvictionSteps, evictionOrder.size());
+    int maxSteps = Math.min(stepCount + extraEvictionSteps, countEvictionCandidates());
     extraEvictionSteps = 0;
     for (int step = 0; step < maxSteps && cachedBytes > limitBytes; step++) {
-      Stream stream = evictionOrder.remove();
-      if (stream.changeNumber >= oldestChanges.getFirstNumber() || stream.hasUnappliedWrites()) {
+      Stream stream = takeEvictionCandidate();
+      boolean isChanged = stream.changeNumber >= oldestChanges.getFirstNumber();
+      if (isChanged && stream.getCursorBytes() > MAX_SUBSCRIBED_CURSOR_BYTES) {
+        overdueStreams.add(stream);
+      } else if (isChanged || stream.hasUnappliedWrites()) {
         evictionOrder.add(stream);
       } else {
         stream.isCached = false;
@@ -278,6 +290,18 @@ public final class StreamCache {
         evictIfUnused(stream);
       }
     }
+  }
+
+  private int countEvictionCandidates() {
+    return unexaminedOverdueCount + evictionOrder.size();
+  }
+
+  private Stream takeEvictionCandidate() {
+    if (unexaminedOverdueCount == 0) {
+      return evictionOrder.remove();
+    }
+    unexaminedOverdueCount--;
+    return overdueStreams.remove();
   }
 
   /** Returns the stream's slot for {@link Stream#appendRecord}. */
@@ -313,6 +337,7 @@ public final class StreamCache {
 
   void finishCheckpoint() {
     oldestChanges = changes;
+    unexaminedOverdueCount = overdueStreams.size();
   }
 
   /** Returns the streams whose state in the store may be out of date, in constant time. */
