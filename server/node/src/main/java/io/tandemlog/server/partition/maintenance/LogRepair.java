@@ -33,6 +33,7 @@ final class LogRepair {
   private DamagedRanges nextRanges = new DamagedRanges();
   private long roundDelayNanos = MIN_ROUND_DELAY_NANOS;
   private long damagedRecordCount;
+  private long previousFoundCount;
   private boolean isActive;
 
   LogRepair(LoopContext context, ScrubTarget target, Runnable onRepaired) {
@@ -78,7 +79,9 @@ final class LogRepair {
   }
 
   private void finishRound(Round round) {
-    boolean hasProgress = round.foundCount < damagedRecordCount;
+    // The count rises while the scrub reports new ranges, even if every repair succeeds.
+    boolean hasProgress = round.foundCount != previousFoundCount;
+    previousFoundCount = round.foundCount;
     damagedRecordCount = round.foundCount;
     if (round.foundCount > 0 || !round.isCheckpointed) {
       nextRanges.addAll(round.ranges);
