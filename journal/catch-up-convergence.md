@@ -29,6 +29,10 @@ Observers paused their sockets, and a build with temporary counters printed ever
 
 They were measured only together. `CatchUpTest` has a case for each of 1 to 3, which fails without the changes.
 
+The case for 2 later failed when [commits became faster](one-round.md). The busy stream's start position had waited for a pending write, so its first
+fetch queued behind about half of the 8,000 other follows, and its lag reached 60 records instead of 26. A first fetch is now urgent too, if the stream
+grew while its start position was resolved.
+
 | Each cell is one run | Before | After |
 |---|---|---|
 | One stream of 5,900 records/s, after a pause of 12 s: records/s, and time to catch up | 5,000 to 13,000; 18 s | 16,000 to 17,000; 7 s |

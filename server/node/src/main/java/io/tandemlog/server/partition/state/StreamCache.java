@@ -57,7 +57,7 @@ public final class StreamCache {
   /** The changes of the running checkpoint, or else {@code changes}. */
   private ChangedStreams oldestChanges = changes;
 
-  /** The heap of the streams in {@code evictionOrder}. */
+  /** The heap of the streams in {@code evictionOrder} and {@code overdueStreams}. */
   private long cachedBytes;
 
   /**
