@@ -91,6 +91,23 @@ class ScrubTest {
   }
 
   @Test
+  void repairRoundsDoNotBackOffWhileTheScrubFindsMoreDamage() {
+    appendRecords(3000);
+    scenario.runFor(PASS_NANOS);
+    flipBits(first, 500);
+    scenario.restartNode(first);
+    cluster.waitUntil("a repair", () -> scenario.getCount("record.repaired") > 0);
+
+    while (getState(first) == State.VERIFYING_LOG) {
+      long earlierCount = scenario.getCount("record.repaired");
+      scenario.runFor(3 * SECOND / 2);
+      assertThat(scenario.getCount("record.repaired")).isGreaterThan(earlierCount);
+    }
+    scenario.runFor(2 * SECOND);
+    assertThat(getState(first)).isEqualTo(State.VERIFIED);
+  }
+
+  @Test
   void repairRunsAsFastAsThePeersAnswer() {
     appendRecords(400);
     scenario.runFor(PASS_NANOS);
