@@ -9,6 +9,7 @@ in one series, so none can move `position` past a reply that has timed out.
 """
 
 import asyncio
+import contextlib
 import sys
 from collections.abc import Callable
 
@@ -59,17 +60,21 @@ async def claim_inbox(client: Client, inbox: str, owned_epoch: int = 0) -> int |
 
 
 async def answer_inputs(
-    client: Client, inbox: str, epoch: int, respond: Callable[[str], str]
+    client: Client, inbox: str, epoch: int, respond: Callable[[str], str], deleted_senders: set[str]
 ) -> None:
     """Answers the inputs under `epoch`. Raises the first errors in an `ExceptionGroup`."""
     replies = TransactionSeries(inbox)
     window = asyncio.Semaphore(MAX_PENDING_REPLIES)
 
-    async def await_reply(result: asyncio.Future[CommitResult]) -> None:
+    async def await_reply(result: asyncio.Future[CommitResult], sender: str) -> None:
         try:
             await result
         except TandemError as error:
             if error.code != ErrorCode.STREAM_DELETED:
+                # A reply that always times out before it is refused would be repeated forever.
+                with contextlib.suppress(TandemError):
+                    if (await client.stat(sender)).is_deleted:
+                        deleted_senders.add(sender)
                 raise
         window.release()
 
@@ -83,21 +88,25 @@ async def answer_inputs(
                     .set_cursor(inbox, "position", record.offset + 1)
                 )
                 # A reply gets no reply, or two agents would answer each other forever.
-                if IN_REPLY_TO_HEADER not in record.headers:
+                if (
+                    IN_REPLY_TO_HEADER not in record.headers
+                    and record.sender not in deleted_senders
+                ):
                     headers = {IN_REPLY_TO_HEADER: str(record.offset)}
                     reply.append(record.sender, respond(record.text), headers=headers)
                 await window.acquire()
                 await client.wait_writable()
-                tasks.create_task(await_reply(client.commit(reply)))
+                tasks.create_task(await_reply(client.commit(reply), record.sender))
 
 
 async def run_agent(
     client: Client, inbox: str, epoch: int | None, respond: Callable[[str], str]
 ) -> None:
     """Serves `inbox`, and returns when it finds that it was replaced."""
+    deleted_senders: set[str] = set()
     while epoch is not None:
         try:
-            await answer_inputs(client, inbox, epoch, respond)
+            await answer_inputs(client, inbox, epoch, respond, deleted_senders)
             return
         except ExceptionGroup as errors:
             if not all(map(needs_new_epoch, errors.exceptions)):

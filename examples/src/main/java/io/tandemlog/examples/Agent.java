@@ -14,7 +14,9 @@ import io.tandemlog.client.Transaction;
 import io.tandemlog.client.TransactionSeries;
 import io.tandemlog.protocol.ErrorCode;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 
@@ -39,6 +41,7 @@ public final class Agent {
   private final String inbox;
   private final UnaryOperator<String> responder;
   private final CompletableFuture<Void> fenced = new CompletableFuture<>();
+  private final Set<String> deletedSenders = ConcurrentHashMap.newKeySet();
 
   private Agent(TandemClient client, String inbox, UnaryOperator<String> responder) {
     this.client = client;
@@ -80,15 +83,16 @@ public final class Agent {
 
     @Override
     public void onRecord(StreamRecord input) {
+      String sender = input.getSender();
       Transaction.Builder reply =
           replies
               .createBuilder()
               .expectCursor(inbox, EPOCH_CURSOR, epoch)
               .setCursor(inbox, POSITION_CURSOR, input.getOffset() + 1);
       // A reply gets no reply, or two agents would answer each other forever.
-      if (!input.getHeaders().containsKey(IN_REPLY_TO_HEADER)) {
+      if (!input.getHeaders().containsKey(IN_REPLY_TO_HEADER) && !deletedSenders.contains(sender)) {
         reply.append(
-            input.getSender(),
+            sender,
             responder.apply(input.getText()).getBytes(UTF_8),
             Map.of(IN_REPLY_TO_HEADER, Long.toString(input.getOffset())));
       }
@@ -96,10 +100,10 @@ public final class Agent {
       lastSubmission =
           lastSubmission
               .thenCompose(unused -> client.whenWritable())
-              .thenRun(() -> submitReply(transaction));
+              .thenRun(() -> submitReply(transaction, sender));
     }
 
-    private void submitReply(Transaction reply) {
+    private void submitReply(Transaction reply, String sender) {
       var unused =
           client
               .commit(reply)
@@ -107,7 +111,8 @@ public final class Agent {
                   (result, error) -> {
                     if (error == null || hasCode(error, ErrorCode.STREAM_DELETED)) {
                       follow.join().request(1);
-                    } else {
+                    } else if (!hasEnded.get()) {
+                      recordIfDeleted(sender);
                       onError(inbox, TandemException.unwrap(error));
                     }
                   });
@@ -132,6 +137,19 @@ public final class Agent {
                 }
               });
     }
+  }
+
+  /** A reply that always times out before it is refused would otherwise be repeated forever. */
+  private void recordIfDeleted(String sender) {
+    var unused =
+        client
+            .stat(sender)
+            .thenAccept(
+                state -> {
+                  if (state.isDeleted()) {
+                    deletedSenders.add(sender);
+                  }
+                });
   }
 
   private void finishAgent(Throwable error) {
