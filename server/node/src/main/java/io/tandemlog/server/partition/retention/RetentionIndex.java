@@ -64,7 +64,7 @@ public final class RetentionIndex {
     final List<Trim> trims = new ArrayList<>(checkpointTrims.values());
 
     final long listedChangeCount = changeCount;
-    private final long listedCheckpointCount = finishedCheckpointCount;
+    final long listedCheckpointCount = finishedCheckpointCount;
 
     private UnstoredTrims() {
       trims.addAll(recentTrims.values());

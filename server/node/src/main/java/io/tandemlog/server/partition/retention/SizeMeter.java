@@ -29,6 +29,9 @@ final class SizeMeter {
   /** The trims up to this change count are subtracted from {@link #summaries}. */
   private long subtractedChangeCount;
 
+  /** The number of finished checkpoints when {@link #summaries} were read. */
+  private long checkpointCount;
+
   /** One revision of a range whose index is complete. */
   record BuiltRange(int id, long revision, NameRange names, RetentionRule rule) {}
 
@@ -45,7 +48,11 @@ final class SizeMeter {
   Measurement measureSizes(IndexTable table, RetentionIndex.UnstoredTrims unstored) {
     IndexTable.Summaries stored = table.readSummaries();
     List<BuiltRange> storedRanges = listBuiltRanges(stored);
-    if (summaries == null || !storedRanges.equals(builtRanges)) {
+    // A cutoff may have been subtracted from a revision that a running checkpoint had stored.
+    if (summaries == null
+        || !storedRanges.equals(builtRanges)
+        || checkpointCount != unstored.listedCheckpointCount) {
+      checkpointCount = unstored.listedCheckpointCount;
       summaries = stored;
       builtRanges = storedRanges;
       subtractedOffsets.clear();
