@@ -154,6 +154,27 @@ class StoreDamageTest {
   }
 
   @Test
+  void trustWhileAMemberIsDownDoesNotHideLostTables() {
+    releaseLogs();
+    appendRecords(2);
+    nodes.get(2).kill();
+    MemoryStorage backup = nodes.get(1).getDisk().getStorage().copy();
+    scenario.commit(client, appendToAll("acknowledged", streams[0]));
+    nodes.forEach(SimulatedNode::powerOff);
+    damageTable(nodes.get(0), 0, PartitionKeys.STATE_TABLE);
+    nodes.get(1).getDisk().getStorage().restore(backup);
+    nodes.get(0).start();
+    nodes.get(2).start();
+    scenario.runFor(10 * SECOND);
+
+    cluster.waitFor(client.admin("trust-disk", "{\"all\":true,\"accept_data_loss\":true}"));
+    nodes.get(1).start();
+
+    scenario.assertWaitForDamagedEntriesAndAcceptLoss(client);
+    assertThat(scenario.readTexts(streams[0])).isEqualTo(texts);
+  }
+
+  @Test
   void entryWhoseHoldersAreDamagedAndRolledBackIsGivenUpOnlyByTheOperator() {
     releaseLogs();
     appendRecords(2);

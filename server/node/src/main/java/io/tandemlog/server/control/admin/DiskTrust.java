@@ -121,10 +121,14 @@ public final class DiskTrust {
       if (replica == null) {
         continue;
       }
-      if (status.findNodesLackingEntries(groupId).contains(nodeId)
-          && hasEveryMemberReported(status, groupId)) {
+      boolean lacksEntries = status.findNodesLackingEntries(groupId).contains(nodeId);
+      // With proof it would refuse every vote, and stop reporting the loss that it must give up.
+      boolean mustReportLoss = lacksEntries && replica.voterState().hasLostEntries();
+      if (lacksEntries && hasEveryMemberReported(status, groupId)) {
         steps.add(new Step(groupId, true));
-      } else if (!replica.hasProof() && !status.findAwaitedNodes(groupId).isEmpty()) {
+      } else if (!replica.hasProof()
+          && !mustReportLoss
+          && !status.findAwaitedNodes(groupId).isEmpty()) {
         steps.add(new Step(groupId, false));
       }
     }
