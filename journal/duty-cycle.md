@@ -28,7 +28,7 @@ CPU time is the sum of all nodes.
 At saturation the protocol thread took about 30 µs per exchange, the I/O thread 10, and the log writer and the store 2 each. The probe needs 12 to 25 µs in all, depending on
 the host and the rate. So one thread saves a quarter of the CPU at low rates, and almost nothing at 100,000/s.
 
-A node's death decided it. At 75,000/s the two remaining nodes carried 42,000 to 56,000/s, and 0.1.0 carried 74,000/s. In one of those four runs, on a starved host,
+A node's death decided it. At 75,000/s the two remaining nodes carried 42,000 to 56,000/s, and 0.1.0 carried 74,000/s, in the window of the kill on a busy host. In one of those four runs, on a starved host,
 **two nodes exited by themselves**, and the check then counted 1,024 violations. The logs and the kinds of violation were not kept. That build had an I/O thread, which can
 [exhaust direct memory](small-nodes.md), but the cause is unknown. Three later runs of that design and four with loops, all overloaded and with a kill, had no exit.
 
@@ -79,7 +79,8 @@ A gateway on the I/O thread was not built: it would take off 15 to 25%, but mess
 | Worst delivery after the pause | 1,753, 1,163, 1,155 | 1,294, 1,106, 987 |
 
 Three alternating runs of `peak` at 100,000/s (e55650e3) gave 16,616, 17,483 and 15,962 exchanges per CPU-second, against 14,102, 15,383 and 15,866. The host was busy, and both builds
-had late windows: the worst p99 was 2,769, 287 and 6,914 ms, against 432, 54 and 2,671.
+had late windows: the worst p99 was 2,769, 287 and 6,914 ms, against 432, 54 and 2,671. We repeated them on a quieter host (0364e016, 15 s each): 19,094, 17,929 and 18,534, against 14,935, 16,555 and 15,952.
+The p99 was 26, 30 and 28 ms, against 49, 224 and 43. One run of `demo` had a p50 of 7 ms, a p99 of 18 and a maximum of 132, against 12, 22 and 124.
 
 One window of 5 s each, in single runs:
 
