@@ -62,7 +62,13 @@ class DataFormatTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"data-format-1.zip", "data-format-2.zip", "release-0.1.0.zip"})
+  @ValueSource(
+      strings = {
+        "data-format-1.zip",
+        "data-format-2.zip",
+        "release-0.1.0.zip",
+        "data-format-4.zip"
+      })
   void readsTheDataOfAnEarlierRelease(String archiveName) throws IOException {
     extractFixture(archiveName);
     checkFixture();

@@ -22,19 +22,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Upgrades three nodes of release 0.1.0 that were killed with transactions in doubt. The script in
- * {@code testing/upgrade} wrote the archive; the property {@code tandem.killed.archive} names
- * another.
+ * Upgrades three nodes of an earlier release that were killed with transactions in doubt. The
+ * script in {@code testing/upgrade} wrote the archives; the property {@code tandem.killed.archive}
+ * names another.
  */
 class KilledReleaseTest {
-  private static final String ARCHIVE =
-      System.getProperty("tandem.killed.archive", "src/test/resources/release-0.1.0-killed.zip");
   private static final String COUNTER = "counter";
   private static final String DELETED = "deleted";
   private static final int NODE_COUNT = 3;
@@ -81,9 +80,20 @@ class KilledReleaseTest {
     assertThat(failures).isEmpty();
   }
 
-  @Test
-  void everyTransactionIsWholeOrAbsentOnEveryReplica() throws IOException, InterruptedException {
-    DataArchives.extractArchive(Path.of(ARCHIVE), directory);
+  static List<String> listArchives() {
+    String archive = System.getProperty("tandem.killed.archive");
+    return archive != null
+        ? List.of(archive)
+        : List.of(
+            "src/test/resources/release-0.1.0-killed.zip",
+            "src/test/resources/data-format-4-killed.zip");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listArchives")
+  void everyTransactionIsWholeOrAbsentOnEveryReplica(String archive)
+      throws IOException, InterruptedException {
+    DataArchives.extractArchive(Path.of(archive), directory);
     List<Submission> submissions = readSubmissions();
     List<String> streams =
         submissions.stream().flatMap(one -> one.listLiveStreams().stream()).distinct().toList();

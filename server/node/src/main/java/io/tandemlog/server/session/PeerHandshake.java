@@ -28,7 +28,7 @@ public record PeerHandshake(
   static final long PROBE = 0;
 
   /** The version of the messages' layouts. Nodes with different versions refuse each other. */
-  public static final int MESSAGE_VERSION = 6;
+  public static final int MESSAGE_VERSION = 7;
 
   /**
    * The sender's disk, process and state, which {@link PeerRules} judges.
