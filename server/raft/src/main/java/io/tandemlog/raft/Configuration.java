@@ -14,7 +14,8 @@ import java.util.function.IntPredicate;
  * @param voters the members that form quorums, in order of preference as leader
  * @param learners the members that receive entries, and count towards no majority
  * @param proofFloors by member id, the lowest proof that counts. A copy of a node that gets proof
- *     thus voids the proof of the original.
+ *     thus voids the proof of the original. The key {@link Raft#NO_MEMBER} holds the first entry of
+ *     {@link #getUnprovenTerm}.
  */
 public record Configuration(
     List<Integer> voters, List<Integer> learners, Map<Integer, EntryId> proofFloors) {
@@ -111,6 +112,18 @@ public record Configuration(
 
   public boolean acceptsProof(int memberId, EntryId proof) {
     return proof.compareTo(proofFloors.getOrDefault(memberId, ProofClaim.INITIAL_PROOF)) >= 0;
+  }
+
+  /**
+   * Returns the term of the latest leader that no majority with granted proof has elected, or 0.
+   * The disks that elected it may all have been restored from a backup.
+   */
+  public long getUnprovenTerm() {
+    return proofFloors.getOrDefault(Raft.NO_MEMBER, EntryId.NONE).term();
+  }
+
+  Configuration withUnprovenTerm(EntryId firstEntry) {
+    return withProofFloor(Raft.NO_MEMBER, firstEntry);
   }
 
   Configuration withLearner(int memberId) {

@@ -24,6 +24,9 @@ final class ProofIssuer {
   /** False only if no request needs an entry or a grant. Answered requests stay for the term. */
   private boolean hasPendingRequest = true;
 
+  /** Whether the next entry must set {@link Configuration#getUnprovenTerm}. */
+  private boolean mustLogUnprovenTerm;
+
   /** A member's latest start that has responded without proof. */
   private static final class Request {
     final long startId;
@@ -41,6 +44,7 @@ final class ProofIssuer {
 
   ProofIssuer(MemberState state, Tally votes) {
     this.state = state;
+    mustLogUnprovenTerm = votes.isUnproven();
     if (!votes.isMajorityWithProof()) {
       votes.forEachGrant(
           (memberId, claim) -> {
@@ -96,10 +100,13 @@ final class ProofIssuer {
 
   /** Returns the configuration that new requests need as the next entry, or null without any. */
   @Nullable Configuration createProofEntry() {
-    if (!hasPendingRequest) {
+    if (!hasPendingRequest && !mustLogUnprovenTerm) {
       return null;
     }
-    Configuration entry = null;
+    Configuration entry =
+        mustLogUnprovenTerm
+            ? state.log.getConfiguration().withUnprovenTerm(state.getNextEntry())
+            : null;
     for (Map.Entry<Integer, Request> request : requests.entrySet()) {
       if (request.getValue().entryIndex == NOT_APPENDED) {
         entry =
@@ -112,6 +119,7 @@ final class ProofIssuer {
 
   /** The result of {@link #createProofEntry} is now the last entry. */
   void onProofEntryAppended() {
+    mustLogUnprovenTerm = false;
     for (Request request : requests.values()) {
       request.entryIndex = Math.min(request.entryIndex, state.log.getLastIndex());
     }

@@ -24,6 +24,9 @@ public final class Raft {
   public static final int NO_MEMBER = 0;
   public static final long NO_DEADLINE = Long.MAX_VALUE;
 
+  /** The index of a proof that {@link #trustDisk} has given. */
+  static final long TRUSTED_PROOF_INDEX = Long.MAX_VALUE;
+
   private final MemberState state;
   private final RaftEnvironment environment;
   private final Election election;
@@ -67,7 +70,7 @@ public final class Raft {
     if (getLeaderId() == NO_MEMBER) {
       environment.countEvent("raft.disk_trusted");
       // It must pass the floor of every leader that this member has answered.
-      environment.saveProof(new EntryId(Math.max(1, getTerm()), Long.MAX_VALUE));
+      environment.saveProof(new EntryId(Math.max(1, getTerm()), TRUSTED_PROOF_INDEX));
     }
   }
 

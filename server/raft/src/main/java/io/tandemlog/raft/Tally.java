@@ -25,6 +25,19 @@ final class Tally {
     return state.log.getConfiguration().hasQuorumWithProof(getProofs());
   }
 
+  /** Returns whether the win needs a vote without proof, or the first use of a trusted disk. */
+  boolean isUnproven() {
+    Configuration configuration = state.log.getConfiguration();
+    Map<Integer, EntryId> proofs = getProofs();
+    proofs
+        .values()
+        .removeIf(
+            proof ->
+                proof.index() == Raft.TRUSTED_PROOF_INDEX
+                    && proof.term() >= configuration.getUnprovenTerm());
+    return !configuration.hasQuorumWithProof(proofs);
+  }
+
   private Map<Integer, EntryId> getProofs() {
     Map<Integer, EntryId> proofs = new TreeMap<>();
     grants.forEach((memberId, claim) -> proofs.put(memberId, claim.proof()));

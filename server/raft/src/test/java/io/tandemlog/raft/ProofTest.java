@@ -85,6 +85,25 @@ class ProofTest {
     assertThat(new ProofScript(voterCount, steps).isServedBy(upNames)).as(name).isEqualTo(isServed);
   }
 
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "all restart | restart ABC | ABC | false",
+        "one reboots | reboot A; elect BCA | ABC | false",
+        "all reboot | reboot ABC | ABC | true",
+        "two disks are trusted | reboot ABC; trust A; trust B | AB | true"
+      })
+  void configurationRecordsAnElectionWithoutGrantedProof(
+      String name, String steps, String upNames, boolean isUnproven) {
+    ProofScript script = new ProofScript(3, steps);
+    assertThat(script.isServedBy(upNames)).isTrue();
+
+    long term = script.group.findLeader().log.getConfiguration().getUnprovenTerm();
+
+    assertThat(term > 0).as(name).isEqualTo(isUnproven);
+  }
+
   @Test
   void leaderThatCannotSupplyAFollowerHandsOverToAVoterWithoutProof() {
     TestGroup group = new ProofScript(3, "write AB; stall C; reboot B; send ABC").group;

@@ -37,6 +37,7 @@ final class LocalReplica implements Replica {
   private final Raft raft;
   private final GroupState state;
   private final GroupAge age;
+  private final long openingTerm;
   private final ArrayDeque<PendingRead> reads = new ArrayDeque<>();
   private @Nullable StateMachine machine;
   private long activeTerm = NOT_LEADING;
@@ -61,6 +62,7 @@ final class LocalReplica implements Replica {
     this.member = member;
     this.raft = member.raft;
     this.state = member.group.state;
+    openingTerm = raft.getTerm();
     age = new GroupAge(host, state, this);
     nextBurstNanos = host.loop.getNanos();
   }
@@ -79,6 +81,19 @@ final class LocalReplica implements Replica {
   @Override
   public long getAppliedIndex() {
     return state.appliedIndex;
+  }
+
+  @Override
+  public long getUnprovenTerm() {
+    return state.raftLog.getConfiguration().getUnprovenTerm();
+  }
+
+  @Override
+  public boolean isAwaitingUnprovenElection() {
+    return !raft.hasProof()
+        && raft.getTerm() == openingTerm
+        && raft.getLeaderId() == Raft.NO_MEMBER
+        && state.raftLog.getConfiguration().isVoter(host.cluster.getLocalNodeId());
   }
 
   @Override

@@ -16,6 +16,12 @@ public interface Replica {
 
   long getAppliedIndex();
 
+  /** See {@link io.tandemlog.raft.Configuration#getUnprovenTerm}. */
+  long getUnprovenTerm();
+
+  /** Returns whether this is a voter that has no proof, and no new term since it was opened. */
+  boolean isAwaitingUnprovenElection();
+
   /**
    * Logs age marks until this leadership ends: one every {@code intervalNanos} in which the result
    * of {@code timestampSource} has risen, and fewer otherwise.
