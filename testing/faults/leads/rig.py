@@ -1,0 +1,231 @@
+"""Server processes and TCP proxies for the scripts in this directory. Run the scripts from a
+checkout's root.
+
+TEST_PORT is the first of 40 ports; HTTP uses each node's port + 1000. JAVA_HOME selects the JDK of
+the Java programs. Exit codes: 0 correct behaviour, 1 the bug showed, 2 it could not be staged.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import glob
+import http.client
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import traceback
+from pathlib import Path
+
+sys.dont_write_bytecode = True
+PYTHON_CLIENT_PATH = str(Path("clients/python/src").resolve())
+sys.path.insert(0, PYTHON_CLIENT_PATH)
+SCRIPT_DIRECTORY = Path(__file__).resolve().parent
+FIRST_PORT = int(os.environ.get("TEST_PORT", "18000"))
+IS_CONTROL = "--control" in sys.argv
+PROXY_PORT_OFFSET = 10
+_clusters: list[Cluster] = []
+_processes: list[subprocess.Popen] = []
+
+
+def wait_until(predicate, timeout):
+    deadline = time.monotonic() + timeout
+    while not (value := predicate()) and time.monotonic() < deadline:
+        time.sleep(0.2)
+    return value
+
+
+def get_java_command(*arguments):
+    """Returns the command that runs a main class or a source file with the checkout's jars."""
+    java_home = os.environ.get("JAVA_HOME")
+    library_directory = max(glob.glob(".build/*/lib"), key=os.path.getmtime)
+    java = f"{java_home}/bin/java" if java_home else "java"
+    return [java, "-Xmx1g", "-cp", f"{library_directory}/*", *map(str, arguments)]
+
+
+def start_process(command, **options):
+    """Starts a process that `run_scenario` kills at the end."""
+    process = subprocess.Popen(command, text=True, **options)
+    _processes.append(process)
+    return process
+
+
+class NodeProxies:
+    """One proxy per node. It holds the peer traffic of `isolated_nodes`, but no client's."""
+
+    def __init__(self, first_port, node_count):
+        self.first_port = first_port
+        self.isolated_nodes = set()
+        self.loop = asyncio.new_event_loop()
+        self.loop.set_exception_handler(lambda *_: None)
+        self.tasks = set()
+        threading.Thread(target=self.loop.run_forever, daemon=True).start()
+        self.servers = [
+            asyncio.run_coroutine_threadsafe(
+                asyncio.start_server(
+                    lambda reader, writer, node=node: self.serve_connection(node, reader, writer),
+                    "127.0.0.1",
+                    first_port + PROXY_PORT_OFFSET + node,
+                ),
+                self.loop,
+            ).result()
+            for node in range(node_count)
+        ]
+
+    async def wait_for_link(self, source, target):
+        while source is not None and {source, target} & self.isolated_nodes:
+            await asyncio.sleep(0.02)
+
+    async def copy_bytes(self, source, target, reader, writer):
+        try:
+            while data := await reader.read(1 << 18):
+                await self.wait_for_link(source, target)
+                writer.write(data)
+                await writer.drain()
+        except OSError:
+            pass
+        await self.wait_for_link(source, target)
+        writer.close()
+
+    async def serve_connection(self, node, reader, writer):
+        self.tasks.add(asyncio.current_task())
+        try:
+            length = await reader.readexactly(4)
+            hello = await reader.readexactly(int.from_bytes(length, "big"))
+            # Only a peer's HELLO contains an address.
+            match = re.search(rb"127\.0\.0\.1:(\d{4,5})", hello)
+            source = int(match[1]) - self.first_port - PROXY_PORT_OFFSET if match else None
+            await self.wait_for_link(source, node)
+            node_reader, node_writer = await asyncio.open_connection(
+                "127.0.0.1", self.first_port + node
+            )
+            node_writer.write(length + hello)
+            await asyncio.gather(
+                self.copy_bytes(source, node, reader, node_writer),
+                self.copy_bytes(source, node, node_reader, writer),
+            )
+        except (OSError, EOFError):
+            writer.transport.abort()
+        self.tasks.discard(asyncio.current_task())
+
+
+class Cluster:
+    def __init__(self, node_count=3, has_proxies=False, server_options=()):
+        self.node_count = node_count
+        self.server_options = list(server_options)
+        self.processes = {}
+        self.directory = Path(tempfile.mkdtemp(prefix="tandem-test-"))
+        self.continuity_directory = tempfile.mkdtemp(prefix="tandem-test-", dir="/dev/shm")
+        self.proxies = NodeProxies(FIRST_PORT, node_count) if has_proxies else None
+        self.secret = None
+        self.node_environments = {}
+        _clusters.append(self)
+
+    def enable_secret(self):
+        self.secret = os.urandom(32).hex()
+        secret_path = self.directory / "secret"
+        secret_path.write_text(self.secret)
+        self.server_options += ["--secret-file", str(secret_path)]
+        return self
+
+    def read_log(self, node):
+        return (self.directory / f"log-{node}").read_text(errors="replace")
+
+    def get_address(self, node):
+        return f"127.0.0.1:{FIRST_PORT + node + (PROXY_PORT_OFFSET if self.proxies else 0)}"
+
+    def get_addresses(self, nodes=None):
+        return ",".join(map(self.get_address, range(self.node_count) if nodes is None else nodes))
+
+    def start_node(self, node, join=None):
+        command = ["bin/tandem", "server", "--data-dir", str(self.directory / f"data-{node}")]
+        command += ["--listen", f"127.0.0.1:{FIRST_PORT + node}"]
+        command += ["--advertise", self.get_address(node), "--join", join or self.get_addresses()]
+        command += ["--continuity-dir", self.continuity_directory, *self.server_options]
+        environment = os.environ | self.node_environments.get(node, {})
+        environment["TANDEM_JAVA_OPTS"] = "-XX:MaxRAM=1g -XX:TieredStopAtLevel=1"
+        with (self.directory / f"log-{node}").open("a") as log:
+            self.processes[node] = start_process(
+                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=environment
+            )
+
+    def initialize(self, *options):
+        subprocess.run(["bin/tandem", "--help"], capture_output=True)  # Builds once, if needed.
+        for node in range(self.node_count):
+            self.start_node(node)
+        arguments = ("cluster", "init", "--expected-nodes", str(self.node_count), *options)
+        assert wait_until(lambda: self.run_command(*arguments).returncode == 0, 90), "init failed"
+        assert self.wait_until_healthy(), "the new cluster is not healthy"
+        return self
+
+    def stop_node(self, node, signal_number=signal.SIGKILL):
+        self.processes[node].send_signal(signal_number)
+        self.processes[node].wait()
+
+    def run_command(self, *arguments, nodes=None, timeout=90, token=None):
+        environment = os.environ | {"TANDEM_SERVERS": self.get_addresses(nodes)}
+        if token or self.secret:
+            environment["TANDEM_TOKEN"] = token or self.secret
+        return subprocess.run(
+            ["bin/tandem", *arguments],
+            input="",
+            capture_output=True,
+            text=True,
+            timeout=timeout,
+            env=environment,
+        )
+
+    def create_token(self, name, grant, nodes=None):
+        result = self.run_command("token", "create", name, "--allow", grant, nodes=nodes)
+        assert result.returncode == 0, result.stderr
+        return result.stdout.strip()
+
+    def call_http(self, node, path, body=None, token=None, timeout=10):
+        """Returns (status, JSON lines). The status is 0 if no complete response arrived."""
+        connection = http.client.HTTPConnection(
+            "127.0.0.1", FIRST_PORT + 1000 + node, timeout=timeout
+        )
+        credential = token or self.secret
+        headers = {"Authorization": f"Bearer {credential}"} if credential else {}
+        try:
+            connection.request("POST" if body else "GET", path, body and json.dumps(body), headers)
+            response = connection.getresponse()
+            lines = response.read().splitlines()
+            return response.status, [json.loads(line) for line in lines if line.startswith(b"{")]
+        except (OSError, http.client.HTTPException):
+            return 0, []
+        finally:
+            connection.close()
+
+    def get_status(self, node=0):
+        status, lines = self.call_http(node, "/v1/status", timeout=5)
+        return lines[0] if status == 200 else {}
+
+    def wait_until_healthy(self, node=0, timeout=60):
+        return wait_until(lambda: self.get_status(node).get("healthy"), timeout)
+
+
+def run_scenario(scenario):
+    """`scenario` returns whether the bug showed, and a verdict of one line."""
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    try:
+        is_bug, verdict = scenario()
+        exit_code, verdict = int(bool(is_bug)), ("BUG: " if is_bug else "OK: ") + verdict
+    except Exception as error:
+        traceback.print_exc()
+        exit_code, verdict = 2, f"NOT STAGED: {error!r}"
+    finally:
+        for process in _processes:
+            process.kill()
+            process.wait()
+        for cluster in _clusters:
+            shutil.rmtree(cluster.directory, ignore_errors=True)
+            shutil.rmtree(cluster.continuity_directory, ignore_errors=True)
+    print(verdict, flush=True)
+    os._exit(exit_code)

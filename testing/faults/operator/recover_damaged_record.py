@@ -1,0 +1,62 @@
+"""A partition whose only copy of one record is damaged must say so, and an operator command must
+restart it.
+
+Nodes 1 and 2 commit 200 records while node 3 is down. Node 2 is lost for good, and one bit of one
+record flips on node 1. Nodes 1 and 3 then run. --control flips no bit.
+"""
+
+from rig import IS_CONTROL, Servers, log_step, run_scenario, wait_until
+
+SURVIVORS = [0, 2]
+STREAMS = ["agent-1", "agent-2"]
+
+
+def flip_bit(directory, marker):
+    for path in directory.glob("tandem/log/*.segment"):
+        if (position := path.read_bytes().find(marker)) >= 0:
+            with path.open("r+b") as segment:
+                segment.seek(position)
+                segment.write(bytes([marker[0] ^ 1]))
+            return
+    raise AssertionError(f"no segment contains {marker}")
+
+
+def check_recovery():
+    servers = Servers()
+    servers.form_cluster([0, 1, 2], "--partitions", "1")
+    servers.stop_nodes([2])
+    for batch in range(10):
+        assert len(servers.commit_exchanges(0, f"batch{batch}", 10, STREAMS)) == 20
+    servers.kill_nodes([1])
+    servers.stop_nodes([0])
+    if not IS_CONTROL:
+        flip_bit(servers.get_data_directory(0), b"batch3-5/0")
+    servers.start_nodes(SURVIVORS)
+
+    def wait_for_leader(seconds):
+        has_leader = wait_until(
+            lambda: any(
+                partition["leader"] for partition in servers.get_status(0).get("partitions", [])
+            ),
+            seconds,
+        )
+        log_step("status:", servers.get_status(0).get("summary"))
+        return has_leader
+
+    if wait_for_leader(30):
+        return False, "the partition has a leader without any command"
+    for command in (["node", "trust-disk", "--all"], ["partition", "recover", "--lost", "2"]):
+        servers.show_command(SURVIVORS, *command, "--accept-data-loss", "--timeout", "20")
+        if wait_for_leader(10):
+            return False, f"the partition has a leader after {command[1]}"
+    log_step(
+        "committed records:",
+        len(servers.commit_exchanges(0, "after", 1, ["agent-3", "agent-4"], seconds=5)),
+    )
+    return (
+        True,
+        "with 2 of 3 nodes up, the partition has no leader after trust-disk and partition recover",
+    )
+
+
+run_scenario(check_recovery)

@@ -1,0 +1,272 @@
+"""Server processes, commands and HTTP calls for the operator scripts. Run from a checkout's root.
+
+TEST_PORT is the first of 100 ports.
+TEST_KEEP=1 keeps the temporary directory. Exit codes: 0 correct, 1 the bug shows, 2 not staged.
+"""
+
+import http.client
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import traceback
+from pathlib import Path
+from typing import ClassVar
+
+sys.dont_write_bytecode = True
+sys.path.insert(0, "clients/python/src")
+TANDEM = os.path.abspath("bin/tandem")
+BASE_PORT = int(os.environ.get("TEST_PORT", "22000"))
+HTTP_PORT_OFFSET = 50
+IS_CONTROL = "--control" in sys.argv
+START_TIME = time.monotonic()
+
+
+def log_step(*parts):
+    print(f"[{time.monotonic() - START_TIME:6.1f}]", *parts, flush=True)
+
+
+def wait_until(predicate, seconds):
+    deadline = time.monotonic() + seconds
+    while not (value := predicate()) and time.monotonic() < deadline:
+        time.sleep(0.2)
+    return value
+
+
+class Servers:
+    """A node index selects a data directory and, unless `ports` has an entry for it, a port. Index
+    0 gets node id 1.
+    """
+
+    instances: ClassVar[list] = []
+
+    def __init__(self, options=()):
+        self.options, self.processes = list(options), {}
+        self.root = Path(tempfile.mkdtemp(prefix="tandem-operator-"))
+        self.memory_root = Path(tempfile.mkdtemp(prefix="tandem-operator-", dir="/dev/shm"))
+        self.ports = {}
+        self.java_options = "-XX:MaxRAM=1g -XX:TieredStopAtLevel=1"
+        Servers.instances.append(self)
+
+    def get_address(self, node):
+        return f"127.0.0.1:{self.ports.get(node, BASE_PORT + node)}"
+
+    def get_listen_address(self, node):
+        return self.get_address(node)
+
+    def get_addresses(self, nodes):
+        return ",".join(map(self.get_address, nodes))
+
+    def get_data_directory(self, node):
+        return self.root / f"data-{node}"
+
+    def read_log(self, node):
+        return (self.root / f"log-{node}").read_text(errors="replace")
+
+    def start_nodes(self, nodes, join=(0, 1, 2), options=(), environment=None):
+        for node in nodes:
+            (self.memory_root / str(node)).mkdir(exist_ok=True)
+            command = [
+                TANDEM,
+                "server",
+                "--data-dir",
+                str(self.get_data_directory(node)),
+                "--listen",
+                self.get_listen_address(node),
+                "--advertise",
+                self.get_address(node),
+                "--http-listen",
+                f"127.0.0.1:{BASE_PORT + HTTP_PORT_OFFSET + node}",
+                *self.options,
+                *options,
+            ]
+            if join:
+                command += ["--join", self.get_addresses(join)]
+            command += ["--continuity-dir", str(self.memory_root / str(node))]
+            with (self.root / f"log-{node}").open("a") as log:
+                self.processes[node] = subprocess.Popen(
+                    command,
+                    stdin=subprocess.DEVNULL,
+                    stdout=log,
+                    stderr=log,
+                    env=os.environ | {"TANDEM_JAVA_OPTS": self.java_options} | (environment or {}),
+                )
+
+    def form_cluster(self, nodes, *init_options):
+        nodes = list(nodes)
+        self.start_nodes([node for node in nodes if not self.is_running(node)], join=nodes[:3])
+        arguments = ["cluster", "init", "--expected-nodes", str(len(nodes)), *init_options]
+        assert wait_until(lambda: self.run_command(nodes, *arguments).returncode == 0, 90), (
+            "init failed"
+        )
+        assert self.wait_healthy(nodes[0]), "the new cluster is not healthy"
+
+    def is_running(self, node):
+        return node in self.processes and self.processes[node].poll() is None
+
+    def stop_nodes(self, nodes, signal_number=signal.SIGTERM):
+        self.signal_nodes(nodes, signal_number)
+        for node in nodes:
+            self.processes[node].wait()
+
+    def kill_nodes(self, nodes):
+        self.stop_nodes(nodes, signal.SIGKILL)
+
+    def signal_nodes(self, nodes, signal_number):
+        for node in nodes:
+            self.processes[node].send_signal(signal_number)
+
+    def clear_continuity(self, nodes):
+        """Has the effect of a reboot on stopped nodes."""
+        for node in nodes:
+            shutil.rmtree(self.memory_root / str(node), ignore_errors=True)
+
+    def copy_data(self, source, target):
+        self.delete_data([target])
+        return subprocess.run(
+            [
+                "cp",
+                "-a",
+                "--sparse=always",
+                self.get_data_directory(source),
+                self.get_data_directory(target),
+            ]
+        ).returncode
+
+    def delete_data(self, nodes):
+        for node in nodes:
+            shutil.rmtree(self.get_data_directory(node), ignore_errors=True)
+
+    def run_command(self, nodes, *arguments, timeout=90):
+        try:
+            return subprocess.run(
+                [TANDEM, *arguments],
+                input="",
+                capture_output=True,
+                text=True,
+                timeout=timeout,
+                env=os.environ | {"TANDEM_SERVERS": self.get_addresses(nodes)},
+            )
+        except subprocess.TimeoutExpired as error:
+            return subprocess.CompletedProcess(
+                arguments, 124, "", f"no exit after {timeout} s: {(error.stderr or b'')[-200:]}"
+            )
+
+    def show_command(self, nodes, *arguments, timeout=90):
+        result = self.run_command(nodes, *arguments, timeout=timeout)
+        log_step(
+            "tandem",
+            *arguments,
+            "-> exit",
+            result.returncode,
+            (result.stdout.strip() + " " + result.stderr.strip()[-300:])[:1500],
+        )
+        return result
+
+    def call_http(self, node, method, path, body=None, headers=None, timeout=10):
+        """Returns (status, JSON lines). The status is 0 if no complete response came."""
+        connection = http.client.HTTPConnection(
+            "127.0.0.1", BASE_PORT + HTTP_PORT_OFFSET + node, timeout=timeout
+        )
+        try:
+            connection.request(
+                method,
+                path,
+                body if body is None or isinstance(body, str) else json.dumps(body),
+                headers or {},
+            )
+            response = connection.getresponse()
+            return response.status, [
+                json.loads(line) for line in response.read().splitlines() if line.startswith(b"{")
+            ]
+        except (OSError, http.client.HTTPException) as error:
+            return 0, [{"status": "unknown", "error": type(error).__name__}]
+        finally:
+            connection.close()
+
+    def get_status(self, node):
+        code, lines = self.call_http(node, "GET", "/v1/status", timeout=4)
+        return lines[0] if code == 200 else {}
+
+    def wait_healthy(self, node, seconds=60):
+        return wait_until(lambda: self.get_status(node).get("healthy"), seconds)
+
+    def commit_transactions(self, node, transactions, seconds=20):
+        code, lines = self.call_http(
+            node,
+            "POST",
+            f"/v1/commit?timeout_ms={seconds * 1000}",
+            "\n".join(map(json.dumps, transactions)),
+            {"Content-Type": "application/x-ndjson"},
+            timeout=seconds + 5,
+        )
+        return lines if code == 200 else lines[:1] * len(transactions)
+
+    def commit_exchanges(self, node, tag, count, streams, seconds=20, padding=0):
+        """Commits two-stream exchanges, and returns the acknowledged records as {(stream, offset):
+        data}.
+        """
+        transactions = [
+            {
+                "appends": [
+                    {
+                        "stream": streams[(index + side) % len(streams)],
+                        "data": f"{tag}-{index}/{side}" + " " * padding,
+                    }
+                    for side in (0, 1)
+                ]
+            }
+            for index in range(count)
+        ]
+        return {
+            (append["stream"], offset): append["data"]
+            for transaction, result in zip(
+                transactions, self.commit_transactions(node, transactions, seconds), strict=False
+            )
+            if result.get("status") == "committed"
+            for append, offset in zip(transaction["appends"], result["offsets"], strict=False)
+        }
+
+    def read_records(self, node, streams, timeout=10):
+        """Returns {(stream, offset): data} of one snapshot, or None if the read failed."""
+        code, lines = self.call_http(
+            node, "POST", "/v1/read", {"streams": streams}, timeout=timeout
+        )
+        if code != 200 or any("error" in line for line in lines):
+            return None
+        return {(line["stream"], line["offset"]): line.get("data") for line in lines}
+
+    def close(self):
+        for node, process in self.processes.items():
+            if process.poll() not in (None, 0, -signal.SIGKILL):
+                text = self.read_log(node)
+                print(
+                    f"node {node} exited with code {process.returncode}:",
+                    text[max(0, text.rfind(" ERROR ")) :][:1800],
+                )
+        self.kill_nodes(list(self.processes))
+        shutil.rmtree(self.memory_root, ignore_errors=True)
+        if os.environ.get("TEST_KEEP"):
+            print("kept", self.root)
+        else:
+            shutil.rmtree(self.root, ignore_errors=True)
+
+
+def run_scenario(scenario):
+    """`scenario` returns (whether the bug showed, a one-line verdict)."""
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    try:
+        has_bug, verdict = scenario()
+        code, verdict = int(bool(has_bug)), ("BUG: " if has_bug else "correct: ") + verdict
+    except (Exception, SystemExit) as error:
+        traceback.print_exc()
+        code, verdict = 2, f"not staged: {error!r}"
+    finally:
+        for servers in Servers.instances:
+            servers.close()
+    print(verdict, flush=True)
+    os._exit(code)

@@ -1,0 +1,148 @@
+#!/usr/bin/env python3
+"""machine_snapshot.py [away|restarted|present|partition] [--control].
+
+A's data directory and continuity file are copied. A and B then acknowledge records while C is away,
+and A is restored.
+  away       B is down while A and C start.
+  restarted  B is killed right after the commits, and starts 0.5 s after A and C.
+  present    B stays up.
+  partition  C is cut off, and the copy of A starts on C's side at a new address. The original runs
+  on. Needs root.
+--control restores the data directory only, as for a machine that boots from a disk snapshot.
+"""
+
+import sys
+import time
+
+from rig import (
+    IS_CONTROL,
+    Cluster,
+    NamespacedCluster,
+    count_lost_records,
+    log_step,
+    run_scenario,
+)
+
+A, B, C, COPY = 0, 1, 2, 3
+MODE = next((argument for argument in sys.argv[1:] if not argument.startswith("-")), "away")
+STREAMS = [f"agent-{index}" for index in range(40)]
+
+
+def describe_nodes(cluster, nodes):
+    for node in nodes:
+        log_step(
+            f"node index {node}: exit code {cluster.processes[node].poll()}, status "
+            f"{cluster.get_status(node).get('summary')!r}",
+            [
+                line[:260]
+                for line in cluster.list_log_lines(
+                    node, "lost synced data", " ERROR ", "Exception"
+                )[:3]
+            ],
+        )
+
+
+def restart_failed_nodes(cluster):
+    """Restarts the nodes that have exited, up to three times, as a service manager would."""
+    for _ in range(3):
+        cluster.wait_until_healthy(C, 8)
+        time.sleep(2)
+        failed_nodes = [node for node in (A, B, C) if cluster.processes[node].poll() is not None]
+        if not failed_nodes:
+            return
+        for node in failed_nodes:
+            log_step(
+                f"restarting node index {node}, which exited with",
+                [line[:90] for line in cluster.list_log_lines(node, "Exception")[-1:]],
+            )
+        cluster.start_nodes(*failed_nodes)
+    cluster.wait_until_healthy(C, 10)
+
+
+def stage_restore():
+    cluster = Cluster().form_cluster(12)
+    cluster.commit_records(B, "early", 400, STREAMS)
+    cluster.stop_nodes(C)
+    time.sleep(2)
+    cluster.copy_machine(A, "snapshot", not IS_CONTROL)
+    if MODE != "restarted":
+        time.sleep(2)
+    acknowledged = cluster.commit_records(B, "acknowledged", 400, STREAMS)
+    assert len(acknowledged) == 400, "the commits failed"
+    if MODE != "restarted":
+        time.sleep(3)
+    if MODE != "present":
+        cluster.kill_nodes(A, B)
+    cluster.power_off_nodes(A)
+    cluster.copy_machine("snapshot", A, not IS_CONTROL)
+    cluster.start_nodes(A, C)
+    if MODE == "restarted":
+        time.sleep(0.5)
+        cluster.start_nodes(B)
+    cluster.wait_until_ready(A, C)
+    first_read = cluster.read_records(C, STREAMS, 10)
+    log_step(
+        "first read:",
+        "the partitions wait"
+        if first_read is None
+        else f"{count_lost_records(acknowledged, first_read)} records missing",
+    )
+    later = cluster.commit_records(C, "later", 400, STREAMS, 5)
+    log_step(len(later.keys() & acknowledged.keys()), "offsets were acknowledged a second time")
+    if MODE == "away":
+        cluster.start_nodes(B)
+    restart_failed_nodes(cluster)
+    describe_nodes(cluster, (A, B, C))
+    final_read = cluster.read_records(C, STREAMS)
+    lost_counts = [
+        count_lost_records(acknowledged, records)
+        for records in (first_read, final_read)
+        if records is not None
+    ]
+    assert lost_counts, "no read succeeded"
+    return max(
+        lost_counts
+    ), f"{max(lost_counts)} of 400 acknowledged records are lost; the final read " + (
+        "fails" if final_read is None else f"lacks {lost_counts[-1]}"
+    )
+
+
+def stage_copy_behind_partition():
+    cluster = NamespacedCluster().form_cluster(12)
+    cluster.commit_records(B, "early", 400, STREAMS)
+    # C must not see a later log position of A, so the snapshot follows the last write before the
+    # partition.
+    time.sleep(5)
+    cluster.partition_network({C, COPY})
+    cluster.copy_machine(A, COPY, not IS_CONTROL)
+    cluster.start_nodes(COPY)
+    cluster.wait_until_ready(COPY)
+    first_side = cluster.commit_records(B, "first-side", 400, STREAMS)
+    assert len(first_side) == 400, "the commits on the majority side failed"
+    second_side = cluster.commit_records(C, "second-side", 400, STREAMS)
+    log_step(
+        f"C's side acknowledged {len(second_side)} records, "
+        f"{len(first_side.keys() & second_side.keys())} at offsets that B's side acknowledged too"
+    )
+    cluster.partition_network(set())
+    time.sleep(10)
+    describe_nodes(cluster, (A, B, C, COPY))
+    cluster.kill_nodes(COPY)
+    restart_failed_nodes(cluster)
+    describe_nodes(cluster, (A, B, C))
+    records = cluster.read_records(C, STREAMS)
+    if records is None:
+        return (
+            True,
+            f"C's side acknowledged {len(second_side)} records; no read succeeds after the "
+            f"network has healed and the copy has stopped",
+        )
+    lost_count = count_lost_records(first_side, records) + count_lost_records(second_side, records)
+    return (
+        lost_count or second_side,
+        f"C's side acknowledged {len(second_side)} records; {lost_count} of "
+        f"{400 + len(second_side)} acknowledged records are lost",
+    )
+
+
+run_scenario(stage_copy_behind_partition if MODE == "partition" else stage_restore)

@@ -1,0 +1,63 @@
+#!/usr/bin/env python3
+"""vanished_tail.py [rollback|two-flips] [--reboot] [--control].
+
+A and B acknowledge a record while C is down, and are killed. One bit of the record flips on A.
+  rollback   B's data directory is restored from a copy that lacks the record.
+  two-flips  One bit of the record flips on B too.
+All three nodes start. The continuity files stay, unless --reboot is given. --control leaves B's
+disk intact.
+"""
+
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from rig import IS_CONTROL, Cluster, log_step, run_scenario
+
+A, B, C = 0, 1, 2
+
+
+def stage_vanished_tail():
+    cluster = Cluster().form_cluster(1)
+    cluster.commit_records(B, "early", 5, ["agent"])
+    cluster.stop_nodes(C)
+    time.sleep(2)
+    cluster.copy_machine(B, "backup", includes_memory=False)
+    time.sleep(2)
+    follow = ThreadPoolExecutor().submit(cluster.read_event_stream, B, "agent")
+    time.sleep(1)
+    acknowledged = cluster.commit_records(B, "acknowledged", 1, ["agent"])
+    # A later entry, which follows within a second, would show that the damaged one existed.
+    (cluster.power_off_nodes if "--reboot" in sys.argv else cluster.kill_nodes)(A, B)
+    assert acknowledged == {("agent", 5): "acknowledged-0."}, acknowledged
+    event_id = [line for line in follow.result() if line.startswith("id:")][-1][3:].strip()
+    cluster.flip_log_bit(A, "acknowledged-0.")
+    if "two-flips" in sys.argv and not IS_CONTROL:
+        cluster.flip_log_bit(B, "acknowledged-0.")
+    elif not IS_CONTROL:
+        cluster.copy_machine("backup", B, includes_memory=False)
+    cluster.start_nodes(A, B, C)
+    cluster.wait_until_ready(A, B, C)
+    cluster.wait_until_healthy(C, 15)
+    summary = cluster.get_status(C).get("summary")
+    for node in (A, B):
+        log_step(
+            f"warnings of node index {node}:",
+            [line[:260] for line in cluster.list_log_lines(node, "damage", "lost synced data")],
+        )
+    records = cluster.read_records(C, ["agent"], 5)
+    if records is None:
+        return "damaged entries" not in summary, f"the partition waits; status says: {summary}"
+    if records.get(("agent", 5)) == "acknowledged-0.":
+        return False, "the acknowledged record is there"
+    log_step("later commits:", cluster.commit_records(C, "later", 2, ["agent"]))
+    events = cluster.read_event_stream(C, "agent", event_id)
+    log_step(f"a follow that resumes after {event_id} gets", events)
+    return (
+        True,
+        f"the acknowledged record is gone; HISTORY_CHANGED was "
+        f"{'' if 'HISTORY_CHANGED' in str(events) else 'not '}reported; status says: {summary}",
+    )
+
+
+run_scenario(stage_vanished_tail)
