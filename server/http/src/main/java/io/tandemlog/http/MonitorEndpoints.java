@@ -5,10 +5,10 @@ import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.tandemlog.http.metrics.NodeSample;
 import io.tandemlog.http.metrics.PrometheusExport;
-import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.kernel.security.Authenticator;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** The endpoints for load balancers, Prometheus and the status page. */
@@ -51,9 +51,14 @@ final class MonitorEndpoints {
     Authenticator authenticator = call.services.server().getNode().getAuthenticator();
     Access access = authenticator.authenticate(credential, false);
     if (access == null) {
-      throw authenticator.isAwaitingTokens(credential)
-          ? new HttpError(ErrorCode.NOT_INITIALIZED, "the node has not loaded its tokens yet")
-          : new HttpError(ErrorCode.UNAUTHENTICATED, "the credential is missing or wrong");
+      CompletableFuture<ErrorDetail> refusal = new CompletableFuture<>();
+      authenticator.resolveRefusal(credential, refusal::complete);
+      call.respondWhenDone(
+          refusal,
+          error -> {
+            throw new HttpError(error);
+          });
+      return;
     }
     ErrorDetail error = access.isRevoked() ? Access.REVOKED : access.checkCommand("status");
     if (error != null) {

@@ -22,6 +22,7 @@ import io.tandemlog.server.control.context.ControlSettings;
 import io.tandemlog.server.control.context.NodeServices;
 import io.tandemlog.server.control.controller.ControllerService;
 import io.tandemlog.server.control.controller.ControllerStorage;
+import io.tandemlog.server.control.controller.MetadataFreshness;
 import io.tandemlog.server.control.controller.MovePermit;
 import io.tandemlog.server.control.controller.RetentionService;
 import io.tandemlog.server.control.disk.DiskNotNeededException;
@@ -134,6 +135,7 @@ public final class ControlPlane {
                             nodeId,
                             membership.metadata(),
                             sessions.getClusterTime(),
+                            services.authenticator().getTokenVersions(),
                             this::onMisrouted))
                 .toList());
     metadata =
@@ -169,6 +171,9 @@ public final class ControlPlane {
     probes.setRoundTripListener(delays::recordRoundTrip);
     controller = new ControllerService(context, services, settings, metadata, routes, probes);
     retention = new RetentionService(context, routes, controller);
+    services
+        .authenticator()
+        .setFreshnessCheck(new MetadataFreshness(context, routes, metadata, controller));
     replicas = new LocalReplicas(services, probes, this::updatePeers);
     collector = new StatusCollector(context, metadata, probes, this::collectReport);
     TokenCommands tokens =
@@ -190,7 +195,8 @@ public final class ControlPlane {
             admission,
             metadata,
             controller,
-            collector);
+            collector,
+            () -> isInMajority);
   }
 
   /**
@@ -457,11 +463,16 @@ public final class ControlPlane {
             ? NodeReport.DISK_STALLED
             : storage.getLog().isNearlyFull() ? "nearly_full" : "ok";
     boolean wasServing = isServing;
+    // A revocation relies on this node having had these versions before it read its replicas'
+    // terms.
+    long latestVersion = metadata.getLatestVersion();
+    long storedVersion = metadata.getMetadata().version();
     replicas.collectReport(
         loops ->
             consumer.accept(
                 new NodeReport(
-                    metadata.getLatestVersion(),
+                    latestVersion,
+                    storedVersion,
                     isAcceptingWrites,
                     routes.countUnrouted(),
                     disk,

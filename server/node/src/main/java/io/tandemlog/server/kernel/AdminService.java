@@ -1,6 +1,7 @@
 package io.tandemlog.server.kernel;
 
 import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.server.kernel.security.Access;
 
 /** Executes administrative commands such as {@code init} and {@code status}. */
 public interface AdminService {
@@ -12,6 +13,11 @@ public interface AdminService {
 
   /** Receives the outcome of a command. */
   interface Reply {
+    /** Returns the caller's access, which can be revoked while the command runs. */
+    default Access getAccess() {
+      return Access.FULL;
+    }
+
     void succeed(String resultJson);
 
     /**

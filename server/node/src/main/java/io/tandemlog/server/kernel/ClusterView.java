@@ -2,6 +2,7 @@ package io.tandemlog.server.kernel;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One loop's view of the cluster. It may be stale: safety never depends on it. */
 public interface ClusterView {
@@ -58,6 +59,23 @@ public interface ClusterView {
 
   /** Returns false while this node is cut off from most of the cluster, or is stopping. */
   boolean isAcceptingWrites();
+
+  /**
+   * Returns whether this node has heard of a revocation that is newer than {@code tokenVersion}.
+   */
+  default boolean isTokenVersionOutdated(long tokenVersion) {
+    return false;
+  }
+
+  /** Returns why a leader on this node must refuse a client's write, or null. */
+  default @Nullable String findWriteRefusal(long tokenVersion) {
+    if (!isAcceptingWrites()) {
+      return "its leader is cut off or stopping";
+    }
+    return isTokenVersionOutdated(tokenVersion)
+        ? "the gateway checked the token before it had the latest revocation"
+        : null;
+  }
 
   /** Returns advertised addresses of live nodes for clients: at most 32, in random order. */
   List<String> getGatewayAddresses();

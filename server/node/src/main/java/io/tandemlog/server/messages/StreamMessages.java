@@ -16,13 +16,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The requests that read, trim, delete and list streams, with their results. */
 public final class StreamMessages {
-  public static final RequestType<StreamName, StreamState> DELETE =
-      RequestType.of(
-          MessageId.DELETE,
-          StreamName::read,
-          StreamName::writeName,
-          StreamState::read,
-          StreamState::write);
+
   public static final RequestType<StreamName, ExplainResult> EXPLAIN =
       RequestType.of(
           MessageId.EXPLAIN,
@@ -83,19 +77,36 @@ public final class StreamMessages {
     }
   }
 
-  /** Trims the records below {@code offset}. */
-  public record Trim(StreamName name, long offset) {
+  /** Deletes a stream, for a client that the tokens of {@code tokenVersion} authorize. */
+  public record Delete(StreamName name, long tokenVersion) {
+    public static final RequestType<Delete, StreamState> TYPE =
+        RequestType.of(
+            MessageId.DELETE, Delete::read, Delete::write, StreamState::read, StreamState::write);
+
+    private static Delete read(ByteBuf input) {
+      return new Delete(StreamName.read(input), Wire.readVarint(input));
+    }
+
+    private void write(ByteBuf output) {
+      name.writeName(output);
+      Wire.writeVarint(output, tokenVersion);
+    }
+  }
+
+  /** Trims the records below {@code offset}. {@code tokenVersion} is as in {@link Delete}. */
+  public record Trim(StreamName name, long offset, long tokenVersion) {
     public static final RequestType<Trim, StreamState> TYPE =
         RequestType.of(
             MessageId.TRIM, Trim::read, Trim::write, StreamState::read, StreamState::write);
 
     private static Trim read(ByteBuf input) {
-      return new Trim(StreamName.read(input), Wire.readVarint(input));
+      return new Trim(StreamName.read(input), Wire.readVarint(input), Wire.readVarint(input));
     }
 
     private void write(ByteBuf output) {
       name.writeName(output);
       Wire.writeVarint(output, offset);
+      Wire.writeVarint(output, tokenVersion);
     }
   }
 

@@ -101,6 +101,7 @@ public final class ConnectionAcceptor {
     private final int maxCountPerLoop = Math.ceilDiv(settings.maxConnectionCount(), loops.size());
     private @Nullable Connection connection;
     private int partialHelloBytes;
+    private boolean isRefusalPending;
 
     FirstFrameHandler(NodeLoop loop) {
       this.loop = loop;
@@ -132,13 +133,14 @@ public final class ConnectionAcceptor {
 
     @Override
     public void onFrame(int frameType, ByteBuf body) {
-      if (frameType != FrameType.HELLO) {
+      if (isRefusalPending) {
+        return;
+      } else if (frameType != FrameType.HELLO) {
         throw new MalformedFrameException("first frame has type " + frameType + ", expected HELLO");
       }
       Hello hello = Hello.read(body);
       SessionLayer layer = sessions;
-      // Asked first, because the tokens may arrive between the two calls.
-      boolean isAwaitingTokens = authenticator.isAwaitingTokens(hello.credential());
+
       Access access =
           authenticator.authenticate(
               hello.credential(), requireNonNull(connection).hasNodeCertificate());
@@ -151,12 +153,8 @@ public final class ConnectionAcceptor {
                 + hello.maxVersion()
                 + " do not include version "
                 + Hello.VERSION);
-      } else if (access == null && isAwaitingTokens) {
-        refuse(
-            ErrorCode.NOT_INITIALIZED,
-            "the node is starting or belongs to no cluster, so it knows no token yet");
       } else if (access == null) {
-        refuse(ErrorCode.UNAUTHENTICATED, "the credential is missing or wrong");
+        refuseCredential(hello.credential());
       } else if (access.isRevoked()) {
         refuse(Access.REVOKED);
       } else if (hello.role() == Hello.ROLE_PEER && !access.isNode()) {
@@ -265,6 +263,19 @@ public final class ConnectionAcceptor {
       } else {
         layer.acceptPeer(takeConnection(), handshake);
       }
+    }
+
+    private void refuseCredential(String credential) {
+      isRefusalPending = true;
+      authenticator.resolveRefusal(
+          credential,
+          error ->
+              loop.execute(
+                  () -> {
+                    if (connection != null) {
+                      refuse(error);
+                    }
+                  }));
     }
 
     private void refuse(ErrorCode code, String message) {

@@ -315,7 +315,7 @@ public final class Node {
                 services.startId(),
                 settings.advertisedAddress()),
             settings.sessions(),
-            settings.authenticator());
+            authenticator);
     sessions.getClusterTime().raiseTo(replication.getRecoveredClusterMicros());
     ControlPlane control =
         new ControlPlane(services, settings.control(), sessions, membership, disk.incarnation());

@@ -39,6 +39,7 @@ final class CommitInbox implements Messenger.Listener {
       int partitionId,
       Prepare prepare,
       long seenTimestamp,
+      long tokenVersion,
       ByteBuf buffer,
       int payloadIndex) {}
 
@@ -76,6 +77,7 @@ final class CommitInbox implements Messenger.Listener {
             partitionId,
             view.getPrepare(),
             view.getSeenTimestamp(),
+            view.getTokenVersion(),
             payload,
             payload.readerIndex()));
     if (prepares.size() == AttemptPrefetcher.BATCH_SIZE) {
@@ -121,6 +123,7 @@ final class CommitInbox implements Messenger.Listener {
                 queued.replyLoopIndex,
                 queued.prepare,
                 queued.seenTimestamp,
+                queued.tokenVersion,
                 buffer);
         buffer.setIndex(readerIndex, writerIndex);
       }

@@ -6,6 +6,7 @@ import io.tandemlog.server.messages.FollowMessages;
 import io.tandemlog.server.messages.FollowMessages.Unsubscribe;
 import io.tandemlog.server.messages.RequestResponder;
 import io.tandemlog.server.messages.StreamMessages;
+import io.tandemlog.server.messages.StreamMessages.Delete;
 import io.tandemlog.server.messages.StreamMessages.ExplainResult;
 import io.tandemlog.server.messages.StreamMessages.ListEntry;
 import io.tandemlog.server.messages.StreamMessages.ListRange;
@@ -117,7 +118,7 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
     router.registerRequest(Stat.TYPE, leader -> leader.requests::onStat);
     router.registerRequest(StatAt.TYPE, leader -> leader.requests::onStatAt);
     router.registerRequest(Trim.TYPE, leader -> leader.requests::onTrim);
-    router.registerRequest(StreamMessages.DELETE, leader -> leader.requests::onDelete);
+    router.registerRequest(Delete.TYPE, leader -> leader.requests::onDelete);
     router.registerRequest(ListRange.TYPE, leader -> leader::onList);
     router.registerRequest(StreamMessages.EXPLAIN, leader -> leader::onExplain);
     router.registerRequest(

@@ -37,6 +37,9 @@ public final class PeerFrames {
 
   static final int CHALLENGE_ANSWER = 144;
 
+  /** The metadata version of the latest revocation of a token that the sender has heard of. */
+  static final int REVOCATION = 145;
+
   static final int MAX_BODY_BYTES = FrameSplitter.HANDSHAKE_FRAME_BYTES - 1;
 
   /** A message starts with {@code body_length:u32 type:u8 target:i32}. */

@@ -35,6 +35,7 @@ final class PeerLink implements ConnectionHandler {
   private long holdEndNanos = NOT_HELD;
   private long lastWriteNanos = Long.MIN_VALUE / 2;
   private long sentClusterMicros;
+  private long sentRevocationVersion;
   private boolean isPingDue;
   private boolean isPongDue;
   private boolean isClosed;
@@ -134,6 +135,8 @@ final class PeerLink implements ConnectionHandler {
       session.onChallengeAnswered(Wire.readLong(body));
     } else if (frameType == PeerFrames.TIME) {
       receiveTime(Wire.readLong(body));
+    } else if (frameType == PeerFrames.REVOCATION) {
+      shard.layer.tokenVersions.raiseRevocationVersion(Wire.readLong(body));
     } else if (frameType == PeerFrames.PING) {
       isPongDue = true;
       requestFlush();
@@ -225,6 +228,11 @@ final class PeerLink implements ConnectionHandler {
     if (clusterMicros - sentClusterMicros >= TIME_RESOLUTION_MICROS) {
       sentClusterMicros = clusterMicros;
       output.writeHeader(PeerFrames.TIME, Long.BYTES).writeLong(clusterMicros);
+    }
+    long revocationVersion = shard.layer.tokenVersions.getRevocationVersion();
+    if (revocationVersion > sentRevocationVersion) {
+      sentRevocationVersion = revocationVersion;
+      output.writeHeader(PeerFrames.REVOCATION, Long.BYTES).writeLong(revocationVersion);
     }
     if (isPingDue) {
       isPingDue = false;

@@ -9,6 +9,7 @@ import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.security.Authenticator;
+import io.tandemlog.server.kernel.security.TokenVersions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -22,6 +23,7 @@ public final class SessionLayer {
   final NodeIdentity identity;
   final SessionSettings settings;
   final Authenticator authenticator;
+  final TokenVersions tokenVersions;
   final LinkTable links = new LinkTable();
 
   private final ClusterTime clusterTime;
@@ -38,6 +40,7 @@ public final class SessionLayer {
     this.identity = identity;
     this.settings = settings;
     this.authenticator = authenticator;
+    tokenVersions = authenticator.getTokenVersions();
     clusterTime = new ClusterTime(loops.getFirst()::readClockNanos);
     for (int loopIndex = 0; loopIndex < loops.size(); loopIndex++) {
       shards.add(new SessionShard(this, loops, loopIndex, counters.get(loopIndex)));

@@ -36,7 +36,7 @@ record MessageSample(MessageId id, boolean isResult, String hex, String fields) 
           StreamMessages.Stat.TYPE,
           StreamMessages.StatAt.TYPE,
           StreamMessages.Trim.TYPE,
-          StreamMessages.DELETE,
+          StreamMessages.Delete.TYPE,
           StreamMessages.ListRange.TYPE,
           StreamMessages.EXPLAIN,
           CommitProtocol.CHECK_DISKS);

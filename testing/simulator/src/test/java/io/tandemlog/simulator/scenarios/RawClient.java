@@ -14,6 +14,7 @@ import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.simulator.runtime.SimulatedProcess;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +26,8 @@ final class RawClient {
   private final Scenario scenario;
   private final SimulatedProcess process;
   private final byte[] identity;
+  private final String credential;
+  private final List<Integer> receivedFrameTypes = new ArrayList<>();
   private long submitMicros;
   private final Map<Long, Result> results = new HashMap<>();
   private Connection connection;
@@ -80,6 +83,11 @@ final class RawClient {
   }
 
   RawClient(Scenario scenario, SimulatedNode gateway) {
+    this(scenario, gateway, scenario.cluster.getSecret());
+  }
+
+  RawClient(Scenario scenario, SimulatedNode gateway, String credential) {
+    this.credential = credential;
     this.scenario = scenario;
     identity = new byte[ClientIds.IDENTITY_BYTES];
     scenario.cluster.getScheduler().getRandom().nextBytes(identity);
@@ -114,6 +122,19 @@ final class RawClient {
           Wire.writeVarint(output, bound);
           output.writeLong(submitMicros).writeByte(0);
         });
+  }
+
+  void sendTrim(String stream, long offset) {
+    sendFrame(
+        FrameType.TRIM,
+        output -> {
+          Wire.writeString(output.writeByte(2), stream);
+          Wire.writeVarint(output, offset);
+        });
+  }
+
+  void sendDelete(String stream) {
+    sendFrame(FrameType.DELETE, output -> Wire.writeString(output.writeByte(3), stream));
   }
 
   void sendAdmin(String command, String argumentsJson) {
@@ -179,6 +200,10 @@ final class RawClient {
     return results.containsKey(commit.sequence);
   }
 
+  List<Integer> getReceivedFrameTypes() {
+    return receivedFrameTypes;
+  }
+
   void crash() {
     process.crash();
   }
@@ -191,12 +216,13 @@ final class RawClient {
       opened = newConnection;
       opened.setMaxFrameBytes(Limits.MAX_FRAME_BYTES);
       ByteBuf hello = Unpooled.buffer();
-      Hello.ofClient(0, "", identity).writeFrame(hello);
+      Hello.ofClient(0, credential, identity).writeFrame(hello);
       opened.write(hello);
     }
 
     @Override
     public void onFrame(int frameType, ByteBuf body) {
+      receivedFrameTypes.add(frameType);
       if (frameType == FrameType.WELCOME) {
         connection = opened;
       } else if (frameType == FrameType.RESPONSE && isAdminAwaited) {

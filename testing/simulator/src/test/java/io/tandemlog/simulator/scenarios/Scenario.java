@@ -16,6 +16,7 @@ import io.tandemlog.server.session.SessionSettings;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
+import io.tandemlog.simulator.runtime.Scheduler;
 import io.tandemlog.simulator.runtime.SimulatedNetwork;
 import io.tandemlog.storage.StorageSettings;
 import java.util.Arrays;
@@ -32,8 +33,20 @@ final class Scenario {
   final SimulatedNetwork network;
 
   Scenario(long seed, ClusterSettings settings) {
-    cluster = SimulatedCluster.start(seed, settings);
+    this(SimulatedCluster.start(seed, settings));
+  }
+
+  private Scenario(SimulatedCluster cluster) {
+    this.cluster = cluster;
     network = cluster.getNetwork();
+  }
+
+  /** Starts a cluster that requires its secret or a token. Clients have the secret by default. */
+  static Scenario startWithSecret(long seed, ClusterSettings settings) {
+    SimulatedCluster cluster = new SimulatedCluster(new Scheduler(seed), settings, "secret");
+    cluster.initialize();
+    cluster.waitUntilReplicated();
+    return new Scenario(cluster);
   }
 
   static Scenario startCluster(int nodeCount, int partitionCount) {
@@ -98,10 +111,18 @@ final class Scenario {
 
   /** Returns a client that stays on {@code gateway}. */
   TandemClient connectClient(SimulatedNode gateway) {
-    return awaitConnection(
-        cluster
-            .addClient(builder -> builder.servers(gateway.getAddress()).pinGateway(true))
-            .client());
+    return connectClient(gateway, cluster.getSecret());
+  }
+
+  TandemClient connectClient(SimulatedNode gateway, String credential) {
+    return awaitConnection(addPinnedClient(gateway, credential));
+  }
+
+  TandemClient addPinnedClient(SimulatedNode gateway, String credential) {
+    return cluster
+        .addClient(
+            builder -> builder.servers(gateway.getAddress()).pinGateway(true).token(credential))
+        .client();
   }
 
   /**

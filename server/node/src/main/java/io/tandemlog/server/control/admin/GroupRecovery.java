@@ -172,7 +172,7 @@ public final class GroupRecovery {
                   group ->
                       status.getReplicas(group.groupId()).keySet().stream()
                           .map(nodeId -> requireNonNull(status.getReport(nodeId)))
-                          .allMatch(report -> report.metadataVersion() == metadata.version()))
+                          .allMatch(report -> report.storedMetadataVersion() == metadata.version()))
               .toList();
       int reportedEpoch = findHighestEpoch(status);
       return () -> readyGroups.forEach(group -> requestRestart(group, isLost, reportedEpoch));

@@ -2,6 +2,7 @@ package io.tandemlog.server.control.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.server.control.bootstrap.PeerAdmission;
 import io.tandemlog.server.control.command.CommandException;
 import io.tandemlog.server.control.command.CommandHandler;
@@ -23,6 +24,7 @@ import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.MessageTargets;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -38,6 +40,7 @@ public final class MemberCommands implements CommandHandler {
   private final MetadataService metadata;
   private final ControllerService controller;
   private final StatusCollector collector;
+  private final BooleanSupplier majorityTest;
 
   // Concurrent callers of status pass the same query, and so share one rendered document.
   private final Supplier<StatusEvaluator> statusQuery = createStatusQuery(false);
@@ -53,7 +56,9 @@ public final class MemberCommands implements CommandHandler {
       PeerAdmission admission,
       MetadataService metadata,
       ControllerService controller,
-      StatusCollector collector) {
+      StatusCollector collector,
+      BooleanSupplier majorityTest) {
+    this.majorityTest = majorityTest;
     this.tokens = tokens;
     this.diskTrust = diskTrust;
     this.retention = retention;
@@ -71,6 +76,10 @@ public final class MemberCommands implements CommandHandler {
     if (JoinCommands.isJoinCommand(command)) {
       joinCommands.executeCommand(command, arguments, reply);
       return;
+    }
+    if (requiresMajority(command, arguments) && !majorityTest.getAsBoolean()) {
+      throw CommandException.ofUnavailable(
+          "node " + localNodeId + " reaches under half of its cluster");
     }
     switch (command) {
       case "status" -> {
@@ -94,12 +103,19 @@ public final class MemberCommands implements CommandHandler {
                 : arguments.getStrings("lost").stream().map(this::resolveNode).toList();
         boolean acceptsDataLoss = arguments.getBoolean("accept_data_loss");
         if (joinCommands.incarnation().isWaiting()) {
+          if (acceptsDataLoss) {
+            requireSecret(reply);
+          }
           joinCommands.search().setLostNodes(lostIds);
           throw CommandException.ofUnavailable(
               requireNonNull(joinCommands.search().findProblem()).cause());
         }
         collector.collectStatus(
-            reply, status -> recovery.advanceRecovery(status, lostIds, acceptsDataLoss));
+            reply,
+            status -> {
+              Action step = recovery.advanceRecovery(status, lostIds, acceptsDataLoss);
+              return acceptsDataLoss ? guardDataLoss(status, step) : step;
+            });
       }
       case DiskTrust.COMMAND -> {
         Set<Integer> nodeIds =
@@ -107,7 +123,8 @@ public final class MemberCommands implements CommandHandler {
                 ? metadata.getMetadata().nodes().keySet()
                 : Set.of(resolveNode(arguments));
         collector.collectStatus(
-            reply, status -> diskTrust.advanceCommand(status, nodeIds, arguments));
+            reply,
+            status -> guardDataLoss(status, diskTrust.advanceCommand(status, nodeIds, arguments)));
       }
       case "upgrade" -> collector.collectStatus(reply, this::raiseFormatLevel);
       case "safe-to-stop" -> {
@@ -129,6 +146,33 @@ public final class MemberCommands implements CommandHandler {
                   + command
                   + "\"; expected init, status, drain, remove, safe-to-stop, trust-disk, recover, upgrade,"
                   + " retention or token.*");
+    }
+  }
+
+  /** A minority may still revoke a token, and remove or recover the members that it has lost. */
+  private static boolean requiresMajority(String command, JsonObject arguments) {
+    return switch (command) {
+      case TokenCommands.CREATE, "drain" -> true;
+      case RetentionCommand.NAME -> !arguments.getNames().isEmpty();
+      default -> false;
+    };
+  }
+
+  /** {@code step} needs no leader, so no leader would refuse it for a revoked token. */
+  private static Action guardDataLoss(ClusterStatus status, Action step) {
+    return RevocationQuorums.hasAnyQuorumAnswered(status)
+        ? step
+        : reply -> {
+          requireSecret(reply);
+          step.run(reply);
+        };
+  }
+
+  private static void requireSecret(AdminService.Reply reply) {
+    if (reply.getAccess().isToken()) {
+      throw new CommandException(
+          ErrorCode.PERMISSION_DENIED,
+          "too few nodes answer to confirm that the token is not revoked; use --secret-file");
     }
   }
 

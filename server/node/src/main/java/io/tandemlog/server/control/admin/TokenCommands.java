@@ -4,6 +4,7 @@ import io.tandemlog.protocol.Limits;
 import io.tandemlog.server.control.command.CommandException;
 import io.tandemlog.server.control.command.CommandHandler;
 import io.tandemlog.server.control.command.JsonObject;
+import io.tandemlog.server.control.command.ProblemList;
 import io.tandemlog.server.control.context.ControlContext;
 import io.tandemlog.server.control.controller.ControllerService;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
@@ -37,6 +38,8 @@ public final class TokenCommands implements CommandHandler {
 
   private static final Pattern NAME_PATTERN = Pattern.compile("[\\w.@/-]{1,64}");
   private static final Pattern HASH_PATTERN = Pattern.compile("[0-9a-f]{64}");
+  private static final String NOT_COMMITTED =
+      "the controller has not confirmed the change of the token; it may have no leader";
   private static final int MAX_GRANT_COUNT = 64;
   private static final int MAX_FOLLOW_COUNT = 1_000_000_000;
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -74,7 +77,7 @@ public final class TokenCommands implements CommandHandler {
       }
       default -> {
         List<JsonObject> tokens =
-            metadata.getMetadata().tokens().records().values().stream()
+            metadata.getLatestMetadata().tokens().listNamedRecords().stream()
                 .map(TokenCommands::describeToken)
                 .toList();
         reply.succeed(new JsonObject().put("tokens", tokens).toString());
@@ -136,7 +139,7 @@ public final class TokenCommands implements CommandHandler {
             .put("max_follows", token.maxFollowCount());
   }
 
-  /** Repeats a request to the controller, until every reachable node has its effect. */
+  /** Repeats a request to the controller, until every reachable node has stored its effect. */
   private final class Change {
     private final Function<TokenTable, TokenRecord> planner;
     private final JsonObject arguments;
@@ -172,53 +175,73 @@ public final class TokenCommands implements CommandHandler {
             throw CommandException.ofInvalid(conflict);
           }
           return _ -> {
-            if (!change.isRevoked()
-                || checkBaseVersion(findToken(current.tokens(), change.name()))) {
-              controller.requestTokenChange(change);
-              scheduleNextPoll(isLate);
+            if (checkBaseVersion(current.tokens(), change)) {
+              controller.requestTokenChange(change.withVersion(current.version()));
+              scheduleNextPoll(isLate, NOT_COMMITTED);
             }
           };
         }
-        JsonObject result = describeIfDistributed(status, change.name(), isLate);
+        TokenRecord token = findToken(current.tokens(), change.name());
+        List<Integer> groupIds =
+            token.isRevoked()
+                ? RevocationQuorums.findUnconfirmedGroups(status, token.version())
+                : List.of();
+        if (!groupIds.isEmpty()) {
+          return _ -> scheduleNextPoll(isLate, describeUnconfirmedGroups(groupIds));
+        }
+        JsonObject result = describeIfDistributed(status, token, isLate);
         if (result != null) {
           return Action.ofResult(result);
         }
       }
-      return _ -> scheduleNextPoll(isLate);
+      return _ -> scheduleNextPoll(isLate, NOT_COMMITTED);
     }
 
-    private void scheduleNextPoll(boolean isLate) {
+    private static String describeUnconfirmedGroups(List<Integer> groupIds) {
+      List<Integer> partitionIds =
+          groupIds.stream().filter(id -> id != MessageTargets.CONTROLLER_GROUP).toList();
+      return "the revocation is committed, but no leader with a majority of replicas has stored it for "
+          + (partitionIds.isEmpty()
+              ? "the controller"
+              : ProblemList.formatIds("partition", partitionIds))
+          + ", so nodes that do not answer may still accept the token";
+    }
+
+    private void scheduleNextPoll(boolean isLate, String timeoutMessage) {
       if (isLate) {
-        throw CommandException.ofUnavailable(
-            "the controller has not confirmed the change of the token; it may have no leader");
+        throw CommandException.ofUnavailable(timeoutMessage);
       }
       context.loop().schedule(POLL_NANOS, () -> CommandException.runStep(reply, this::poll));
     }
 
     /**
-     * A delayed revocation must spare a newer token of the same name. Replies if it returns false.
+     * A delayed command must not undo a later one for the same name. Replies if it returns false.
      */
-    private boolean checkBaseVersion(TokenRecord token) {
+    private boolean checkBaseVersion(TokenTable table, TokenRecord change) {
       long baseVersion = arguments.getBaseVersion();
-      if (baseVersion == 0) {
-        reply.requestRepeat(arguments.put(AdminService.BASE_VERSION, token.version()).toString());
-        return false;
-      } else if (baseVersion != token.version()) {
-        throw CommandException.ofInvalid("token \"" + token.name() + "\" was replaced meanwhile");
+      long nameVersion = table.getNameVersion(change.name());
+      if (baseVersion == nameVersion) {
+        return true;
+      } else if (baseVersion != 0 && table.records().containsKey(change.name())) {
+        throw CommandException.ofInvalid("token \"" + change.name() + "\" was replaced meanwhile");
       }
-      return true;
+      reply.requestRepeat(arguments.put(AdminService.BASE_VERSION, nameVersion).toString());
+      return false;
     }
 
     private static @Nullable JsonObject describeIfDistributed(
-        ClusterStatus status, String name, boolean isLate) {
+        ClusterStatus status, TokenRecord token, boolean isLate) {
       ClusterMetadata current = status.getMetadata();
-      TokenRecord token = findToken(current.tokens(), name);
+
       List<Integer> unconfirmedIds = new ArrayList<>();
       for (int nodeId : current.nodes().keySet()) {
         NodeReport report = status.getReport(nodeId);
         if (!current.isRetired(nodeId)
-            && (report == null || report.metadataVersion() < token.version())) {
-          if (report != null && !isLate) {
+            && !RevocationQuorums.hasStoredVersion(status, nodeId, token.version())) {
+          if (report != null
+              && !isLate
+              && (report.metadataVersion() < token.version()
+                  || !report.disk().equals(NodeReport.DISK_STALLED))) {
             return null;
           }
           unconfirmedIds.add(nodeId);

@@ -22,9 +22,16 @@ public final class CommandException extends RuntimeException {
     return new CommandException(ErrorCode.UNAVAILABLE, message);
   }
 
-  /** Runs {@code step}, and sends the refusal that it may throw to {@code reply}. */
+  /**
+   * Runs {@code step}, and sends the refusal that it may throw to {@code reply}. A step follows a
+   * wait for other nodes, whose answers may have announced a revocation, so the caller's token is
+   * checked again.
+   */
   public static void runStep(AdminService.Reply reply, Runnable step) {
     try {
+      if (reply.getAccess().mayBeRevoked()) {
+        throw ofUnavailable("a token was revoked while the command ran");
+      }
       step.run();
     } catch (CommandException e) {
       reply.fail(e.code, String.valueOf(e.getMessage()));

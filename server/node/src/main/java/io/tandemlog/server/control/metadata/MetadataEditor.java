@@ -114,7 +114,11 @@ public final class MetadataEditor {
     isChanged = true;
   }
 
+  /** Ignores a change that predates a revocation, which it might undo or have lost its right by. */
   public void changeToken(TokenRecord change) {
+    if (change.version() < base.tokens().findRevocationVersion()) {
+      return;
+    }
     TokenTable changed = tokens.applyChange(change, version);
     isChanged |= !changed.equals(tokens);
     tokens = changed;

@@ -56,7 +56,7 @@ public final class MetadataService {
     this.store = store;
     published = stored;
     latest = stored;
-    authenticator.updateTokens(stored.tokens());
+    authenticator.updateTokens(stored.tokens(), stored.version());
     nextPullNanos = context.getNanos();
     context.messenger().register(METADATA_REQUEST, this::onRequest);
     context.messenger().register(METADATA_DELTA, this::onDelta);
@@ -95,7 +95,7 @@ public final class MetadataService {
     if (metadata.version() > latest.version()) {
       latest = metadata;
       // A revocation must not wait for the disk, which may have stalled.
-      authenticator.updateTokens(metadata.tokens());
+      authenticator.updateTokens(metadata.tokens(), metadata.version());
       saveLatest();
     }
   }

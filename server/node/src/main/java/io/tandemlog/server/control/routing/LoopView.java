@@ -5,6 +5,7 @@ import io.tandemlog.server.kernel.ClusterTime;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.RetentionPolicy;
+import io.tandemlog.server.kernel.security.TokenVersions;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -34,6 +35,7 @@ public final class LoopView implements ClusterView {
   private final Int2LongOpenHashMap leadableSinceNanos = new Int2LongOpenHashMap();
   private final NodeDelays delays;
   private final ClusterTime time;
+  private final TokenVersions tokenVersions;
   private ClusterMetadata metadata;
   private List<String> gatewayAddresses = List.of();
   private int assignmentCount;
@@ -49,11 +51,13 @@ public final class LoopView implements ClusterView {
       int localNodeId,
       ClusterMetadata metadata,
       ClusterTime time,
+      TokenVersions tokenVersions,
       IntConsumer misrouteHandler) {
     this.loop = loop;
     this.localNodeId = localNodeId;
     this.metadata = metadata;
     this.time = time;
+    this.tokenVersions = tokenVersions;
     this.misrouteHandler = misrouteHandler;
     delays = new NodeDelays(localNodeId);
     leaders = new int[metadata.placements().size()];
@@ -123,6 +127,11 @@ public final class LoopView implements ClusterView {
   @Override
   public boolean isAcceptingWrites() {
     return isAcceptingWrites;
+  }
+
+  @Override
+  public boolean isTokenVersionOutdated(long tokenVersion) {
+    return tokenVersions.isOutdated(tokenVersion);
   }
 
   @Override

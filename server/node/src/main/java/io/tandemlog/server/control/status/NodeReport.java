@@ -14,12 +14,14 @@ import java.util.TreeMap;
 /**
  * One node's answer to a status request.
  *
+ * @param storedMetadataVersion the version that the node would have after a crash
  * @param isServing whether the node had opened its replicas before it listed them
  * @param unroutedCount the groups for which the node knows no leader
  * @param disk {@code ok}, {@code nearly_full} or {@code stalled}
  */
 public record NodeReport(
     long metadataVersion,
+    long storedMetadataVersion,
     boolean isAcceptingWrites,
     int unroutedCount,
     String disk,
@@ -55,6 +57,7 @@ public record NodeReport(
     }
     return new NodeReport(
         Wire.readVarint(input),
+        Wire.readVarint(input),
         input.readBoolean(),
         Wire.readVarintAsInt(input),
         Wire.readString(input),
@@ -78,6 +81,7 @@ public record NodeReport(
           Wire.writeVarint(output, count);
         });
     Wire.writeVarint(output, metadataVersion);
+    Wire.writeVarint(output, storedMetadataVersion);
     output.writeBoolean(isAcceptingWrites);
     Wire.writeVarint(output, unroutedCount);
     Wire.writeString(output, disk);

@@ -155,7 +155,8 @@ public final class StatusCollector {
       isEvaluating = true;
       current.answerCallers(
           context.loop(),
-          metadata.getMetadata(),
+          // Commands must work while this node's disk is stalled.
+          metadata.getLatestMetadata(),
           () -> {
             isEvaluating = false;
             startRound();

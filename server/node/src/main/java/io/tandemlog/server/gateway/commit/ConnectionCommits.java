@@ -98,6 +98,7 @@ public final class ConnectionCommits {
     try {
       frame.parseBody(clientId, sequence, body, access);
       int[] partitions = frame.listPartitions();
+      InvalidRequestException.throwIfRefusingWrites(context.cluster());
       InvalidRequestException.throwIfPresent(findRefusal(partitions, chargedBytes));
       if (isFarAhead(frame.getSubmitMicros())) {
         checkClusterTimeConfirmed();
@@ -220,11 +221,7 @@ public final class ConnectionCommits {
 
   private @Nullable ErrorDetail findRefusal(int[] partitions, int chargedBytes) {
     ClusterView cluster = context.cluster();
-    if (!cluster.isAcceptingWrites()) {
-      String message =
-          "node " + cluster.getLocalNodeId() + " is cut off from the cluster or stopping";
-      return new ErrorDetail(ErrorCode.UNAVAILABLE, message, "", "", -1);
-    }
+
     for (int partitionId : partitions) {
       if (!hasLeader(partitionId)) {
         awaitedPartitions.set(partitionId);
@@ -277,8 +274,8 @@ public final class ConnectionCommits {
     for (int partitionId : partitions) {
       int nodeId = context.cluster().getLeader(partitionId);
       ByteBuf message = messenger.begin(nodeId, partitionId, CommitProtocol.PREPARE);
-      frame.writePrepare(
-          message.writeByte(context.loop().getIndex()), partitionId, survivesFailure);
+      Wire.writeVarint(message.writeByte(context.loop().getIndex()), access.getTokenVersion());
+      frame.writePrepare(message, partitionId, survivesFailure);
       messenger.end();
       touchedPartitions.set(partitionId);
     }

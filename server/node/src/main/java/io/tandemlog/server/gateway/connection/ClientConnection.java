@@ -66,6 +66,7 @@ final class ClientConnection implements ConnectionHandler {
         new ClientOutput(
             gateway.loop,
             connection,
+            access,
             gateway.coalescer,
             gateway.outputMonitor,
             () -> evict("output_stalled"));
@@ -106,7 +107,11 @@ final class ClientConnection implements ConnectionHandler {
     receivedBytes += body.readableBytes();
     sendWelcome();
     input.releaseFrame();
-    usesStreams |= frameType == FrameType.FOLLOW_OPEN || frameType == FrameType.STAT;
+    usesStreams |=
+        frameType == FrameType.FOLLOW_OPEN
+            || frameType == FrameType.STAT
+            || frameType == FrameType.TRIM
+            || frameType == FrameType.DELETE;
     if (access.isRevoked()) {
       closeWithError(Access.REVOKED);
     } else if (output.isHardLimitExceeded()) {
@@ -229,8 +234,7 @@ final class ClientConnection implements ConnectionHandler {
   }
 
   void closeWithError(ErrorDetail error) {
-    error.write(output.beginFrame(FrameType.CONNECTION_ERROR));
-    output.endFrame();
+    output.sendConnectionError(error);
     close();
   }
 

@@ -3,14 +3,22 @@ package io.tandemlog.server.gateway.output;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.EventLoop;
 import io.tandemlog.server.kernel.Budget;
+import io.tandemlog.server.kernel.security.Access;
 import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Collects the frames for one client, and writes them at most once per loop iteration. */
+/**
+ * Collects the frames for one client, and writes them at most once per loop iteration. It writes
+ * none while the client's token {@link Access#mayBeRevoked may be revoked}, because they could hold
+ * records that were committed after the revocation.
+ */
 public final class ClientOutput {
   /** The most record bytes that one iteration adds. Further follows catch up later. */
   private static final int MAX_BATCH_BYTES = 4 << 20;
@@ -30,7 +38,10 @@ public final class ClientOutput {
   /** About the most that the kernels of both sides accept for a client that never reads. */
   private static final int KERNEL_BUFFER_BYTES = 1 << 20;
 
+  private static final long TOKEN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
   private final EventLoop loop;
+  private final Access access;
   private final Connection connection;
   private final Runnable flushTask = this::flush;
   private final Coalescer coalescer;
@@ -56,6 +67,7 @@ public final class ClientOutput {
   private boolean isReadingSuspended;
   private boolean isHeld;
   private boolean isFlushDeferred;
+  private boolean isTokenPollScheduled;
 
   /** A buffer stays allocated in whole until the byte before {@code endPosition} is sent. */
   private record UnsentBuffer(long endPosition, int capacity) {}
@@ -64,6 +76,7 @@ public final class ClientOutput {
   public ClientOutput(
       EventLoop loop,
       Connection connection,
+      Access access,
       Coalescer coalescer,
       OutputMonitor monitor,
       Runnable evictionHandler) {
@@ -72,6 +85,7 @@ public final class ClientOutput {
     this.evictionHandler = evictionHandler;
     this.coalescer = coalescer;
     this.loop = loop;
+    this.access = access;
     this.connection = connection;
   }
 
@@ -154,10 +168,45 @@ public final class ClientOutput {
 
   public void flush() {
     isFlushDeferred = false;
-    ByteBuf output = buffer;
-    if (output == null) {
+    if (buffer == null) {
       return;
     }
+    if (!access.mayBeRevoked()) {
+      writeBuffer();
+    } else if (isClosed) {
+      discardBuffer();
+    } else if (!isTokenPollScheduled) {
+      isTokenPollScheduled = true;
+      loop.schedule(
+          TOKEN_POLL_NANOS,
+          () -> {
+            isTokenPollScheduled = false;
+            requestFlush();
+          });
+    }
+  }
+
+  /** Writes the connection's last frame, even if the frames before it must be discarded. */
+  public void sendConnectionError(ErrorDetail error) {
+    if (access.mayBeRevoked()) {
+      discardBuffer();
+    }
+    error.write(beginFrame(FrameType.CONNECTION_ERROR));
+    endFrame();
+    writeBuffer();
+  }
+
+  private void discardBuffer() {
+    if (buffer != null) {
+      buffer.release();
+      buffer = null;
+      addHeldBytes(-chargedBufferBytes);
+      chargedBufferBytes = 0;
+    }
+  }
+
+  private void writeBuffer() {
+    ByteBuf output = requireNonNull(buffer);
     buffer = null;
     int size = output.readableBytes();
     sizeHint = Math.min(256 << 10, Math.max(size, sizeHint - sizeHint / 16));

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Names;
+import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.kernel.security.Right;
 import io.tandemlog.server.messages.StreamName;
@@ -52,6 +53,16 @@ public final class InvalidRequestException extends Exception {
     StreamName name = readStreamName(body);
     throwIfPresent(access.checkStream(right, name.getBytes()));
     return name;
+  }
+
+  /** Refuses a commit, a trim or a delete at a gateway that accepts no writes. */
+  public static void throwIfRefusingWrites(ClusterView cluster) throws InvalidRequestException {
+    if (!cluster.isAcceptingWrites()) {
+      String message =
+          "node " + cluster.getLocalNodeId() + " is cut off from the cluster or stopping";
+      throw new InvalidRequestException(
+          new ErrorDetail(ErrorCode.UNAVAILABLE, message, "", "", -1));
+    }
   }
 
   public ErrorDetail getError() {

@@ -19,7 +19,7 @@ import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.kernel.security.Right;
-import io.tandemlog.server.messages.StreamMessages;
+import io.tandemlog.server.messages.StreamMessages.Delete;
 import io.tandemlog.server.messages.StreamMessages.Stat;
 import io.tandemlog.server.messages.StreamMessages.Trim;
 import io.tandemlog.server.messages.StreamName;
@@ -193,10 +193,11 @@ public final class ConnectionRequests {
         if (offset < 0) {
           throw new InvalidRequestException("the offset to trim to is negative: " + offset);
         }
+        InvalidRequestException.throwIfRefusingWrites(services.context().cluster());
         request.sendPartitionRequest(
             services.getPartition(name),
             Trim.TYPE,
-            () -> new Trim(name, offset),
+            () -> new Trim(name, offset, access.getTokenVersion()),
             result -> relayState(request, name, result));
       }
       default -> throw new MalformedFrameException("unknown frame type " + frameType);
@@ -207,7 +208,8 @@ public final class ConnectionRequests {
    * The gateway checks that the stream exists, which it then does for ever. If the leader checked,
    * a delayed copy of a refused DELETE could delete a stream that was created after the refusal.
    */
-  private void deleteStream(ClientRequest request, StreamName name) {
+  private void deleteStream(ClientRequest request, StreamName name) throws InvalidRequestException {
+    InvalidRequestException.throwIfRefusingWrites(getServices().context().cluster());
     int partitionId = getServices().getPartition(name);
     request.sendPartitionRequest(
         partitionId,
@@ -220,8 +222,8 @@ public final class ConnectionRequests {
           } else {
             request.sendPartitionRequest(
                 partitionId,
-                StreamMessages.DELETE,
-                () -> name,
+                Delete.TYPE,
+                () -> new Delete(name, access.getTokenVersion()),
                 result -> relayState(request, name, result));
           }
         });
@@ -243,6 +245,11 @@ public final class ConnectionRequests {
         command,
         argumentsJson,
         new AdminService.Reply() {
+          @Override
+          public Access getAccess() {
+            return access;
+          }
+
           @Override
           public void succeed(String resultJson) {
             loop.execute(() -> request.answerCommand(resultJson, /* mustRepeat= */ false));

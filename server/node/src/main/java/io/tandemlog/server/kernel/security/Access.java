@@ -32,6 +32,7 @@ public final class Access {
 
   private final boolean isNode;
   private final @Nullable TokenRecord token;
+  private final @Nullable TokenVersions versions;
 
   /** By right: ascending, and none starts with another. */
   private final Map<Right, byte[][]> prefixes = new EnumMap<>(Right.class);
@@ -43,10 +44,12 @@ public final class Access {
   private Access(boolean isNode) {
     this.isNode = isNode;
     token = null;
+    versions = null;
     indexGrants(List.of(new Grant(EnumSet.allOf(Right.class), "")));
   }
 
-  Access(TokenRecord token) {
+  Access(TokenRecord token, TokenVersions versions) {
+    this.versions = versions;
     isNode = false;
     this.token = token;
     isRevoked = token.isRevoked();
@@ -60,6 +63,25 @@ public final class Access {
 
   public boolean isRevoked() {
     return isRevoked;
+  }
+
+  public boolean isToken() {
+    return token != null;
+  }
+
+  /** Returns the version of the tokens that authorize a request now, for its executor to check. */
+  public long getTokenVersion() {
+    if (versions == null) {
+      return TokenVersions.IRREVOCABLE;
+    }
+    // Read before isRevoked, which an update sets first.
+    long loadedVersion = versions.getLoadedVersion();
+    return isRevoked ? TokenVersions.REVOKED : loadedVersion;
+  }
+
+  /** Returns whether the token is revoked, or this node has not loaded a known revocation yet. */
+  public boolean mayBeRevoked() {
+    return versions != null && (isRevoked || versions.isOutdated(getTokenVersion()));
   }
 
   /** Returns whether the holder has {@code right}, one that applies to the whole cluster. */

@@ -1,17 +1,43 @@
 package io.tandemlog.server.kernel.security;
 
+import static java.util.Objects.requireNonNull;
+
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Accepts the cluster's tokens, in addition to what the node's own settings accept. */
 public final class TokenAuthenticator implements Authenticator {
+  private static final ErrorDetail NO_TOKENS =
+      ErrorDetail.of(
+          ErrorCode.NOT_INITIALIZED,
+          "the node is starting or belongs to no cluster, so it knows no token yet");
+  private static final ErrorDetail UNCONFIRMED_TOKENS =
+      ErrorDetail.of(
+          ErrorCode.UNAVAILABLE,
+          "the node does not know this token, and the controller has not confirmed that the node"
+              + " has the latest tokens");
+
   private final Authenticator configured;
+  private final TokenVersions versions = new TokenVersions();
+  private volatile @Nullable FreshnessCheck freshnessCheck;
 
   /** Null until the node has the metadata. A published map is never changed. */
   private volatile @Nullable Map<String, Access> accessByHash;
 
   private TokenTable table = TokenTable.EMPTY;
+
+  /** Compares this node's tokens with the controller's. */
+  public interface FreshnessCheck {
+    /**
+     * Passes true to {@code consumer} only if this node then has every token that was created
+     * before this call. May be called on any thread.
+     */
+    void checkFreshness(Consumer<Boolean> consumer);
+  }
 
   public TokenAuthenticator(Authenticator configured) {
     this.configured = configured;
@@ -26,8 +52,31 @@ public final class TokenAuthenticator implements Authenticator {
   }
 
   @Override
-  public boolean isAwaitingTokens(String credential) {
-    return accessByHash == null && credential.startsWith(Tokens.PREFIX);
+  public void resolveRefusal(String credential, Consumer<ErrorDetail> consumer) {
+    FreshnessCheck check = freshnessCheck;
+    if (!credential.startsWith(Tokens.PREFIX)) {
+      consumer.accept(WRONG_CREDENTIAL);
+    } else if (check == null) {
+      consumer.accept(NO_TOKENS);
+    } else {
+      String hash = Tokens.hashToken(credential);
+      check.checkFreshness(
+          isFresh ->
+              consumer.accept(
+                  isFresh && !requireNonNull(accessByHash).containsKey(hash)
+                      ? WRONG_CREDENTIAL
+                      : UNCONFIRMED_TOKENS));
+    }
+  }
+
+  @Override
+  public TokenVersions getTokenVersions() {
+    return versions;
+  }
+
+  /** Called after the first {@link #updateTokens}. */
+  public void setFreshnessCheck(FreshnessCheck check) {
+    freshnessCheck = check;
   }
 
   @Override
@@ -41,7 +90,13 @@ public final class TokenAuthenticator implements Authenticator {
   }
 
   /** Adopts {@code newTable}, and revokes each access that it lacks. Called on loop 0. */
-  public void updateTokens(TokenTable newTable) {
+  public void updateTokens(TokenTable newTable, long metadataVersion) {
+    replaceTable(newTable);
+    versions.setLoadedVersion(metadataVersion);
+    versions.raiseRevocationVersion(newTable.findRevocationVersion());
+  }
+
+  private void replaceTable(TokenTable newTable) {
     Map<String, Access> previous = accessByHash;
     if (previous != null && newTable.equals(table)) {
       return;
@@ -51,7 +106,8 @@ public final class TokenAuthenticator implements Authenticator {
     Map<String, Access> current = new HashMap<>();
     for (TokenRecord record : newTable.records().values()) {
       Access kept = record.isRevoked() ? null : obsolete.remove(record.hash());
-      current.put(record.hash(), kept != null && !kept.isRevoked() ? kept : new Access(record));
+      current.put(
+          record.hash(), kept != null && !kept.isRevoked() ? kept : new Access(record, versions));
     }
     obsolete.values().forEach(Access::revoke);
     accessByHash = current;

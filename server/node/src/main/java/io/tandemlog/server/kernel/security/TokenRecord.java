@@ -10,7 +10,8 @@ import java.util.List;
 /**
  * What the cluster stores about a token.
  *
- * @param version the metadata version that last changed it
+ * @param version the metadata version that last changed it; in a requested change, the version
+ *     under which it was planned and authorized
  * @param hash the result of {@link Tokens#hashToken}
  * @param maxConnectionCount the limit on its connections to one node, or 0 for the node's own
  * @param maxFollowCount the limit on its follows on one node
@@ -62,7 +63,7 @@ public record TokenRecord(
     return withVersion(0).equals(other.withVersion(0));
   }
 
-  TokenRecord withVersion(long newVersion) {
+  public TokenRecord withVersion(long newVersion) {
     return new TokenRecord(
         name, newVersion, hash, isRevoked, grants, maxConnectionCount, maxFollowCount);
   }

@@ -24,6 +24,31 @@ public record TokenTable(long prunedVersion, SortedMap<String, TokenRecord> reco
 
   private static final int KEPT_REVOKED_COUNT = 1024;
 
+  /** With the hash, names a revoked record whose name was used again. No token's name has it. */
+  private static final String REPLACED_PREFIX = "#";
+
+  /** Returns the metadata version of the latest revocation, or 0. */
+  public long findRevocationVersion() {
+    return records.values().stream()
+        .filter(TokenRecord::isRevoked)
+        .mapToLong(TokenRecord::version)
+        .max()
+        .orElse(0);
+  }
+
+  /** Returns a version that changes whenever a token with {@code name} is created or revoked. */
+  public long getNameVersion(String name) {
+    TokenRecord record = records.get(name);
+    return record == null ? prunedVersion : record.version();
+  }
+
+  /** Returns the latest record of each name. */
+  public List<TokenRecord> listNamedRecords() {
+    return records.values().stream()
+        .filter(record -> !record.name().startsWith(REPLACED_PREFIX))
+        .toList();
+  }
+
   /** Returns why {@code change}, a new or a revoked token, cannot be applied, or null. */
   public @Nullable String findConflict(TokenRecord change) {
     TokenRecord current = records.get(change.name());
@@ -53,7 +78,12 @@ public record TokenTable(long prunedVersion, SortedMap<String, TokenRecord> reco
       return this;
     }
     SortedMap<String, TokenRecord> newRecords = new TreeMap<>(records);
-    newRecords.put(change.name(), change.withVersion(version));
+    TokenRecord replaced = newRecords.put(change.name(), change.withVersion(version));
+    if (replaced != null && replaced.isRevoked()) {
+      // The new version puts the record into the delta.
+      String name = REPLACED_PREFIX + replaced.hash();
+      newRecords.put(name, new TokenRecord(name, version, replaced.hash(), true, List.of(), 0, 0));
+    }
     List<TokenRecord> revoked =
         newRecords.values().stream().filter(TokenRecord::isRevoked).toList();
     if (revoked.size() <= 2 * KEPT_REVOKED_COUNT) {

@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
  * the fields itself, after the decoder has checked that all are there.
  */
 public final class CommitProtocol {
-  /** To a partition: {@code reply_loop:u8 seen_timestamp:i64 prepare:bytes payload}. */
+  /**
+   * To a partition: {@code reply_loop:u8 token_version seen_timestamp:i64 prepare:bytes payload}.
+   */
   public static final MessageType<PrepareView> PREPARE =
       MessageType.ofView(
           MessageId.PREPARE, Lane.COMMIT, () -> new PrepareView()::read, PrepareView::write);
@@ -54,6 +56,7 @@ public final class CommitProtocol {
 
     private final transient StreamWrite write = new StreamWrite();
     private int replyLoopIndex;
+    private long tokenVersion;
     private long seenTimestamp;
     private @Nullable Prepare prepare;
     private ByteBuf payload = Unpooled.EMPTY_BUFFER;
@@ -62,6 +65,11 @@ public final class CommitProtocol {
 
     public int getReplyLoopIndex() {
       return replyLoopIndex;
+    }
+
+    /** Returns the version of the tokens under which the gateway authorized the transaction. */
+    public long getTokenVersion() {
+      return tokenVersion;
     }
 
     public long getSeenTimestamp() {
@@ -78,6 +86,7 @@ public final class CommitProtocol {
 
     private PrepareView read(ByteBuf input) {
       replyLoopIndex = MessageTargets.readLoopIndex(input);
+      tokenVersion = Wire.readVarint(input);
       seenTimestamp = input.readLong();
       ArrayReader reader = new ArrayReader(Wire.readBytes(input), 0);
       prepare = new Prepare(reader);
@@ -96,7 +105,8 @@ public final class CommitProtocol {
     }
 
     private void write(ByteBuf output) {
-      output.writeByte(replyLoopIndex).writeLong(seenTimestamp);
+      Wire.writeVarint(output.writeByte(replyLoopIndex), tokenVersion);
+      output.writeLong(seenTimestamp);
       Wire.writeBytes(output, getPrepare().getEncoded());
       output.writeBytes(payload);
     }

@@ -113,9 +113,9 @@ final class Admission {
   /**
    * Executes the attempt's PREPARE, now or later. {@code payload} is valid only during the call.
    */
-  void admit(Attempt attempt, long seenTimestamp, ByteBuf payload) {
+  void admit(Attempt attempt, long seenTimestamp, long tokenVersion, ByteBuf payload) {
     Candidate candidate = new Candidate(attempt, seenTimestamp, payload);
-    ErrorDetail refusal = findRefusal(seenTimestamp);
+    ErrorDetail refusal = findRefusal(seenTimestamp, tokenVersion);
     if (refusal != null) {
       overlay.countEvent("commit.refused_by_leader." + refusal.code());
       driver.logFence(attempt, new AbortReason.Refusal(refusal));
@@ -173,10 +173,11 @@ final class Admission {
     }
   }
 
-  private @Nullable ErrorDetail findRefusal(long seenTimestamp) {
+  private @Nullable ErrorDetail findRefusal(long seenTimestamp, long tokenVersion) {
     ClusterView cluster = context.cluster();
-    if (!cluster.isAcceptingWrites()) {
-      return createRefusal(ErrorCode.UNAVAILABLE, "its leader is cut off or stopping");
+    String refusal = cluster.findWriteRefusal(tokenVersion);
+    if (refusal != null) {
+      return createRefusal(ErrorCode.UNAVAILABLE, refusal);
     }
     if (overlay.entries.getQueuedBytes() + heldBytes > overlay.settings.maxQueuedBytes()) {
       return createRefusal(ErrorCode.OVERLOADED, "its leader's queue is full");

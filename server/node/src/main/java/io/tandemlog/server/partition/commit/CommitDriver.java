@@ -134,13 +134,16 @@ public final class CommitDriver {
       int gatewayLoopIndex,
       Prepare prepare,
       long seenTimestamp,
+      long tokenVersion,
       ByteBuf payload) {
     if (!archiver.isHistoryInMemory(prepare.clientId)) {
       ByteBuf copy = Unpooled.copiedBuffer(payload);
       archiver.deferMessage(
           prepare.clientId,
           prepare.getEncoded().length + prepare.payloadBytes,
-          () -> onPrepare(gatewayNodeId, gatewayLoopIndex, prepare, seenTimestamp, copy));
+          () ->
+              onPrepare(
+                  gatewayNodeId, gatewayLoopIndex, prepare, seenTimestamp, tokenVersion, copy));
       return;
     }
     TransactionId id = new TransactionId(prepare.clientId, prepare.sequence);
@@ -155,7 +158,7 @@ public final class CommitDriver {
       overlay.timeouts.cancelDeadline(attempt);
       overlay.setPrepare(attempt, prepare);
       attempt.runListeners();
-      admission.admit(attempt, seenTimestamp, payload);
+      admission.admit(attempt, seenTimestamp, tokenVersion, payload);
       resolver.scheduleTick();
     }
   }
@@ -181,11 +184,12 @@ public final class CommitDriver {
 
   /** Refuses new writes to the stream, retryably, until {@link #finishDeletion}. */
   public void startDeletion(StreamName name) {
-    admission.conditions.deletingStreams.add(name);
+    admission.conditions.deletingStreams.merge(name, 1, Integer::sum);
   }
 
   public void finishDeletion(StreamName name) {
-    admission.conditions.deletingStreams.remove(name);
+    admission.conditions.deletingStreams.computeIfPresent(
+        name, (_, count) -> count > 1 ? count - 1 : null);
   }
 
   /** Runs {@code callback} once the applied rows have all that any leader has published so far. */

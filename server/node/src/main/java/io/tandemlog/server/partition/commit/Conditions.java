@@ -9,8 +9,10 @@ import io.tandemlog.server.messages.operation.WriteConditions;
 import io.tandemlog.server.partition.state.PendingWrite;
 import io.tandemlog.server.partition.state.Stream;
 import io.tandemlog.server.partition.state.StreamOverlay;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +30,8 @@ final class Conditions {
 
   private static final String OFFSET_CONDITION = "expected_offset";
 
-  /** The streams whose delete waits for their pending writes, or for its row to commit. */
-  final Set<StreamName> deletingStreams = new HashSet<>();
+  /** By stream, the number of deletes that wait for pending writes, or for their row to commit. */
+  final Map<StreamName, Integer> deletingStreams = new HashMap<>();
 
   /**
    * When a set of each cursor last clashed with a check, oldest first. Until that expires, plain
@@ -118,7 +120,7 @@ final class Conditions {
       String problem = "has " + overlay.getPendingCount() + " unpublished transactions";
       return createError(ErrorCode.OVERLOADED, stream, problem, "", overlay.getPendingCount());
     }
-    if (!deletingStreams.isEmpty() && deletingStreams.contains(stream)) {
+    if (!deletingStreams.isEmpty() && deletingStreams.containsKey(stream)) {
       return createError(ErrorCode.ABORTED, stream, "is being deleted", "", 0);
     }
     if (write.recordCount > 0 && overlay.hasOpenOffsetCheck()) {

@@ -6,6 +6,7 @@ import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.messages.RequestResponder;
+import io.tandemlog.server.messages.StreamMessages.Delete;
 import io.tandemlog.server.messages.StreamMessages.Stat;
 import io.tandemlog.server.messages.StreamMessages.StatAt;
 import io.tandemlog.server.messages.StreamMessages.StatResult;
@@ -102,6 +103,9 @@ public final class StreamRequests {
                     name, offset, stream.getNextOffset()));
             return;
           }
+          if (refuseIfWriteForbidden(responder, request.tokenVersion())) {
+            return;
+          }
           Rows.writeTrim(entries.addRow(), name, offset);
           entries.commitRows(
               () -> barriers.whenLoaded(name, trimmed -> sendState(responder, trimmed)));
@@ -109,11 +113,16 @@ public final class StreamRequests {
   }
 
   /** Logs the delete after the stream's last publication, so a deleted stream never changes. */
-  public void onDelete(RequestResponder<StreamState> responder, StreamName name) {
+  public void onDelete(RequestResponder<StreamState> responder, Delete request) {
+    StreamName name = request.name();
     commits.startDeletion(name);
     barriers.awaitPending(
         name,
         _ -> {
+          if (refuseIfWriteForbidden(responder, request.tokenVersion())) {
+            commits.finishDeletion(name);
+            return;
+          }
           Rows.writeDelete(entries.addRow(), name);
           entries.commitRows(
               () -> {
@@ -121,6 +130,14 @@ public final class StreamRequests {
                 barriers.whenLoaded(name, deleted -> sendState(responder, deleted));
               });
         });
+  }
+
+  private boolean refuseIfWriteForbidden(RequestResponder<?> responder, long tokenVersion) {
+    String refusal = context.cluster().findWriteRefusal(tokenVersion);
+    if (refusal != null) {
+      responder.sendError(ErrorCode.UNAVAILABLE, refusal);
+    }
+    return refusal != null;
   }
 
   private void readLinearizably(

@@ -47,7 +47,9 @@ public final class RetentionEnforcer {
   }
 
   public void onPermit(RetentionMessages.Permit permit) {
-    if (currentEpoch != null && currentEpoch.id == permit.epoch()) {
+    if (currentEpoch != null
+        && currentEpoch.id == permit.epoch()
+        && context.cluster().isAcceptingWrites()) {
       currentEpoch.startPasses(permit.sizeCutoffs());
     }
   }
@@ -165,6 +167,11 @@ public final class RetentionEnforcer {
     private void appendTrims(RetentionPass pass, RetentionPass.Page page) {
       if (page.getTrimCount() == 0) {
         runNextPage();
+        return;
+      }
+      if (!context.cluster().isAcceptingWrites()) {
+        // The pass counts the page as trimmed, so a later epoch must select it again.
+        close();
         return;
       }
       context.counters().increment("retention.trimmed");

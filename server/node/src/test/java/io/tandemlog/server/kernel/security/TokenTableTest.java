@@ -32,7 +32,7 @@ class TokenTableTest {
   void nodeThatMissedAPrunedRevocationStillLosesTheToken() {
     TokenTable stale = TokenTable.EMPTY.applyChange(createRecord("lost"), 1);
     TokenAuthenticator authenticator = new TokenAuthenticator(new SharedSecret("s", true));
-    authenticator.updateTokens(stale);
+    authenticator.updateTokens(stale, 1);
     Access access = requireNonNull(authenticator.authenticate("lost", false));
 
     TokenTable table = stale.applyChange(createRecord("lost").toRevoked(), 2);
@@ -43,7 +43,7 @@ class TokenTableTest {
     ByteBuf delta = Unpooled.buffer();
     table.writeDelta(delta, 1);
     TokenTable updated = stale.applyDelta(delta);
-    authenticator.updateTokens(updated);
+    authenticator.updateTokens(updated, updated.prunedVersion());
 
     assertThat(updated).isEqualTo(table);
     assertThat(access.isRevoked()).isTrue();

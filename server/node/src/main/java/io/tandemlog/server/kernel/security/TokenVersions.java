@@ -1,0 +1,41 @@
+package io.tandemlog.server.kernel.security;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The metadata version of a node's tokens, and that of the latest revocation that it has heard of.
+ * Sessions carry the second ahead of every message, so whatever follows from a revocation reaches a
+ * node only after its version. Thread-safe. See {@code docs/security.md}.
+ */
+public final class TokenVersions {
+  /** The token version of a request whose credential is no token, and cannot be revoked. */
+  public static final long IRREVOCABLE = 0;
+
+  /** The token version of a request whose token is revoked. Every revocation has a higher one. */
+  static final long REVOKED = 1;
+
+  private final AtomicLong revocationVersion = new AtomicLong();
+  private volatile long loadedVersion;
+
+  public long getRevocationVersion() {
+    return revocationVersion.get();
+  }
+
+  public void raiseRevocationVersion(long version) {
+    revocationVersion.accumulateAndGet(version, Math::max);
+  }
+
+  /** Returns whether the tokens of {@code tokenVersion} lack a known revocation. */
+  public boolean isOutdated(long tokenVersion) {
+    return tokenVersion != IRREVOCABLE && tokenVersion < revocationVersion.get();
+  }
+
+  long getLoadedVersion() {
+    return loadedVersion;
+  }
+
+  /** Every {@link Access} that {@code version} revokes must be revoked already. */
+  void setLoadedVersion(long version) {
+    loadedVersion = version;
+  }
+}

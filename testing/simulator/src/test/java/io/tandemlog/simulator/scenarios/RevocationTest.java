@@ -1,0 +1,251 @@
+package io.tandemlog.simulator.scenarios;
+
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tandemlog.client.CommitResult;
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.FrameType;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.kernel.security.Tokens;
+import io.tandemlog.simulator.cluster.ClusterSettings;
+import io.tandemlog.simulator.cluster.SimulatedCluster;
+import io.tandemlog.simulator.cluster.SimulatedNode;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a token can do at a node that has missed its creation or its revocation. */
+class RevocationTest {
+  private static final String REVOKE = "{\"name\":\"team\"}";
+
+  private Scenario scenario;
+  private SimulatedCluster cluster;
+  private SimulatedNode staleNode;
+  private SimulatedNode currentNode;
+  private TandemClient operator;
+  private String token;
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "1, true", "2, true", "0, false", "1, false", "2, false"})
+  void revokedTokenChangesNoStream(int nodeIndex, boolean isPause) {
+    startCluster(nodeIndex);
+    String appended = scenario.findStream(currentNode, "appended");
+    String trimmed = scenario.findStream(currentNode, "trimmed");
+    String deleted = scenario.findStream(currentNode, "deleted");
+    scenario.commit(operator, appendToAll("before", appended, trimmed, deleted));
+    RawClient holder = new RawClient(scenario, staleNode, token);
+    revokeDuringFault(isPause);
+
+    holder.sendCommit(RawClient.Commit.of(1, "after", appended));
+    holder.sendTrim(trimmed, 1);
+    holder.sendDelete(deleted);
+    endFault();
+
+    assertThat(scenario.readTexts(appended)).containsExactly("before");
+    assertThat(scenario.readTexts(trimmed)).containsExactly("before");
+    assertThat(cluster.waitFor(operator.stat(deleted)).isDeleted()).isFalse();
+    assertThat(holder.getReceivedFrameTypes()).endsWith(FrameType.CONNECTION_ERROR);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "1, true", "2, true", "0, false", "1, false", "2, false"})
+  void revokedTokenGetsNoLaterRecord(int nodeIndex, boolean isPause) {
+    startCluster(nodeIndex);
+    String stream = scenario.findStream(currentNode, "followed");
+    RawClient holder = new RawClient(scenario, staleNode, token);
+    RawClient otherHolder = new RawClient(scenario, staleNode, createToken("other"));
+    openFollow(holder, stream);
+    openFollow(otherHolder, stream);
+    revokeDuringFault(isPause);
+
+    scenario.commit(operator, appendToAll("after", stream));
+    endFault();
+
+    assertThat(holder.getReceivedFrameTypes()).doesNotContain(FrameType.RECORD);
+    assertThat(otherHolder.getReceivedFrameTypes())
+        .containsOnlyOnce(FrameType.RECORD)
+        .doesNotContain(FrameType.CONNECTION_ERROR);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "1, true", "0, false", "1, false"})
+  void revokedTokenCreatesNoToken(int nodeIndex, boolean isPause) {
+    startCluster(nodeIndex);
+    RawClient holder = new RawClient(scenario, staleNode, token);
+    revokeDuringFault(isPause);
+
+    holder.sendAdmin("token.create", formatCreation("successor", "tdm_successor"));
+    endFault();
+
+    assertThat(runCommand("token.list", "{}")).doesNotContain("successor");
+  }
+
+  @Test
+  void tokenCannotRecoverAnIsolatedNode() {
+    startCluster(0);
+    RawClient holder = new RawClient(scenario, staleNode, token);
+    revokeDuringFault(false);
+    List<String> lostIds =
+        scenario.listOtherNodes(staleNode).stream()
+            .map(node -> "\"" + node.readNodeId() + "\"")
+            .toList();
+
+    assertThat(holder.callAdmin("recover", "{\"accept_data_loss\":true,\"lost\":" + lostIds + "}"))
+        .contains("use --secret-file");
+  }
+
+  @Test
+  void revocationWaitsForAPartitionWhoseLeaderMayLackIt() {
+    ClusterSettings settings = ClusterSettings.createDefault(3, 6);
+    startCluster(1, Scenario.changeSettings(settings, 1, settings.storage()));
+    startFault(true);
+
+    assertThat(scenario.awaitError(operator.admin("token.revoke", REVOKE)))
+        .hasMessageContaining("the revocation is committed");
+
+    endFault();
+    assertThat(runCommand("token.revoke", REVOKE)).contains("\"unconfirmed_nodes\":[]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void lateCreationDoesNotUndoARevocation(boolean hadTakenEffect) {
+    startCluster(0);
+    runCommand("token.revoke", REVOKE);
+    createToken("team");
+    runCommand("token.revoke", REVOKE);
+
+    new RawClient(scenario, staleNode)
+        .callAdmin("token.create", formatCreation("team", hadTakenEffect ? token : "tdm_lost"));
+    scenario.runFor(SECOND);
+
+    assertThat(runCommand("token.list", "{}"))
+        .isEqualTo("{\"tokens\":[{\"name\":\"team\",\"revoked\":true}]}");
+  }
+
+  @Test
+  void gatewayWithAStalledDiskRevokes() {
+    startCluster(0);
+    TandemClient client = scenario.connectClient(staleNode);
+    staleNode.getDisk().setHung(true);
+
+    assertThat(cluster.waitFor(client.admin("token.revoke", REVOKE))).contains("\"revoked\":true");
+  }
+
+  @Test
+  void nodeConfirmsOnlyAStoredRevocation() {
+    startCluster(0);
+    staleNode.getDisk().setHung(true);
+
+    assertThat(runCommand("token.revoke", REVOKE))
+        .contains("\"unconfirmed_nodes\":[" + staleNode.readNodeId() + "]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void newTokenIsNotCalledWrong(boolean isPause) {
+    startCluster(0);
+    startFault(isPause);
+    TandemClient client = scenario.addPinnedClient(staleNode, createToken("new"));
+    endFault();
+
+    scenario.commit(client, appendToAll("first", "a"));
+    assertThat(scenario.readTexts("a")).containsExactly("first");
+  }
+
+  @Test
+  void currentNodeCallsAnUnknownTokenWrong() {
+    startCluster(0);
+    long startNanos = scenario.getNanos();
+    TandemClient client = scenario.addPinnedClient(currentNode, "tdm_unknown");
+
+    assertThat(scenario.awaitError(client.whenConnected()).getCode())
+        .isEqualTo(ErrorCode.UNAUTHENTICATED);
+    assertThat(scenario.getNanos() - startNanos).isLessThan(Scenario.STEP_NANOS);
+  }
+
+  @Test
+  void otherTokenCommitsExactlyOnceDuringARevocation() {
+    startCluster(0);
+    TandemClient client = scenario.connectClient(staleNode, createToken("other"));
+    String stream = scenario.findStream(currentNode, "a");
+    revokeDuringFault(true);
+    CompletableFuture<CommitResult> first = client.commit(appendToAll("first", stream).build());
+    CompletableFuture<CommitResult> second = client.commit(appendToAll("second", stream).build());
+    endFault();
+
+    cluster.waitFor(CompletableFuture.allOf(first, second));
+    assertThat(scenario.readTexts(stream)).containsExactly("first", "second");
+  }
+
+  private void startCluster(int staleNodeIndex) {
+    startCluster(staleNodeIndex, ClusterSettings.createDefault(3, 6));
+  }
+
+  private void startCluster(int staleNodeIndex, ClusterSettings settings) {
+    scenario = Scenario.startWithSecret(1, settings);
+    cluster = scenario.cluster;
+    staleNode = cluster.getNode(staleNodeIndex);
+    currentNode = scenario.listOtherNodes(staleNode).getFirst();
+    operator = scenario.connectClient(currentNode);
+    token = createToken("team");
+  }
+
+  private void startFault(boolean isPause) {
+    if (isPause) {
+      staleNode.getProcess().pause();
+    } else {
+      cluster.partition(List.of(staleNode));
+    }
+    scenario.runFor(SECOND);
+  }
+
+  private void revokeDuringFault(boolean isPause) {
+    startFault(isPause);
+    assertThat(runCommand("token.revoke", REVOKE))
+        .contains("\"unconfirmed_nodes\":[" + staleNode.readNodeId() + "]");
+  }
+
+  /** Lets the clients' frames reach the stale node first. */
+  private void endFault() {
+    scenario.runFor(Scenario.STEP_NANOS);
+    staleNode.getProcess().resume();
+    scenario.network.heal();
+    scenario.runFor(10 * SECOND);
+  }
+
+  private void openFollow(RawClient client, String stream) {
+    client.sendFrame(FrameType.DELIVERY_CREDIT, output -> Wire.writeVarint(output, 1 << 20));
+    client.sendFrame(
+        FrameType.FOLLOW_OPEN,
+        output -> {
+          Wire.writeString(output.writeByte(1), stream);
+          // No flag, offset 0, no cursor, and credit for 100 records and bytes.
+          output.writeBytes(new byte[] {0, 0, 0, 0, 100, 100});
+        });
+    cluster.waitUntil(
+        "a caught-up follow",
+        () -> client.getReceivedFrameTypes().contains(FrameType.FOLLOW_CAUGHT_UP));
+  }
+
+  private String createToken(String name) {
+    String created = Tokens.PREFIX + scenario.getNanos();
+    runCommand("token.create", formatCreation(name, created));
+    return created;
+  }
+
+  private static String formatCreation(String name, String token) {
+    return "{\"name\":\"%s\",\"sha256\":\"%s\",\"grants\":[\"admin\",\"append,read,sender,manage:\"]}"
+        .formatted(name, Tokens.hashToken(token));
+  }
+
+  private String runCommand(String command, String arguments) {
+    return cluster.waitFor(operator.admin(command, arguments));
+  }
+}
