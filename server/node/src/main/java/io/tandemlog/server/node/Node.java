@@ -242,7 +242,8 @@ public final class Node {
   private Runnable recoverDisk(long newDiskId) {
     try {
       RecoveredDisk disk =
-          RecoveredDisk.recoverDisk(storage, loops.size(), settings.replication(), newDiskId);
+          RecoveredDisk.recoverDisk(storage, loops.size(), settings.replication(), newDiskId)
+              .bindToAddress(storage, settings.advertisedAddress(), newDiskId);
       return () -> onRecovered(disk, _ -> {});
     } catch (CorruptionException e) {
       return () -> {
@@ -287,7 +288,8 @@ public final class Node {
             (assignedId, metadata, incarnationId, onDurable) ->
                 runStartStep(
                     () -> {
-                      StoredIncarnation.ofNewMember(incarnationId, settings.advertisedAddress())
+                      StoredIncarnation.ofNewMember(
+                              incarnationId, settings.advertisedAddress(), settings.joinAddresses())
                           .writeTo(storage.getStore());
                       return disk.storeMembership(storage, assignedId, metadata);
                     },

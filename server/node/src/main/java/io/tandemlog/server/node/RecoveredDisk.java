@@ -2,6 +2,7 @@ package io.tandemlog.server.node;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tandemlog.server.control.bootstrap.StoredIncarnation;
 import io.tandemlog.server.control.disk.DiskIdentity;
 import io.tandemlog.server.control.disk.StoredMembership;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
@@ -10,12 +11,14 @@ import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.replication.Continuity;
 import io.tandemlog.server.replication.ReplicationNode;
 import io.tandemlog.server.replication.ReplicationSettings;
+import io.tandemlog.server.session.PeerRules;
 import io.tandemlog.storage.ContinuityMemory;
 import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.NodeStorage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,6 +64,22 @@ record RecoveredDisk(
         ReplicationNode.recover(storage.getLog(), store, loopCount, settings);
     return new RecoveredDisk(
         identity, replication, isMember ? metadata : null, storedIdentity == null);
+  }
+
+  /**
+   * Gives a disk that belongs to no cluster the id {@code newDiskId}, unless it got its id at
+   * {@code address}. So the clones of such a disk are different disks. Blocks.
+   */
+  RecoveredDisk bindToAddress(NodeStorage storage, String address, long newDiskId) {
+    if (metadata != null
+        || StoredIncarnation.readFrom(storage.getStore()).address().equals(address)) {
+      return this;
+    }
+    DiskIdentity renewed =
+        wasEmpty ? identity : new DiskIdentity(newDiskId, ClusterView.NO_NODE).writeTo(storage);
+    StoredIncarnation.ofNewMember(PeerRules.FIRST_INCARNATION, address, List.of())
+        .writeTo(storage.getStore());
+    return new RecoveredDisk(renewed, replication, null, true);
   }
 
   /** Stores a new membership. The identity is written last, and is the commit point. Blocks. */

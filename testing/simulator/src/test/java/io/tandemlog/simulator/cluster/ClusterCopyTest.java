@@ -5,12 +5,14 @@ import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tandemlog.simulator.runtime.Scheduler;
 import io.tandemlog.simulator.runtime.SimulatedHost;
 import io.tandemlog.storage.memory.MemoryStorage;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -153,6 +155,110 @@ class ClusterCopyTest {
     assertThat(getSummary(original, misdirected)).contains("different copies", "--join");
   }
 
+  /** The original's join list still names the removed node's address, at which the copy runs. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodeOfTheOriginalIgnoresACopyAtARemovedAddress(boolean hasNewAddress) {
+    ControlFixture original = startClusterWithRecords(1, 4);
+    List<SimulatedNode> copies = startCopyAtRemovedAddress(original, 2);
+    SimulatedNode node = original.cluster.getNode(2);
+    if (hasNewAddress) {
+      node = startCopy(original, node, "new", "host0:7400,host1:7400,host2:7400");
+    }
+    node.start();
+    original.runFor(10 * SECOND);
+
+    assertThat(node.getNode().countSessions(false)).isZero();
+    assertThat(getSummary(original, node)).contains("copy of the cluster");
+
+    original.cluster.getNodes().subList(0, 2).forEach(SimulatedNode::start);
+    original.pollCommand(node, "status", "{}", "healthy");
+    assertThat(copies.getFirst().getNode().countSessions(false)).isEqualTo(1);
+  }
+
+  @Test
+  void emptyNodeOfTheOriginalIsRefusedByACopyAtARemovedAddress() {
+    ControlFixture original = startClusterWithRecords(1, 4);
+    original.pollCommand(
+        startCopyAtRemovedAddress(original, 3).getFirst(), "status", "{}", "healthy");
+    SimulatedNode added = original.cluster.addNode();
+    added.start();
+    original.runFor(10 * SECOND);
+    assertThat(added.readNodeId()).isZero();
+
+    original.cluster.getNodes().forEach(SimulatedNode::start);
+
+    original.cluster.waitUntil("the admission", added::isServing);
+    assertHealthyAtOwnAddresses(original);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void backupThatWasTakenNodeByNodeStartsInAnyOrder(int seed) {
+    ControlFixture original = startClusterWithRecords(seed, seed % 2 == 0 ? 3 : 5);
+    List<MemoryStorage> backups = new ArrayList<>();
+    for (SimulatedNode node : original.cluster.getNodes()) {
+      node.kill();
+      backups.add(node.getDisk().getStorage().copy());
+      node.start();
+      original.waitUntilHealthy();
+      original.runFor(3 * SECOND);
+    }
+    ControlFixture copy = stopAndCopy(original, "copy");
+    List<SimulatedNode> nodes = new ArrayList<>(copy.cluster.getNodes());
+    nodes.forEach(node -> node.getDisk().getStorage().restore(backups.removeFirst()));
+    Random random = new Random(seed);
+    Collections.shuffle(nodes, random);
+
+    for (SimulatedNode node : nodes) {
+      node.start();
+      copy.runFor(seed > 4 ? 3 * SECOND : 0);
+    }
+
+    assertHealthyAtOwnAddresses(copy);
+    copy.assertAllRecordsRemain();
+  }
+
+  @Test
+  void clonesOfADiskWithoutAClusterBecomeDifferentNodes() {
+    SimulatedCluster template =
+        new SimulatedCluster(new Scheduler(1), ClusterSettings.createDefault(3, 3));
+    template.getNode(0).start();
+    template.getScheduler().runFor(SECOND);
+    template.getNode(0).kill();
+    ControlFixture clones = new ControlFixture(template.createCopy("clone"));
+    for (SimulatedNode node : clones.cluster.getNodes()) {
+      node.getDisk().getStorage().restore(template.getNode(0).getDisk().getStorage());
+      node.start();
+    }
+    clones.runFor(3 * SECOND);
+
+    clones.runCommand(clones.cluster.getNode(0), "init", "{}");
+    clones.runFor(3 * SECOND);
+
+    assertThat(clones.cluster.getNodes())
+        .extracting(SimulatedNode::readNodeId)
+        .containsExactly(1, 2, 3);
+    assertHealthyAtOwnAddresses(clones);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void clonesOfAnOnlyMemberWithOneJoinListDoNotBothServe(int seed) {
+    ControlFixture template = startCluster(seed, 1, 1);
+    SimulatedNode source = template.cluster.getNode(0);
+    source.kill();
+
+    List<SimulatedNode> clones =
+        Stream.of("first", "second")
+            .map(name -> startCopy(template, source, name, "first:7400,second:7400"))
+            .toList();
+    template.runFor(10 * SECOND);
+
+    assertThat(clones).filteredOn(SimulatedNode::isServing).hasSizeLessThan(2);
+    assertThat(clones).anyMatch(clone -> getSummary(template, clone).contains(" cop"));
+  }
+
   @Test
   void singleNodeChangesItsAddressAfterAPowerLoss() {
     ControlFixture fixture = startClusterWithRecords(1, 3);
@@ -252,19 +358,39 @@ class ClusterCopyTest {
     return fixture;
   }
 
+  /** Removes the first node, stops the others, and starts {@code count} nodes of their copy. */
+  private static List<SimulatedNode> startCopyAtRemovedAddress(ControlFixture original, int count) {
+    SimulatedNode removed = original.cluster.getNode(0);
+    original.pollCommand(original.cluster.getNode(1), "remove", "{\"node\":1}", "done");
+    original.cluster.retireNode(removed);
+    original.runFor(3 * SECOND);
+    original.cluster.getNodes().forEach(SimulatedNode::kill);
+    List<SimulatedNode> copies = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      SimulatedHost host =
+          index == 0 ? removed.getHost() : original.cluster.getNetwork().addHost("copy" + index);
+      copies.add(
+          startCopy(
+              original, original.cluster.getNode(index), host, "host0:7400,copy1:7400,copy2:7400"));
+    }
+    original.cluster.waitUntil(
+        "the copy", () -> copies.stream().allMatch(SimulatedNode::isServing));
+    return copies;
+  }
+
   private static ControlFixture stopAndCopy(ControlFixture original, String hostPrefix) {
     original.cluster.getNodes().forEach(SimulatedNode::kill);
     return original.createCopy(hostPrefix);
   }
 
   private static SimulatedNode startCopy(
-      ControlFixture fixture, SimulatedNode source, String hostName, String joinAddress) {
-    return startCopy(fixture, source, fixture.cluster.getNetwork().addHost(hostName), joinAddress);
+      ControlFixture fixture, SimulatedNode source, String hostName, String joinList) {
+    return startCopy(fixture, source, fixture.cluster.getNetwork().addHost(hostName), joinList);
   }
 
   private static SimulatedNode startCopy(
-      ControlFixture fixture, SimulatedNode source, SimulatedHost host, String joinAddress) {
-    return startCopyAt(fixture, source, host, host.getName() + ":7400", joinAddress);
+      ControlFixture fixture, SimulatedNode source, SimulatedHost host, String joinList) {
+    return startCopyAt(fixture, source, host, host.getName() + ":7400", joinList);
   }
 
   private static SimulatedNode startCopyAt(
@@ -272,7 +398,7 @@ class ClusterCopyTest {
       SimulatedNode source,
       SimulatedHost host,
       String address,
-      String joinAddress) {
+      String joinList) {
     ClusterSettings settings = fixture.cluster.getSettings();
     SimulatedNode node =
         new SimulatedNode(
@@ -280,7 +406,10 @@ class ClusterCopyTest {
             host,
             settings,
             settings.createNodeSettings(
-                fixture.cluster.getNodes().indexOf(source), address, List.of(joinAddress), ""));
+                fixture.cluster.getNodes().indexOf(source),
+                address,
+                List.of(joinList.split(",", -1)),
+                ""));
     node.getDisk().getStorage().restore(source.getDisk().getStorage());
     node.start();
     return node;

@@ -33,8 +33,7 @@ public record JoinCommands(
       case "init", JoinProtocol.FORM -> initReplies.replyToInit(arguments, false, reply);
       case JoinProtocol.FINISH_INIT -> initReplies.replyToInit(arguments, true, reply);
       case JoinProtocol.IDENTIFY -> reply.succeed(describeSelf().toString());
-      case JoinProtocol.REGISTER ->
-          reply.succeed(registerNode(JoinProtocol.decodeNode(arguments)).toString());
+      case JoinProtocol.REGISTER -> reply.succeed(registerNode(arguments).toString());
       case JoinProtocol.SEARCH -> reply.succeed(search.answerSearch(arguments).toString());
       case JoinProtocol.GET_METADATA -> reply.succeed(describeCluster().toString());
       default -> throw CommandException.ofInvalid("unknown command \"" + command + "\"");
@@ -50,12 +49,24 @@ public record JoinCommands(
         .put(JoinProtocol.INCARNATION_ID, incarnation.getStoredId());
   }
 
-  private JsonObject registerNode(NodeDescription node) {
+  private JsonObject registerNode(JsonObject arguments) {
+    NodeDescription node = JoinProtocol.decodeNode(arguments);
+    if (incarnation.isWaiting()) {
+      return describeSelf();
+    }
+    if (arguments.get(JoinProtocol.JOIN_ADDRESSES) != null) {
+      incarnation.checkJoinAddresses(
+          node.address(), arguments.getStrings(JoinProtocol.JOIN_ADDRESSES));
+    }
     ClusterMetadata current = metadata.getMetadata();
     NodeRecord record = current.findNode(other -> other.diskId() == node.diskId());
     if (record == null) {
       controller.requestAdmission(node);
-    } else if (!incarnation.isWaiting()) {
+    } else if (!record.getAddress().equals(node.address())) {
+      throw CommandException.ofInvalid(
+          "the disk at %s is a copy of that of node %d at %s; start with an empty --data-dir"
+              .formatted(node.address(), record.id(), record.getAddress()));
+    } else {
       return describeCluster().put(JoinProtocol.NODE_ID, record.id());
     }
     return describeSelf();

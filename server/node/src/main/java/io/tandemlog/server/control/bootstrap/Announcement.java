@@ -1,5 +1,7 @@
 package io.tandemlog.server.control.bootstrap;
 
+import static io.tandemlog.server.control.bootstrap.JoinProtocol.JOIN_ADDRESSES;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -13,10 +15,13 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * What a member says of itself in the request and the answer of {@link JoinProtocol#SEARCH}.
  *
+ * @param isTargetNew in a request, whether the called address is one that the sender's join list
+ *     did not have when the sender was last part of a majority
  * @param incarnationId {@link PeerRules#NO_INCARNATION} while it waits at a new address
  * @param storedIncarnationId the incarnation whose data its disk holds
  * @param hasMajority whether it and the nodes that it has sessions with are over half the members
@@ -31,6 +36,7 @@ record Announcement(
     long startId,
     String address,
     List<String> joinAddresses,
+    boolean isTargetNew,
     long incarnationId,
     long storedIncarnationId,
     boolean hasMajority,
@@ -38,7 +44,6 @@ record Announcement(
     Map<Integer, KnownDisk> disks,
     Map<Integer, String> addresses) {
 
-  private static final String JOIN_ADDRESSES = "join";
   private static final String BODY = "announcement";
 
   /** A disk's history, which is complete for the starts up to {@code startCount}. */
@@ -63,6 +68,17 @@ record Announcement(
 
   boolean isWaiting() {
     return incarnationId == PeerRules.NO_INCARNATION;
+  }
+
+  /**
+   * Returns whether the join lists say that the sender of this request belongs with {@code target}.
+   * An old entry of the sender's list does not, because a copy may have taken over that address.
+   */
+  boolean isDirectedTo(Announcement target) {
+    return isTargetNew
+        || (hasSameStoredIncarnation(target) && !target.isWaiting())
+        || target.joinAddresses.contains(address)
+        || (isWaiting() && Set.copyOf(joinAddresses).equals(Set.copyOf(target.joinAddresses)));
   }
 
   /**
@@ -114,19 +130,26 @@ record Announcement(
   }
 
   static Announcement read(ByteBuf input) {
-    String address = Wire.readString(input);
-    List<String> joinAddresses = new ArrayList<>();
-    for (int remaining = Wire.readLength(input); remaining > 0; remaining--) {
-      joinAddresses.add(Wire.readString(input));
-    }
-    return readBody(input, address, joinAddresses);
+    return readBody(input, Wire.readString(input), readAddresses(input));
   }
 
   void write(ByteBuf output) {
     Wire.writeString(output, address);
-    Wire.writeVarint(output, joinAddresses.size());
-    joinAddresses.forEach(joinAddress -> Wire.writeString(output, joinAddress));
+    writeAddresses(output, joinAddresses);
     writeBody(output);
+  }
+
+  static List<String> readAddresses(ByteBuf input) {
+    List<String> addresses = new ArrayList<>();
+    for (int remaining = Wire.readLength(input); remaining > 0; remaining--) {
+      addresses.add(Wire.readString(input));
+    }
+    return addresses;
+  }
+
+  static void writeAddresses(ByteBuf output, List<String> addresses) {
+    Wire.writeVarint(output, addresses.size());
+    addresses.forEach(address -> Wire.writeString(output, address));
   }
 
   private static Announcement readBody(ByteBuf input, String address, List<String> joinAddresses) {
@@ -136,6 +159,7 @@ record Announcement(
         input.readLong(),
         address,
         joinAddresses,
+        input.readBoolean(),
         input.readLong(),
         input.readLong(),
         input.readBoolean(),
@@ -145,7 +169,7 @@ record Announcement(
   }
 
   private void writeBody(ByteBuf output) {
-    output.writeLong(clusterId).writeInt(nodeId).writeLong(startId);
+    output.writeLong(clusterId).writeInt(nodeId).writeLong(startId).writeBoolean(isTargetNew);
     output.writeLong(incarnationId).writeLong(storedIncarnationId).writeBoolean(hasMajority);
     NodeIds.write(output, lostIds);
     NodeMaps.write(output, disks, KnownDisk::write);

@@ -336,7 +336,7 @@ public final class ClusterJoiner implements CommandHandler {
         services,
         address,
         JoinProtocol.REGISTER,
-        describeSelf(),
+        describeSelf().put(JoinProtocol.JOIN_ADDRESSES, services.joinAddresses()),
         answer -> {
           retryMillis = answer.getInt(JoinProtocol.RETRY_MILLIS, 200, 1, 60_000);
           recordMembership(address, answer);

@@ -1,6 +1,10 @@
 package io.tandemlog.server.control.bootstrap;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import io.tandemlog.server.control.bootstrap.Announcement.KnownDisk;
+import io.tandemlog.server.control.command.CommandException;
 import io.tandemlog.server.control.context.ControlContext;
 import io.tandemlog.server.control.context.NodeServices;
 import io.tandemlog.server.control.disk.DiskWitness;
@@ -9,6 +13,7 @@ import io.tandemlog.server.control.metadata.MetadataService;
 import io.tandemlog.server.control.metadata.NodeRecord;
 import io.tandemlog.server.session.LinkListener;
 import io.tandemlog.server.session.PeerRules;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -52,7 +57,9 @@ public final class IncarnationService implements LinkListener {
     this.witness = witness;
     this.admission = admission;
     durable = stored;
-    latest = durable;
+    List<String> joinAddresses =
+        requireNonNullElse(stored.joinAddresses(), services.joinAddresses());
+    latest = stored.withAddresses(stored.address(), joinAddresses);
     NodeRecord record = membership.metadata().getNode(context.nodeId());
     String address = services.self().address();
     AddressHistory history = durable.getHistory(context.nodeId());
@@ -61,9 +68,11 @@ public final class IncarnationService implements LinkListener {
       ownHistory = history;
       admission.setIncarnationId(durable.id());
       // The record cannot stand for this disk for long, because a copy of the node can change it.
-      latest = new StoredIncarnation(durable.id(), address, durable.histories());
+      latest = stored.withAddresses(address, joinAddresses);
       saveLatest();
     } else {
+      // The continuity file may have been cloned with the disk, while the original keeps running.
+      membership.continuity().withdrawAllProofs();
       ownHistory =
           history.withChange(
               membership.identity().lastStart().startCount() + 1, services.startId());
@@ -100,9 +109,48 @@ public final class IncarnationService implements LinkListener {
   /** Makes this node, at its current address, a member of the incarnation once that is durable. */
   void adoptIncarnation(long id) {
     context.counters().increment("cluster.incarnation_adopted");
-    latest = new StoredIncarnation(id, services.self().address(), latest.histories());
+    latest = id == latest.id() ? latest : latest.withId(id, metadata.getMetadata());
+    latest =
+        latest.withAddresses(services.self().address(), requireNonNull(latest.joinAddresses()));
     setHistory(context.nodeId(), ownHistory);
     saveLatest();
+  }
+
+  /**
+   * Throws a {@link CommandException} if the join list of the empty node at {@code nodeAddress} may
+   * be that of a cluster from which this one was copied.
+   */
+  public void checkJoinAddresses(String nodeAddress, List<String> joinAddresses) {
+    for (String address : joinAddresses) {
+      if (latest.formerAddresses().contains(address)
+          && !address.equals(nodeAddress)
+          && !services.joinAddresses().contains(address)
+          && metadata.getMetadata().nodes().values().stream()
+              .noneMatch(node -> admission.getAddress(node).equals(address))) {
+        throw CommandException.ofInvalid(
+            "--join names %s and %s, but the cluster at the first has moved or was copied from the second; remove one of them"
+                .formatted(services.self().address(), address));
+      }
+    }
+  }
+
+  /** See {@link Announcement#isTargetNew}. */
+  boolean isNewJoinAddress(String address) {
+    return !requireNonNull(latest.joinAddresses()).contains(address);
+  }
+
+  /**
+   * Stores the join list once the incarnation is established. Until the controller has recorded the
+   * new addresses, it may still have to merge with one that was created at the same time.
+   */
+  void confirmJoinAddresses() {
+    if (!isWaiting()
+        && admission.hasMajority()
+        && metadata.getMetadata().nodes().values().stream()
+            .allMatch(node -> node.getAddress().equals(admission.getAddress(node)))) {
+      latest = latest.withAddresses(latest.address(), services.joinAddresses());
+      saveLatest();
+    }
   }
 
   boolean isSaving() {
@@ -113,12 +161,21 @@ public final class IncarnationService implements LinkListener {
     Map<Integer, KnownDisk> disks = new TreeMap<>();
     metadata.getMetadata().nodes().keySet().stream()
         .limit(MAX_ANNOUNCED_DISK_COUNT)
-        .forEach(
-            id ->
-                disks.put(
-                    id, new KnownDisk(witness.getStamp(id).startCount(), latest.getHistory(id))));
+        .forEach(id -> disks.put(id, getKnownDisk(id)));
     disks.put(context.nodeId(), new KnownDisk(Long.MAX_VALUE, ownHistory));
     return disks;
+  }
+
+  /**
+   * The disks of a copy can be from different times. So a start that this disk saw before it was
+   * copied does not show that the peer's copy has had that start.
+   */
+  private KnownDisk getKnownDisk(int nodeId) {
+    AddressHistory history = latest.getHistory(nodeId);
+    long startCount = witness.getStamp(nodeId).startCount();
+    boolean isInherited = isWaiting() || latest.unseenIds().contains(nodeId);
+    return new KnownDisk(
+        isInherited ? Math.min(startCount, history.changeIds().lastKey()) : startCount, history);
   }
 
   @Override
@@ -128,7 +185,7 @@ public final class IncarnationService implements LinkListener {
   }
 
   private void setHistory(int nodeId, AddressHistory history) {
-    if (!history.equals(latest.getHistory(nodeId))) {
+    if (!history.equals(latest.getHistory(nodeId)) || latest.unseenIds().contains(nodeId)) {
       latest = latest.withHistory(nodeId, history, metadata.getMetadata()::isRetired);
     }
   }

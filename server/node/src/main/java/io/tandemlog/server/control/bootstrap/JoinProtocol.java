@@ -32,6 +32,7 @@ public final class JoinProtocol {
   public static final String INCARNATION_ID = "incarnation_id";
   public static final String IS_MEMBER = "member";
   public static final String NODE_ID = "node_id";
+  public static final String JOIN_ADDRESSES = "join";
   static final String NEXT_ADDRESS = "next";
   static final String RETRY_MILLIS = "retry_ms";
   static final String ADDRESS = "address";

@@ -28,9 +28,10 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A copy of a cluster has the original's stored addresses, so only the join list says where a
  * node belongs. A node takes the incarnation of the members that its list leads to, unless their
- * address histories conflict with its own. If there are none, a waiting node that a majority of
- * waiting nodes has called creates an incarnation. Several may do so at once; those incarnations
- * merge by the same rule. See {@code journal/copies-and-addresses.md}.
+ * address histories conflict with its own, or it is not {@link Announcement#isDirectedTo} them. If
+ * there are none, a waiting node that a majority of waiting nodes has called creates an
+ * incarnation. Several may do so at once; those incarnations merge by the same rule. See {@code
+ * journal/copies-and-addresses.md}.
  */
 public final class MemberSearch {
   private static final Logger LOGGER = LoggerFactory.getLogger(MemberSearch.class);
@@ -60,6 +61,17 @@ public final class MemberSearch {
   private @Nullable String duplicateAddress;
 
   private @Nullable Problem obstacle;
+
+  /** The answers of one round. */
+  private static final class Answers {
+    final List<Announcement> accepted = new ArrayList<>();
+
+    /** A node that the request was not {@link Announcement#isDirectedTo}. */
+    @Nullable Announcement unrelated;
+
+    /** Another process that waits with this node's id, as this one does. */
+    @Nullable Announcement waitingCopy;
+  }
 
   public MemberSearch(
       ControlContext context,
@@ -129,10 +141,12 @@ public final class MemberSearch {
 
   private Announcement answerCaller(Announcement caller) {
     ClusterMetadata current = metadata.getMetadata();
+    Announcement own = createAnnouncement(false, Map.of());
     if (caller.nodeId() != context.nodeId()
         && current.getNode(caller.nodeId()) != null
         && !admission.isConnected(caller.nodeId())
-        && !caller.conflictsWith(createAnnouncement(Map.of()))) {
+        && caller.isDirectedTo(own)
+        && !caller.conflictsWith(own)) {
       callers.put(caller.nodeId(), caller);
       lostIds = caller.lostIds().isEmpty() ? lostIds : caller.lostIds();
     }
@@ -146,7 +160,7 @@ public final class MemberSearch {
         addresses.put(node.id(), address);
       }
     }
-    return createAnnouncement(addresses);
+    return createAnnouncement(false, addresses);
   }
 
   private boolean isMember() {
@@ -168,6 +182,7 @@ public final class MemberSearch {
   private void runRound() {
     if (!isSearching()) {
       obstacle = null;
+      incarnation.confirmJoinAddresses();
       scheduleRound();
       return;
     }
@@ -176,19 +191,19 @@ public final class MemberSearch {
       awaited.add(duplicateAddress);
     }
     awaited.remove(services.self().address());
-    List<Announcement> answers = new ArrayList<>();
+    Answers answers = new Answers();
     if (awaited.isEmpty()) {
       finishRound(answers);
     }
-    Announcement request = createAnnouncement(Map.of());
     for (String address : List.copyOf(awaited)) {
+      Announcement request = createAnnouncement(incarnation.isNewJoinAddress(address), Map.of());
       calls.startCall(
           address,
           admission.findPeerAt(address),
           request,
           answer -> {
             if (answer != null) {
-              addAnswer(address, answer, answers);
+              addAnswer(address, request, answer, answers);
             }
             if (awaited.remove(address) && awaited.isEmpty()) {
               finishRound(answers);
@@ -197,21 +212,26 @@ public final class MemberSearch {
     }
   }
 
-  private void addAnswer(String address, Announcement answer, List<Announcement> answers) {
+  private void addAnswer(
+      String address, Announcement request, Announcement answer, Answers answers) {
     if (answer.startId() == services.startId()) {
       return;
     }
-    if (answer.nodeId() == context.nodeId()
+    if (!request.isDirectedTo(answer)) {
+      answers.unrelated = answer;
+    } else if (answer.nodeId() == context.nodeId()
         && answer.clusterId() == metadata.getMetadata().clusterId()) {
       if (incarnation.isWaiting() && !answer.isWaiting()) {
         admission.excludeAsDuplicate("at " + answer.address());
+      } else if (incarnation.isWaiting()) {
+        answers.waitingCopy = answer;
       }
     } else if (joinAddresses.contains(address)) {
-      answers.add(answer);
+      answers.accepted.add(answer);
     }
   }
 
-  private void finishRound(List<Announcement> answers) {
+  private void finishRound(Answers answers) {
     if (isSearching() && !incarnation.isSaving()) {
       Problem found = chooseIncarnation(answers);
       if (found != null && !found.equals(obstacle)) {
@@ -223,12 +243,12 @@ public final class MemberSearch {
   }
 
   /** Acts on the answers of one round. Returns why this node cannot join their senders, or null. */
-  private @Nullable Problem chooseIncarnation(List<Announcement> answers) {
-    Announcement own = createAnnouncement(Map.of());
+  private @Nullable Problem chooseIncarnation(Answers answers) {
+    Announcement own = createAnnouncement(false, Map.of());
     if (own.isWaiting()) {
-      extendJoinAddresses(answers, own);
+      extendJoinAddresses(answers.accepted, own);
     }
-    List<Announcement> members = new ArrayList<>(answers);
+    List<Announcement> members = new ArrayList<>(answers.accepted);
     members.removeIf(Announcement::isWaiting);
     members.sort(Comparator.comparingInt(Announcement::nodeId));
     List<Announcement> witnesses = List.copyOf(members);
@@ -247,7 +267,7 @@ public final class MemberSearch {
             .map(member -> member.addresses().get(context.nodeId()))
             .filter(Objects::nonNull)
             .findFirst()
-            .orElse(null);
+            .orElse(answers.waitingCopy == null ? null : answers.waitingCopy.address());
     if (duplicateAddress != null) {
       return Problem.ofUnavailable(
           "node %d already runs at %s".formatted(context.nodeId(), duplicateAddress),
@@ -258,16 +278,23 @@ public final class MemberSearch {
     } else if (incarnation.isWaiting()) {
       createIncarnationIfMajority();
     }
-    return conflicting.isEmpty()
-        ? null
-        : Problem.ofUnavailable(
-            "this disk and the node at %s are from different %s"
-                .formatted(
-                    conflicting.getFirst().address(),
-                    conflicting.getFirst().clusterId() == own.clusterId()
-                        ? "copies of the cluster"
-                        : "clusters"),
-            "correct --join or --data-dir, or start with an empty directory to join that node");
+    Announcement refused = conflicting.isEmpty() ? answers.unrelated : conflicting.getFirst();
+    return refused == null ? null : describeRefusal(own, refused);
+  }
+
+  private static Problem describeRefusal(Announcement own, Announcement other) {
+    if (!own.conflictsWith(other)) {
+      return Problem.ofUnavailable(
+          "the node at %s may belong to a copy of the cluster".formatted(other.address()),
+          "start the other nodes of this cluster, or, if it has moved there, add %s to that node's --join"
+              .formatted(own.address()));
+    }
+    return Problem.ofUnavailable(
+        "this disk and the node at %s are from different %s"
+            .formatted(
+                other.address(),
+                other.clusterId() == own.clusterId() ? "copies of the cluster" : "clusters"),
+        "correct --join or --data-dir, or start with an empty directory to join that node");
   }
 
   /** {@code members} are in ascending order of node id. */
@@ -321,13 +348,14 @@ public final class MemberSearch {
     }
   }
 
-  private Announcement createAnnouncement(Map<Integer, String> addresses) {
+  private Announcement createAnnouncement(boolean isTargetNew, Map<Integer, String> addresses) {
     return new Announcement(
         metadata.getMetadata().clusterId(),
         context.nodeId(),
         services.startId(),
         services.self().address(),
         services.joinAddresses(),
+        isTargetNew,
         admission.getIncarnationId(),
         incarnation.getStoredId(),
         admission.hasMajority(),
