@@ -49,6 +49,10 @@ class ReceivedCommit:
         _stream_count, _name = reader.read_varint(), reader.read_string()
         _expected_offset, _cursor_count, _record_count = (reader.read_varint() for _ in range(3))
         _headers, self.text = reader.read_bytes(), reader.read_string()
+        self.pending_millis, self.repeat_millis = (
+            reader.read_varint() if self.key and reader.index < len(reader.data) else 0
+            for _ in range(2)
+        )
 
     def answer(self, status: int, fields: bytes = b"") -> None:
         self.gateway.send_frame(wire.COMMIT_RESULT, encode_varints(self.sequence, status) + fields)
@@ -87,6 +91,7 @@ class FakeCluster:
         self.history_id = b""
         self.credential = ""
         self.commit_window_bytes = 8 << 20
+        self.clock_offset_micros = 0
         self.credit_frame_count = 0
         self.sent_record_count = 0
         self._servers: list[asyncio.Server] = []
@@ -110,6 +115,9 @@ class FakeCluster:
     async def take_commits(self, count: int) -> list[ReceivedCommit]:
         async with asyncio.timeout(30):
             return [await self.commits.get() for _ in range(count)]
+
+    def get_micros(self) -> int:
+        return time.time_ns() // 1000 + self.clock_offset_micros
 
     def get_state(self, stream: str) -> StreamState:
         return StreamState(
@@ -188,7 +196,7 @@ class FakeGateway(asyncio.Protocol):
             case wire.HELLO:
                 self._on_hello(reader)
             case wire.PING:
-                self.send_frame(wire.PONG, INT64.pack(time.time_ns() // 1000))
+                self.send_frame(wire.PONG, INT64.pack(cluster.get_micros()))
             case wire.COMMIT:
                 cluster.on_commit(ReceivedCommit(self, reader))
             case wire.FINISHED:
@@ -210,11 +218,12 @@ class FakeGateway(asyncio.Protocol):
             case wire.TRIM | wire.DELETE | wire.LIST_STREAMS:
                 cluster.requests.put_nowait((self, reader.read_varint()))
             case wire.STAT:
-                request_id, _is_snapshot = reader.read_varint(), reader.read_byte()
+                request_id, is_snapshot = reader.read_varint(), reader.read_byte()
                 states = [cluster.get_state(stream) for stream in reader.read_strings()]
                 body = encode_varints(request_id, 0) + INT64.pack(5000)
                 body += encode_varints(len(states))
                 body += b"".join(map(encode_state, states))
+                body += cluster.history_id * len(states) * is_snapshot
                 self.send_frame(wire.RESPONSE, body)
 
     def _on_hello(self, reader: Reader) -> None:
@@ -224,7 +233,7 @@ class FakeGateway(asyncio.Protocol):
             self.send_frame(wire.CONNECTION_ERROR, encode_error(ErrorCode.UNAUTHENTICATED))
             return
         body = encode_varints(1, 0) + INT64.pack(cluster.cluster_id) + encode_varints(1)
-        body += INT64.pack(time.time_ns() // 1000) + encode_varints(cluster.commit_window_bytes)
+        body += INT64.pack(cluster.get_micros()) + encode_varints(cluster.commit_window_bytes)
         self.send_frame(wire.WELCOME, body + encode_addresses(cluster.addresses))
 
     def _on_follow_open(self, reader: Reader) -> None:

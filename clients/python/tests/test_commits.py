@@ -1,6 +1,7 @@
 """The scenarios of the Java client's ClientCommitTest."""
 
 import asyncio
+import time
 
 from assertions import assert_error
 from fake_gateway import encode_error, wait_until
@@ -290,3 +291,66 @@ async def test_reports_unknown_for_a_denied_transaction_whose_key_was_not_checke
     await assert_error(client.commit(create_transaction("y")), ErrorCode.PERMISSION_DENIED)
     cluster.on_commit = lambda commit: commit.answer_offset(4, DUPLICATE)
     assert (await client.commit(keyed)).offsets == [4]
+
+
+def simulate_suspend(monkeypatch, cluster, seconds):
+    """Advances every clock but the client's monotonic one."""
+    get_wall_time = time.time
+    monkeypatch.setattr(time, "time", lambda: get_wall_time() + seconds)
+    cluster.clock_offset_micros += seconds * 1_000_000
+
+
+async def test_learns_the_cluster_time_before_a_commit_after_a_suspend(
+    cluster, client, monkeypatch
+):
+    simulate_suspend(monkeypatch, cluster, 7200)
+    commit_texts(client, "x")
+    (commit,) = await cluster.take_commits(1)
+    assert cluster.get_micros() - commit.submit_micros < 3600 * 1_000_000
+
+
+async def test_reports_the_age_of_a_keyed_call_and_ends_at_its_refusal(
+    cluster, client, monkeypatch
+):
+    transaction = create_transaction("x", idempotency_key="k")
+    future = client.commit(transaction)
+    (first,) = await cluster.take_commits(1)
+    simulate_suspend(monkeypatch, cluster, 7200)
+    first.answer(REFUSED, encode_error(ErrorCode.UNAVAILABLE))
+    (await cluster.take_commits(1))[0].answer(RESEND)
+    (late,) = await cluster.take_commits(1)
+    assert late.pending_millis >= 7_000_000
+    late.answer(REFUSED, encode_error(ErrorCode.EXPIRED))
+    await assert_error(future, ErrorCode.EXPIRED, False)
+    client.commit(transaction)
+    (repeat,) = await cluster.take_commits(1)
+    assert repeat.sequence == 3
+    assert repeat.pending_millis < 7_000_000 <= repeat.repeat_millis
+
+
+async def test_keeps_other_transactions_chained_to_an_abandoned_one(cluster, client):
+    """A delayed copy of "z" names sequence 2, and would commit if that sequence did."""
+    series = TransactionSeries("a")
+    future = commit_in_series(client, series, "x")
+    commit_texts(client, "y")
+    commit_in_series(client, series, "z")
+    (await cluster.take_commits(3))[0].answer(RESEND)
+    (await cluster.take_commits(1))[0].answer(EXPIRED)
+    await assert_error(future, ErrorCode.EXPIRED, False)
+    cluster.gateway.transport.abort()
+    (copy,) = await cluster.take_commits(1)
+    assert describe_commits([copy]) == [("y", 2, 1)]
+    copy.answer(ABORTED, encode_error(ErrorCode.ABORTED))
+    assert describe_commits(await cluster.take_commits(1)) == [("y", 4, 0)]
+
+
+async def test_reports_a_final_error_for_the_retry_of_a_stopped_series(cluster, create_client):
+    client = await create_client(submission_buffer_bytes=500)
+    cluster.on_commit = lambda commit: commit.answer_offset()
+    series = TransactionSeries("a")
+    first = commit_in_series(client, series, "x")
+    keyed = series.create_transaction(idempotency_key="k").append("b", "y")
+    await assert_error(client.commit(keyed), ErrorCode.OVERLOADED, False)
+    await first
+    await assert_error(client.commit(keyed), ErrorCode.ABORTED, False)
+    await assert_error(client.commit(keyed), ErrorCode.INVALID_REQUEST, False)

@@ -67,7 +67,8 @@ async def test_ends_a_follow_on_a_trimmed_offset_a_gap_or_an_invalid_name(cluste
     cluster.first_offsets["trimmed"] = 4
     trimmed = client.follow("trimmed", 1)
     await assert_error(trimmed.wait_opened(), ErrorCode.OFFSET_TRIMMED)
-    assert (await assert_error(anext(trimmed), ErrorCode.OFFSET_TRIMMED)).actual_value == 4
+    for _ in range(2):
+        assert (await assert_error(anext(trimmed), ErrorCode.OFFSET_TRIMMED)).actual_value == 4
     follow = client.follow("a")
     await follow.wait_opened()
     cluster.gateway.find_follow("a").offset = 1

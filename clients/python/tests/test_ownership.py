@@ -117,6 +117,16 @@ async def test_every_asyncio_function_accepts_a_commit(client, received_texts):
     assert received_texts == list("abcdefg")
 
 
+async def test_task_accepts_a_commit_that_is_hashed_before_or_after(client, received_texts):
+    first, second = (client.commit(create_transaction(text)) for text in "ab")
+    futures = {first}
+    tasks = [asyncio.create_task(first), asyncio.create_task(second)]
+    futures.add(second)
+    assert [result.offsets for result in await asyncio.gather(*tasks)] == [[0], [1]]
+    assert await asyncio.wait(futures) == (futures, set())
+    assert (await asyncio.create_task(first)).offsets == [0]
+
+
 async def test_task_of_a_commit_passes_on_errors_and_cancellation(cluster, client):
     failed = asyncio.create_task(client.commit(create_transaction("x")))
     cancelled = asyncio.create_task(client.commit(create_transaction("y")))

@@ -182,3 +182,13 @@ async def test_only_a_refusal_of_the_only_transmission_is_a_known_failure(
     with pytest.raises(TandemError) as failure:
         await call
     assert failure.value.is_outcome_known != is_retransmitted
+
+
+async def test_read_opens_its_follows_in_the_history_of_its_snapshot(cluster, client):
+    cluster.history_id = b"\x07"
+    for stream in "ab":
+        cluster.append_records(stream, 2)
+    records = client.read(["a", "b"])
+    await anext(records)
+    await wait_until(lambda: cluster.gateway.find_follow("b"))
+    assert cluster.gateway.find_follow("b").history_id == b"\x07"

@@ -6,6 +6,7 @@ import asyncio
 from collections.abc import Iterator
 from typing import NamedTuple
 
+from ._clock import read_clocks
 from ._sequences import SequenceTable
 from ._stream_uses import StreamUses
 from .errors import ErrorCode, TandemError, copy_error
@@ -35,14 +36,18 @@ class PendingCommit:
     """One submission of a transaction, across all the sequences that it takes."""
 
     __slots__ = (
+        "abandoned_predecessor",
+        "call_time",
         "chain",
         "charged_bytes",
         "content",
+        "first_call_time",
         "is_cancelled",
         "is_retransmitted",
         "next",
         "outcome",
         "owner",
+        "pending_millis",
         "previous",
         "sequence",
         "state",
@@ -58,6 +63,13 @@ class PendingCommit:
         self.sequence = 0
         self.submit_micros = 0
         self.charged_bytes = 0
+        # When this submission began, and when the first one did that may have committed the key.
+        self.call_time = self.first_call_time = read_clocks() if content.is_keyed else None
+        # The time from `call_time` to the assignment of the current sequence.
+        self.pending_millis = 0
+        # The sequence of a removed predecessor that stopped its series, or 0. A retransmission
+        # names it, because a delayed copy of the series' next transaction may be chained to this.
+        self.abandoned_predecessor = 0
         self.is_retransmitted = False
         # Whether its series stopped at an earlier transaction, so that it must not be sent again.
         self.is_cancelled = content.series is not None and content.series.is_stopped
@@ -65,6 +77,16 @@ class PendingCommit:
         self.waiters: list[Waiter] = []
         self.previous: PendingCommit | None = None
         self.next: PendingCommit | None = None
+
+    def get_previous_sequence(self) -> int:
+        """Returns the sequence that a transmission names as its predecessor, or 0."""
+        return self.abandoned_predecessor or (self.previous.sequence if self.previous else 0)
+
+    def is_abandoned(self) -> bool:
+        """Returns whether it has failed with an error that stops its series."""
+        return isinstance(self.outcome, TandemError) and (
+            self.outcome.is_retryable or not self.outcome.is_outcome_known
+        )
 
     def can_start_again(self) -> bool:
         """Returns whether it failed so that a new submission cannot write a second copy."""
@@ -197,6 +219,11 @@ class SenderChain:
             self.head = commit.next
         if commit.next:
             commit.next.previous = commit.previous
+            if not commit.next.abandoned_predecessor:
+                stops_series = commit.content.series and commit.is_abandoned()
+                commit.next.abandoned_predecessor = (
+                    commit.sequence if stops_series else commit.abandoned_predecessor
+                )
         else:
             self._tail = commit.previous
         commit.previous = commit.next = None

@@ -61,6 +61,15 @@ class CommitPipeline:
         """Returns the earlier submission that this call retries, or else starts a new one."""
         content = transaction._encode_content()
         earlier = transaction._pending
+        error = earlier.outcome if earlier and isinstance(earlier.outcome, TandemError) else None
+        if content.series and error and error.is_retryable:
+            message = (
+                "the transaction's series has stopped, so this object cannot be committed again;"
+                " continue with a new series"
+            )
+            raise TandemError(
+                ErrorCode.INVALID_REQUEST, message, is_outcome_known=error.is_outcome_known
+            )
         if earlier and not earlier.can_start_again():
             if earlier.owner is self or (earlier.outcome is not None and not content.is_keyed):
                 return earlier
@@ -85,6 +94,8 @@ class CommitPipeline:
         if chain is None:
             chain = self._chains[key] = SenderChain(key, self._sequences)
         commit = transaction._pending = PendingCommit(self, content, chain)
+        if earlier and not (error and error.is_outcome_known):
+            commit.first_call_time = earlier.first_call_time
         chain.append_commit(commit)
         self._queue_to_send(chain)
         return commit
@@ -132,6 +143,11 @@ class CommitPipeline:
 
     def send_queued(self) -> None:
         """Serves the chains in turn, so that one pipelining sender cannot keep the whole window."""
+        gateway = self._gateway
+        if not (
+            self._send_queue and self._can_send() and gateway.clock.confirm_time(gateway.send_ping)
+        ):
+            return
         while self._send_queue and self._can_send():
             chain = self._send_queue.popleft()
             chain.is_queued_to_send = self._send_turn(chain)
@@ -170,6 +186,10 @@ class CommitPipeline:
 
     def _on_refused(self, commit: PendingCommit, error: TandemError) -> None:
         self._gateway.statistics.refusals += 1
+        if error.code == ErrorCode.EXPIRED:
+            # The key may be forgotten, so every further transmission would be refused too.
+            self._finish_with_answer(commit, copy_error(error, is_outcome_known=False))
+            return
         if not commit.is_retransmitted:
             # No partition has seen the sequence, so it need not hold the watermark.
             self._on_aborted(commit, error)
@@ -221,14 +241,12 @@ class CommitPipeline:
         self._finish_commit(commit, outcome)
 
     def _finish_commit(self, commit: PendingCommit, outcome: CommitResult | TandemError) -> None:
-        if isinstance(outcome, TandemError) and (
-            outcome.is_retryable or not outcome.is_outcome_known
-        ):
+        commit.outcome = outcome
+        if commit.is_abandoned():
             commit.chain.stop_series(commit)
         commit.chain.remove_commit(commit)
         if commit.chain.head is None:
             del self._chains[commit.chain.key]
-        commit.outcome = outcome
         self._buffer_bytes -= len(commit.content.body) + COMMIT_OVERHEAD_BYTES
         if self._buffer_bytes < self._buffer_limit_bytes:
             self.writable.set()
@@ -259,12 +277,20 @@ class CommitPipeline:
 
     def _write_commit(self, commit: PendingCommit) -> None:
         sequence = commit.sequence
-        previous_distance = sequence - commit.previous.sequence if commit.previous else 0
+        previous_sequence = commit.get_previous_sequence()
+        previous_distance = sequence - previous_sequence if previous_sequence else 0
         fields = wire.encode_varints(
             sequence, previous_distance, sequence - self._sequences.watermark
         ) + wire.INT64_PAIR.pack(commit.submit_micros, self._gateway.seen_timestamp)
-        self._gateway.send_frame(wire.COMMIT, fields, commit.content.body)
-        commit.charged_bytes = len(fields) + len(commit.content.body) + COMMIT_OVERHEAD_BYTES
+        body = commit.content.body
+        if commit.call_time and commit.first_call_time:
+            repeat_millis = commit.call_time.get_millis_since(commit.first_call_time)
+            streams = commit.content.list_append_streams()
+            body += wire.encode_varints(
+                commit.pending_millis, repeat_millis, len(streams), *streams
+            )
+        self._gateway.send_frame(wire.COMMIT, fields, body)
+        commit.charged_bytes = len(fields) + len(body) + COMMIT_OVERHEAD_BYTES
         self._charged_bytes += commit.charged_bytes
         if commit.is_retransmitted:
             self._gateway.statistics.resends += 1

@@ -8,30 +8,37 @@ from contextlib import suppress
 from typing import Any, NamedTuple
 
 from ._follows import FollowTable
+from ._history import History
 from ._iterators import ResumableIterator, ResumableRequest
 from ._subscription import INITIAL_WINDOW
 from .errors import ErrorCode, TandemError, create_trimmed_error
 from .follow import Follow
-from .values import Ended, Position, Record, StreamState
+from .values import Ended, Position, Record, StartKind, StreamState
 
 _MAX_PREFETCH_RECORDS = 4096
 _MAX_SNAPSHOT_COUNT = 8
 
 
+class StatResult(NamedTuple):
+    states: dict[str, StreamState]
+    # One byte for each state of a snapshot. Empty if the gateway sent none.
+    history_ids: bytes
+
+
 class ReadRange(NamedTuple):
     stream: str
-    start_offset: int
+    start: Position
     end_offset: int
 
     @property
     def prefetch_count(self) -> int:
         """The number of records that its follow receives before its turn."""
-        return min(self.end_offset - self.start_offset, INITIAL_WINDOW)
+        return min(self.end_offset - self.start.value, INITIAL_WINDOW)
 
 
-def plan_ranges(states: dict[str, StreamState], start: Position, limit: int) -> deque[ReadRange]:
+def plan_ranges(snapshot: StatResult, start: Position, limit: int) -> deque[ReadRange]:
     ranges: deque[ReadRange] = deque()
-    for stream, state in states.items():
+    for index, (stream, state) in enumerate(snapshot.states.items()):
         offset = state.resolve_start(start)
         if offset < 0:
             message = (
@@ -44,7 +51,9 @@ def plan_ranges(states: dict[str, StreamState], start: Position, limit: int) -> 
             )
         end_offset = min(state.next_offset, offset + limit)
         if end_offset > offset:
-            ranges.append(ReadRange(stream, offset, end_offset))
+            history = History(0, snapshot.history_ids[index : index + 1])
+            position = Position(StartKind.OFFSET, offset, history=history)
+            ranges.append(ReadRange(stream, position, end_offset))
     return ranges
 
 
@@ -58,7 +67,7 @@ class SnapshotReader(ResumableIterator[Record]):
     def __init__(
         self,
         table: FollowTable,
-        request_snapshot: Callable[[], Coroutine[Any, Any, dict[str, StreamState]]],
+        request_snapshot: Callable[[], Coroutine[Any, Any, StatResult]],
         start: Position,
         limit_per_stream: int,
         timeout: float,
@@ -69,7 +78,7 @@ class SnapshotReader(ResumableIterator[Record]):
         self._start = start
         self._limit_per_stream = limit_per_stream
         self._timeout = timeout
-        self._request = ResumableRequest[dict[str, StreamState]]()
+        self._request = ResumableRequest[StatResult]()
         self._snapshot_count = 0
         self._has_yielded = False
         # None while the read has no snapshot.
@@ -83,8 +92,8 @@ class SnapshotReader(ResumableIterator[Record]):
     async def _take_item(self) -> Record | None:
         while True:
             if self._unopened is None:
-                states = await self._request.wait_for_result(self._request_snapshot)
-                self._unopened = plan_ranges(states, self._start, self._limit_per_stream)
+                snapshot = await self._request.wait_for_result(self._request_snapshot)
+                self._unopened = plan_ranges(snapshot, self._start, self._limit_per_stream)
                 self._snapshot_count += 1
             self._open_ahead(self._unopened)
             if not self._opened:
@@ -106,8 +115,8 @@ class SnapshotReader(ResumableIterator[Record]):
 
     def _open_ahead(self, unopened: deque[ReadRange]) -> None:
         while unopened and self._prefetch_count < _MAX_PREFETCH_RECORDS:
-            stream, start_offset, end_offset = next_range = unopened.popleft()
-            follow = Follow(self._table, stream, Position.offset(start_offset), False, end_offset)
+            stream, start, end_offset = next_range = unopened.popleft()
+            follow = Follow(self._table, stream, start, False, end_offset)
             self._opened.append((next_range, follow))
             self._prefetch_count += next_range.prefetch_count
 

@@ -130,11 +130,13 @@ def read_state(reader: Reader) -> StreamState:
     )
 
 
-def read_stat_result(reader: Reader, stream_count: int) -> tuple[int, list[StreamState]]:
+def read_stat_result(reader: Reader, stream_count: int) -> tuple[int, list[StreamState], bytes]:
+    """Returns the timestamp, the states, and their history ids if the gateway sent them."""
     timestamp, state_count = reader.read_int64(), reader.read_varint()
     if state_count != stream_count:
         raise MalformedFrameError(f"STAT has {state_count} states for {stream_count} streams")
-    return timestamp, [read_state(reader) for _ in range(state_count)]
+    states = [read_state(reader) for _ in range(state_count)]
+    return timestamp, states, reader.data[reader.index : reader.index + state_count]
 
 
 def read_summaries(reader: Reader) -> list[StreamSummary]:

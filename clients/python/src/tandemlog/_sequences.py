@@ -6,6 +6,7 @@ from itertools import islice
 from typing import TYPE_CHECKING
 
 from . import _wire as wire
+from ._clock import read_clocks
 from ._connection import GatewayConnection
 from ._limits import MAX_FINISHED_EXCEPTIONS, MAX_SUBMIT_LEAD_MICROS
 
@@ -32,6 +33,9 @@ class SequenceTable:
         commit.sequence = self._next_sequence
         commit.submit_micros = self._last_submit_micros
         commit.is_retransmitted = False
+        commit.abandoned_predecessor = 0
+        if commit.call_time:
+            commit.pending_millis = read_clocks().get_millis_since(commit.call_time)
         self.unfinished[commit.sequence] = commit
         self._next_sequence += 1
 

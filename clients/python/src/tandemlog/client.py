@@ -14,7 +14,7 @@ from ._history import ANY_HISTORY
 from ._iterators import ResumableIterator
 from ._limits import check_limit, check_range, check_timeout, encode_stream_name
 from ._listing import StreamListing
-from ._reads import SnapshotReader
+from ._reads import SnapshotReader, StatResult
 from ._requests import read_stat_result, read_state
 from ._wire import Reader, encode_bytes, encode_string, encode_varint
 from .errors import ErrorCode, TandemError, copy_error
@@ -155,7 +155,7 @@ class Client:
         states = {}
         for index in range(0, len(names), _STREAMS_PER_STAT):
             page = names[index : index + _STREAMS_PER_STAT]
-            states.update(await self._request_states(page, is_snapshot=False))
+            states.update((await self._request_states(page, is_snapshot=False)).states)
         return states
 
     def list_streams(
@@ -195,16 +195,16 @@ class Client:
         text = await self._core.requests.run_request(frame_type, body, Reader.read_string)
         return json.loads(text)
 
-    async def _request_states(self, names: list[str], is_snapshot: bool) -> dict[str, StreamState]:
+    async def _request_states(self, names: list[str], is_snapshot: bool) -> StatResult:
         if not names:
-            return {}
+            return StatResult({}, b"")
         body = wire.encode_varints(is_snapshot, len(names)) + b"".join(map(_encode_stream, names))
-        timestamp, states = await self._core.requests.run_request(
+        timestamp, states, history_ids = await self._core.requests.run_request(
             wire.STAT, body, lambda reader: read_stat_result(reader, len(names))
         )
         gateway = self._core.gateway
         gateway.seen_timestamp = max(gateway.seen_timestamp, timestamp)
-        return dict(zip(names, states, strict=True))
+        return StatResult(dict(zip(names, states, strict=True)), history_ids)
 
 
 @asynccontextmanager

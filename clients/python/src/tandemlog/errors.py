@@ -66,7 +66,7 @@ class TandemError(Exception):
         stream: The stream concerned, or "".
         condition: "expected_offset", "cursor:NAME", "idempotency_key" or "".
         actual_value: The value that the condition found, or a trimmed stream's first offset.
-        original_result: For KEY_MISMATCH, the key's result, with one offset per original stream.
+        original_result: For KEY_MISMATCH, the result of the transaction that has used the key.
     """
 
     def __init__(

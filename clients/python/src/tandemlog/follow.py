@@ -8,7 +8,7 @@ from ._follows import FollowTable
 from ._iterators import ResumableIterator
 from ._limits import MAX_INT64, encode_stream_name
 from ._subscription import UNRESOLVED_OFFSET, Subscription
-from .errors import ErrorCode
+from .errors import ErrorCode, TandemError, copy_error
 from .values import EARLIEST, Ended, FollowEvent, Position, Record, convert_position
 
 
@@ -17,6 +17,7 @@ class _RecordIterator:
 
     def __init__(self, table: FollowTable, is_headers_only: bool) -> None:
         self._consumer = Consumer(table, is_headers_only)
+        self._final_error: TandemError | None = None
 
     def __enter__(self) -> Self:
         return self
@@ -33,9 +34,11 @@ class _RecordIterator:
             if type(event) is Record:
                 return event
             if event is None:
+                if self._final_error:
+                    raise copy_error(self._final_error, is_outcome_known=True)
                 raise StopAsyncIteration
             if type(event) is Ended:
-                self._on_ended()
+                self._on_ended(event.error)
                 if event.error.code != ErrorCode.STREAM_DELETED:
                     raise event.error
 
@@ -47,7 +50,7 @@ class _RecordIterator:
         """Stops following, discards the waiting records and ends the iteration."""
         self._consumer.close()
 
-    def _on_ended(self) -> None:
+    def _on_ended(self, error: TandemError) -> None:
         pass
 
     async def _wait_for_event(self) -> FollowEvent | None:
@@ -68,7 +71,7 @@ class _EventIterator(ResumableIterator[FollowEvent]):
     async def _take_item(self) -> FollowEvent | None:
         event = self._source._consumer.take_event() or await self._source._wait_for_event()
         if type(event) is Ended:
-            self._source._on_ended()
+            self._source._on_ended(event.error)
         return event
 
     def _release_resources(self) -> None:
@@ -80,6 +83,7 @@ class Follow(_RecordIterator):
 
     The iteration ends after the last record of a deleted stream. It raises `TandemError` for any
     other end, which is OFFSET_TRIMMED if a delete removed records that it had not yielded.
+    Every later iteration raises that error again.
     """
 
     def __init__(
@@ -116,7 +120,9 @@ class Follow(_RecordIterator):
         if self._subscription.error and self.next_offset is None:
             raise self._subscription.error
 
-    def _on_ended(self) -> None:
+    def _on_ended(self, error: TandemError) -> None:
+        if error.code != ErrorCode.STREAM_DELETED:
+            self._final_error = error
         self.close()
 
 

@@ -29,6 +29,11 @@ class EncodedTransaction(NamedTuple):
     # For each append, the index of its stream and its index among that stream's records.
     append_locations: list[tuple[int, int]]
 
+    def list_append_streams(self) -> list[int]:
+        """Returns the index of each append's stream, or nothing if they are ascending."""
+        streams = [stream for stream, _ in self.append_locations]
+        return [] if streams == sorted(streams) else streams
+
     def convert_offsets(self, stream_offsets: list[int]) -> list[int]:
         """Converts a COMMIT_RESULT's offsets, one per stream, to one per append."""
         return [stream_offsets[stream] + index for stream, index in self.append_locations]

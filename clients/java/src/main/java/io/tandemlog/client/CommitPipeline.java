@@ -75,6 +75,12 @@ final class CommitPipeline {
     }
     commit.ordinal = submissionCount++;
     commit.isCancelled |= commit.content.series != null && commit.content.series.hasAbandoned;
+    if (commit.content.isKeyed) {
+      commit.callTime = ClockReading.read(loop);
+      if (commit.firstCallTime == null) {
+        commit.firstCallTime = commit.callTime;
+      }
+    }
     chain.append(commit);
     addWaiter(commit, waiter);
     queueToSend(chain);
@@ -193,6 +199,11 @@ final class CommitPipeline {
 
   private void onRefused(SenderChain chain, PendingCommit commit, ErrorDetail error) {
     context.statistics.increment(Counter.REFUSALS);
+    if (error.code() == ErrorCode.EXPIRED) {
+      // The key may be forgotten, so every further transmission would be refused too.
+      finishWithAnswer(commit, new TandemException(error, false, null));
+      return;
+    }
     if (!commit.isRetransmitted) {
       // No partition has seen the sequence, so it can be retired and need not hold the watermark.
       onAborted(chain, commit, error);
@@ -255,15 +266,15 @@ final class CommitPipeline {
 
   private void finishCommit(PendingCommit commit, @Nullable TandemException error) {
     SenderChain chain = requireNonNull(commit.chain);
-    if (error != null && (error.isRetryable() || !error.isOutcomeKnown())) {
+    if (error != null) {
+      commit.error = error;
+    }
+    if (commit.isAbandoned()) {
       chain.stopSeries(commit);
     }
     chain.remove(commit);
     if (chain.getHead() == null) {
       chains.remove(chain.key);
-    }
-    if (error != null) {
-      commit.error = error;
     }
     buffer.release(commit.content.getBufferBytes());
     notifyWaiters(commit, error);
@@ -318,6 +329,9 @@ final class CommitPipeline {
   /** Serves the chains in turn, so that one pipelining sender cannot keep the whole window. */
   private void sendQueued() {
     isSendDeferred = false;
+    if (!hasQueuedChains() || !canSend() || !gateway.confirmClusterTime()) {
+      return;
+    }
     while (hasQueuedChains() && canSend()) {
       SenderChain chain = retryQueue.poll();
       if (chain != null) {
@@ -353,10 +367,17 @@ final class CommitPipeline {
     int startIndex = Wire.beginFrame(output, FrameType.COMMIT);
     long sequence = commit.sequence;
     Wire.writeVarint(output, sequence);
-    Wire.writeVarint(output, commit.previous == null ? 0 : sequence - commit.previous.sequence);
+    long previousSequence = commit.getPreviousSequence();
+    Wire.writeVarint(output, previousSequence == 0 ? 0 : sequence - previousSequence);
     Wire.writeVarint(output, sequence - sequences.getWatermark());
     output.writeLong(commit.submitMicros).writeLong(context.seenTimestamp);
     output.writeBytes(commit.content.body);
+    if (commit.callTime != null) {
+      Wire.writeVarint(output, commit.pendingMillis);
+      Wire.writeVarint(
+          output, commit.callTime.getMillisSince(requireNonNull(commit.firstCallTime)));
+      Wire.writeVarints(output, commit.content.listAppendStreams());
+    }
     commit.chargedBytes = Wire.endFrame(output, startIndex) - 1 + Limits.COMMIT_OVERHEAD_BYTES;
     chargedBytes += commit.chargedBytes;
     if (commit.isRetransmitted) {

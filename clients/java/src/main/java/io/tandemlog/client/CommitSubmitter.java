@@ -8,6 +8,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The application threads' side of a commit: recognizes retries and reserves buffer space. */
 final class CommitSubmitter {
+  private static final ErrorDetail SERIES_STOPPED =
+      ErrorDetail.of(
+          ErrorCode.INVALID_REQUEST,
+          "the transaction's series has stopped, so this object cannot be committed again;"
+              + " continue with a new series");
+
   private final long clientId;
   private final ClientContext context;
   private final SubmissionBuffer buffer;
@@ -31,6 +37,11 @@ final class CommitSubmitter {
     // Posting under the lock puts a concurrent retry behind the submission that it joins.
     synchronized (content) {
       PendingCommit earlier = transaction.submission;
+      TandemException earlierError = earlier == null ? null : earlier.error;
+      if (content.series != null && earlierError != null && earlierError.isRetryable()) {
+        return CompletableFuture.failedFuture(
+            new TandemException(SERIES_STOPPED, earlierError.isOutcomeKnown(), null));
+      }
       // Through another client, it is the key that prevents a second copy.
       if (earlier != null
           && !earlier.canStartAgain()
@@ -41,6 +52,9 @@ final class CommitSubmitter {
         return null;
       }
       PendingCommit commit = new PendingCommit(clientId, content);
+      if (earlier != null && (earlierError == null || !earlierError.isOutcomeKnown())) {
+        commit.firstCallTime = earlier.firstCallTime;
+      }
       if (context.post(() -> pipeline.submit(commit, waiter))) {
         transaction.submission = commit;
         return waiter.future;

@@ -3,6 +3,7 @@ package io.tandemlog.client;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.MalformedFrameException;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,16 @@ final class EncodedTransaction {
   /** Returns what it is charged against the submission buffer. */
   int getBufferBytes() {
     return body.length + Limits.COMMIT_OVERHEAD_BYTES;
+  }
+
+  /** Returns the index of each append's stream, or nothing if they are ascending. */
+  long[] listAppendStreams() {
+    for (int i = 1; i < appendLocations.length; i++) {
+      if (appendLocations[i] < appendLocations[i - 1]) {
+        return Arrays.stream(appendLocations).mapToLong(location -> location >>> 16).toArray();
+      }
+    }
+    return new long[0];
   }
 
   /** Converts a COMMIT_RESULT's offsets, one per stream, to one per append. */

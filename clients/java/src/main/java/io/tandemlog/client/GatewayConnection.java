@@ -159,6 +159,11 @@ final class GatewayConnection {
     return clock.getMicros();
   }
 
+  /** Returns whether commits may be sent now. Otherwise {@link Listener#onWritable} follows. */
+  boolean confirmClusterTime() {
+    return !isReading || clock.confirmTime(this::sendPing);
+  }
+
   /** Asks for a sign of life, and for the cluster time. */
   void sendPing() {
     clock.onRequestSent();
@@ -335,6 +340,9 @@ final class GatewayConnection {
         onMove(Wire.readString(body));
       } else if (frameType == FrameType.PONG) {
         clock.onReport(Wire.readLong(body));
+        if (isReady) {
+          listener.onWritable();
+        }
       } else {
         listener.onFrame(frameType, body);
       }

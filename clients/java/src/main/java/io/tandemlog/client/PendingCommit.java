@@ -38,6 +38,21 @@ final class PendingCommit {
   volatile @Nullable CommitResult result;
   volatile @Nullable TandemException error;
 
+  /** When the first submission began that may have committed the key. */
+  volatile @Nullable ClockReading firstCallTime;
+
+  /** When this submission began. Null without a key. */
+  @Nullable ClockReading callTime;
+
+  /** The time from {@link #callTime} to the assignment of the current sequence. */
+  long pendingMillis;
+
+  /**
+   * The sequence of a removed predecessor that stopped its series, or 0. A retransmission names it,
+   * because a delayed copy of the series' next transaction may be chained to this sequence.
+   */
+  long abandonedPredecessor;
+
   /** Its index in the order of this client's submissions. */
   long ordinal;
 
@@ -61,6 +76,17 @@ final class PendingCommit {
     this.clientId = clientId;
     this.content = content;
     isCancelled = content.series != null && content.series.hasRefusal;
+  }
+
+  /** Returns the sequence that a transmission names as its predecessor, or 0. */
+  long getPreviousSequence() {
+    return abandonedPredecessor != 0 || previous == null ? abandonedPredecessor : previous.sequence;
+  }
+
+  /** Returns whether it has failed with an error that stops its series. */
+  boolean isAbandoned() {
+    TandemException finalError = error;
+    return finalError != null && (finalError.isRetryable() || !finalError.isOutcomeKnown());
   }
 
   boolean mayCommit() {

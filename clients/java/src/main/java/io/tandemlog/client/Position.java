@@ -39,6 +39,11 @@ public final class Position {
     return new Position(StartKind.OFFSET, offset, "", HistoryToken.parse(history));
   }
 
+  /** Starts at {@code offset} of a partition's history in the connected cluster. */
+  static Position createInHistory(long offset, byte historyId) {
+    return new Position(StartKind.OFFSET, offset, "", new HistoryToken(0, historyId));
+  }
+
   /** Starts at the first offset that is not trimmed. */
   public static Position earliest() {
     return EARLIEST;

@@ -62,7 +62,7 @@ final class ReadCall {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Each callback only completes a future.
-  private void readRecords(Snapshot snapshot, int snapshotCount) {
+  private void readRecords(RequestSubmitter.SnapshotResult snapshot, int snapshotCount) {
     CompletableFuture<Snapshot> attempt = new CompletableFuture<>();
 
     future.whenComplete((result, error) -> attempt.cancel(false));

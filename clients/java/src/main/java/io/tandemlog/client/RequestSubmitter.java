@@ -30,7 +30,12 @@ final class RequestSubmitter {
     this.table = table;
   }
 
-  private record StatResult(long timestamp, List<StreamState> states) {}
+  @SuppressWarnings("ArrayRecordComponent")
+  private record StatResult(long timestamp, List<StreamState> states, byte[] historyIds) {}
+
+  /** {@code historyIds} has the order of the states, and is all 0 if the gateway sent none. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record SnapshotResult(Snapshot snapshot, byte[] historyIds) {}
 
   CompletableFuture<List<StreamState>> stat(List<String> streams) {
     List<CompletableFuture<StatResult>> pages = new ArrayList<>();
@@ -43,10 +48,11 @@ final class RequestSubmitter {
   }
 
   /** Returns the states of the distinct {@code streams} at one timestamp, with no record count. */
-  CompletableFuture<Snapshot> takeSnapshot(List<String> streams) {
+  CompletableFuture<SnapshotResult> takeSnapshot(List<String> streams) {
     List<String> names = List.copyOf(new LinkedHashSet<>(streams));
     if (names.isEmpty()) {
-      return CompletableFuture.completedFuture(new Snapshot(0, Map.of(), 0));
+      return CompletableFuture.completedFuture(
+          new SnapshotResult(new Snapshot(0, Map.of(), 0), new byte[0]));
     } else if (names.size() > Limits.MAX_STAT_STREAMS) {
       return refuse(
           ErrorDetail.ofLimit("stream count of a read", names.size(), Limits.MAX_STAT_STREAMS));
@@ -58,7 +64,9 @@ final class RequestSubmitter {
               for (int i = 0; i < names.size(); i++) {
                 states.put(names.get(i), result.states.get(i));
               }
-              return new Snapshot(result.timestamp, Collections.unmodifiableMap(states), 0);
+              return new SnapshotResult(
+                  new Snapshot(result.timestamp, Collections.unmodifiableMap(states), 0),
+                  result.historyIds);
             });
   }
 
@@ -129,8 +137,12 @@ final class RequestSubmitter {
     for (int i = 0; i < stateCount; i++) {
       states.add(StreamState.readCompact(input));
     }
+    byte[] historyIds = new byte[stateCount];
+    if (input.readableBytes() >= stateCount) {
+      input.readBytes(historyIds);
+    }
     context.observeTimestamp(timestamp);
-    return new StatResult(timestamp, states);
+    return new StatResult(timestamp, states, historyIds);
   }
 
   private static List<StreamSummary> readSummaries(ByteBuf input) {

@@ -138,6 +138,11 @@ final class SenderChain {
       tail = commit.previous;
     } else {
       commit.next.previous = commit.previous;
+      if (commit.next.abandonedPredecessor == 0) {
+        boolean stopsSeries = commit.content.series != null && commit.isAbandoned();
+        commit.next.abandonedPredecessor =
+            stopsSeries ? commit.sequence : commit.abandonedPredecessor;
+      }
     }
     commit.previous = null;
     commit.next = null;

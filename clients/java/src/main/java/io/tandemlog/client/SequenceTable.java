@@ -37,6 +37,10 @@ final class SequenceTable {
     commit.sequence = nextSequence++;
     commit.submitMicros = lastSubmitMicros;
     commit.isRetransmitted = false;
+    commit.abandonedPredecessor = 0;
+    if (commit.callTime != null) {
+      commit.pendingMillis = ClockReading.read(loop).getMillisSince(commit.callTime);
+    }
     unfinished.put(commit.sequence, commit);
   }
 

@@ -43,12 +43,12 @@ final class SnapshotReader implements Runnable {
     final long endOffset;
     final int prefetchCost;
 
-    Range(String stream, long startOffset, long recordCount) {
+    Range(String stream, Position start, long recordCount) {
       super(
           SnapshotReader.this.table,
           stream,
-          FollowOptions.from(Position.offset(startOffset)).withManualDemand(recordCount));
-      endOffset = startOffset + recordCount;
+          FollowOptions.from(start).withManualDemand(recordCount));
+      endOffset = start.value + recordCount;
       prefetchCost = (int) Math.min(recordCount, PREFETCH_RECORDS_PER_STREAM);
     }
 
@@ -66,13 +66,13 @@ final class SnapshotReader implements Runnable {
   }
 
   /**
-   * Plans the read of {@code snapshot}, whose record count is ignored.
+   * Plans the read of {@code source}, whose record count is ignored.
    *
    * @throws TandemException if a start offset is trimmed or negative
    */
   SnapshotReader(
       FollowTable table,
-      Snapshot snapshot,
+      RequestSubmitter.SnapshotResult source,
       Position start,
       long limitPerStream,
       Consumer<StreamRecord> consumer,
@@ -80,9 +80,12 @@ final class SnapshotReader implements Runnable {
     this.table = table;
     this.consumer = consumer;
     this.future = future;
+    Snapshot snapshot = source.snapshot();
     long totalCount = 0;
+    int streamIndex = 0;
     for (Map.Entry<String, StreamState> entry : snapshot.states().entrySet()) {
       StreamState state = entry.getValue();
+      byte historyId = source.historyIds()[streamIndex++];
       long offset = state.resolveStart(start.kind, start.value, start.cursorName);
       ErrorDetail error = state.checkStart(entry.getKey(), offset, start.cursorName);
       if (error != null) {
@@ -90,7 +93,8 @@ final class SnapshotReader implements Runnable {
       }
       long recordCount = Math.min(limitPerStream, state.nextOffset() - offset);
       if (recordCount > 0) {
-        unopened.add(new Range(entry.getKey(), offset, recordCount));
+        unopened.add(
+            new Range(entry.getKey(), Position.createInHistory(offset, historyId), recordCount));
         totalCount += recordCount;
       }
     }

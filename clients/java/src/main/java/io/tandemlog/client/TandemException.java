@@ -98,7 +98,7 @@ public final class TandemException extends RuntimeException {
     return actualValue;
   }
 
-  /** For {@code KEY_MISMATCH}, returns the key's result, with one offset per original stream. */
+  /** For {@code KEY_MISMATCH}, returns the result of the transaction that has used the key. */
   public @Nullable CommitResult getOriginalResult() {
     return originalResult;
   }

@@ -20,6 +20,11 @@ public interface EventLoop {
     return getNanos();
   }
 
+  /** Returns the wall clock, which can jump, but which also advances during a suspend. */
+  default long getWallMicros() {
+    return System.currentTimeMillis() * 1000;
+  }
+
   RandomGenerator getRandom();
 
   ByteBufAllocator getAllocator();

@@ -13,6 +13,7 @@ public interface NodeLoop extends EventLoop {
   int getIndex();
 
   /** Returns this machine's wall clock, which may be wrong and may jump. */
+  @Override
   long getWallMicros();
 
   /** Returns the recent share of time that the loop spent working, from 0 to 1. */

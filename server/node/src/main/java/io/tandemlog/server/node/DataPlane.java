@@ -6,6 +6,7 @@ import io.tandemlog.protocol.Hello;
 import io.tandemlog.protocol.Names;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.server.control.balancing.PartitionMetrics;
+import io.tandemlog.server.gateway.commit.KeyParser;
 import io.tandemlog.server.gateway.connection.Gateway;
 import io.tandemlog.server.gateway.connection.GatewaySample;
 import io.tandemlog.server.gateway.follow.FollowMemory;
@@ -59,7 +60,11 @@ public final class DataPlane implements PartitionMetrics {
    */
   public StateMachine.Factory start(LoopContext context) {
     UpstreamRequests upstream = new UpstreamRequests(context);
-    gateway.start(context, upstream, followMemory);
+    gateway.start(
+        context,
+        upstream,
+        followMemory,
+        new KeyParser(settings.keyWindow(), settings.getKeyGracePeriod()));
     partitions =
         new PartitionHost(context, loopCount, settings, new RecordRepair(context, upstream));
     partitions.start();

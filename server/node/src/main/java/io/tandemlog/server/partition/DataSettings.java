@@ -39,4 +39,13 @@ public record DataSettings(
         heapBytes / 8,
         Duration.ofSeconds(2));
   }
+
+  /**
+   * Returns how long after its commit call a keyed transaction can still commit. Keys are stored
+   * for that long beyond {@code keyWindow}. See {@code journal/key-grace-period.md}.
+   */
+  public Duration getKeyGracePeriod() {
+    Duration period = retryWindow.toHours() >= 1 ? retryWindow : Duration.ofHours(1);
+    return period.compareTo(keyWindow) < 0 ? period : keyWindow;
+  }
 }

@@ -72,6 +72,7 @@ public final class PartitionHost
         new LeaderSettings(
             TimeUnit.MICROSECONDS.convert(settings.retryWindow()),
             TimeUnit.MICROSECONDS.convert(settings.keyWindow()),
+            TimeUnit.MICROSECONDS.convert(settings.getKeyGracePeriod()),
             (int) Math.min(256 << 10, settings.admissionBytes() / 16),
             settings.admissionBytes(),
             settings.clientBufferBytes() / loopCount,
@@ -150,7 +151,8 @@ public final class PartitionHost
   KeyPolicy getKeyPolicy(Replica replica) {
     return new KeyPolicy(
         context.cluster().getClusterMicros(),
-        replica.getExpiredTimestamp(leaderSettings.keyWindowMicros()),
+        replica.getExpiredTimestamp(
+            leaderSettings.getKeyAgeLimitMicros(leaderSettings.keyGraceMicros())),
         leaderSettings.keyWindowMicros(),
         getShare(settings.keyFilterBytes()));
   }

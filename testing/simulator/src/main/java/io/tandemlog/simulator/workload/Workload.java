@@ -344,11 +344,6 @@ public final class Workload {
   }
 
   private void commit(RecordingClient client, Content content, Transaction transaction) {
-    commitWithRetries(client, content, transaction, scheduler.getNanos());
-  }
-
-  private void commitWithRetries(
-      RecordingClient client, Content content, Transaction transaction, long firstCallNanos) {
     Duration timeout =
         !isStopped && generator.isChosen(Feature.SHORT_TIMEOUTS, 2)
             ? Duration.ofNanos(MILLISECOND << random.nextInt(12))
@@ -367,25 +362,12 @@ public final class Workload {
             scheduler.schedule(
                 random.nextLong(500 * MILLISECOND),
                 () -> {
-                  if (!isStopped
-                      && clients.contains(client)
-                      && !mayOutliveKey(content, firstCallNanos)) {
-                    commitWithRetries(client, content, transaction, firstCallNanos);
+                  if (!isStopped && clients.contains(client)) {
+                    commit(client, content, transaction);
                   }
                 });
           }
         });
-  }
-
-  /**
-   * Once its id has expired, a keyed retry takes a new one, and rightly commits again if it arrives
-   * after the key window.
-   */
-  private boolean mayOutliveKey(Content content, long firstCallNanos) {
-    long ageNanos = scheduler.getNanos() - firstCallNanos;
-    return content.key() != null
-        && isKeyWindowShort()
-        && ageNanos > cluster.getSettings().data().retryWindow().toNanos() / 2;
   }
 
   private boolean isKeyWindowShort() {

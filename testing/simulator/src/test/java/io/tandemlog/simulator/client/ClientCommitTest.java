@@ -219,6 +219,33 @@ class ClientCommitTest extends ScriptedClientFixture {
   }
 
   @Test
+  void learnsTheClusterTimeBeforeTheFirstCommitAfterASuspend() {
+    scheduler.runFor(2 * SECOND + 50 * MILLISECOND);
+    cluster.clockOffsetMicros = Duration.ofHours(2).toNanos() / 1000;
+    long clusterMicros = cluster.getGateway().getClusterMicros();
+    commitAll("a");
+    assertThat(expectCommits("a:1<0").getFirst().submitMicros() - clusterMicros)
+        .isBetween(-50_000L, 50_000L);
+  }
+
+  @Test
+  void reportsTheAgeOfAKeyedCallAndEndsAtItsRefusal() {
+    Transaction keyed = createAppend("s", "a").idempotencyKey("k").build();
+    var result = client.commit(keyed);
+    ReceivedCommit first = expectCommits("a:1<0").getFirst();
+    scheduler.runFor(5 * SECOND);
+    first.answerRefused(0);
+    expectCommits("a:2<0").getFirst().answer(CommitStatus.RESEND);
+    ReceivedCommit late = expectCommits("a:2<0").getFirst();
+    assertThat(late.pendingMillis()).isBetween(5000L, 6000L);
+    late.answer(CommitStatus.REFUSED, ErrorDetail.of(ErrorCode.EXPIRED, "too old")::write);
+    assertThat(awaitError(result).isOutcomeKnown()).isFalse();
+    assertThat(keyed.isPending()).isFalse();
+    client.commit(keyed);
+    assertThat(expectCommits("a:3<0").getFirst().repeatMillis()).isBetween(5000L, 6000L);
+  }
+
+  @Test
   void neverSendsAnExpiredTransactionAgain() {
     Transaction transaction = createAppend("s", "a").build();
     client.commit(transaction);

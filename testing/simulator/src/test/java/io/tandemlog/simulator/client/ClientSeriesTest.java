@@ -53,6 +53,38 @@ class ClientSeriesTest extends ScriptedClientFixture {
     expectCommits("claim:3<0");
   }
 
+  /** A delayed copy of "b" names sequence 3, and would commit if that sequence did. */
+  @Test
+  void keepsOtherTransactionsChainedToAnAbandonedOne() {
+    TandemClient wide = connect(createBuilder());
+    var first = wide.commit(createReply("a"), Duration.ofMillis(500));
+    var other = wide.commit(createAppend("s", "x").build(), Duration.ofMillis(600));
+    wide.commit(createAppend("s", "y").build());
+    wide.commit(createReply("b"));
+    List<ReceivedCommit> sent = expectCommits("a:1<0", "x:2<1", "y:3<2", "b:4<3");
+    sent.get(0).answerAborted(ErrorCode.CONFLICT);
+    sent.get(1).answerAborted(ErrorCode.ABORTED);
+    assertThat(awaitError(first).isOutcomeKnown()).isTrue();
+    assertThat(awaitError(other).isOutcomeKnown()).isTrue();
+    sent.get(0).gateway().close();
+    expectCommits("y:3<1").getFirst().answerAborted(ErrorCode.ABORTED);
+    expectCommits("y:5<0");
+  }
+
+  @Test
+  void reportsAFinalErrorForTheRetryOfAStoppedSeries() {
+    cluster.commitHandler = commit -> commit.answerRefused(0);
+    Transaction first = createReply("a");
+    awaitError(client.commit(first, Duration.ofMillis(503)));
+    Transaction keyed = series.createBuilder().append("receiver", "b").idempotencyKey("k").build();
+    assertThat(awaitError(client.commit(keyed)).getCode()).isEqualTo(ErrorCode.ABORTED);
+    for (Transaction transaction : List.of(first, keyed)) {
+      assertThat(awaitError(client.commit(transaction)))
+          .returns(false, TandemException::isRetryable)
+          .returns(!transaction.hasIdempotencyKey(), TandemException::isOutcomeKnown);
+    }
+  }
+
   @Test
   void stopsAtAnExpiredTransaction() {
     client.commit(createReply("a"));

@@ -27,6 +27,7 @@ final class FakeCluster {
   long clusterId = CLUSTER_ID;
   int commitWindowBytes = 8 << 20;
   String secret = "";
+  long clockOffsetMicros;
   long creditFrameCount;
   long sentRecordCount;
 

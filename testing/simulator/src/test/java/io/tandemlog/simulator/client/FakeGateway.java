@@ -159,7 +159,7 @@ final class FakeGateway implements ConnectionHandler {
   }
 
   long getClusterMicros() {
-    return 1_800_000_000_000_000L + loop.getNanos() / 1000;
+    return 1_800_000_000_000_000L + cluster.clockOffsetMicros + loop.getNanos() / 1000;
   }
 
   private void onHello(Hello hello) {

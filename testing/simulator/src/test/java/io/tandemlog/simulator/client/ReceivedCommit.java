@@ -20,7 +20,9 @@ record ReceivedCommit(
     long seenTimestamp,
     String key,
     String sender,
-    String data) {
+    String data,
+    long pendingMillis,
+    long repeatMillis) {
   private static final int MAX_KEPT_DATA_BYTES = 64;
 
   static ReceivedCommit read(FakeGateway gateway, ByteBuf body) {
@@ -37,7 +39,7 @@ record ReceivedCommit(
     Wire.readVarint(body); // cursor count
     Wire.readVarint(body); // record count
     Wire.skipBytes(body); // headers
-    int dataBytes = Math.min(Wire.readLength(body), MAX_KEPT_DATA_BYTES);
+    ByteBuf data = body.readSlice(Wire.readLength(body));
     return new ReceivedCommit(
         gateway,
         sequence,
@@ -47,7 +49,9 @@ record ReceivedCommit(
         seenTimestamp,
         key,
         sender,
-        body.readCharSequence(dataBytes, UTF_8).toString());
+        data.toString(0, Math.min(data.readableBytes(), MAX_KEPT_DATA_BYTES), UTF_8),
+        body.isReadable() ? Wire.readVarint(body) : 0,
+        body.isReadable() ? Wire.readVarint(body) : 0);
   }
 
   void answerCommitted(long offset) {

@@ -315,6 +315,41 @@ class RecoveryTest {
   }
 
   @Test
+  void readFailsIfItsPartitionIsRecoveredAfterItsSnapshot() {
+    ControlFixture fixture = startCluster(1, 3, 3);
+    SimulatedCluster cluster = fixture.cluster;
+    SimulatedNode survivor = cluster.getNode(0);
+    List<SimulatedNode> lostNodes = cluster.getNodes().subList(1, 3);
+    String arguments = createArguments(lostNodes, true);
+    TandemClient writer = connectClient(cluster, lostNodes.getFirst());
+    cluster.waitFor(writer.commit(Transaction.builder().append("first", "kept").build()));
+    fixture.runFor(SECOND);
+    survivor.kill();
+    appendText(cluster, writer, "lost");
+
+    // With this budget, the follow of "inbox" opens only after the record of "first".
+    var reader = cluster.addClient(builder -> builder.deliveryBudgetBytes(4096).requestTimeout(Duration.ofHours(1)));
+    List<String> texts = new ArrayList<>();
+    var read =
+        reader.client().read(List.of("first", "inbox"), Position.earliest(), 1,
+                record -> {
+                  texts.add(record.getText());
+                  if (texts.size() == 1) {
+                    lostNodes.forEach(SimulatedNode::powerOff);
+                  }
+                });
+    cluster.waitUntil("the first record", () -> !texts.isEmpty());
+    survivor.start();
+    fixture.runFor(30 * SECOND);
+    fixture.pollCommand(survivor, "recover", arguments, "done");
+    appendText(cluster, connectClient(cluster, survivor), "new");
+
+    cluster.waitUntil("the end of the read", read::isDone);
+    assertThat(texts).containsExactly("kept");
+    assertThat(TandemException.unwrap(read.exceptionNow()).getCode()).isEqualTo(ErrorCode.HISTORY_CHANGED);
+  }
+
+  @Test
   void followOnANodeThatJoinedAfterARecoverySurvivesALeaderChange() {
     ControlFixture fixture = startCluster(1, 3, 3);
     SimulatedCluster cluster = fixture.cluster;

@@ -31,7 +31,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CommitFrame {
   private final int partitionCount;
+  private final KeyParser keyParser;
   private final PrepareHeader header = new PrepareHeader();
   private final CRC32C recordChecksum = new CRC32C();
   private final ArrayWriter recordPrefix = new ArrayWriter();
@@ -85,13 +85,17 @@ public final class CommitFrame {
     int firstRecord;
     int endRecord;
 
+    /** Where it starts in the frame. */
+    int nameIndex;
+
     /** Where its records start in the frame. */
     int recordsIndex;
 
     int payloadBytes;
   }
 
-  public CommitFrame(int partitionCount) {
+  public CommitFrame(int partitionCount, KeyParser keyParser) {
+    this.keyParser = keyParser;
     this.partitionCount = partitionCount;
   }
 
@@ -122,7 +126,8 @@ public final class CommitFrame {
     key = null;
     if (keyName.length > 0) {
       throwIfPresent(Names.checkName("idempotency key", keyName));
-      key = IdempotencyKey.of(sender, keyName, computeKeyDigest(contentIndex));
+      byte[] scopedName = IdempotencyKey.createScopedName(sender, keyName);
+      key = keyParser.parseKey(body, scopedName, contentIndex, listStreamRanges(), cursorCount > 0);
     }
   }
 
@@ -250,6 +255,7 @@ public final class CommitFrame {
       if (i == parts.size()) {
         parts.add(new Part());
       }
+      parts.get(i).nameIndex = body.readerIndex();
       readPart(i, access);
       sortedParts[i] =
           (long) Names.getPartitionOfHash(routingHashes[i], partitionCount) << Integer.SIZE | i;
@@ -307,7 +313,8 @@ public final class CommitFrame {
       int index = body.readerIndex();
       int length = skipRecord();
       int checksum =
-          StoredRecord.computeChecksum(recordChecksum, recordPrefix, viewBody(index, length));
+          StoredRecord.computeChecksum(
+              recordChecksum, recordPrefix, viewRange(body, index, length));
       int storedLength = StoredRecord.CHECKSUM_BYTES + recordPrefix.getSize() + length;
       addToDigest(checksum);
       checksums.add(checksum);
@@ -376,18 +383,20 @@ public final class CommitFrame {
     }
   }
 
-  /** Two checksums with different polynomials make 64 bits. Both are hardware-accelerated. */
-  private long computeKeyDigest(int contentIndex) {
-    int length = body.readerIndex() - contentIndex;
-    CRC32C upperHalf = new CRC32C();
-    CRC32 lowerHalf = new CRC32();
-    upperHalf.update(viewBody(contentIndex, length));
-    lowerHalf.update(viewBody(contentIndex, length));
-    return upperHalf.getValue() << Integer.SIZE | lowerHalf.getValue();
+  private List<KeyParser.StreamRange> listStreamRanges() {
+    List<KeyParser.StreamRange> ranges = new ArrayList<>(streamCount);
+    for (int i = 0; i < streamCount; i++) {
+      Part part = parts.get(i);
+      int endIndex = i + 1 < streamCount ? parts.get(i + 1).nameIndex : body.readerIndex();
+      ranges.add(
+          new KeyParser.StreamRange(
+              i, part.name, part.endRecord - part.firstRecord, part.nameIndex, endIndex));
+    }
+    return ranges;
   }
 
   /** Returns a view that is valid until the next access to the frame. */
-  private ByteBuffer viewBody(int index, int length) {
+  static ByteBuffer viewRange(ByteBuf body, int index, int length) {
     return body.nioBufferCount() == 1
         ? body.internalNioBuffer(index, length)
         : body.nioBuffer(index, length);

@@ -12,6 +12,7 @@ import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.server.gateway.commit.CommitBudget;
 import io.tandemlog.server.gateway.commit.CommitFrame;
 import io.tandemlog.server.gateway.commit.FullPartitions;
+import io.tandemlog.server.gateway.commit.KeyParser;
 import io.tandemlog.server.gateway.follow.ConnectionFollows;
 import io.tandemlog.server.gateway.follow.FollowMemory;
 import io.tandemlog.server.gateway.follow.FollowScan;
@@ -68,7 +69,11 @@ public final class Gateway {
   }
 
   /** Starts to serve data. Clients that connected earlier are asked to connect again. */
-  public void start(LoopContext context, UpstreamRequests upstream, FollowMemory followMemory) {
+  public void start(
+      LoopContext context,
+      UpstreamRequests upstream,
+      FollowMemory followMemory,
+      KeyParser keyParser) {
     FollowService follows = new FollowService(context, upstream, outputMonitor, followMemory);
     services =
         new GatewayServices(
@@ -76,7 +81,7 @@ public final class Gateway {
             follows,
             new RequestServices(context, upstream, new ExplainRequests(context)),
             new FullPartitions(context, upstream),
-            new CommitFrame(context.cluster().getPartitionCount()));
+            new CommitFrame(context.cluster().getPartitionCount(), keyParser));
     context.messenger().register(CommitProtocol.RESULT, (_, _, body) -> onResult(body));
     context
         .cluster()

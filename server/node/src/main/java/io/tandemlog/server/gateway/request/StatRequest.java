@@ -8,6 +8,7 @@ import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.gateway.output.InvalidRequestException;
+import io.tandemlog.server.kernel.HistoryEpochs;
 import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.kernel.security.Right;
 import io.tandemlog.server.messages.StreamMessages.Stat;
@@ -31,6 +32,7 @@ final class StatRequest {
   private final boolean isSnapshot;
   private final StreamName[] names;
   private final byte[][] encodedStates;
+  private final byte[] historyIds;
   private long timestamp;
   private long resultBytes;
   private int remainingCount;
@@ -51,19 +53,30 @@ final class StatRequest {
       names[i] = InvalidRequestException.readStreamName(body, access, Right.READ);
     }
     encodedStates = new byte[count][];
+    historyIds = new byte[isSnapshot ? count : 0];
     request.setWeight(count);
   }
 
   void start() {
     startPhase();
+    // Read with the route of each transmission, so that no state gets the epoch of a later history.
+    int[] partitionEpochs = new int[names.length];
     Runnable next = isSnapshot ? this::startSecondPhase : this::sendResult;
     for (int i = 0; i < names.length; i++) {
       int index = i;
+      int partitionId = services.getPartition(names[i]);
       request.sendPartitionRequest(
-          services.getPartition(names[i]),
+          partitionId,
           Stat.TYPE,
-          () -> new Stat(names[index], isSnapshot),
+          () -> {
+            partitionEpochs[index] = services.context().cluster().getHistoryEpoch(partitionId);
+            return new Stat(names[index], isSnapshot);
+          },
           result -> {
+            if (isSnapshot) {
+              historyIds[index] =
+                  HistoryEpochs.getHistoryId(partitionEpochs[index], (byte) result.epoch());
+            }
             timestamp = Math.max(timestamp, result.clockMicros());
             collectState(index, result.state(), next);
           });
@@ -94,7 +107,7 @@ final class StatRequest {
 
   private void startPhase() {
     remainingCount = names.length;
-    resultBytes = 0;
+    resultBytes = historyIds.length;
   }
 
   private void collectState(int index, @Nullable StreamState state, Runnable next) {
@@ -121,6 +134,7 @@ final class StatRequest {
         output -> {
           Wire.writeVarint(output.writeLong(timestamp), encodedStates.length);
           Arrays.stream(encodedStates).forEach(output::writeBytes);
+          output.writeBytes(historyIds);
         });
   }
 }

@@ -8,27 +8,66 @@ import java.nio.ByteBuffer;
  * An idempotency key and the content that it is bound to.
  *
  * @param scopedName the sender, a zero byte and the key
+ * @param contentDigest CRC-32C and CRC-32 of the content, with its streams in canonical order
+ * @param frameDigest the same in the order of the frame, which data formats up to 4 have stored
+ * @param pendingMillis the time from the application's commit call to the submit time
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record IdempotencyKey(byte[] scopedName, long contentDigest) {
-  /** Names the algorithm of {@code contentDigest}: CRC-32C and CRC-32 of the frame's content. */
-  private static final int DIGEST_VERSION = 0;
+public record IdempotencyKey(
+    byte[] scopedName, long contentDigest, long frameDigest, KeyLayout layout, long pendingMillis) {
+  /** The encoding that ends after {@code contentDigest}. */
+  private static final int BASIC_VERSION = 0;
 
-  public static IdempotencyKey of(byte[] sender, byte[] key, long contentDigest) {
+  private static final int EXTENDED_VERSION = 1;
+
+  public IdempotencyKey(byte[] scopedName, long contentDigest) {
+    this(scopedName, contentDigest, contentDigest, KeyLayout.IDENTITY, 0);
+  }
+
+  public static byte[] createScopedName(byte[] sender, byte[] key) {
     ByteBuffer name = ByteBuffer.allocate(sender.length + 1 + key.length);
-    return new IdempotencyKey(name.put(sender).put((byte) 0).put(key).array(), contentDigest);
+    return name.put(sender).put((byte) 0).put(key).array();
   }
 
   public static IdempotencyKey read(ArrayReader input) {
     int version = input.readByte();
-    if (version != DIGEST_VERSION) {
-      throw new IllegalArgumentException(
-          "the digest version is " + version + ", expected " + DIGEST_VERSION);
-    }
-    return new IdempotencyKey(input.readBytes(), input.readLong());
+    return switch (version) {
+      case BASIC_VERSION -> new IdempotencyKey(input.readBytes(), input.readLong());
+      case EXTENDED_VERSION ->
+          new IdempotencyKey(
+              input.readBytes(),
+              input.readLong(),
+              input.readLong(),
+              KeyLayout.read(input),
+              input.readVarint());
+      default ->
+          throw new IllegalArgumentException(
+              "the key's version is " + version + ", expected at most " + EXTENDED_VERSION);
+    };
   }
 
   public void write(ArrayWriter output) {
-    output.writeByte(DIGEST_VERSION).writeBytes(scopedName).writeLong(contentDigest);
+    if (layout.isIdentity() && pendingMillis == 0) {
+      writeNameAndDigest(output);
+    } else {
+      output.writeByte(EXTENDED_VERSION).writeBytes(scopedName).writeLong(contentDigest);
+      layout.write(output.writeLong(frameDigest));
+      output.writeVarint(pendingMillis);
+    }
+  }
+
+  /** Writes the fields that outlast the transaction. */
+  public void writeNameAndDigest(ArrayWriter output) {
+    output.writeByte(BASIC_VERSION).writeBytes(scopedName).writeLong(contentDigest);
+  }
+
+  /** Returns the result for this transaction, whose key is stored with the given values. */
+  public AbortReason createUsedKeyReason(long storedDigest, long timestamp, long[] storedOffsets) {
+    if (storedDigest == contentDigest) {
+      return new AbortReason.UsedKey(true, timestamp, layout.toFrameOffsets(storedOffsets));
+    }
+    return storedDigest == frameDigest
+        ? new AbortReason.UsedKey(true, timestamp, storedOffsets)
+        : new AbortReason.UsedKey(false, timestamp, KeyLayout.toAppendOffsets(storedOffsets));
   }
 }

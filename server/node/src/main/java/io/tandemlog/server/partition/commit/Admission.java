@@ -323,7 +323,9 @@ final class Admission {
       return AbortReason.UNKNOWN;
     }
     AbortReason keyRefusal =
-        candidate.keyLookup == null ? null : keys.findRefusal(candidate.keyLookup);
+        candidate.keyLookup == null
+            ? null
+            : keys.findRefusal(candidate.keyLookup, attempt.submitMicros);
     if (keyRefusal != null) {
       return keyRefusal;
     }

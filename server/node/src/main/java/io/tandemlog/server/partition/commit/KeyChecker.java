@@ -30,6 +30,11 @@ final class KeyChecker {
               "idempotency_key",
               0));
 
+  private static final AbortReason KEY_CHECK_TOO_LATE =
+      new AbortReason.Refusal(
+          ErrorDetail.of(
+              ErrorCode.ABORTED, "the transaction arrived too late to check its idempotency key"));
+
   private final Overlay overlay;
   private final KeyTable keys;
 
@@ -88,7 +93,14 @@ final class KeyChecker {
   }
 
   /** Returns why the key cannot be claimed, or null. */
-  @Nullable AbortReason findRefusal(Lookup lookup) {
+  @Nullable AbortReason findRefusal(Lookup lookup, long submitMicros) {
+    // Cluster time can run at half speed, so twice its advance bounds the time in transit.
+    long transitMicros =
+        Math.max(0, overlay.context.cluster().getClusterMicros() - Math.max(0, submitMicros));
+    long callAgeMicros = 1000 * lookup.key.pendingMillis() + 2 * transitMicros;
+    long graceMicros = overlay.settings.keyGraceMicros();
+    // The window applies to the moment of the application's call, however late that arrives here.
+    long windowMicros = overlay.settings.getKeyAgeLimitMicros(Math.min(callAgeMicros, graceMicros));
     KeyResult original = lookup.result;
     Attempt holder = claims.get(lookup.hash);
     if (holder != null) {
@@ -98,17 +110,15 @@ final class KeyChecker {
         return KEY_IN_USE;
       }
       // The fence follows the KEY row in the log, and is reported only once it is committed.
-      original = new KeyResult(holder.outcome, heldKey.contentDigest(), holder.getResultOffsets());
+      long[] offsets = heldKey.layout().toStoredOffsets(holder.getResultOffsets());
+      original = new KeyResult(holder.outcome, heldKey.contentDigest(), offsets);
     } else if (original == null
-        || original.timestamp()
-            <= overlay.replica.getExpiredTimestamp(overlay.settings.keyWindowMicros())) {
-      return null;
+        || original.timestamp() <= overlay.replica.getExpiredTimestamp(windowMicros)) {
+      return callAgeMicros > graceMicros ? KEY_CHECK_TOO_LATE : null;
     }
     overlay.countEvent("commit.duplicate_key");
-    return new AbortReason.UsedKey(
-        original.contentDigest() == lookup.key.contentDigest(),
-        original.timestamp(),
-        original.offsets());
+    return lookup.key.createUsedKeyReason(
+        original.contentDigest(), original.timestamp(), original.offsets());
   }
 
   /** Claims the key of a prepared attempt, if it has one. */

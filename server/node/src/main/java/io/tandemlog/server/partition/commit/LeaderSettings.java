@@ -3,6 +3,7 @@ package io.tandemlog.server.partition.commit;
 /**
  * The settings of a partition's leader.
  *
+ * @param keyGraceMicros how long after its commit call a keyed transaction can still commit
  * @param targetEntryBytes the size at which an entry is sealed before its iteration ends
  * @param maxQueuedBytes the backlog above which a leader refuses transactions
  * @param deliveryBudgetBytes the node's budget for records that are not yet delivered to gateways
@@ -11,8 +12,15 @@ package io.tandemlog.server.partition.commit;
 public record LeaderSettings(
     long retryWindowMicros,
     long keyWindowMicros,
+    long keyGraceMicros,
     int targetEntryBytes,
     long maxQueuedBytes,
     long deliveryBudgetBytes,
     long idleClientBytes,
-    long maintenanceIntervalNanos) {}
+    long maintenanceIntervalNanos) {
+
+  /** Returns the age at which a key has expired for a call that is {@code callAgeMicros} old. */
+  public long getKeyAgeLimitMicros(long callAgeMicros) {
+    return keyWindowMicros + Math.min(callAgeMicros, Long.MAX_VALUE - keyWindowMicros);
+  }
+}

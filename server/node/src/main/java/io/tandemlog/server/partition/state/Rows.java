@@ -94,8 +94,11 @@ public final class Rows {
   public static void writeKey(
       ArrayWriter output, long ordinal, IdempotencyKey key, long timestamp, long[] offsets) {
     int startIndex = beginRow(output, KEY);
-    key.write(output.writeVarint(ordinal));
-    output.writeLong(timestamp).writeVarints(offsets).endSection(startIndex);
+    key.writeNameAndDigest(output.writeVarint(ordinal));
+    output
+        .writeLong(timestamp)
+        .writeVarints(key.layout().toStoredOffsets(offsets))
+        .endSection(startIndex);
   }
 
   /**

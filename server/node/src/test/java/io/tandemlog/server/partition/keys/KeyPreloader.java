@@ -70,7 +70,7 @@ public final class KeyPreloader {
           byte[] key = ("call-" + Long.toHexString(i * 0x9E3779B97F4A7C15L)).getBytes(UTF_8);
           long[] offsets = {random.nextInt(1000), random.nextInt(100_000)};
           table.add(
-              IdempotencyKey.of(sender.getBytes(), key, 0).scopedName(),
+              IdempotencyKey.createScopedName(sender.getBytes(), key),
               new KeyResult(nowMicros - random.nextInt(10_000_000), random.nextLong(), offsets));
         }
         store.write(table.startCheckpoint(policy));

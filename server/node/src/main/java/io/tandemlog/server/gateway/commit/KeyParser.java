@@ -1,0 +1,117 @@
+package io.tandemlog.server.gateway.commit;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.gateway.output.InvalidRequestException;
+import io.tandemlog.server.messages.operation.IdempotencyKey;
+import io.tandemlog.server.messages.operation.KeyLayout;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
+
+/** Builds the idempotency key of a COMMIT frame, and refuses one that may have been forgotten. */
+public final class KeyParser {
+  private final long keyWindowMillis;
+  private final long graceMillis;
+
+  /** The stream {@code index} of a frame, and its range in the frame. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record StreamRange(int index, byte[] name, int recordCount, int startIndex, int endIndex) {}
+
+  public KeyParser(Duration keyWindow, Duration gracePeriod) {
+    keyWindowMillis = TimeUnit.MILLISECONDS.convert(keyWindow);
+    graceMillis = TimeUnit.MILLISECONDS.convert(gracePeriod);
+  }
+
+  /** Reads the optional fields after the streams. The content starts at {@code contentIndex}. */
+  IdempotencyKey parseKey(
+      ByteBuf body,
+      byte[] scopedName,
+      int contentIndex,
+      List<StreamRange> streams,
+      boolean hasCursors)
+      throws InvalidRequestException {
+    long pendingMillis = readAge(body, graceMillis, "has been pending for");
+    readAge(body, keyWindowMillis, "was committed again after");
+    long frameDigest = computeDigest(body, contentIndex, streams, streams);
+    if (!hasCursors && streams.stream().allMatch(stream -> stream.recordCount == 1)) {
+      return new IdempotencyKey(
+          scopedName, frameDigest, frameDigest, KeyLayout.IDENTITY, pendingMillis);
+    }
+    // Without cursors the frame's order is that of the appends, and so part of the content.
+    List<StreamRange> canonical = new ArrayList<>(streams);
+    if (hasCursors) {
+      canonical.sort((first, second) -> Arrays.compareUnsigned(first.name, second.name));
+    }
+    long[] streamRanks = new long[streams.size()];
+    for (int rank = 0; rank < streamRanks.length; rank++) {
+      streamRanks[canonical.get(rank).index] = rank;
+    }
+    long[] appendRanks =
+        Arrays.stream(readAppendStreams(body, streams))
+            .map(index -> streamRanks[(int) index])
+            .toArray();
+    return new IdempotencyKey(
+        scopedName,
+        canonical.equals(streams)
+            ? frameDigest
+            : computeDigest(body, contentIndex, streams, canonical),
+        frameDigest,
+        new KeyLayout(streamRanks, appendRanks),
+        pendingMillis);
+  }
+
+  private static long readAge(ByteBuf body, long limitMillis, String description)
+      throws InvalidRequestException {
+    long ageMillis = body.isReadable() ? Wire.readVarint(body) : 0;
+    if (Long.compareUnsigned(ageMillis, limitMillis) > 0) {
+      String message =
+          "the transaction %s %s ms; past %d ms its idempotency key may be forgotten, so its outcome is unknown"
+              .formatted(description, Long.toUnsignedString(ageMillis), limitMillis);
+      InvalidRequestException.throwIfPresent(ErrorDetail.of(ErrorCode.EXPIRED, message));
+    }
+    return ageMillis;
+  }
+
+  /** Reads {@code append_streams}. If it is empty, the appends are in the order of the frame. */
+  private static long[] readAppendStreams(ByteBuf body, List<StreamRange> streams)
+      throws InvalidRequestException {
+    long[] frameOrder =
+        streams.stream()
+            .flatMapToLong(stream -> LongStream.range(0, stream.recordCount).map(_ -> stream.index))
+            .toArray();
+    int appendCount = body.isReadable() ? Wire.readLength(body) : 0;
+    if (appendCount == 0) {
+      return frameOrder;
+    }
+    long[] appendStreams = new long[Math.min(appendCount, frameOrder.length + 1)];
+    Arrays.setAll(appendStreams, _ -> Wire.readVarint(body));
+    if (!Arrays.equals(Arrays.stream(appendStreams).sorted().toArray(), frameOrder)) {
+      throw new InvalidRequestException("append_streams does not name the stream of each record");
+    }
+    return appendStreams;
+  }
+
+  /** Two checksums with different polynomials make 64 bits. Both are hardware-accelerated. */
+  private static long computeDigest(
+      ByteBuf body, int contentIndex, List<StreamRange> streams, List<StreamRange> digestOrder) {
+    CRC32C upperHalf = new CRC32C();
+    CRC32 lowerHalf = new CRC32();
+    int prefixBytes = streams.getFirst().startIndex - contentIndex;
+    upperHalf.update(CommitFrame.viewRange(body, contentIndex, prefixBytes));
+    lowerHalf.update(CommitFrame.viewRange(body, contentIndex, prefixBytes));
+    for (StreamRange stream : digestOrder) {
+      int length = stream.endIndex - stream.startIndex;
+      upperHalf.update(CommitFrame.viewRange(body, stream.startIndex, length));
+      lowerHalf.update(CommitFrame.viewRange(body, stream.startIndex, length));
+    }
+    return upperHalf.getValue() << Integer.SIZE | lowerHalf.getValue();
+  }
+}
