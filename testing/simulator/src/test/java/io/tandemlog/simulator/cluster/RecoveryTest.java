@@ -328,10 +328,17 @@ class RecoveryTest {
     appendText(cluster, writer, "lost");
 
     // With this budget, the follow of "inbox" opens only after the record of "first".
-    var reader = cluster.addClient(builder -> builder.deliveryBudgetBytes(4096).requestTimeout(Duration.ofHours(1)));
+    var reader =
+        cluster.addClient(
+            builder -> builder.deliveryBudgetBytes(4096).requestTimeout(Duration.ofHours(1)));
     List<String> texts = new ArrayList<>();
     var read =
-        reader.client().read(List.of("first", "inbox"), Position.earliest(), 1,
+        reader
+            .client()
+            .read(
+                List.of("first", "inbox"),
+                Position.earliest(),
+                1,
                 record -> {
                   texts.add(record.getText());
                   if (texts.size() == 1) {
@@ -346,7 +353,8 @@ class RecoveryTest {
 
     cluster.waitUntil("the end of the read", read::isDone);
     assertThat(texts).containsExactly("kept");
-    assertThat(TandemException.unwrap(read.exceptionNow()).getCode()).isEqualTo(ErrorCode.HISTORY_CHANGED);
+    assertThat(TandemException.unwrap(read.exceptionNow()).getCode())
+        .isEqualTo(ErrorCode.HISTORY_CHANGED);
   }
 
   @Test

@@ -27,8 +27,9 @@ class GatewayBalanceTest {
   void clientsReturnOneAtATimeAndThenStay() {
     scenario.cluster.getNode(2).kill();
     scenario.runFor(SECOND);
+    // With 6 clients per node, every uneven spread exceeds the imbalance at which moves start.
     List<TandemClient> clients =
-        IntStream.range(0, 24).mapToObj(_ -> scenario.connectClient()).toList();
+        IntStream.range(0, 18).mapToObj(_ -> scenario.connectClient()).toList();
     List<FollowEvents> follows =
         clients.stream()
             .map(client -> FollowEvents.followStream(client, "inbox", Position.earliest()))
@@ -45,7 +46,7 @@ class GatewayBalanceTest {
       scenario.runFor(SECOND / 4);
       assertThat(countClients(clients, restarted)).isBetween(countBefore, countBefore + 1);
     }
-    assertThat(scenario.cluster.getNodes()).allMatch(node -> countClients(clients, node) == 8);
+    assertThat(scenario.cluster.getNodes()).allMatch(node -> countClients(clients, node) == 6);
     follows.forEach(follow -> follow.awaitTexts(scenario, texts));
 
     long moveCount = scenario.getCount("connection.moved");

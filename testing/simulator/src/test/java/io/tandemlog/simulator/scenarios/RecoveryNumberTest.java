@@ -41,11 +41,14 @@ class RecoveryNumberTest extends TwoPartitionFixture {
     scenario.holdMessages(thirdLeader, coordinator);
     var _ = startCommit(client, appendToAll("overtaken", sender, receiver).ordered(false));
     var overtaking = startCommit(client, appendToAll("overtaking", sender).ordered(false));
-    var _ = startCommit(client, appendToAll("blocker", sender, thirdStream).ordered(false));
+    var blocker = startCommit(client, appendToAll("blocker", sender, thirdStream).ordered(false));
     scenario.network.heal();
     scenario.holdMessages(thirdLeader, coordinator);
+    // The held PREPARE arrives after a random retransmission delay.
+    cluster.waitUntil("the overtaking commit", overtaking::isDone);
     scenario.runFor(STEP_NANOS);
     assertThat(overtaking).isCompleted();
+    assertThat(blocker).isNotDone();
 
     participant.kill();
     coordinator.kill();

@@ -150,7 +150,9 @@ final class CommitMessages {
     ByteBuf output = beginResult(nodeId, loopIndex, id);
     if (outcome == Vote.ABORT) {
       boolean isOriginalLost =
-          reason instanceof AbortReason.UsedKey key && key.hasSameContent() && key.offsets().length == 0;
+          reason instanceof AbortReason.UsedKey key
+              && key.hasSameContent()
+              && key.offsets().length == 0;
       (isOriginalLost ? PARTLY_LOST : reason).write(output);
     } else if (offsets.length > 0) {
       Wire.writeVarints(output.writeByte(CommitStatus.COMMITTED).writeLong(outcome), offsets);
