@@ -5,6 +5,7 @@ import io.tandemlog.server.control.admin.GroupRecovery;
 import io.tandemlog.server.control.admin.InitReplies;
 import io.tandemlog.server.control.admin.JoinCommands;
 import io.tandemlog.server.control.admin.MemberCommands;
+import io.tandemlog.server.control.admin.NodeResolver;
 import io.tandemlog.server.control.admin.RetentionCommand;
 import io.tandemlog.server.control.admin.TokenCommands;
 import io.tandemlog.server.control.balancing.GatewayBalancer;
@@ -41,6 +42,7 @@ import io.tandemlog.server.control.routing.LoopView;
 import io.tandemlog.server.control.routing.LoopViews;
 import io.tandemlog.server.control.routing.NodeCondition;
 import io.tandemlog.server.control.routing.RouteTable;
+import io.tandemlog.server.control.status.LinkReport;
 import io.tandemlog.server.control.status.NodeReport;
 import io.tandemlog.server.control.status.StatusCollector;
 import io.tandemlog.server.control.status.ZoneWarnings;
@@ -192,7 +194,7 @@ public final class ControlPlane {
                 incarnation,
                 search,
                 new InitReplies(context, metadata, probes, collector)),
-            admission,
+            new NodeResolver(metadata, admission, probes),
             metadata,
             controller,
             collector,
@@ -461,7 +463,7 @@ public final class ControlPlane {
     String disk =
         !isDiskWorking
             ? NodeReport.DISK_STALLED
-            : storage.getLog().isNearlyFull() ? "nearly_full" : "ok";
+            : storage.getLog().isNearlyFull() ? NodeReport.DISK_NEARLY_FULL : "ok";
     boolean wasServing = isServing;
     // A revocation relies on this node having had these versions before it read its replicas'
     // terms.
@@ -482,7 +484,11 @@ public final class ControlPlane {
                     wasServing,
                     witness.createReport(),
                     clock.createReport(),
-                    services.scrubStatus().get())));
+                    services.scrubStatus().get(),
+                    LinkReport.create(
+                        metadata.getMetadata().nodes().keySet(),
+                        probes::isUp,
+                        sessions::isRelayed))));
   }
 
   private final class SessionEvents implements Messenger.Listener, LinkListener {

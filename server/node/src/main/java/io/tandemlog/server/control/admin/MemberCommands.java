@@ -3,7 +3,6 @@ package io.tandemlog.server.control.admin;
 import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.protocol.ErrorCode;
-import io.tandemlog.server.control.bootstrap.PeerAdmission;
 import io.tandemlog.server.control.command.CommandException;
 import io.tandemlog.server.control.command.CommandHandler;
 import io.tandemlog.server.control.command.JsonObject;
@@ -19,6 +18,7 @@ import io.tandemlog.server.control.status.StatusCollector;
 import io.tandemlog.server.control.status.StatusDocument;
 import io.tandemlog.server.control.status.StatusEvaluator;
 import io.tandemlog.server.control.status.StatusEvaluator.Action;
+import io.tandemlog.server.control.status.StopCheck;
 import io.tandemlog.server.kernel.AdminService;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.MessageTargets;
@@ -36,7 +36,7 @@ public final class MemberCommands implements CommandHandler {
   private final GroupRecovery recovery;
   private final int localNodeId;
   private final JoinCommands joinCommands;
-  private final PeerAdmission admission;
+  private final NodeResolver nodes;
   private final MetadataService metadata;
   private final ControllerService controller;
   private final StatusCollector collector;
@@ -53,7 +53,7 @@ public final class MemberCommands implements CommandHandler {
       GroupRecovery recovery,
       int localNodeId,
       JoinCommands joinCommands,
-      PeerAdmission admission,
+      NodeResolver nodes,
       MetadataService metadata,
       ControllerService controller,
       StatusCollector collector,
@@ -65,7 +65,7 @@ public final class MemberCommands implements CommandHandler {
     this.recovery = recovery;
     this.localNodeId = localNodeId;
     this.joinCommands = joinCommands;
-    this.admission = admission;
+    this.nodes = nodes;
     this.metadata = metadata;
     this.controller = controller;
     this.collector = collector;
@@ -100,7 +100,7 @@ public final class MemberCommands implements CommandHandler {
         List<Integer> lostIds =
             arguments.get("lost") == null
                 ? List.of()
-                : arguments.getStrings("lost").stream().map(this::resolveNode).toList();
+                : arguments.getStrings("lost").stream().map(nodes::resolveNode).toList();
         boolean acceptsDataLoss = arguments.getBoolean("accept_data_loss");
         if (joinCommands.incarnation().isWaiting()) {
           if (acceptsDataLoss) {
@@ -132,7 +132,7 @@ public final class MemberCommands implements CommandHandler {
         collector.collectStatus(
             reply,
             status -> {
-              List<String> risks = status.findStopRisks(nodeId);
+              List<String> risks = StopCheck.findRisks(status, nodeId);
               return Action.ofResult(
                   new JsonObject()
                       .put("node", nodeId)
@@ -179,7 +179,7 @@ public final class MemberCommands implements CommandHandler {
   private Supplier<StatusEvaluator> createStatusQuery(boolean includesCounters) {
     return () -> {
       Problem ownProblem = joinCommands.search().findProblem();
-      Function<NodeRecord, String> addressFinder = admission.snapshotAddresses();
+      Function<NodeRecord, String> addressFinder = nodes.admission().snapshotAddresses();
       return status ->
           Action.ofResult(
               StatusDocument.describeCluster(
@@ -189,18 +189,7 @@ public final class MemberCommands implements CommandHandler {
 
   /** Returns the id that the argument {@code node}, an id or an advertised address, names. */
   private int resolveNode(JsonObject arguments) {
-    return resolveNode(String.valueOf(arguments.get("node")));
-  }
-
-  private int resolveNode(String name) {
-    ClusterMetadata current = metadata.getMetadata();
-    NodeRecord node = current.findNodeAt(name);
-    int nodeId = node != null ? node.id() : name.matches("[0-9]{1,9}") ? Integer.parseInt(name) : 0;
-    if (nodeId == 0 || nodeId >= current.nextNodeId()) {
-      throw CommandException.ofInvalid(
-          "\"node\" is " + name + ", which is not the id or address of a member");
-    }
-    return nodeId;
+    return nodes.resolveNode(String.valueOf(arguments.get("node")));
   }
 
   private void changeState(JsonObject arguments, NodeState state, AdminService.Reply reply) {

@@ -2,7 +2,7 @@ package io.tandemlog.server.control.liveness;
 
 import io.tandemlog.server.control.context.ControlContext;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
-import io.tandemlog.server.control.metadata.NodeRecord;
+import io.tandemlog.server.control.metadata.MemberCount;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -35,7 +35,7 @@ public final class MinorityDetector {
   }
 
   public boolean isInMajority(ClusterMetadata metadata) {
-    return getUpFraction(metadata) >= 0.5;
+    return !MemberCount.countMembers(metadata, probes::isUp).isMinority();
   }
 
   /** {@code timedOutCount} is the number of probes that have timed out in this tick. */
@@ -44,7 +44,8 @@ public final class MinorityDetector {
         && context.getNanos() - nextSweepNanos >= 0
         // A node in a minority has nothing to find out: probes of nodes that are up cannot help it.
         && isInMajority(metadata)
-        && getUpFraction(metadata) * (1 - (double) timedOutCount / SAMPLE_SIZE)
+        && MemberCount.countMembers(metadata, probes::isUp).getFraction()
+                * (1 - (double) timedOutCount / SAMPLE_SIZE)
             < SUSPICIOUS_FRACTION) {
       nextSweepNanos = context.getNanos() + (long) (SWEEP_INTERVAL_NANOS * probes.getSlowdown());
       context.counters().increment("cluster.all_nodes_probed");
@@ -53,18 +54,6 @@ public final class MinorityDetector {
       ticksUntilSample = (int) (TICKS_PER_SAMPLE * probes.getSlowdown());
       probeSample(SAMPLE_SIZE);
     }
-  }
-
-  private double getUpFraction(ClusterMetadata metadata) {
-    int memberCount = 0;
-    int upCount = 0;
-    for (NodeRecord node : metadata.nodes().values()) {
-      if (node.state().isExpectedUp()) {
-        memberCount++;
-        upCount += probes.isUp(node.id()) ? 1 : 0;
-      }
-    }
-    return (double) upCount / memberCount;
   }
 
   private void probeSample(int sampleSize) {

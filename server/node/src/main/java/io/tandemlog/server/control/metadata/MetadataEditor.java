@@ -161,8 +161,8 @@ public final class MetadataEditor {
   }
 
   private void displaceNodeAt(String address) {
-    NodeRecord node = getResult().findNodeAt(address);
-    if (node != null) {
+    // A member that has moved to this address shares it with one that was there before.
+    for (NodeRecord node; (node = getResult().findNodeAt(address)) != null; ) {
       putNode(node.id(), node.assignedState(), Presence.DISPLACED, node.description());
     }
   }

@@ -1,16 +1,13 @@
 package io.tandemlog.server.control.status;
 
-import io.tandemlog.server.control.command.ProblemList;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
-import io.tandemlog.server.control.metadata.Placement;
 import io.tandemlog.server.kernel.ClusterView;
-import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.ScrubStatus;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The reports of one status round, and what follows from them. */
@@ -92,59 +89,19 @@ public final class ClusterStatus {
         .allMatch(report -> report != null && report.scrub().state() == ScrubStatus.State.VERIFIED);
   }
 
-  /** Returns why stopping the node would make a group or the cluster unavailable. */
-  public List<String> findStopRisks(int nodeId) {
-    List<String> risks = new ArrayList<>();
-    List<Integer> partitionIds = new ArrayList<>();
-    for (Placement placement : metadata.placements()) {
-      int groupId = placement.groupId();
-      ReplicaReport leader = getReplica(groupId, getLeader(groupId));
-      boolean keepsQuorum =
-          leader != null
-              && leader
-                  .configuration()
-                  .hasQuorum(id -> id != nodeId && hasWorkingReplica(groupId, id));
-      if (placement.isHostedBy(nodeId) && !keepsQuorum) {
-        if (groupId == MessageTargets.CONTROLLER_GROUP) {
-          risks.add("the controller would have no majority of caught-up voters");
-        } else {
-          partitionIds.add(groupId);
-        }
-      }
-    }
-    if (!partitionIds.isEmpty()) {
-      risks.add(
-          formatProblem("no majority of caught-up voters would remain", "partition", partitionIds));
-    }
-    List<Integer> suspectIds =
-        reports.entrySet().stream()
-            .filter(
-                entry -> entry.getKey() != nodeId && entry.getValue().scrub().isStoreUnverified())
-            .map(Map.Entry::getKey)
-            .toList();
-    if (!risks.isEmpty() && !suspectIds.isEmpty()) {
-      risks.add(formatProblem("an unverified store does not count", "node", suspectIds));
-    }
-    NodeReport ownReport = reports.get(nodeId);
-    if (ownReport != null && !ownReport.continuity().hasContinuityMemory() && !risks.isEmpty()) {
-      risks.add("its continuity-dir is unusable, so its restart would not end the outage");
-    }
-    long memberCount =
-        metadata.nodes().values().stream().filter(node -> node.state().isExpectedUp()).count();
-    long remainingCount = reports.keySet().stream().filter(id -> id != nodeId).count();
-    if (2 * remainingCount < memberCount) {
-      risks.add(remainingCount + " of " + memberCount + " nodes would remain, which refuse writes");
-    }
-    return risks;
+  /** Returns whether the node has answered, with a report that matches {@code predicate}. */
+  boolean hasReport(int nodeId, Predicate<NodeReport> predicate) {
+    NodeReport report = reports.get(nodeId);
+    return report != null && predicate.test(report);
   }
 
-  private boolean hasWorkingReplica(int groupId, int nodeId) {
-    NodeReport report = reports.get(nodeId);
-    if (report == null || report.scrub().isStoreUnverified()) {
-      return false;
-    }
-    // A leader's flag is about its followers; its own log is always complete.
-    return nodeId == getLeader(groupId) || isCaughtUp(groupId, nodeId);
+  /** Returns the ids of the nodes whose reports match {@code predicate}, in ascending order. */
+  List<Integer> findNodes(Predicate<NodeReport> predicate) {
+    return reports.keySet().stream().filter(id -> hasReport(id, predicate)).toList();
+  }
+
+  LinkGraph createLinkGraph() {
+    return new LinkGraph(reports);
   }
 
   boolean isCaughtUp(int groupId, int nodeId) {
@@ -155,9 +112,5 @@ public final class ClusterStatus {
   /** Returns the reports of the group's replicas, by ascending node id. */
   public Map<Integer, ReplicaReport> getReplicas(int groupId) {
     return replicasByGroup.getOrDefault(groupId, Map.of());
-  }
-
-  private static String formatProblem(String problem, String noun, List<Integer> ids) {
-    return problem + ": " + ProblemList.formatIds(noun, ids);
   }
 }

@@ -4,18 +4,26 @@ import io.tandemlog.raft.Configuration;
 import io.tandemlog.server.control.command.Problem;
 import io.tandemlog.server.control.command.ProblemList;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
+import io.tandemlog.server.control.metadata.MemberCount;
 import io.tandemlog.server.control.metadata.NodeState;
 import io.tandemlog.server.control.metadata.Placement;
 import io.tandemlog.server.kernel.ClusterView;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the problems that the reports of one status round show. */
 final class HealthCheck {
+  private static final String CHECK_NODE_STEP = "if this lasts, check that node's log and network";
+
   private final ClusterStatus status;
   private final ClusterMetadata metadata;
+  private final BitSet partitionLeaderIds = new BitSet();
+  private final BitSet partitionVoterIds = new BitSet();
 
   /** The next step for a problem that nodes without a report cause. */
   private final String restartStep;
@@ -24,6 +32,14 @@ final class HealthCheck {
     this.status = status;
     metadata = status.getMetadata();
     restartStep = describeRestartStep();
+    for (int partitionId = 0; partitionId < metadata.getPartitionCount(); partitionId++) {
+      int leaderId = status.getLeader(partitionId);
+      ReplicaReport leader = status.getReplica(partitionId, leaderId);
+      if (leader != null) {
+        partitionLeaderIds.set(leaderId);
+        leader.configuration().voters().forEach(partitionVoterIds::set);
+      }
+    }
   }
 
   void addProblems(ProblemList problems) {
@@ -40,9 +56,10 @@ final class HealthCheck {
         areGroupsHealthy = false;
       }
     }
+    addNetworkProblems(problems);
     for (int nodeId : metadata.nodes().keySet()) {
       NodeReport report = status.getReport(nodeId);
-      Problem problem = report == null ? null : findNodeProblem(report, areGroupsHealthy);
+      Problem problem = report == null ? null : findNodeProblem(nodeId, report, areGroupsHealthy);
       if (problem != null) {
         problems.addForNode(nodeId, problem);
       }
@@ -69,11 +86,7 @@ final class HealthCheck {
           "no leader until a replica can supply damaged entries",
           "start or reconnect every replica; if none has the entries, see \"tandem node trust-disk --help\"");
     } else if (leader == null) {
-      return Problem.ofUnavailable(
-          "no leader",
-          2 * answerCount > placement.target().size()
-              ? "wait for the election"
-              : restartStep + ", or see \"tandem partition recover --help\" if the disks are lost");
+      return Problem.ofUnavailable("no leader", describeElectionStep(placement));
     } else if (answerCount < placement.target().size()) {
       int nodeId =
           placement.target().intStream().filter(id -> !hasAnswered(id)).findFirst().orElseThrow();
@@ -86,16 +99,63 @@ final class HealthCheck {
     return null;
   }
 
-  private static @Nullable Problem findNodeProblem(NodeReport report, boolean areGroupsHealthy) {
-    if (report.disk().equals(NodeReport.DISK_STALLED)) {
+  private void addNetworkProblems(ProblemList problems) {
+    MemberCount answering = MemberCount.countMembers(metadata, this::hasAnswered);
+    if (answering.isMinority()) {
+      problems.add(
+          Problem.ofUnavailable(
+              "only " + answering.formatRatio() + " members answer, and a minority refuses writes",
+              restartStep));
+    }
+    LinkGraph links = status.createLinkGraph();
+    String step = "check the network between them";
+    for (int nodeId : links.findDisconnectedNodes()) {
+      problems.addForNode(nodeId, Problem.ofUnavailable("no path between some nodes", step));
+    }
+    List<Integer> relayedIds = links.findRelayedNodes();
+    if (!relayedIds.isEmpty()) {
+      problems.addWarning(
+          "a link is down, and a third node relays its traffic: %s; %s"
+              .formatted(ProblemList.formatIds("node", relayedIds), step));
+    }
+  }
+
+  private String describeElectionStep(Placement placement) {
+    Map<Integer, ReplicaReport> replicas = new TreeMap<>(status.getReplicas(placement.groupId()));
+    List<Integer> stalledIds =
+        replicas.keySet().stream()
+            .filter(id -> status.hasReport(id, NodeReport::isDiskStalled))
+            .toList();
+    stalledIds.forEach(replicas::remove);
+    if (Electability.canElectLeader(replicas)
+        || placement
+            .streamHosts()
+            .anyMatch(id -> status.hasReport(id, report -> !report.isServing()))) {
+      return "wait for the election";
+    }
+    return (stalledIds.isEmpty()
+            ? restartStep
+            : "check the stalled disk of " + ProblemList.formatIds("node", stalledIds))
+        + ", or see \"tandem partition recover --help\" if the disks are lost";
+  }
+
+  private @Nullable Problem findNodeProblem(
+      int nodeId, NodeReport report, boolean areGroupsHealthy) {
+    if (report.isDiskNearlyFull()) {
+      String step = "trim or delete streams, or enlarge the disk or max-log-size";
+      return partitionVoterIds.get(nodeId)
+          ? Problem.ofUnavailable("a nearly full disk, whose partitions refuse commits", step)
+          : Problem.ofDegraded("a nearly full disk", step);
+    } else if (!report.isAcceptingWrites() && partitionLeaderIds.get(nodeId)) {
+      return Problem.ofUnavailable(
+          "a leader that refuses writes (starting, stopping or cut off)", CHECK_NODE_STEP);
+    } else if (report.isDiskStalled()) {
       return Problem.ofDegraded("a stalled disk", "check or replace the device");
     } else if (report.continuity().isOld()) {
       return Problem.ofDegraded(
           "a disk that has lost synced data and is catching up", "keep the other nodes running");
     } else if (!report.isAcceptingWrites()) {
-      return Problem.ofDegraded(
-          "writes refused (starting, stopping or cut off)",
-          "if this lasts, check that node's log and network");
+      return Problem.ofDegraded("writes refused (starting, stopping or cut off)", CHECK_NODE_STEP);
     } else if (report.scrub().isStoreUnverified()) {
       return Problem.ofDegraded(
           "a store that has not been verified since the start", "wait for the scrub");

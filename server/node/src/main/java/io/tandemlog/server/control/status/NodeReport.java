@@ -31,9 +31,11 @@ public record NodeReport(
     boolean isServing,
     DiskReport continuity,
     ClockReport clock,
-    ScrubStatus scrub) {
+    ScrubStatus scrub,
+    LinkReport links) {
 
   public static final String DISK_STALLED = "stalled";
+  public static final String DISK_NEARLY_FULL = "nearly_full";
 
   /** The replicas and counters of one loop, or of several together. */
   public record LoopPart(List<ReplicaReport> replicas, Map<String, Long> counters) {
@@ -45,6 +47,14 @@ public record NodeReport(
       replicas.addAll(other.replicas);
       other.counters.forEach((name, count) -> counters.merge(name, count, Long::sum));
     }
+  }
+
+  boolean isDiskStalled() {
+    return disk.equals(DISK_STALLED);
+  }
+
+  boolean isDiskNearlyFull() {
+    return disk.equals(DISK_NEARLY_FULL);
   }
 
   static NodeReport read(ByteBuf input) {
@@ -67,7 +77,8 @@ public record NodeReport(
         input.readBoolean(),
         DiskReport.read(input),
         ClockReport.read(input),
-        ScrubStatus.read(input));
+        ScrubStatus.read(input),
+        LinkReport.read(input));
   }
 
   void write(ByteBuf output, boolean includesCounters) {
@@ -92,5 +103,6 @@ public record NodeReport(
     continuity.write(output);
     clock.write(output);
     scrub.write(output);
+    links.write(output);
   }
 }

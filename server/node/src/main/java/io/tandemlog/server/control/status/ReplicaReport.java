@@ -5,14 +5,18 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.raft.Configuration;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.VoterState;
+import io.tandemlog.server.control.metadata.NodeIds;
 import io.tandemlog.server.replication.RaftCodec;
 import io.tandemlog.server.replication.ReplicaStatus;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 
 /**
  * One replica's part of a status report.
  *
  * @param clockMicros a partition's clock at the replica's last applied entry
  * @param lag on a leader, how many committed entries its slowest member lacks
+ * @param laggingIds on a leader, the members that it does not count as caught up
  * @param isCaughtUp on a leader, also that every member is caught up and no change is uncommitted
  */
 public record ReplicaReport(
@@ -24,6 +28,7 @@ public record ReplicaReport(
     long term,
     Configuration configuration,
     long lag,
+    IntList laggingIds,
     int inDoubtCount,
     long publishedCount,
     VoterState voterState,
@@ -33,19 +38,22 @@ public record ReplicaReport(
       ReplicaStatus status, int inDoubtCount, long publishedCount, long clockMicros) {
     boolean isCaughtUp =
         status.isActiveLeader() ? status.isConfigurationCommitted() : status.isCaughtUp();
+    IntList laggingIds = new IntArrayList();
     for (ReplicaStatus.Follower follower : status.followers()) {
-
-      isCaughtUp &= follower.isCaughtUp();
+      if (!follower.isCaughtUp()) {
+        laggingIds.add(follower.nodeId());
+      }
     }
     return new ReplicaReport(
         status.groupId(),
         status.isActiveLeader(),
-        isCaughtUp,
+        isCaughtUp && laggingIds.isEmpty(),
         status.hasProof(),
         status.lacksEntries(),
         status.term(),
         status.configuration(),
         status.computeLag(),
+        laggingIds,
         inDoubtCount,
         publishedCount,
         status.voterState(),
@@ -66,6 +74,7 @@ public record ReplicaReport(
         Wire.readVarint(input),
         RaftCodec.readConfiguration(input),
         Wire.readVarint(input),
+        NodeIds.read(input),
         Wire.readVarintAsInt(input),
         Wire.readVarint(input),
         new VoterState(
@@ -83,6 +92,7 @@ public record ReplicaReport(
     Wire.writeVarint(output, term);
     RaftCodec.writeConfiguration(output, configuration);
     Wire.writeVarint(output, lag);
+    NodeIds.write(output, laggingIds);
     Wire.writeVarint(output, inDoubtCount);
     Wire.writeVarint(output, publishedCount);
     RaftCodec.writeEntryId(output, voterState.lastEntry());

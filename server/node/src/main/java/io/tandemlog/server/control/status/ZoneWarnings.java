@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.server.control.command.ProblemList;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
+import io.tandemlog.server.control.metadata.MemberCount;
 import io.tandemlog.server.control.metadata.NodeRecord;
 import io.tandemlog.server.control.metadata.Placement;
 import java.util.ArrayList;
@@ -38,6 +39,16 @@ public final class ZoneWarnings {
       warnings.add(
           "the loss of one zone can leave no majority: %s; use at least 3 replicas, and 3 zones of similar size"
               .formatted(ProblemList.formatIds("partition", partitionIds)));
+    }
+    for (String zone : nodes.stream().map(NodeRecord::getZone).distinct().toList()) {
+      MemberCount remaining =
+          MemberCount.countMembers(
+              metadata, id -> !requireNonNull(metadata.getNode(id)).getZone().equals(zone));
+      if (!zone.isEmpty() && remaining.isMinority()) {
+        warnings.add(
+            "the loss of zone \"%s\" would leave %s nodes, which refuse writes; add nodes to other zones"
+                .formatted(zone, remaining.formatRatio()));
+      }
     }
     return warnings;
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tandemlog.raft.Configuration;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.VoterState;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -83,6 +84,7 @@ class ElectabilityTest {
   }
 
   private static ReplicaReport createReport(Configuration configuration, VoterState voter) {
-    return new ReplicaReport(0, false, false, true, false, 3, configuration, 0, 0, 0, voter, 0);
+    return new ReplicaReport(
+        0, false, false, true, false, 3, configuration, 0, IntList.of(), 0, 0, voter, 0);
   }
 }

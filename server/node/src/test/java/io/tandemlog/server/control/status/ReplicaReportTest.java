@@ -7,6 +7,7 @@ import io.netty.buffer.Unpooled;
 import io.tandemlog.raft.Configuration;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.VoterState;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -19,7 +20,8 @@ class ReplicaReportTest {
     VoterState voter =
         new VoterState(new EntryId(3, 80), new EntryId(3, 90), true, new EntryId(2, 10));
     ReplicaReport report =
-        new ReplicaReport(7, false, true, false, true, 3, configuration, 4, 5, 6, voter, 8);
+        new ReplicaReport(
+            7, false, true, false, true, 3, configuration, 4, IntList.of(2), 5, 6, voter, 8);
     ByteBuf encoded = Unpooled.buffer();
 
     report.write(encoded);

@@ -1,0 +1,102 @@
+package io.tandemlog.server.control.status;
+
+import io.tandemlog.server.control.command.ProblemList;
+import io.tandemlog.server.control.metadata.ClusterMetadata;
+import io.tandemlog.server.control.metadata.MemberCount;
+import io.tandemlog.server.control.metadata.Placement;
+import io.tandemlog.server.kernel.MessageTargets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Decides {@code safe-to-stop}. A replica counts only if it and its leader both vouch for it. */
+public final class StopCheck {
+  /** The conditions under which none of a node's replicas counts. */
+  private static final List<Exclusion> EXCLUSIONS =
+      List.of(
+          new Exclusion("an unverified store", report -> report.scrub().isStoreUnverified()),
+          new Exclusion("a stalled disk", NodeReport::isDiskStalled),
+          new Exclusion(
+              "a node that is starting, stopping or cut off",
+              report -> !report.isAcceptingWrites()));
+
+  private final ClusterStatus status;
+  private final int stoppedId;
+  private final List<String> risks = new ArrayList<>();
+
+  private record Exclusion(String description, Predicate<NodeReport> predicate) {}
+
+  private StopCheck(ClusterStatus status, int stoppedId) {
+    this.status = status;
+    this.stoppedId = stoppedId;
+  }
+
+  /** Returns why stopping the node would make a group or the cluster unavailable. */
+  public static List<String> findRisks(ClusterStatus status, int nodeId) {
+    return new StopCheck(status, nodeId).findRisks();
+  }
+
+  private List<String> findRisks() {
+    ClusterMetadata metadata = status.getMetadata();
+    if (losesQuorum(metadata.getPlacement(MessageTargets.CONTROLLER_GROUP))) {
+      risks.add("the controller would have no majority of caught-up voters");
+    }
+    addRisk(
+        "no majority of caught-up voters would remain",
+        "partition",
+        metadata.placements().subList(0, metadata.getPartitionCount()).stream()
+            .filter(this::losesQuorum)
+            .map(Placement::groupId)
+            .toList());
+    if (!risks.isEmpty()) {
+      for (Exclusion exclusion : EXCLUSIONS) {
+        addRisk(
+            exclusion.description + " does not count",
+            "node",
+            status.findNodes(exclusion.predicate).stream().filter(id -> id != stoppedId).toList());
+      }
+      if (status.hasReport(stoppedId, report -> !report.continuity().hasContinuityMemory())) {
+        risks.add("its continuity-dir is unusable, so its restart would not end the outage");
+      }
+    }
+    addRisk(
+        "a link is down, and no relay would remain",
+        "node",
+        status.createLinkGraph().findDisconnectedNodesWithout(stoppedId));
+    MemberCount remaining =
+        MemberCount.countMembers(
+            metadata, id -> id != stoppedId && status.hasReport(id, NodeReport::isAcceptingWrites));
+    if (remaining.isMinority()) {
+      risks.add(remaining.formatRatio() + " nodes would remain, which refuse writes");
+    }
+    return risks;
+  }
+
+  private boolean losesQuorum(Placement placement) {
+    int leaderId = status.getLeader(placement.groupId());
+    ReplicaReport leader = status.getReplica(placement.groupId(), leaderId);
+    if (leader == null) {
+      return placement.isHostedBy(stoppedId);
+    }
+    return (placement.isHostedBy(stoppedId) || leader.configuration().isVoter(stoppedId))
+        && !leader.configuration().hasQuorum(id -> isCounted(id, leaderId, leader));
+  }
+
+  private boolean isCounted(int nodeId, int leaderId, ReplicaReport leader) {
+    // A leader's flag is about its followers; its own log is always complete.
+    boolean isCaughtUp =
+        nodeId == leaderId
+            || (status.isCaughtUp(leader.groupId(), nodeId)
+                && !leader.laggingIds().contains(nodeId));
+    return nodeId != stoppedId
+        && isCaughtUp
+        && status.hasReport(
+            nodeId, report -> EXCLUSIONS.stream().noneMatch(each -> each.predicate.test(report)));
+  }
+
+  private void addRisk(String risk, String noun, List<Integer> ids) {
+    if (!ids.isEmpty()) {
+      risks.add(risk + ": " + ProblemList.formatIds(noun, ids));
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package io.tandemlog.simulator.cluster;
+
+import static io.tandemlog.simulator.cluster.ControlFixture.startCluster;
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** Compares {@code status} and {@code safe-to-stop} with the conditions that stop commits. */
+class StatusAccuracyTest {
+  @Test
+  void replicaOnAStalledDiskDoesNotCount() {
+    ControlFixture fixture = startCluster(1, 3, 6);
+    fixture.cluster.getNode(2).getDisk().setHung(true);
+    fixture.commitRecords();
+    fixture.runFor(5 * SECOND);
+
+    assertThat(getStopRisks(fixture, 1)).contains("a stalled disk does not count: node 3");
+    assertThat(getStopRisks(fixture, 2)).isEmpty();
+  }
+
+  @Test
+  void onlyRelayIsNotSafeToStop() {
+    ControlFixture fixture = startClusterWithCutLink(3);
+
+    assertThat(getStopRisks(fixture, 0))
+        .containsExactly("a link is down, and no relay would remain: nodes 2, 3");
+    assertThat(fixture.getStatus().path("warnings").toString()).contains("nodes 2, 3");
+    assertThat(getStopRisks(fixture, 1)).isEmpty();
+  }
+
+  @Test
+  void relayIsSafeToStopIfAnotherRemains() {
+    ControlFixture fixture = startClusterWithCutLink(5);
+
+    assertThat(getStopRisks(fixture, 0)).isEmpty();
+    fixture.cluster.getNode(0).kill();
+    fixture.commitRecords();
+  }
+
+  @Test
+  void addressNamesTheNodeThatRunsThere() {
+    ControlFixture fixture = startCluster(1, 5, 5);
+    SimulatedNode first = fixture.cluster.getNode(0);
+    SimulatedNode target = fixture.cluster.getNode(3);
+    SimulatedNode source = fixture.cluster.getNode(4);
+    target.powerOff();
+    source.powerOff();
+    target.getDisk().getStorage().restore(source.getDisk().getStorage());
+    target.start();
+    fixture.runFor(10 * SECOND);
+
+    assertThat(fixture.runCommand(first, "safe-to-stop", nameNode(target)).path("node").asInt())
+        .isEqualTo(5);
+    target.powerOff();
+    fixture.runFor(3 * SECOND);
+    assertThat(fixture.runCommand(first, "remove", nameNode(target)).path("message").asString())
+        .contains("the last address of nodes 4, 5");
+  }
+
+  @Test
+  void nearlyFullDiskMakesTheClusterUnavailable() {
+    ControlFixture fixture = startCluster(1, 3, 6);
+    fixture.cluster.getNode(1).getDisk().setNearlyFull(true);
+    fixture.runFor(SECOND);
+
+    assertUnavailable(fixture, "a nearly full disk, whose partitions refuse commits: node 2");
+    fixture.cluster.getNode(1).getDisk().setNearlyFull(false);
+    fixture.waitUntilHealthy();
+  }
+
+  @Test
+  void minorityWithAllReplicasIsUnavailable() {
+    ControlFixture fixture = startCluster(1, 7, 7);
+    List<SimulatedNode> drained = fixture.cluster.getNodes().subList(3, 7);
+    for (SimulatedNode node : drained) {
+      fixture.pollCommand(fixture.cluster.getNode(0), "drain", nameNode(node), "done");
+    }
+    drained.forEach(SimulatedNode::kill);
+    fixture.runFor(5 * SECOND);
+
+    assertUnavailable(fixture, "only 3 of 7 members answer", "reconnect nodes 4, 5, 6, 7");
+  }
+
+  @Test
+  void zoneWithMostNodesGetsAWarning() {
+    ControlFixture fixture =
+        startCluster(1, ClusterSettings.createDefault(3, 6).withPlacement(3, Duration.ofHours(1)));
+    for (int count = 0; count < 2; count++) {
+      assertThat(fixture.getStatus().path("warnings")).isEmpty();
+      SimulatedNode added = fixture.cluster.addNode();
+      added.setZone(fixture.cluster.getNode(0).getZone());
+      added.start();
+      fixture.runFor(20 * SECOND);
+    }
+
+    assertThat(fixture.getStatus().path("warnings").toString()).contains("leave 2 of 5 nodes");
+  }
+
+  @Test
+  void lossOfOneOfTwoVotersNamesThatVoter() {
+    ControlFixture fixture =
+        startCluster(
+            1, ClusterSettings.createDefault(3, 3).withPlacement(0, Duration.ofSeconds(5)));
+    fixture.cluster.getNode(2).kill();
+    fixture.runFor(20 * SECOND);
+    fixture.cluster.getNode(1).kill();
+    fixture.cluster.getNode(2).start();
+    fixture.runFor(10 * SECOND);
+
+    assertUnavailable(fixture, "no leader", "reconnect node 2", "partition recover");
+  }
+
+  private static ControlFixture startClusterWithCutLink(int nodeCount) {
+    ControlFixture fixture = startCluster(1, nodeCount, 6);
+    SimulatedCluster cluster = fixture.cluster;
+    cluster.getNetwork().cutLink(cluster.getNode(1).getHost(), cluster.getNode(2).getHost());
+    fixture.runFor(10 * SECOND);
+    fixture.waitUntilHealthy();
+    return fixture;
+  }
+
+  private static List<String> getStopRisks(ControlFixture fixture, int nodeIndex) {
+    String arguments = nameNode(fixture.cluster.getNode(nodeIndex));
+    JsonNode result = fixture.runCommand(fixture.cluster.getNode(0), "safe-to-stop", arguments);
+    List<String> risks = result.path("reasons").valueStream().map(JsonNode::asString).toList();
+    assertThat(result.path("safe").asBoolean()).isEqualTo(risks.isEmpty());
+    return risks;
+  }
+
+  private static void assertUnavailable(ControlFixture fixture, String... summaryParts) {
+    JsonNode status = fixture.getStatus();
+    assertThat(status.path("summary").asString()).contains(summaryParts);
+    assertThat(status.path("state").asString()).isEqualTo("unavailable");
+  }
+
+  private static String nameNode(SimulatedNode node) {
+    return "{\"node\":\"" + node.getAddress() + "\"}";
+  }
+}
