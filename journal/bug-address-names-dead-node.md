@@ -18,6 +18,8 @@ member that runs at the address. If several have it and none runs, the command a
 
 `StatusAccuracyTest.addressNamesTheNodeThatRunsThere` fails without the fix.
 On real processes: `testing/faults/operator/reused_address.py`.
+The script first had three nodes. It now has five, because a node at a new address needs a majority of the others to regain its proof.
+It still shows the bug at 8fe76806.
 
 ## Cost
 

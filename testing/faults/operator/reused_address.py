@@ -1,8 +1,8 @@
 """A command that names a running node by its address must act on that node.
 
-Node 2 of 3 is killed. Node 3 then restarts at the address that node 2 had, as after the reuse of an
-IP address. The script asks whether the node at that address is safe to stop. --control moves node 3
-to an unused address.
+Node 2 of 5 replicas is killed. Node 3 restarts at the address that node 2 had, as after the reuse
+of an IP address, and regains its proof. Node 5 is killed, and the script asks whether the node at
+that address is safe to stop. --control moves node 3 to an unused address.
 """
 
 from rig import BASE_PORT, IS_CONTROL, Servers, log_step, run_scenario, wait_until
@@ -12,11 +12,15 @@ STREAMS = [f"agent-{index}" for index in range(100)]
 
 def check_safe_to_stop():
     servers = Servers()
-    servers.form_cluster([0, 1, 2])
+    servers.form_cluster(range(5), "--replicas", "5")
     servers.kill_nodes([1])
     servers.stop_nodes([2])
     servers.ports[2] = BASE_PORT + (5 if IS_CONTROL else 1)
     servers.start_nodes([2], join=[0])
+    assert wait_until(
+        lambda: servers.run_command([0], "node", "safe-to-stop", "5").returncode == 0, 40
+    )
+    servers.kill_nodes([4])
     assert wait_until(lambda: len(servers.commit_exchanges(0, "before", 100, STREAMS)) == 200, 40)
     assert wait_until(lambda: servers.get_status(0)["nodes"][2]["scrub"]["state"] == "verified", 20)
     log_step(
