@@ -26,7 +26,7 @@ final class RawClient {
   private final Scenario scenario;
   private final SimulatedProcess process;
   private final byte[] identity;
-  private final String credential;
+  private String credential;
   private final List<Integer> receivedFrameTypes = new ArrayList<>();
   private long submitMicros;
   private final Map<Long, Result> results = new HashMap<>();
@@ -103,6 +103,11 @@ final class RawClient {
         .getLoop(0)
         .execute(() -> process.getLoop(0).connect(gateway.getAddress(), new Handler()));
     scenario.cluster.waitUntil("a WELCOME", () -> connection != null);
+  }
+
+  /** Sets the credential of the next connection. */
+  void setCredential(String newCredential) {
+    credential = newCredential;
   }
 
   void shiftSubmitTime(Duration shift) {

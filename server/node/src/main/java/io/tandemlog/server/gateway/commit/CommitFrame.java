@@ -131,6 +131,10 @@ public final class CommitFrame {
     }
   }
 
+  int getContentDigest() {
+    return header.contentDigest;
+  }
+
   long getSubmitMicros() {
     return header.submitMicros;
   }

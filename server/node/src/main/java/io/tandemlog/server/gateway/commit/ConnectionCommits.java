@@ -18,6 +18,7 @@ import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.messages.operation.CommitProtocol;
 import io.tandemlog.server.messages.operation.Finish;
+import io.tandemlog.server.messages.operation.PrepareHeader;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -63,7 +64,8 @@ public final class ConnectionCommits {
   private long nextFinishNanos;
 
   @SuppressWarnings("ArrayRecordComponent")
-  private record InFlight(long sequence, int chargedBytes, int[] partitions, long startNanos) {}
+  private record InFlight(
+      long sequence, int contentDigest, int chargedBytes, int[] partitions, long startNanos) {}
 
   public ConnectionCommits(
       LoopContext context,
@@ -107,7 +109,9 @@ public final class ConnectionCommits {
         output.endFrame();
         return;
       }
-      inFlight.put(sequence, new InFlight(sequence, chargedBytes, partitions, nowNanos));
+      inFlight.put(
+          sequence,
+          new InFlight(sequence, frame.getContentDigest(), chargedBytes, partitions, nowNanos));
       addInFlightBytes(chargedBytes);
       highestSequence = Math.max(highestSequence, sequence);
       sendPrepares(partitions);
@@ -121,8 +125,11 @@ public final class ConnectionCommits {
   /** Relays a coordinator's result, whose {@code body} starts at the sequence. */
   public void onResult(ByteBuf body) {
     long sequence = Wire.readVarint(body);
-    InFlight transaction = inFlight.remove(sequence);
-    if (transaction != null) {
+    InFlight transaction = inFlight.get(sequence);
+    // An earlier connection with this client id may have sent other content under the sequence.
+    if (transaction != null
+        && PrepareHeader.matchesDigest(transaction.contentDigest, body.readInt())) {
+      inFlight.remove(sequence);
       addInFlightBytes(-transaction.chargedBytes);
       int status = body.getByte(body.readerIndex());
       if (status == CommitStatus.ABORTED) {

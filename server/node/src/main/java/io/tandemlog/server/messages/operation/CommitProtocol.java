@@ -33,7 +33,10 @@ public final class CommitProtocol {
   public static final MessageType<VoteMessage> VOTE =
       MessageType.of(MessageId.VOTE, Lane.COMMIT, VoteMessage::read, VoteMessage::write);
 
-  /** To a gateway: {@code client_id:i64}, then the body of a COMMIT_RESULT frame. */
+  /**
+   * To a gateway: {@code client_id:i64 sequence content_digest:i32}, then the rest of a
+   * COMMIT_RESULT frame.
+   */
   public static final MessageType<ByteBuf> RESULT =
       defineMessage(MessageId.RESULT, CommitProtocol::skipResult);
 
@@ -130,7 +133,7 @@ public final class CommitProtocol {
   }
 
   private static void skipResult(ByteBuf input) {
-    int status = skipId(input).readUnsignedByte();
+    int status = skipId(input).skipBytes(Integer.BYTES).readUnsignedByte();
     switch (status) {
       case CommitStatus.COMMITTED, CommitStatus.DUPLICATE, CommitStatus.KEY_MISMATCH -> {
         for (int count = Wire.readLength(input.skipBytes(Long.BYTES)); count > 0; count--) {

@@ -50,6 +50,20 @@ public class PrepareHeader {
     output.writeVarint(payloadBytes).writeVarint(writeCount);
   }
 
+  /**
+   * Returns whether this is another transaction than the one with the same id and these fields.
+   *
+   * @param knownDigest 0 if none was stored, as for an abort or a result of release 0.1.0
+   */
+  public final boolean reusesIdOf(long knownSubmitMicros, int knownDigest) {
+    return submitMicros != knownSubmitMicros || !matchesDigest(contentDigest, knownDigest);
+  }
+
+  /** Returns whether {@code knownDigest} is {@code contentDigest}, or 0 for an unknown digest. */
+  public static boolean matchesDigest(int contentDigest, int knownDigest) {
+    return knownDigest == 0 || knownDigest == contentDigest;
+  }
+
   public final boolean hasFlag(int flag) {
     return (flags & flag) != 0;
   }

@@ -9,7 +9,7 @@ import io.tandemlog.protocol.Wire;
  * @param recoveryNumber the number under which the message was sent
  * @param watermark every transaction of the source with a proposal at or below it is durable, and
  *     no other can get such a proposal
- * @param submitMicros the transaction's submit time; only in a query
+ * @param submitMicros the transaction's submit time; only in a query or a no vote
  */
 public record VoteMessage(
     int flags,
@@ -27,14 +27,14 @@ public record VoteMessage(
 
   static VoteMessage read(ByteBuf input) {
     int flags = input.readUnsignedByte();
+    TransactionId id = TransactionId.read(input);
+    int sourcePartition = Wire.readVarintAsInt(input);
+    int recoveryNumber = Wire.readVarintAsInt(input);
+    long watermark = input.readLong();
+    Vote vote = Vote.read(input);
+    long submitMicros = hasSubmitTime(flags, vote) ? input.readLong() : 0;
     return new VoteMessage(
-        flags,
-        TransactionId.read(input),
-        Wire.readVarintAsInt(input),
-        Wire.readVarintAsInt(input),
-        input.readLong(),
-        (flags & QUERY_FLAG) == 0 ? 0 : input.readLong(),
-        Vote.read(input));
+        flags, id, sourcePartition, recoveryNumber, watermark, submitMicros, vote);
   }
 
   void write(ByteBuf output) {
@@ -42,10 +42,14 @@ public record VoteMessage(
     Wire.writeVarint(output, sourcePartition);
     Wire.writeVarint(output, recoveryNumber);
     output.writeLong(watermark);
-    if (isQuery()) {
+    vote.write(output);
+    if (hasSubmitTime(flags, vote)) {
       output.writeLong(submitMicros);
     }
-    vote.write(output);
+  }
+
+  private static boolean hasSubmitTime(int flags, Vote vote) {
+    return (flags & QUERY_FLAG) != 0 || vote.value() == Vote.ABORT;
   }
 
   public boolean isQuery() {

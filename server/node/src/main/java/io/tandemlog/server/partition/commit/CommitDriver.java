@@ -40,6 +40,7 @@ public final class CommitDriver {
   private final CommitMessages messages;
   private final AttemptDriver driver;
   private final Admission admission;
+  private final ReusedIds reusedIds = new ReusedIds();
   private final InDoubtResolver resolver;
   private final ClientArchiver archiver;
 
@@ -158,7 +159,11 @@ public final class CommitDriver {
       overlay.timeouts.cancelDeadline(attempt);
       overlay.setPrepare(attempt, prepare);
       attempt.runListeners();
-      admission.admit(attempt, seenTimestamp, tokenVersion, payload);
+      if (reusedIds.mayFollowRefusal(prepare)) {
+        driver.logFence(attempt, REUSED_ID);
+      } else {
+        admission.admit(attempt, seenTimestamp, tokenVersion, payload);
+      }
       resolver.scheduleTick();
     }
   }
@@ -219,6 +224,10 @@ public final class CommitDriver {
 
   private void onRepeatedPrepare(
       Attempt attempt, int gatewayNodeId, int gatewayLoopIndex, Prepare prepare) {
+    if (prepare.reusesIdOf(attempt.submitMicros, attempt.contentDigest)) {
+      refuseReusedId(attempt, gatewayNodeId, gatewayLoopIndex, prepare);
+      return;
+    }
     overlay.countEvent("commit.prepare_repeated");
     if (attempt.stage == Attempt.Stage.FENCED && attempt.prepare == null) {
       overlay.setPrepare(attempt, prepare);
@@ -235,6 +244,20 @@ public final class CommitDriver {
     }
   }
 
+  /**
+   * Answers a PREPARE whose id another transaction has, as after a client's machine was cloned. It
+   * sends no vote, because a no vote names only the id and could abort that transaction. The peers
+   * ask instead.
+   */
+  private void refuseReusedId(
+      TransactionId id, int gatewayNodeId, int gatewayLoopIndex, Prepare prepare) {
+
+    if (prepare.isCoordinator()) {
+      reusedIds.recordRefusal(prepare);
+      messages.sendExpired(gatewayNodeId, gatewayLoopIndex, id, prepare.contentDigest);
+    }
+  }
+
   /** Answers for an id that has a result or is obsolete, and returns whether it is either. */
   private boolean answerFinishedPrepare(
       TransactionId id, int gatewayNodeId, int gatewayLoopIndex, Prepare prepare) {
@@ -242,15 +265,26 @@ public final class CommitDriver {
     if (result == null && !clients.isObsolete(id, prepare.submitMicros)) {
       return false;
     }
+    if (result != null
+        && prepare.reusesIdOf(result.submitMicros(), result.vote().contentDigest())) {
+      refuseReusedId(id, gatewayNodeId, gatewayLoopIndex, prepare);
+      return true;
+    }
     for (int peer : prepare.findPeers(overlay.context.cluster().getPartitionCount())) {
       sendFinalVote(peer, id, result);
     }
     if (prepare.isCoordinator() && result != null) {
       Vote vote = result.vote();
       messages.sendResult(
-          gatewayNodeId, gatewayLoopIndex, id, vote.value(), result.offsets(), vote.reason());
+          gatewayNodeId,
+          gatewayLoopIndex,
+          id,
+          prepare.contentDigest,
+          vote.value(),
+          result.offsets(),
+          vote.reason());
     } else if (prepare.isCoordinator()) {
-      messages.sendExpired(gatewayNodeId, gatewayLoopIndex, id);
+      messages.sendExpired(gatewayNodeId, gatewayLoopIndex, id, prepare.contentDigest);
     }
     overlay.countEvent(result == null ? "commit.obsolete_id" : "commit.answer_repeated");
     return true;
@@ -264,7 +298,7 @@ public final class CommitDriver {
     if (result == null) {
       messages.sendFinalNoVote(peer, id);
     } else {
-      messages.sendFinalVote(peer, id, result.vote());
+      messages.sendFinalVote(peer, id, result.vote(), result.submitMicros());
     }
   }
 
@@ -303,7 +337,9 @@ public final class CommitDriver {
     int peerIndex = attempt.votes.findIndex(peer);
     Vote vote = message.vote();
     boolean isOtherContent =
-        vote.value() != Vote.ABORT && vote.contentDigest() != attempt.contentDigest;
+        vote.value() == Vote.ABORT
+            ? vote.reason().isFinal() && message.submitMicros() != attempt.submitMicros
+            : vote.contentDigest() != attempt.contentDigest;
     if (peerIndex >= 0 && isCurrent(message)) {
       recordVote(
           attempt,

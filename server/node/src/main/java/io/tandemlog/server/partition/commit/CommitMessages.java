@@ -34,7 +34,7 @@ final class CommitMessages {
   /** A fence ends its attempt, so only this can repeat a no vote that went to a stale route. */
   private final ArrayDeque<NoVote> recentNoVotes = new ArrayDeque<>();
 
-  private record NoVote(int peer, TransactionId id, Vote vote, long sentNanos) {}
+  private record NoVote(int peer, TransactionId id, Vote vote, long submitMicros, long sentNanos) {}
 
   CommitMessages(Overlay overlay) {
     this.overlay = overlay;
@@ -57,7 +57,7 @@ final class CommitMessages {
       attempt.isEndReported = hasEnded;
       for (int i = 0; i < attempt.votes.getCount(); i++) {
         if (!attempt.votes.hasAnyFlag(i, PeerVotes.VOTED_NO)) {
-          sendMessage(attempt.votes.getPartition(i), attempt, vote, 0, 0);
+          sendMessage(attempt.votes.getPartition(i), attempt, vote, 0, attempt.submitMicros);
         }
       }
     }
@@ -67,7 +67,7 @@ final class CommitMessages {
   void repeatVote(Attempt attempt, int peer) {
     Vote vote = attempt.createVote();
     if (vote.value() != Vote.UNDECIDED) {
-      sendMessage(peer, attempt, vote, getDurableFlag(attempt), 0);
+      sendMessage(peer, attempt, vote, getDurableFlag(attempt), attempt.submitMicros);
     }
   }
 
@@ -100,13 +100,14 @@ final class CommitMessages {
   }
 
   /** Sends the vote of an id that has no attempt, and that committed rows have settled for good. */
-  void sendFinalVote(int peer, TransactionId id, Vote vote) {
-    sendMessage(peer, id, vote, VoteMessage.DURABLE_FLAG, 0);
+  void sendFinalVote(int peer, TransactionId id, Vote vote, long submitMicros) {
+    sendMessage(peer, id, vote, VoteMessage.DURABLE_FLAG, submitMicros);
   }
 
   /** Sends a no vote for content that this partition will never prepare under {@code id}. */
   void sendFinalNoVote(int peer, TransactionId id) {
-    sendFinalVote(peer, id, Vote.ofAbort(overlay.entries.getRecoveryNumber(), AbortReason.UNKNOWN));
+    sendFinalVote(
+        peer, id, Vote.ofAbort(overlay.entries.getRecoveryNumber(), AbortReason.UNKNOWN), 0);
   }
 
   /**
@@ -117,7 +118,7 @@ final class CommitMessages {
     for (NoVote sent : recentNoVotes) {
       if (peers.get(sent.peer)) {
         overlay.countEvent("commit.no_vote_repeated");
-        writeMessage(sent.peer, sent.id, sent.vote, 0, 0);
+        writeMessage(sent.peer, sent.id, sent.vote, 0, sent.submitMicros);
       }
     }
   }
@@ -132,6 +133,7 @@ final class CommitMessages {
           attempt.gatewayNodeId,
           attempt.gatewayLoopIndex,
           attempt,
+          attempt.contentDigest,
           attempt.outcome,
           offsets,
           attempt.abortReason);
@@ -144,10 +146,11 @@ final class CommitMessages {
       int nodeId,
       int loopIndex,
       TransactionId id,
+      int contentDigest,
       long outcome,
       long[] offsets,
       AbortReason reason) {
-    ByteBuf output = beginResult(nodeId, loopIndex, id);
+    ByteBuf output = beginResult(nodeId, loopIndex, id, contentDigest);
     if (outcome == Vote.ABORT) {
       boolean isOriginalLost =
           reason instanceof AbortReason.UsedKey key
@@ -164,8 +167,8 @@ final class CommitMessages {
     messenger.end();
   }
 
-  void sendExpired(int nodeId, int loopIndex, TransactionId id) {
-    beginResult(nodeId, loopIndex, id).writeByte(CommitStatus.EXPIRED);
+  void sendExpired(int nodeId, int loopIndex, TransactionId id, int contentDigest) {
+    beginResult(nodeId, loopIndex, id, contentDigest).writeByte(CommitStatus.EXPIRED);
     messenger.end();
   }
 
@@ -180,7 +183,7 @@ final class CommitMessages {
   private void sendMessage(int peer, TransactionId id, Vote vote, int flags, long submitMicros) {
     if (vote.value() == Vote.ABORT) {
       dropOldNoVotes();
-      recentNoVotes.add(new NoVote(peer, id.copyId(), vote, overlay.getNanos()));
+      recentNoVotes.add(new NoVote(peer, id.copyId(), vote, submitMicros, overlay.getNanos()));
     }
     writeMessage(peer, id, vote, flags, submitMicros);
   }
@@ -210,10 +213,10 @@ final class CommitMessages {
     }
   }
 
-  private ByteBuf beginResult(int nodeId, int loopIndex, TransactionId id) {
+  private ByteBuf beginResult(int nodeId, int loopIndex, TransactionId id, int contentDigest) {
     ByteBuf output =
         messenger.begin(nodeId, MessageTargets.ofLoop(loopIndex), CommitProtocol.RESULT);
     id.writeId(output);
-    return output;
+    return output.writeInt(contentDigest);
   }
 }

@@ -1,0 +1,116 @@
+package io.tandemlog.simulator.scenarios;
+
+import static io.tandemlog.simulator.scenarios.Scenario.STEP_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tandemlog.protocol.CommitStatus;
+import io.tandemlog.server.kernel.security.Tokens;
+import io.tandemlog.simulator.cluster.ClusterSettings;
+import io.tandemlog.simulator.cluster.SimulatedNode;
+import io.tandemlog.simulator.scenarios.RawClient.Commit;
+import io.tandemlog.simulator.scenarios.RawClient.Result;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Two clients have one client id, as after a machine was cloned. Neither gets the other's result.
+ */
+class ReusedIdTest {
+  private static final Result EXPIRED = new Result(CommitStatus.EXPIRED, List.of());
+
+  private final ClusterSettings settings = ClusterSettings.createDefault(4, 4);
+  private final Scenario scenario =
+      Scenario.startWithSecret(1, Scenario.changeSettings(settings, 1, settings.storage()));
+  private final SimulatedNode senderLeader = scenario.cluster.getNode(0);
+  private final SimulatedNode receiverLeader = scenario.cluster.getNode(1);
+  private final SimulatedNode gateway = scenario.cluster.getNode(2);
+  private final SimulatedNode otherGateway = scenario.cluster.getNode(3);
+  private final String sender = scenario.findStream(senderLeader, "sender");
+  private final String receiver = scenario.findStream(receiverLeader, "receiver");
+  private final RawClient client = new RawClient(scenario, gateway);
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void otherContentDoesNotGetAFinishedResult(int submitShiftMillis) {
+    client.commit(Commit.of(1, "original", sender, receiver));
+    scenario.cluster.waitUntilQuiescent();
+    client.shiftSubmitTime(Duration.ofMillis(submitShiftMillis));
+
+    assertThat(client.commit(Commit.of(1, "clone", sender, receiver))).isEqualTo(EXPIRED);
+    assertThat(scenario.readTexts(receiver)).containsExactly("original");
+  }
+
+  @Test
+  void otherContentDoesNotGetOrDisturbAPendingResult() {
+    Commit original = Commit.of(1, "original", sender, receiver);
+    scenario.holdMessages(receiverLeader, senderLeader);
+    client.sendCommit(original);
+    scenario.runFor(STEP_NANOS);
+
+    assertThat(sendCloneAndHeal(otherGateway)).isEqualTo(EXPIRED);
+    assertThat(client.commit(original)).isEqualTo(Result.ofCommitted(0L, 0L));
+  }
+
+  /**
+   * Connections take a gateway's loops in turn, so one of the counts reaches the original's loop.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void gatewayDoesNotRelayADelayedResultToOtherContent(int reconnectCount) {
+    scenario.holdMessages(senderLeader, gateway);
+    client.sendCommit(Commit.of(1, "original", sender, receiver));
+    scenario.runFor(STEP_NANOS / 4);
+    for (int i = 0; i < reconnectCount; i++) {
+      client.connectTo(gateway);
+    }
+
+    assertThat(sendCloneAndHeal(gateway)).isEqualTo(EXPIRED);
+  }
+
+  @Test
+  void otherContentDoesNotGetADuplicateFromAParticipant() {
+    client.commit(Commit.of(1, "original", receiver).withKey("key"));
+    assertThat(client.commit(Commit.of(2, "original", receiver).withKey("key")).status())
+        .isEqualTo(CommitStatus.DUPLICATE);
+    client.shiftSubmitTime(Duration.ofMillis(1));
+
+    assertThat(client.commit(Commit.of(2, "clone", sender, receiver))).isEqualTo(Result.ABORTED);
+  }
+
+  @Test
+  void successorDoesNotOvertakeARefusedTransaction() {
+    client.commit(Commit.of(1, "original", sender));
+
+    client.sendCommit(Commit.of(1, "first", sender));
+
+    assertThat(client.commit(Commit.of(2, "second", sender).withPredecessor()))
+        .isEqualTo(Result.ABORTED);
+    assertThat(scenario.readTexts(sender)).containsExactly("original");
+  }
+
+  @Test
+  void otherTokenLearnsNoOffset() {
+    String arguments =
+        "{\"name\":\"other\",\"sha256\":\"%s\",\"grants\":[\"append,sender:other\"]}"
+            .formatted(Tokens.hashToken("tdm_other"));
+    client.callAdmin("token.create", arguments);
+    client.commit(Commit.of(1, "original", sender, receiver));
+    client.setCredential("tdm_other");
+    client.connectTo(otherGateway);
+
+    assertThat(client.commit(Commit.of(1, "probe", scenario.findStream(senderLeader, "other"))))
+        .isEqualTo(EXPIRED);
+  }
+
+  private Result sendCloneAndHeal(SimulatedNode cloneGateway) {
+    Commit clone = Commit.of(1, "clone", sender, receiver);
+    client.connectTo(cloneGateway);
+    client.sendCommit(clone);
+    scenario.runFor(STEP_NANOS / 4);
+    scenario.network.heal();
+    return client.awaitOutcome(clone);
+  }
+}
