@@ -20,7 +20,7 @@ also got the offsets of a transaction on streams outside its grants.
 A leader sends no vote when it refuses a reused id. That would be quicker than the peers' query, but could abort the original.
 
 **Test.** All cases of `ReusedIdTest` fail without the fix. In 1,000 seeds of a build that stopped at any refusal, no honest
-retransmission was taken for a reused id. The tester's script, `resumed_client_loses_commits.py`, passes in both of its cases.
+retransmission was taken for a reused id. The tester's script, `answers/resumed_client_loses_commits.py`, passes in both of its cases.
 
 **Cost.** `RESULT` grows by 4 bytes, and a no vote by 8. No stored format changes.
 

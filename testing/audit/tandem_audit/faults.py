@@ -14,6 +14,7 @@ from . import (
     disk_faults,
     move_faults,
     retention_faults,
+    token_faults,
     volume,
 )
 from .cluster import Node
@@ -204,6 +205,7 @@ FAULTS: dict[str, InjectFault] = {
     "restart": FaultInjector.restart_node,
     "pause": FaultInjector.pause_node,
     "long-pause": FaultInjector.pause_node_long,
+    "revoke-in-pause": token_faults.revoke_during_pause,
     "pause-and-kill": FaultInjector.pause_and_kill,
     "partition": FaultInjector.partition_minority,
     "block-outgoing": FaultInjector.block_outgoing,

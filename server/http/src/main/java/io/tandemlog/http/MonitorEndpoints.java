@@ -60,7 +60,8 @@ final class MonitorEndpoints {
           });
       return;
     }
-    ErrorDetail error = access.isRevoked() ? Access.REVOKED : access.checkCommand("status");
+    ErrorDetail error = access.findConnectionError();
+    error = error != null ? error : access.checkCommand("status");
     if (error != null) {
       throw new HttpError(error);
     }

@@ -409,13 +409,12 @@ public final class ControlPlane {
         new NodeCondition(
             isServing && isDiskWorking, isStopping, services.storage().getLog().isNearlyFull()));
     ClusterMetadata current = metadata.getMetadata();
+    boolean hasLeft = admission.getExclusion() != null || current.isRetired(context.nodeId());
+    if (hasLeft) {
+      services.authenticator().getTokenVersions().markFrozen();
+    }
     boolean isAccepting =
-        isServing
-            && !isStopping
-            && admission.getExclusion() == null
-            && !current.isRetired(context.nodeId())
-            && isInMajority
-            && clock.isTimeKnown();
+        isServing && !isStopping && !hasLeft && isInMajority && clock.isTimeKnown();
     if (isAccepting != isAcceptingWrites) {
       isAcceptingWrites = isAccepting;
       if (!isAccepting && !isStopping) {

@@ -144,6 +144,7 @@ public final class ConnectionAcceptor {
       Access access =
           authenticator.authenticate(
               hello.credential(), requireNonNull(connection).hasNodeCertificate());
+      ErrorDetail accessError = access == null ? null : access.findConnectionError();
       if (hello.minVersion() > Hello.VERSION || hello.maxVersion() < Hello.VERSION) {
         refuse(
             ErrorCode.UNSUPPORTED_VERSION,
@@ -155,8 +156,8 @@ public final class ConnectionAcceptor {
                 + Hello.VERSION);
       } else if (access == null) {
         refuseCredential(hello.credential());
-      } else if (access.isRevoked()) {
-        refuse(Access.REVOKED);
+      } else if (accessError != null) {
+        refuse(accessError);
       } else if (hello.role() == Hello.ROLE_PEER && !access.isNode()) {
         refuse(ErrorCode.UNAUTHENTICATED, "a peer needs a node's credential, not a client's");
       } else if (layer != null && isForeignCluster(hello, layer.getIdentity().clusterId())) {

@@ -184,6 +184,24 @@ class RevocationTest {
     assertThat(scenario.readTexts(stream)).containsExactly("first", "second");
   }
 
+  @Test
+  void removedNodeServesNoToken() {
+    startCluster(3, ClusterSettings.createDefault(4, 4));
+    RawClient holder = new RawClient(scenario, staleNode, token);
+    runCommand("remove", "{\"node\":" + staleNode.readNodeId() + "}");
+    scenario.runFor(20 * SECOND);
+    runCommand("token.revoke", REVOKE);
+
+    holder.sendAdmin("token.list", "{}");
+    TandemClient lateHolder = scenario.addPinnedClient(staleNode, token);
+
+    assertThat(scenario.awaitError(lateHolder.admin("token.list", "{}")))
+        .hasMessageContaining("was removed");
+    assertThat(holder.getReceivedFrameTypes()).doesNotContain(FrameType.RESPONSE);
+    assertThat(new RawClient(scenario, staleNode).callAdmin("status", "{}"))
+        .contains("\"summary\"");
+  }
+
   private void startCluster(int staleNodeIndex) {
     startCluster(staleNodeIndex, ClusterSettings.createDefault(3, 6));
   }

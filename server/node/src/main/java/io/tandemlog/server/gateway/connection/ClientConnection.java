@@ -112,8 +112,9 @@ final class ClientConnection implements ConnectionHandler {
             || frameType == FrameType.STAT
             || frameType == FrameType.TRIM
             || frameType == FrameType.DELETE;
-    if (access.isRevoked()) {
-      closeWithError(Access.REVOKED);
+    ErrorDetail error = access.findConnectionError();
+    if (error != null) {
+      closeWithError(error);
     } else if (output.isHardLimitExceeded()) {
       evict("output_limit");
     } else if (frameType == FrameType.PING) {
@@ -157,8 +158,9 @@ final class ClientConnection implements ConnectionHandler {
   }
 
   void onTick(long nowNanos) {
-    if (access.isRevoked()) {
-      closeWithError(Access.REVOKED);
+    ErrorDetail error = access.findConnectionError();
+    if (error != null) {
+      closeWithError(error);
       return;
     }
     if (nowNanos - lastHeardNanos > IDLE_TIMEOUT_NANOS) {

@@ -24,9 +24,14 @@ public final class Access {
   public static final Access FULL = new Access(false);
 
   /** The error that ends a connection of a revoked token. Clients recognize its condition. */
-  public static final ErrorDetail REVOKED =
+  private static final ErrorDetail REVOKED =
       new ErrorDetail(
           ErrorCode.UNAUTHENTICATED, "the token was revoked", "", ErrorDetail.REVOKED_CONDITION, 0);
+
+  private static final ErrorDetail TOKENS_FROZEN =
+      ErrorDetail.of(
+          ErrorCode.UNAVAILABLE,
+          "this node was removed or has left its cluster, so it accepts only the secret, and no token");
 
   private static final String NODE_COMMAND_PREFIX = "join.";
 
@@ -81,7 +86,16 @@ public final class Access {
 
   /** Returns whether the token is revoked, or this node has not loaded a known revocation yet. */
   public boolean mayBeRevoked() {
-    return versions != null && (isRevoked || versions.isOutdated(getTokenVersion()));
+    return versions != null
+        && (findConnectionError() != null || versions.isOutdated(getTokenVersion()));
+  }
+
+  /** Returns the error that refuses or ends the holder's connections, or null. */
+  public @Nullable ErrorDetail findConnectionError() {
+    if (isRevoked) {
+      return REVOKED;
+    }
+    return versions != null && versions.isFrozen() ? TOKENS_FROZEN : null;
   }
 
   /** Returns whether the holder has {@code right}, one that applies to the whole cluster. */

@@ -16,6 +16,7 @@ public final class TokenVersions {
 
   private final AtomicLong revocationVersion = new AtomicLong();
   private volatile long loadedVersion;
+  private volatile boolean isFrozen;
 
   public long getRevocationVersion() {
     return revocationVersion.get();
@@ -28,6 +29,15 @@ public final class TokenVersions {
   /** Returns whether the tokens of {@code tokenVersion} lack a known revocation. */
   public boolean isOutdated(long tokenVersion) {
     return tokenVersion != IRREVOCABLE && tokenVersion < revocationVersion.get();
+  }
+
+  /** Notes that this node has left its cluster, and so will hear of no further revocation. */
+  public void markFrozen() {
+    isFrozen = true;
+  }
+
+  boolean isFrozen() {
+    return isFrozen;
   }
 
   long getLoadedVersion() {
