@@ -1,11 +1,11 @@
-"""Runs agents that reply to each input exactly once, until a successor has fenced them all.
+"""Runs agents that reply to each input exactly once, until each is fenced or has failed.
 
 Usage: python agent_host.py HOST:PORT[,HOST:PORT...] INBOX...
 
 An agent's state is two cursors on its inbox. `position` moves in the same transaction as the
 reply, so a crash can neither lose nor repeat one. `epoch` is raised by each new owner and checked
 by every reply, so a replaced owner cannot write, however long it was paused. Replies are pipelined
-in one series, so none can move `position` past a reply that has timed out.
+in one series, and each checks `position`, so none can move it past a reply that has failed.
 """
 
 import asyncio
@@ -18,6 +18,7 @@ from tandemlog import (
     CommitResult,
     ErrorCode,
     Position,
+    Record,
     TandemError,
     Transaction,
     TransactionSeries,
@@ -25,6 +26,8 @@ from tandemlog import (
 )
 
 IN_REPLY_TO_HEADER = "in-reply-to"
+# The header of an empty reply that says why the input has no answer.
+ERROR_HEADER = "error"
 MAX_PENDING_REPLIES = 1024
 
 
@@ -40,11 +43,15 @@ async def commit_until_known(client: Client, transaction: Transaction) -> None:
                 raise
 
 
-async def claim_inbox(client: Client, inbox: str, owned_epoch: int = 0) -> int | None:
+async def claim_inbox(
+    client: Client, inbox: str, owned_epoch: int = 0, position: int | None = None
+) -> int | None:
     """Raises the epoch, and returns it. Returns None if a successor has replaced `owned_epoch`."""
     epoch = owned_epoch
     while True:
         claim = Transaction().expect_cursor(inbox, "epoch", epoch)
+        if position is not None and owned_epoch:
+            claim.set_cursor(inbox, "position", position)
         try:
             await commit_until_known(client, claim.set_cursor(inbox, "epoch", epoch + 1))
             return epoch + 1
@@ -59,32 +66,48 @@ async def claim_inbox(client: Client, inbox: str, owned_epoch: int = 0) -> int |
         epoch = (await client.stat(inbox)).cursors.get("epoch", 0)
 
 
+def append_answer(reply: Transaction, record: Record, respond: Callable[[str], str]) -> None:
+    answer = respond(record.data.decode(errors="replace"))
+    headers = {IN_REPLY_TO_HEADER: str(record.offset)}
+    try:
+        reply.append(record.sender, answer, headers=headers)
+    except TandemError as error:
+        # The answer exceeds the size limit of a record.
+        reply.append(record.sender, b"", headers=headers | {ERROR_HEADER: error.message})
+
+
 async def answer_inputs(
     client: Client, inbox: str, epoch: int, respond: Callable[[str], str], deleted_senders: set[str]
 ) -> None:
     """Answers the inputs under `epoch`. Raises the first errors in an `ExceptionGroup`."""
     replies = TransactionSeries(inbox)
-    window = asyncio.Semaphore(MAX_PENDING_REPLIES)
+    results = asyncio.Queue[tuple[asyncio.Future[CommitResult], str]](MAX_PENDING_REPLIES)
 
-    async def await_reply(result: asyncio.Future[CommitResult], sender: str) -> None:
-        try:
-            await result
-        except TandemError as error:
-            if error.code != ErrorCode.STREAM_DELETED:
+    async def await_results() -> None:
+        """Takes the results in order, because the first failure causes the later ones."""
+        while True:
+            result, sender = await results.get()
+            try:
+                await result
+            except TandemError as error:
+                if error.code == ErrorCode.STREAM_DELETED:
+                    deleted_senders.add(error.stream)
+                    raise
                 # A reply that always times out before it is refused would be repeated forever.
                 with contextlib.suppress(TandemError):
                     if (await client.stat(sender)).is_deleted:
                         deleted_senders.add(sender)
                 raise
-        window.release()
 
     # The position is resolved after the claim, when no predecessor can move it any more.
     with client.follow(inbox, Position.cursor("position")) as inputs:
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(await_results())
             async for record in inputs:
                 reply = (
                     replies.create_transaction()
                     .expect_cursor(inbox, "epoch", epoch)
+                    .expect_cursor(inbox, "position", record.offset)
                     .set_cursor(inbox, "position", record.offset + 1)
                 )
                 # A reply gets no reply, or two agents would answer each other forever.
@@ -92,11 +115,13 @@ async def answer_inputs(
                     IN_REPLY_TO_HEADER not in record.headers
                     and record.sender not in deleted_senders
                 ):
-                    headers = {IN_REPLY_TO_HEADER: str(record.offset)}
-                    reply.append(record.sender, respond(record.text), headers=headers)
-                await window.acquire()
+                    append_answer(reply, record, respond)
                 await client.wait_writable()
-                tasks.create_task(await_reply(client.commit(reply), record.sender))
+                result = client.commit(reply)
+                # asyncio would log each error after the first, which nothing awaits.
+                result.add_done_callback(lambda done: done.cancelled() or done.exception())
+                await results.put((result, record.sender))
+            raise TandemError(ErrorCode.STREAM_DELETED, f'stream "{inbox}" is deleted', inbox)
 
 
 async def run_agent(
@@ -105,34 +130,54 @@ async def run_agent(
     """Serves `inbox`, and returns when it finds that it was replaced."""
     deleted_senders: set[str] = set()
     while epoch is not None:
+        position = None
         try:
             await answer_inputs(client, inbox, epoch, respond, deleted_senders)
-            return
         except ExceptionGroup as errors:
-            if not all(map(needs_new_epoch, errors.exceptions)):
-                raise
+            for error in errors.exceptions:
+                if isinstance(error, TandemError) and error.code == ErrorCode.OFFSET_TRIMMED:
+                    print(f"skipping inputs: {error.message}", file=sys.stderr)
+                    position = error.actual_value
+                elif not needs_new_epoch(error, inbox):
+                    raise
         # The new epoch fences the replies that are still pending. A replaced owner gets none.
-        epoch = await claim_inbox(client, inbox, epoch)
+        epoch = await claim_inbox(client, inbox, epoch, position)
 
 
-def needs_new_epoch(error: Exception) -> bool:
+def needs_new_epoch(error: Exception, inbox: str) -> bool:
     return isinstance(error, TandemError) and (
-        error.is_retryable or error.code in (ErrorCode.EXPIRED, ErrorCode.CONDITION_FAILED)
+        error.is_retryable
+        or error.code in (ErrorCode.EXPIRED, ErrorCode.CONDITION_FAILED)
+        or (error.code == ErrorCode.STREAM_DELETED and error.stream != inbox)
     )
 
 
-async def run_host(servers: str, inboxes: list[str]) -> None:
+async def supervise_agent(client: Client, inbox: str, claim: asyncio.Task[int | None]) -> bool:
+    """Returns whether the agent was fenced. Any error stops only this agent."""
+    try:
+        await run_agent(client, inbox, await claim, str.upper)
+    except Exception as error:
+        cause = error.exceptions[0] if isinstance(error, ExceptionGroup) else error
+        print(f"agent {inbox} has stopped: {cause}", file=sys.stderr)
+        return False
+    return True
+
+
+async def run_host(servers: str, inboxes: list[str]) -> int:
+    """Returns the exit code."""
     async with connect(servers) as client:
-        epochs = await asyncio.gather(*(claim_inbox(client, inbox) for inbox in inboxes))
-        print(f"serving {len(inboxes)} agents", flush=True)
-        async with asyncio.TaskGroup() as agents:
-            for inbox, epoch in zip(inboxes, epochs, strict=True):
-                agents.create_task(run_agent(client, inbox, epoch, str.upper))
+        claims = {inbox: asyncio.create_task(claim_inbox(client, inbox)) for inbox in set(inboxes)}
+        agents = asyncio.gather(*(supervise_agent(client, *item) for item in claims.items()))
+        epochs = await asyncio.gather(*claims.values(), return_exceptions=True)
+        print(f"serving {sum(isinstance(epoch, int) for epoch in epochs)} agents", flush=True)
+        if not all(await agents):
+            return 1
         print("fenced by a successor")
+        return 0
 
 
 if __name__ == "__main__":
     if len(sys.argv) < 3:
         print("usage: agent_host.py HOST:PORT[,HOST:PORT...] INBOX...", file=sys.stderr)
         sys.exit(2)
-    asyncio.run(run_host(sys.argv[1], sys.argv[2:]))
+    sys.exit(asyncio.run(run_host(sys.argv[1], sys.argv[2:])))

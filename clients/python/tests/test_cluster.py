@@ -140,3 +140,40 @@ async def test_every_record_is_right_when_the_gateway_fails_under_load(nodes, cl
         await asyncio.to_thread(nodes.start_nodes)
     assert load.checker.violations == []
     assert client.statistics.reconnects > 0
+
+
+async def test_example_leaves_an_input_whose_reply_fails_to_a_successor(client, monkeypatch):
+    for text in "abc":
+        await client.commit(Transaction(sender="refused/caller").append("refused/inbox", text))
+    epoch = await agent_host.claim_inbox(client, "refused/inbox")
+    commit = tandemlog.Client.commit
+    # An empty transaction fails finally, as a reply without the right to append does.
+    replacements = iter([None, Transaction()])
+    monkeypatch.setattr(
+        tandemlog.Client,
+        "commit",
+        lambda self, reply: commit(self, next(replacements, None) or reply),
+    )
+    with pytest.raises(ExceptionGroup):
+        await agent_host.run_agent(client, "refused/inbox", epoch, str)
+    await agent_host.claim_inbox(client, "refused/inbox")
+    assert (await client.stat("refused/inbox")).cursors["position"] == 1
+
+
+async def test_example_host_outlasts_bad_inputs_and_a_deleted_inbox(nodes, client, capsys):
+    for data in "trimmed", b"\xff", "\u0390" * 800_000, "last":
+        await client.commit(Transaction(sender="bad/caller").append("bad/inbox", data))
+    await client.trim("bad/inbox", 1)
+    await client.commit(Transaction().set_cursor("bad/deleted", "position", 0))
+    await client.delete("bad/deleted")
+    host = asyncio.create_task(
+        agent_host.run_host(nodes.addresses[0], ["bad/deleted", "bad/inbox"])
+    )
+    async with asyncio.timeout(30):
+        with client.follow("bad/caller") as follow:
+            replies = [await anext(follow) for _ in range(3)]
+        await client.delete("bad/inbox")
+        assert await host == 1
+    assert [reply.text for reply in replies] == ["\ufffd", "", "LAST"]
+    assert agent_host.ERROR_HEADER in replies[1].headers
+    assert "agent bad/deleted has stopped" in capsys.readouterr().err

@@ -13,6 +13,8 @@ import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.client.TransactionSeries;
 import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.Limits;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -26,7 +28,8 @@ import java.util.function.UnaryOperator;
  * <p>Its state is two cursors on the inbox. {@code position} moves in the same transaction as the
  * reply, so a crash can neither lose nor repeat one. {@code epoch} is raised by each new owner and
  * checked by every reply, so a replaced owner cannot write, however long it was paused. Replies are
- * pipelined in one series, so none can move {@code position} past a reply that has timed out.
+ * pipelined in one series, and each checks {@code position}, so none can move it past a reply that
+ * has failed.
  */
 public final class Agent {
   public static final String POSITION_CURSOR = "position";
@@ -35,6 +38,11 @@ public final class Agent {
   /** The header that holds the offset of the input that a reply answers. */
   public static final String IN_REPLY_TO_HEADER = "in-reply-to";
 
+  /** The header of an empty reply that says why the input has no answer. */
+  public static final String ERROR_HEADER = "error";
+
+  private static final System.Logger LOGGER = System.getLogger(Agent.class.getName());
+  private static final long UNCHANGED_POSITION = -1;
   private static final int MAX_PENDING_REPLIES = 1024;
 
   private final TandemClient client;
@@ -71,6 +79,9 @@ public final class Agent {
     /** Keeps the replies in order while they wait for space in the submission buffer. */
     private CompletableFuture<Void> lastSubmission = CompletableFuture.completedFuture(null);
 
+    /** Handles the results in order, because the first failure causes the later ones. */
+    private CompletableFuture<?> lastResult = CompletableFuture.completedFuture(null);
+
     InputHandler(long epoch) {
       this.epoch = epoch;
     }
@@ -88,13 +99,11 @@ public final class Agent {
           replies
               .createBuilder()
               .expectCursor(inbox, EPOCH_CURSOR, epoch)
+              .expectCursor(inbox, POSITION_CURSOR, input.getOffset())
               .setCursor(inbox, POSITION_CURSOR, input.getOffset() + 1);
       // A reply gets no reply, or two agents would answer each other forever.
       if (!input.getHeaders().containsKey(IN_REPLY_TO_HEADER) && !deletedSenders.contains(sender)) {
-        reply.append(
-            sender,
-            responder.apply(input.getText()).getBytes(UTF_8),
-            Map.of(IN_REPLY_TO_HEADER, Long.toString(input.getOffset())));
+        appendAnswer(reply, input);
       }
       Transaction transaction = reply.build();
       lastSubmission =
@@ -104,31 +113,55 @@ public final class Agent {
     }
 
     private void submitReply(Transaction reply, String sender) {
-      var unused =
-          client
-              .commit(reply)
+      CompletableFuture<CommitResult> commit = client.commit(reply);
+      lastResult =
+          lastResult
+              .thenCompose(unused -> commit)
               .whenComplete(
                   (result, error) -> {
-                    if (error == null || hasCode(error, ErrorCode.STREAM_DELETED)) {
+                    if (error == null) {
                       follow.join().request(1);
                     } else if (!hasEnded.get()) {
-                      recordIfDeleted(sender);
-                      onError(inbox, TandemException.unwrap(error));
+                      onReplyFailed(sender, TandemException.unwrap(error));
                     }
                   });
     }
 
+    private void onReplyFailed(String sender, TandemException error) {
+      boolean isSenderDeleted =
+          error.getCode() == ErrorCode.STREAM_DELETED && !error.getStream().equals(inbox);
+      if (isSenderDeleted) {
+        deletedSenders.add(sender);
+      } else {
+        recordIfDeleted(sender);
+      }
+      boolean canRestart =
+          isSenderDeleted
+              || error.isRetryable()
+              || error.getCode() == ErrorCode.EXPIRED
+              || error.getCode() == ErrorCode.CONDITION_FAILED;
+      endEpoch(error, canRestart, UNCHANGED_POSITION);
+    }
+
+    @Override
+    public void onTrimmed(String stream, long firstOffset, TandemException error) {
+      LOGGER.log(System.Logger.Level.WARNING, "skipping inputs: {0}", error.getMessage());
+      lastSubmission = lastSubmission.thenRun(() -> endEpoch(error, true, firstOffset));
+    }
+
     @Override
     public void onError(String stream, TandemException error) {
+      endEpoch(error, error.isRetryable(), UNCHANGED_POSITION);
+    }
+
+    private void endEpoch(TandemException error, boolean canRestart, long position) {
       if (hasEnded.getAndSet(true)) {
         return;
       }
       follow.join().close();
-      // The new epoch fences the replies that are still pending.
+      // The new epoch fences the replies that are still pending. A replaced owner gets none.
       CompletableFuture<Void> restart =
-          error.isRetryable() || error.getCode() == ErrorCode.EXPIRED
-              ? startEpoch(epoch + 1)
-              : CompletableFuture.failedFuture(error);
+          canRestart ? startEpoch(epoch + 1, position) : CompletableFuture.failedFuture(error);
       var unused =
           restart.whenComplete(
               (result, cause) -> {
@@ -137,6 +170,17 @@ public final class Agent {
                 }
               });
     }
+  }
+
+  private void appendAnswer(Transaction.Builder reply, StreamRecord input) {
+    byte[] answer = responder.apply(input.getText()).getBytes(UTF_8);
+    Map<String, String> headers = new HashMap<>();
+    headers.put(IN_REPLY_TO_HEADER, Long.toString(input.getOffset()));
+    if (answer.length > Limits.MAX_RECORD_DATA_BYTES) {
+      headers.put(ERROR_HEADER, "the answer of " + answer.length + " bytes exceeds the size limit");
+      answer = new byte[0];
+    }
+    reply.append(input.getSender(), answer, headers);
   }
 
   /** A reply that always times out before it is refused would otherwise be repeated forever. */
@@ -162,7 +206,7 @@ public final class Agent {
 
   /** Starts the epoch after {@code expectedEpoch}, or after the actual one if that has changed. */
   private CompletableFuture<Void> claimInbox(long expectedEpoch) {
-    return startEpoch(expectedEpoch + 1)
+    return startEpoch(expectedEpoch + 1, UNCHANGED_POSITION)
         .exceptionallyCompose(
             error ->
                 hasCode(error, ErrorCode.CONDITION_FAILED)
@@ -174,14 +218,16 @@ public final class Agent {
   }
 
   /** Raises the epoch cursor from {@code epoch - 1} to {@code epoch}, and follows the inbox. */
-  private CompletableFuture<Void> startEpoch(long epoch) {
-    Transaction claim =
+  private CompletableFuture<Void> startEpoch(long epoch, long position) {
+    Transaction.Builder claim =
         Transaction.builder()
             .expectCursor(inbox, EPOCH_CURSOR, epoch - 1)
-            .setCursor(inbox, EPOCH_CURSOR, epoch)
-            .build();
+            .setCursor(inbox, EPOCH_CURSOR, epoch);
+    if (position != UNCHANGED_POSITION) {
+      claim.setCursor(inbox, POSITION_CURSOR, position);
+    }
     // If the claim expires, its outcome is unknown, so only a new claim can tell who the owner is.
-    return commitUntilKnown(claim)
+    return commitUntilKnown(claim.build())
         .thenRun(new InputHandler(epoch)::followInbox)
         .exceptionallyCompose(
             error ->

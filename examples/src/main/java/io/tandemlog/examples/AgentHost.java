@@ -1,12 +1,15 @@
 package io.tandemlog.examples;
 
 import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.TandemException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 
-/** Runs agents that reply with their input in upper case, until a successor has fenced them all. */
+/** Runs agents that reply with their input in upper case, until each is fenced or has failed. */
 public final class AgentHost {
   private AgentHost() {}
 
@@ -16,15 +19,31 @@ public final class AgentHost {
       System.err.println("usage: AgentHost HOST:PORT[,HOST:PORT...] INBOX...");
       System.exit(2);
     }
+    AtomicBoolean hasFailure = new AtomicBoolean();
     try (TandemClient client = TandemClient.connect(arguments[0])) {
-      List<CompletableFuture<Agent>> agents =
-          Arrays.stream(arguments, 1, arguments.length)
-              .map(inbox -> Agent.start(client, inbox, text -> text.toUpperCase(Locale.ROOT)))
-              .toList();
-      agents.forEach(CompletableFuture::join);
-      System.out.println("serving " + agents.size() + " agents");
-      agents.forEach(agent -> agent.join().whenFenced().join());
-      System.out.println("fenced by a successor");
+      List<CompletableFuture<Boolean>> starts = new ArrayList<>();
+      List<CompletableFuture<Void>> ends = new ArrayList<>();
+      for (String inbox : Arrays.copyOfRange(arguments, 1, arguments.length)) {
+        var start = Agent.start(client, inbox, text -> text.toUpperCase(Locale.ROOT));
+        starts.add(start.handle((agent, error) -> error == null));
+        ends.add(
+            start
+                .thenCompose(Agent::whenFenced)
+                .exceptionally(
+                    error -> {
+                      hasFailure.set(true);
+                      System.err.println(
+                          "agent " + inbox + " has stopped: " + TandemException.unwrap(error));
+                      return null;
+                    }));
+      }
+      long startedCount = starts.stream().filter(CompletableFuture::join).count();
+      System.out.println("serving " + startedCount + " agents");
+      ends.forEach(CompletableFuture::join);
     }
+    if (hasFailure.get()) {
+      System.exit(1);
+    }
+    System.out.println("fenced by a successor");
   }
 }

@@ -38,7 +38,7 @@ final class CommitEndpoint {
   private final Duration timeout;
   private final ByteBuf body;
   private final CommitCharge charge;
-  private final boolean requiresKeys;
+  private final @Nullable String keyRequirement;
 
   /** The response to one transaction. */
   private record Outcome(HttpResponseStatus status, Consumer<JsonGenerator> fieldWriter) {
@@ -76,7 +76,7 @@ final class CommitEndpoint {
                 .getLong("timeout_ms", DEFAULT_TIMEOUT_MILLIS, 1, MAX_TIMEOUT_MILLIS));
     client = call.getClient();
     body = call.getBody();
-    requiresKeys = call.requiresIdempotencyKeys();
+    keyRequirement = call.findKeyRequirement();
     charge = new CommitCharge(call.services.commitBytes(), client);
   }
 
@@ -175,11 +175,12 @@ final class CommitEndpoint {
       Transaction transaction =
           TransactionParser.parseLine(body.array(), textIndex, endIndex - textIndex, key);
       boolean hasKey = transaction.hasIdempotencyKey();
-      if (requiresKeys && !hasKey) {
+      if (keyRequirement != null && !hasKey) {
         return Outcome.fromRefusal(
             HttpError.ofInvalidRequest(
-                "every transaction needs an idempotency key on a connection that uses "
-                    + ConnectionReuse.HEADER));
+                "every transaction needs an idempotency key "
+                    + keyRequirement
+                    + "; send the header Idempotency-Key, or the field idempotency_key"));
       }
       CompletableFuture<CommitResult> commit = client.commit(transaction, timeout);
       charge.holdWhilePending(transaction, commit);

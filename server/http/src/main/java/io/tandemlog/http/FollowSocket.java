@@ -1,5 +1,6 @@
 package io.tandemlog.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -26,10 +27,18 @@ import io.tandemlog.client.Position;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.http.bridge.Quota;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.Names;
+import io.tandemlog.server.kernel.security.Access;
+import io.tandemlog.server.kernel.security.Right;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /** Many follows over one WebSocket. Each message to the caller is a JSON array of events. */
@@ -43,7 +52,11 @@ final class FollowSocket extends FollowEvents {
   private final TandemClient client;
   private final Quota quota;
   private final BatchedOutput output;
-  private final Map<String, Follow> follows = new HashMap<>();
+  private final Map<String, OpenFollow> follows = new HashMap<>();
+  private long messageCount;
+
+  /** A follow, and the number of the message that opened it. */
+  private record OpenFollow(Follow follow, long messageNumber) {}
 
   private FollowSocket(HttpCall call) {
     super(call);
@@ -83,8 +96,22 @@ final class FollowSocket extends FollowEvents {
 
   @Override
   public void onError(String stream, TandemException error) {
-    closeFollow(stream);
-    super.onError(stream, error);
+    OpenFollow failed = follows.get(stream);
+    List<String> endedStreams = List.of(stream);
+    // The token's other connections share its limit, so only the gateway can enforce that.
+    if (failed != null
+        && error.getCode() == ErrorCode.LIMIT_EXCEEDED
+        && failed.follow.getHistory() == null) {
+      endedStreams =
+          follows.entrySet().stream()
+              .filter(entry -> entry.getValue().messageNumber == failed.messageNumber)
+              .map(Map.Entry::getKey)
+              .toList();
+    }
+    for (String endedStream : endedStreams) {
+      closeFollow(endedStream);
+      super.onError(endedStream, error);
+    }
   }
 
   @Override
@@ -99,7 +126,7 @@ final class FollowSocket extends FollowEvents {
 
   @Override
   Follow getFollow(String stream) {
-    return requireNonNull(follows.get(stream));
+    return requireNonNull(follows.get(stream)).follow;
   }
 
   @Override
@@ -154,17 +181,48 @@ final class FollowSocket extends FollowEvents {
         throw HttpError.ofInvalidRequest("stream \"" + stream + "\" is already followed");
       }
     }
+    ErrorDetail refusal = findRefusal(starts.keySet());
+    if (refusal != null) {
+      HttpError error = new HttpError(refusal);
+      for (String stream : starts.keySet()) {
+        writeEvent("ended", json -> error.writeFields(json.writeStringProperty("stream", stream)));
+      }
+      return;
+    }
     if (!quota.tryAcquire(starts.size())) {
       throw new HttpError(quota.createError());
     }
+    long messageNumber = ++messageCount;
     starts.forEach(
-        (stream, start) ->
-            follows.put(
-                stream,
-                client.follow(
-                    stream,
-                    new FollowOptions(start, options.isHeadersOnly(), options.initialDemand()),
-                    this)));
+        (stream, start) -> {
+          var streamOptions =
+              new FollowOptions(start, options.isHeadersOnly(), options.initialDemand());
+          follows.put(
+              stream, new OpenFollow(client.follow(stream, streamOptions, this), messageNumber));
+        });
+  }
+
+  /** Returns the error with which the gateway would refuse one of {@code streams}, or null. */
+  private @Nullable ErrorDetail findRefusal(Set<String> streams) {
+    String credential = RequestChecks.findCredential(call.request.headers());
+    Access access =
+        call.services.server().getNode().getAuthenticator().authenticate(credential, false);
+    if (access == null) {
+      // The gateway closes the connection of a token that it no longer knows.
+      return null;
+    }
+    for (String stream : streams) {
+      if (!UTF_8.newEncoder().canEncode(stream)) {
+        return ErrorDetail.of(ErrorCode.INVALID_REQUEST, "a stream name has an unpaired surrogate");
+      }
+      byte[] name = stream.getBytes(UTF_8);
+      ErrorDetail error = Names.checkStreamName(name);
+      error = error == null ? access.checkStream(Right.READ, name) : error;
+      if (error != null) {
+        return error;
+      }
+    }
+    return access.checkFollowCount((long) follows.size() + streams.size());
   }
 
   private void grantCredit(Parameters message) {
@@ -172,17 +230,17 @@ final class FollowSocket extends FollowEvents {
         Parameters.parseLong("credit", message.getString("credit", ""), 0, Long.MAX_VALUE);
     for (String stream : message.getStreams()) {
       // The follow may have ended while this message was in transit.
-      Follow follow = follows.get(stream);
-      if (follow != null) {
-        follow.request(recordCount);
+      OpenFollow open = follows.get(stream);
+      if (open != null) {
+        open.follow.request(recordCount);
       }
     }
   }
 
   private void closeFollow(String stream) {
-    Follow follow = follows.remove(stream);
-    if (follow != null) {
-      follow.close();
+    OpenFollow open = follows.remove(stream);
+    if (open != null) {
+      open.follow.close();
       quota.release(1);
     }
   }

@@ -75,8 +75,11 @@ final class HttpCall {
     isKeepAlive = connection.reuse.registerRequest(request);
   }
 
-  boolean requiresIdempotencyKeys() {
-    return connection.reuse.requiresKeys();
+  /** Returns why each transaction of this request needs an idempotency key, or null. */
+  @Nullable String findKeyRequirement() {
+    return connection.reuse.requiresKeys()
+        ? "on a connection that uses " + ConnectionReuse.HEADER
+        : ResendingCallers.findReason(request);
   }
 
   boolean isComplete() {
@@ -276,13 +279,16 @@ final class HttpCall {
     }
   }
 
+  boolean supportsChunks() {
+    return !request.protocolVersion().equals(HttpVersion.HTTP_1_0);
+  }
+
   /** Starts a response of unknown length, which {@link #finishResponse} ends. */
   void beginChunkedResponse(String contentType) {
     HttpResponse response =
         new DefaultHttpResponse(request.protocolVersion(), HttpResponseStatus.OK);
-    boolean supportsChunks = !request.protocolVersion().equals(HttpVersion.HTTP_1_0);
-    HttpUtil.setTransferEncodingChunked(response, supportsChunks);
-    isKeepAlive &= supportsChunks;
+    HttpUtil.setTransferEncodingChunked(response, supportsChunks());
+    isKeepAlive &= supportsChunks();
     beginResponse(response, contentType);
     channel.write(response);
   }

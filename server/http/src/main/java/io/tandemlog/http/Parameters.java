@@ -60,6 +60,9 @@ final class Parameters {
                   .toList();
           if (name.equals("stream")) {
             texts.forEach(values.putArray("streams")::add);
+          } else if (name.equals("streams")) {
+            throw HttpError.ofInvalidRequest(
+                "parameter streams is unknown in a query; expected stream=NAME for each stream");
           } else if (texts.size() > 1) {
             throw HttpError.ofInvalidRequest("parameter " + name + " is given more than once");
           } else {

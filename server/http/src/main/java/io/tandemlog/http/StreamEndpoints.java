@@ -32,6 +32,9 @@ final class StreamEndpoints {
     Supplier<ByteBuf> bufferSource =
         () -> {
           if (!call.isResponseStarted()) {
+            if (!call.supportsChunks()) {
+              call.channel.pipeline().addLast(new TruncationGuard());
+            }
             call.beginChunkedResponse(HttpCall.JSON_LINES);
           }
           return output.getBuffer();

@@ -20,7 +20,7 @@ paths:
           schema: { type: string, minLength: 1 }
         - name: Tandem-Keep-Alive
           in: header
-          description: On any request, keeps the connection open. Every transaction on it then needs an idempotency key.
+          description: On any request, keeps the connection open. Every transaction on it then needs an idempotency key. So does every transaction from wget, OkHttp, HttpURLConnection, a browser or a proxy.
           schema: { type: boolean, default: false }
         - name: timeout_ms
           in: query

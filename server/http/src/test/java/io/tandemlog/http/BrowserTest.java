@@ -50,6 +50,7 @@ class BrowserTest {
       browser.waitForText("#nodes-up", "3 of 3");
       followManyStreams(cluster, browser);
       showMarkupAsText(cluster, browser);
+      resumeWithHistory(cluster, browser);
 
       cluster.servers.getLast().kill();
       browser.waitForText("#nodes-up", "2 of 3");
@@ -102,6 +103,24 @@ class BrowserTest {
       browser.waitForText("#latency", "ms");
       browser.saveScreenshot("status");
     }
+  }
+
+  private static void resumeWithHistory(HttpCluster cluster, Browser browser) throws Exception {
+    browser.evaluate(
+        """
+        const sendMessage = WebSocket.prototype.send;
+        WebSocket.prototype.send = function (text) {
+          const { from } = JSON.parse(text);
+          if (from !== undefined) Object.assign(window, { pageSocket: this, pageStart: from });
+          sendMessage.call(this, text);
+        };""");
+    cluster.append("resumed", "before the reconnect");
+    browser.submitForm("#stream", "resumed");
+    browser.waitForText("#records", "before the reconnect");
+    browser.evaluate("pageSocket.close()");
+    cluster.append("resumed", "after the reconnect");
+    browser.waitForText("#records", "after the reconnect");
+    assertThat(browser.evaluate("pageStart").asString()).matches("1@\\p{XDigit}+");
   }
 
   private static void appendToEveryStream(HttpCluster cluster, int offset) {

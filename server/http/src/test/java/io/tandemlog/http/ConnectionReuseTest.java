@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A commit without a key never runs on a reused connection, from which a library may resend it. */
@@ -77,6 +78,33 @@ class ConnectionReuseTest {
               " 400 ", " 200 ", "\"offsets\":[1]", " 200 ", "INVALID_REQUEST", " 400 ");
     }
     assertThat(countRecords()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          1.1 | User-Agent: Wget/1.21.3                        | true
+          1.1 | User-Agent: application Java/17.0.2            | true
+          1.1 | User-Agent: okhttp/4.12.0                      | true
+          1.1 | Origin: https://dashboard.example              | true
+          1.1 | X-Forwarded-For: 127.0.0.1                     | true
+          1.0 | User-Agent: curl/7.88.1                        | true
+          1.1 | User-Agent: curl/7.88.1                        | false
+          1.1 | User-Agent: Java-http-client/17.0.2            | false
+          1.1 | User-Agent: Apache-HttpClient/5.3 (Java/17.0.2) | false
+          """)
+  void callerThatResendsOnANewConnectionNeedsAKey(String version, String header, boolean needsKey)
+      throws Exception {
+    for (String key : List.of("", "Idempotency-Key: k\r\n")) {
+      String request = formatCommit(header + "\r\n" + key).replace("HTTP/1.1", "HTTP/" + version);
+      try (Socket socket = cluster.sendRaw(request)) {
+        assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+            .contains(needsKey && key.isEmpty() ? "needs an idempotency key" : "committed");
+      }
+    }
+    assertThat(countRecords()).isEqualTo(needsKey ? 2 : 3);
   }
 
   private static String formatCommit(String headers) {

@@ -6,9 +6,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tandemlog.server.kernel.security.Tokens;
 import java.io.InputStream;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
@@ -97,6 +99,33 @@ class CredentialTest {
     try (JsonSocket socket = openSocket(foreignToken)) {
       assertThat(socket.send("{'type':'follow','streams':['a/1']}").takeSummary())
           .isEqualTo("ended PERMISSION_DENIED");
+    }
+  }
+
+  @Test
+  void webSocketOpensNoFollowOfAMessageWithARefusedStream() throws Exception {
+    String token = Tokens.createToken(new SecureRandom());
+    String arguments =
+        "{\"name\":\"limited\",\"sha256\":\"%s\",\"grants\":[\"read:a/\"],\"max_follows\":2}"
+            .formatted(Tokens.hashToken(token));
+    cluster.client.admin("token.create", arguments).join();
+    try (JsonSocket socket = openSocket(token);
+        JsonSocket other = openSocket(token)) {
+      assertAllEnded(socket, "PERMISSION_DENIED", "a/5", "b/5");
+      assertAllEnded(socket, "INVALID_REQUEST", "a/5", "$reserved");
+      assertAllEnded(socket, "LIMIT_EXCEEDED", "a/5", "a/6", "a/7");
+      String message = "{'type':'follow','streams':['a/5']}";
+      assertThat(other.send(message).takeSummary()).isEqualTo("opened 0");
+      assertAllEnded(socket, "LIMIT_EXCEEDED", "a/5", "a/6");
+      assertThat(socket.send(message).takeSummary()).isEqualTo("opened 0");
+    }
+  }
+
+  private static void assertAllEnded(JsonSocket socket, String code, String... streams)
+      throws InterruptedException {
+    socket.send("{'type':'follow','streams':['" + String.join("','", streams) + "']}");
+    for (int i = 0; i < streams.length; i++) {
+      assertThat(socket.takeSummary()).isEqualTo("ended " + code);
     }
   }
 

@@ -9,6 +9,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.Socket;
+import java.net.SocketException;
 import java.net.URI;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
@@ -229,6 +230,26 @@ class FollowTest {
     waitUntil(() -> cluster.getMetric(series) == 0);
     assertThat(cluster.send("/v1/read?stream=large", null).body().length())
         .isGreaterThan(6 * (4 << 20));
+  }
+
+  @Test
+  void incompleteHttp10ReadEndsWithAReset(@TempDir Path directory) throws Exception {
+    try (HttpCluster one = new HttpCluster(directory, 1, false, HTTP_MEMORY_BYTES).initialize()) {
+      for (int count = 0; count < 10; count++) {
+        one.append("long", Collections.nCopies(32, "x".repeat(64 << 10)).toArray(String[]::new));
+      }
+      String request = "GET /v1/read?stream=long HTTP/1.0\r\n\r\n";
+      try (Socket complete = one.sendRaw(request)) {
+        String response = new String(complete.getInputStream().readAllBytes(), UTF_8);
+        assertThat(HttpCluster.parseLines(response.split("\r\n\r\n", 2)[1]).size()).isEqualTo(320);
+      }
+      try (Socket incomplete = one.sendRaw(request)) {
+        assertThat(incomplete.getInputStream().readNBytes(1000)).hasSize(1000);
+        one.stopHttpServer(0);
+        assertThatThrownBy(() -> incomplete.getInputStream().readAllBytes())
+            .isInstanceOf(SocketException.class);
+      }
+    }
   }
 
   @Test

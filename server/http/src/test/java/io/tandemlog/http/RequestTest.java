@@ -270,7 +270,9 @@ class RequestTest {
     long offset = cluster.client.stat("origin").join().nextOffset();
     assertThat(
             exchangeRaw(
-                "POST /v1/commit HTTP/1.0\r\nHost: "
+                "POST /v1/commit HTTP/1.0\r\nIdempotency-Key: "
+                    + offset
+                    + "\r\nHost: "
                     + host
                     + "\r\n"
                     + header
@@ -361,6 +363,13 @@ class RequestTest {
   private static String exchangeRaw(String request) throws IOException {
     try (Socket socket = cluster.sendRaw(request)) {
       return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+
+  @Test
+  void queryWithStreamsIsRefusedInAnyOrder() throws Exception {
+    for (String query : List.of("streams=b&stream=a", "stream=a&streams=b")) {
+      assertThat(cluster.send("/v1/read?" + query, null).statusCode()).isEqualTo(400);
     }
   }
 }

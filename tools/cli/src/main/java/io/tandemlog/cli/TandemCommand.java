@@ -41,6 +41,7 @@ import picocli.CommandLine.HelpCommand;
 import picocli.CommandLine.IFactory;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
 
@@ -108,12 +109,29 @@ public final class TandemCommand {
     selectSubcommands(arguments).forEach(commandLine::addSubcommand);
     return commandLine
         .setExpandAtFiles(false)
+        // Text such as "-hello" would otherwise be the option -h, and exit with 0.
+        .setPosixClusteredShortOptionsAllowed(false)
+        .setExecutionStrategy(TandemCommand::executeParsedCommand)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setOut(new PrintWriter(console.output(), true, UTF_8))
         .setErr(console.error())
         .setParameterExceptionHandler((exception, _) -> reportUsageError(exception, console))
         .setExecutionExceptionHandler((exception, _, _) -> reportFailure(exception, console))
         .execute(arguments);
+  }
+
+  /** Refuses a help option among the data of append, whose exit code 0 means committed. */
+  private static int executeParsedCommand(ParseResult root) {
+    ParseResult command = root.subcommand();
+    if (command != null
+        && command.commandSpec().userObject() instanceof AppendCommand
+        && (command.isUsageHelpRequested() || command.isVersionHelpRequested())
+        && root.originalArgs().size() > 2) {
+      throw new ParameterException(
+          command.commandSpec().commandLine(),
+          "--help and --version take no other arguments; put -- before data that starts with a dash");
+    }
+    return new CommandLine.RunLast().execute(root);
   }
 
   /** Returns only the invoked subcommand if there is one, because modeling all takes 100 ms. */

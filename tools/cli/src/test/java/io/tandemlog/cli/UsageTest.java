@@ -18,6 +18,11 @@ class UsageTest {
           reed a                                    | Did you mean: tandem read
           cluster                                   | Commands: init, start, stop
           append a                                  | stream "a" has no DATA
+          append a -hello                           | Unknown option
+          append a -Verified                        | Unknown option
+          append a -h                               | put -- before data
+          append a --version                        | put -- before data
+          read a -hello                             | Unknown option
           append $a x                               | reserved character $
           append a x --idempotency-key=             | --idempotency-key is empty
           append a x --idempotency-key caf\uFFFD    | argument 5 is not valid UTF-8

@@ -169,8 +169,15 @@ public final class Access {
       return null;
     }
     releaseFollows(1);
-    int limit = token.maxFollowCount();
-    return ErrorDetail.ofLimit("the token's follow count on this node", limit + 1L, limit);
+    return checkFollowCount(token.maxFollowCount() + 1L);
+  }
+
+  /** Returns the error if {@code count} follows alone exceed the token's limit, or null. */
+  public @Nullable ErrorDetail checkFollowCount(long count) {
+    return token == null || count <= token.maxFollowCount()
+        ? null
+        : ErrorDetail.ofLimit(
+            "the token's follow count on this node", count, token.maxFollowCount());
   }
 
   public void releaseFollows(int count) {

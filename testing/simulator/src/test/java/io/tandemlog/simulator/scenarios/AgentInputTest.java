@@ -1,0 +1,75 @@
+package io.tandemlog.simulator.scenarios;
+
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.examples.Agent;
+import io.tandemlog.protocol.Limits;
+import io.tandemlog.simulator.cluster.SimulatedCluster;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+
+/** The example agent, with inputs that it cannot answer as usual. */
+class AgentInputTest {
+  private final Scenario scenario = Scenario.startCluster(3, 3);
+  private final SimulatedCluster cluster = scenario.cluster;
+  private final TandemClient client = scenario.connectClient();
+
+  @Test
+  void continuesAfterATrimAnOversizedAnswerAndADeletedSender() {
+    sendInput("sender", "trimmed");
+    sendInput("sender", "large");
+    scenario.commit(client, appendToAll("input", "deleted", "inbox"));
+    sendInput("sender", "last");
+    cluster.waitFor(client.trim("inbox", 1));
+    cluster.waitFor(client.delete("deleted"));
+    UnaryOperator<String> responder =
+        text -> text.equals("large") ? "x".repeat(Limits.MAX_RECORD_DATA_BYTES + 1) : text;
+
+    cluster.waitFor(Agent.start(client, "inbox", responder));
+    scenario.runFor(5 * SECOND);
+
+    assertThat(scenario.readTexts("sender")).containsExactly("", "last");
+  }
+
+  @Test
+  void leavesAnInputWhoseReplyFailsToASuccessor() {
+    sendInput("sender", "first");
+    sendInput("sender", "second");
+    sendInput("sender", "third");
+    // The first commit is the claim, so the third is the second reply.
+    int[] commitCount = {0};
+    InvocationHandler refuseSecondReply =
+        (_, method, arguments) ->
+            method.getName().equals("commit") && ++commitCount[0] == 3
+                ? failAfterRoundTrip()
+                : method.invoke(client, arguments);
+    var host =
+        (TandemClient)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {TandemClient.class},
+                refuseSecondReply);
+    scenario.awaitError(cluster.waitFor(Agent.start(host, "inbox", text -> text)).whenFenced());
+
+    cluster.waitFor(Agent.start(client, "inbox", text -> text));
+    scenario.runFor(5 * SECOND);
+
+    assertThat(scenario.readTexts("sender")).containsExactly("first", "second", "third");
+  }
+
+  private CompletableFuture<?> failAfterRoundTrip() {
+    return client
+        .stat("inbox")
+        .thenCompose(_ -> client.commit(appendToAll("x", "$invalid").build()));
+  }
+
+  private void sendInput(String sender, String text) {
+    scenario.commit(client, appendToAll(text, "inbox").sender(sender));
+  }
+}
