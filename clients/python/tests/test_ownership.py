@@ -127,6 +127,20 @@ async def test_task_accepts_a_commit_that_is_hashed_before_or_after(client, rece
     assert (await asyncio.create_task(first)).offsets == [0]
 
 
+async def test_follow_refuses_calls_from_another_thread(client):
+    follows = client.follow_many(["a"])
+    calls = [
+        lambda: follows.add("b"),
+        lambda: follows.remove("a"),
+        follows.close,
+        lambda: asyncio.run(anext(follows)),
+    ]
+    for call in calls:
+        with pytest.raises(RuntimeError, match="outside the event loop"):
+            await asyncio.to_thread(call)
+    assert (len(follows), "a" in follows) == (1, True)
+
+
 async def test_task_of_a_commit_passes_on_errors_and_cancellation(cluster, client):
     failed = asyncio.create_task(client.commit(create_transaction("x")))
     cancelled = asyncio.create_task(client.commit(create_transaction("y")))

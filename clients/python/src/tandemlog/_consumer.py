@@ -51,6 +51,11 @@ class Consumer:
         self.table.close_subscription(subscription)
         self._wake_waiters()
 
+    def check_caller(self) -> None:
+        """Raises RuntimeError for a call from another thread, event loop or process."""
+        if not self.is_closed and not self.table.loop.is_closed():
+            self.table._gateway.ownership.check_caller()
+
     def close(self, reason: TandemError | None = None) -> None:
         if not self.is_closed:
             self.is_closed = True
@@ -105,6 +110,7 @@ class Consumer:
             raise
 
     async def wait_opened(self) -> None:
+        self.check_caller()
         while self._unopened_count:
             await self.wait_for_change()
         self.raise_close_reason()

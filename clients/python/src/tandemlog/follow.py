@@ -29,6 +29,7 @@ class _RecordIterator:
         return self
 
     async def __anext__(self) -> Record:
+        self._consumer.check_caller()
         while True:
             event = self._consumer.take_event() or await self._wait_for_event()
             if type(event) is Record:
@@ -48,6 +49,7 @@ class _RecordIterator:
 
     def close(self) -> None:
         """Stops following, discards the waiting records and ends the iteration."""
+        self._consumer.check_caller()
         self._consumer.close()
 
     def _on_ended(self, error: TandemError) -> None:
@@ -69,6 +71,7 @@ class _EventIterator(ResumableIterator[FollowEvent]):
         self._source = source
 
     async def _take_item(self) -> FollowEvent | None:
+        self._source._consumer.check_caller()
         event = self._source._consumer.take_event() or await self._source._wait_for_event()
         if type(event) is Ended:
             self._source._on_ended(event.error)
@@ -142,6 +145,7 @@ class FollowSet(_RecordIterator):
 
     def add(self, streams: str | Iterable[str], start: Position | int = EARLIEST) -> None:
         """Follows those of `streams` that are not in the set. An invalid name adds none."""
+        self._consumer.check_caller()
         position = convert_position(start)
         names = list_stream_names(streams)
         for stream in names:
@@ -155,6 +159,7 @@ class FollowSet(_RecordIterator):
         return self._consumer.table.get_history(self._consumer.subscriptions[stream])
 
     def remove(self, streams: str | Iterable[str]) -> None:
+        self._consumer.check_caller()
         for stream in list_stream_names(streams):
             if subscription := self._consumer.subscriptions.get(stream):
                 self._consumer.remove_subscription(subscription)

@@ -25,6 +25,7 @@ public final class ClientBuilder {
   long submissionBufferBytes = 64 << 20;
   int deliveryBudgetBytes = 32 << 20;
   boolean isGatewayPinned;
+  boolean restartsTimeoutOnProgress;
   private boolean isPlaintextCredentialAllowed;
   private @Nullable TlsContexts tls;
   @Nullable EventLoop eventLoop;
@@ -121,6 +122,16 @@ public final class ClientBuilder {
    */
   public ClientBuilder pinGateway(boolean isGatewayPinned) {
     this.isGatewayPinned = isGatewayPinned;
+    return this;
+  }
+
+  /**
+   * With true, a commit's timeout restarts whenever another transaction of its sender gets its
+   * result. It is off by default because a call can then outlast its timeout; turn it on for a long
+   * batch (see journal/bug-batch-times-out-during-progress.md).
+   */
+  public ClientBuilder restartCommitTimeoutOnProgress(boolean restartsTimeoutOnProgress) {
+    this.restartsTimeoutOnProgress = restartsTimeoutOnProgress;
     return this;
   }
 

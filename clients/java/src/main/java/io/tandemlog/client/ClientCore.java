@@ -32,7 +32,7 @@ final class ClientCore implements GatewayConnection.Listener {
     this.onClosed = onClosed;
     connectTimeoutNanos = ClientContext.toNanos(settings.connectTimeout);
     gateway = new GatewayConnection(context, settings, identity, this);
-    commits = new CommitPipeline(context, gateway, buffer);
+    commits = new CommitPipeline(context, gateway, buffer, settings.restartsTimeoutOnProgress);
     follows = new FollowTable(context, gateway, settings.deliveryBudgetBytes);
     requests = new RequestTable(context, gateway, ClientContext.toNanos(settings.requestTimeout));
   }

@@ -40,6 +40,7 @@ final class CommitPipeline {
   private final SubmissionBuffer buffer;
   private final SequenceTable sequences;
   private final RetryScheduler retries;
+  private final boolean restartsTimeoutOnProgress;
   private final Map<Object, SenderChain> chains = new LinkedHashMap<>();
   private final ArrayDeque<SenderChain> sendQueue = new ArrayDeque<>();
 
@@ -57,7 +58,12 @@ final class CommitPipeline {
   private boolean isScanScheduled;
   private long scanNanos;
 
-  CommitPipeline(ClientContext context, GatewayConnection gateway, SubmissionBuffer buffer) {
+  CommitPipeline(
+      ClientContext context,
+      GatewayConnection gateway,
+      SubmissionBuffer buffer,
+      boolean restartsTimeoutOnProgress) {
+    this.restartsTimeoutOnProgress = restartsTimeoutOnProgress;
     this.context = context;
     this.loop = context.loop;
     this.gateway = gateway;
@@ -71,6 +77,7 @@ final class CommitPipeline {
     SenderChain chain = chains.get(key);
     if (chain == null) {
       chain = new SenderChain(key, sequences);
+      chain.progressNanos = loop.getNanos();
       chains.put(key, chain);
     }
     commit.ordinal = submissionCount++;
@@ -260,6 +267,7 @@ final class CommitPipeline {
   private void finishWithAnswer(PendingCommit commit, @Nullable TandemException error) {
     SenderChain chain = requireNonNull(commit.chain);
     chain.growWindow();
+    chain.progressNanos = loop.getNanos();
     retries.onProgress(chain);
     finishCommit(commit, error);
   }
@@ -420,6 +428,10 @@ final class CommitPipeline {
       commit.waiters = null;
       while (waiter != null) {
         Waiter next = waiter.next;
+        if (restartsTimeoutOnProgress) {
+          long restartedNanos = requireNonNull(commit.chain).progressNanos + waiter.timeoutNanos;
+          waiter.deadlineNanos += Math.max(0, restartedNanos - waiter.deadlineNanos);
+        }
         if (waiter.deadlineNanos - now > 0) {
           minRemainingNanos = Math.min(minRemainingNanos, waiter.deadlineNanos - now);
           waiter.next = commit.waiters;

@@ -27,6 +27,9 @@ final class SenderChain {
   /** The ordinal of the head when the chain entered the retry queue. */
   long retryOrdinal;
 
+  /** When the chain was created, or one of its transactions last got its result. */
+  long progressNanos;
+
   boolean isBackingOff;
   int failureCount;
   @Nullable ErrorDetail lastError;

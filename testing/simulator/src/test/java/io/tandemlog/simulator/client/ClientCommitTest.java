@@ -246,6 +246,24 @@ class ClientCommitTest extends ScriptedClientFixture {
   }
 
   @Test
+  void batchTimesOutOnlyOnceItsSenderMakesNoProgress() {
+    TandemClient batch =
+        connect(
+            createBuilder()
+                .restartCommitTimeoutOnProgress(true)
+                .commitTimeout(Duration.ofSeconds(2)));
+    List.of("a", "b").forEach(data -> batch.commit(createAppend("s", data).build()));
+    var last = batch.commit(createAppend("s", "c").build());
+    for (ReceivedCommit sent : expectCommits("a:1<0", "b:2<1", "c:3<2").subList(0, 2)) {
+      scheduler.runFor(1500 * MILLISECOND);
+      sent.answerCommitted(0);
+    }
+    assertThat(last).isNotDone();
+    scheduler.runFor(2100 * MILLISECOND);
+    assertThat(last).isCompletedExceptionally();
+  }
+
+  @Test
   void neverSendsAnExpiredTransactionAgain() {
     Transaction transaction = createAppend("s", "a").build();
     client.commit(transaction);

@@ -48,7 +48,11 @@ public final class CommitCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    ClientBuilder builder = clientOptions.createBuilder().connectTimeout(Duration.ofSeconds(3));
+    ClientBuilder builder =
+        clientOptions
+            .createBuilder()
+            .connectTimeout(Duration.ofSeconds(3))
+            .restartCommitTimeoutOnProgress(true);
     // Completions only enqueue their result, so they can run on the client's event loop.
     try (InputStream input = console.openInput(file);
         ResultWriter writer = new ResultWriter(console);

@@ -23,7 +23,16 @@ public final class ResultWriter extends OutputStream {
   private @Nullable JsonGenerator json;
 
   public ResultWriter(Console console) {
-    output = console.output();
+    this(console.output());
+  }
+
+  private ResultWriter(OutputStream output) {
+    this.output = output;
+  }
+
+  /** Returns a writer whose output ends with a whole line if a signal ends the process. */
+  public static ResultWriter createInterruptible(Console console) {
+    return new ResultWriter(new WholeLineOutput(console));
   }
 
   /** Writes {@code text}, which must already be escaped, and a line feed. */
@@ -87,7 +96,13 @@ public final class ResultWriter extends OutputStream {
   /** Flushes, and leaves standard output open. */
   @Override
   public void close() {
-    flush();
+    try {
+      flush();
+    } finally {
+      if (output instanceof WholeLineOutput lines) {
+        lines.close();
+      }
+    }
   }
 
   private void writeUnbuffered(byte[] bytes, int offset, int length) {

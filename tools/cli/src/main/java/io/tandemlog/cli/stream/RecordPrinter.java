@@ -34,7 +34,7 @@ final class RecordPrinter {
       long maxRecordCount,
       BiConsumer<TandemClient, RecordPrinter> startSource)
       throws IOException, InterruptedException {
-    try (ResultWriter writer = new ResultWriter(console)) {
+    try (ResultWriter writer = ResultWriter.createInterruptible(console)) {
       OutputLoop loop = new OutputLoop(writer);
       try (TandemClient client = clientOptions.createBuilder().handlerExecutor(loop).build()) {
         loop.runUntilDone(client.whenConnected());

@@ -15,7 +15,7 @@ final class StateOptions {
   private boolean isJson;
 
   void printStates(Console console, List<String> streams, List<StreamState> states) {
-    try (ResultWriter writer = new ResultWriter(console)) {
+    try (ResultWriter writer = ResultWriter.createInterruptible(console)) {
       Table table = new Table("STREAM", "FIRST", "NEXT", "STATE", "CURSORS");
       for (int index = 0; index < streams.size(); index++) {
         String stream = streams.get(index);

@@ -46,7 +46,7 @@ public final class StreamsCommand implements Callable<Integer> {
       throw new BadInputException("--limit is " + limit + "; expected at least 0");
     }
     try (TandemClient client = clientOptions.connect();
-        ResultWriter writer = new ResultWriter(console)) {
+        ResultWriter writer = ResultWriter.createInterruptible(console)) {
       String lastName = after;
       for (long remainingCount = limit; remainingCount > 0; ) {
         int pageSize = (int) Math.min(remainingCount, Limits.MAX_LIST_PAGE_STREAMS);
