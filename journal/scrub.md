@@ -42,7 +42,8 @@ Four things would have let a pass end as `verified` with damage left:
   cleaner reports such a copy, which may land beyond the end of the running pass.
 - The manifest survives damage to one copy, but nothing rewrote that copy on an idle node.
 
-Still open: damage to a payload that is imported or moved while the search passes it waits for the next pass.
+Damage to a payload that was imported or moved while the search passed it waited for the next pass, until
+[bug-verified-with-known-damage.md](bug-verified-with-known-damage.md). The cleaner [no longer copies](bug-cleaner-discards-unreadable-record.md) a damaged record.
 
 ## Measured
 

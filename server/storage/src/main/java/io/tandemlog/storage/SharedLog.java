@@ -2,6 +2,7 @@ package io.tandemlog.storage;
 
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
+import java.util.function.Predicate;
 
 /**
  * A node's append-only log, shared by all its Raft groups. All methods are thread-safe.
@@ -46,7 +47,8 @@ public interface SharedLog {
 
   /**
    * Appends the range to {@code output}, from memory or disk. Blocks. Returns false if the range
-   * was released. The caller verifies its own checksum of the range. A block that the disk cannot
+   * was released. The caller verifies the range against a checksum that is stored elsewhere,
+   * because a faulty disk can return valid bytes of another position. A block that the disk cannot
    * read, or whose file is missing, reads as zeros.
    */
   boolean read(long position, int length, ByteBuf output);
@@ -78,6 +80,22 @@ public interface SharedLog {
 
   /** Reads a synced range as {@link #read} does, but from disk even if it is in memory. */
   boolean readUncached(long position, int length, ByteBuf output);
+
+  /**
+   * Appends a range of one record as {@link #read} does, and returns whether it has the bytes that
+   * were appended at {@code position}. For a caller that has no checksum of its own: it may read
+   * that whole record, and returns false if any part of it is damaged or released. Blocks.
+   *
+   * @param isUncached whether the record, which must then be synced, has to be intact on disk even
+   *     if it is in memory
+   * @param isWellFormed rejects bytes that need no such read to be known as damaged
+   */
+  boolean readVerified(
+      long position,
+      int length,
+      ByteBuf output,
+      boolean isUncached,
+      Predicate<ByteBuf> isWellFormed);
 
   /**
    * Returns a verifier of the synced log, which reports damaged frames to {@code inspector} and

@@ -16,6 +16,9 @@ public final class StoreKeys {
   /** Tables below this id belong to replication, and the others to the group's state machine. */
   public static final int FIRST_STATE_MACHINE_TABLE = 16;
 
+  /** In the node's group: the end of the record copies in the log. A store's repair omits it. */
+  public static final int COPY_END_TABLE = FIRST_STATE_MACHINE_TABLE - 1;
+
   private StoreKeys() {}
 
   /** Returns a buffer that holds the prefix and has room for {@code suffixBytes} more. */

@@ -3,7 +3,6 @@ package io.tandemlog.server.messages;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.Wire;
-import io.tandemlog.storage.SharedLog;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
@@ -13,6 +12,12 @@ import java.util.zip.CRC32C;
  */
 public final class StoredRecord {
   public static final int CHECKSUM_BYTES = Integer.BYTES;
+
+  /**
+   * Stands for the checksum in the rows and index entries of data formats 1 to 4, which have none.
+   * A record whose checksum has this value is verified as those are.
+   */
+  public static final int UNKNOWN_CHECKSUM = 0;
 
   private StoredRecord() {}
 
@@ -36,12 +41,7 @@ public final class StoredRecord {
     output.writeBytes(input, length - CHECKSUM_BYTES - prefix.getSize());
   }
 
-  /** Appends a record from the log, and returns whether it is there and intact. Blocks. */
-  public static boolean read(SharedLog log, long position, int length, ByteBuf output) {
-    return log.read(position, length, output)
-        && isIntact(output, output.writerIndex() - length, length);
-  }
-
+  /** Returns whether the bytes are some record. That does not tell which one. */
   public static boolean isIntact(ByteBuf buffer, int index, int length) {
     return length > CHECKSUM_BYTES
         && buffer.getInt(index) == computeStoredChecksum(buffer, index, length);

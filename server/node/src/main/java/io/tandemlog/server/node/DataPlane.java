@@ -20,6 +20,7 @@ import io.tandemlog.server.messages.UpstreamRequests;
 import io.tandemlog.server.partition.DataSettings;
 import io.tandemlog.server.partition.PartitionHost;
 import io.tandemlog.server.partition.PartitionMachine;
+import io.tandemlog.server.partition.index.RecordLocation;
 import io.tandemlog.server.partition.maintenance.Cleaner;
 import io.tandemlog.server.partition.maintenance.RecordRepair;
 import io.tandemlog.server.partition.retention.RetentionCoordinator;
@@ -86,9 +87,10 @@ public final class DataPlane implements PartitionMetrics {
   }
 
   /** Makes one attempt to replace a damaged record, if its partition has a replica here. */
-  public void repairRecord(int partitionId, StreamName name, long offset, Runnable onFinished) {
+  public void repairRecord(
+      int partitionId, StreamName name, RecordLocation location, Runnable onFinished) {
     if (partitions != null) {
-      partitions.repairRecord(partitionId, name, offset, onFinished);
+      partitions.repairRecord(partitionId, name, location, onFinished);
     } else {
       onFinished.run();
     }

@@ -3,6 +3,7 @@ package io.tandemlog.server.node;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.server.partition.index.RecordLocation;
 import io.tandemlog.server.partition.maintenance.ScrubTarget;
 import io.tandemlog.server.replication.ReplicationHost;
 import io.tandemlog.server.replication.ReplicationNode;
@@ -21,16 +22,23 @@ record NodeScrubTarget(
   }
 
   @Override
+  public long getLowestImportPosition() {
+    return replication.getLowestImportPosition();
+  }
+
+  @Override
   public void checkpointNode(Runnable onDurable) {
     controlHost.checkpointNode(onDurable);
   }
 
   @Override
-  public void repairRecord(int partitionId, StreamName name, long offset, Runnable onFinished) {
+  public void repairRecord(
+      int partitionId, StreamName name, RecordLocation location, Runnable onFinished) {
     Runnable reportFinish = () -> loops.getFirst().execute(onFinished);
     int index = MessageTargets.getLoopIndex(partitionId, loops.size());
     loops
         .get(index)
-        .execute(() -> dataPlanes.get(index).repairRecord(partitionId, name, offset, reportFinish));
+        .execute(
+            () -> dataPlanes.get(index).repairRecord(partitionId, name, location, reportFinish));
   }
 }

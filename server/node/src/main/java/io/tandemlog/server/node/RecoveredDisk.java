@@ -8,6 +8,7 @@ import io.tandemlog.server.control.disk.StoredMembership;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.StoredMetadata;
 import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.partition.maintenance.CopyEndPosition;
 import io.tandemlog.server.replication.Continuity;
 import io.tandemlog.server.replication.ReplicationNode;
 import io.tandemlog.server.replication.ReplicationSettings;
@@ -60,8 +61,11 @@ record RecoveredDisk(
           "the store of node " + identity.nodeId() + " has no cluster metadata");
     }
     StoredMetadata.flushNodeValues(store);
+    long copyEndPosition =
+        CopyEndPosition.readPosition(store, metadata == null ? 0 : metadata.getPartitionCount());
     ReplicationNode replication =
-        ReplicationNode.recover(storage.getLog(), store, loopCount, settings);
+        ReplicationNode.recover(storage.getLog(), store, copyEndPosition, loopCount, settings);
+    CopyEndPosition.raisePosition(store, copyEndPosition);
     return new RecoveredDisk(
         identity, replication, isMember ? metadata : null, storedIdentity == null);
   }

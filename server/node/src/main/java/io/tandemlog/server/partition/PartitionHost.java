@@ -1,5 +1,6 @@
 package io.tandemlog.server.partition;
 
+import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
@@ -14,8 +15,10 @@ import io.tandemlog.server.partition.commit.LeaderServices;
 import io.tandemlog.server.partition.commit.LeaderSettings;
 import io.tandemlog.server.partition.commit.PeerWatermarks;
 import io.tandemlog.server.partition.index.BlockPool;
+import io.tandemlog.server.partition.index.RecordLocation;
 import io.tandemlog.server.partition.keys.KeyPolicy;
 import io.tandemlog.server.partition.maintenance.RecordRepair;
+import io.tandemlog.server.partition.maintenance.Scrubber;
 import io.tandemlog.server.partition.read.FetchServer;
 import io.tandemlog.server.partition.read.StreamHistory;
 import io.tandemlog.server.partition.read.UndoQueue;
@@ -194,8 +197,8 @@ public final class PartitionHost
         groupId,
         store,
         log,
-        (partitionId, name, offset) ->
-            context.loop().execute(() -> onDamagedRecord(partitionId, name, offset)));
+        (partitionId, name, location) ->
+            context.loop().execute(() -> onDamagedRecord(partitionId, name, location)));
   }
 
   @Override
@@ -255,27 +258,29 @@ public final class PartitionHost
   private void onFetch(
       int sourceNodeId, int partitionId, RequestType.Request<FetchRequest> request) {
     PartitionMachine machine = machines.get(partitionId);
+    RequestResponder<FetchResult> responder =
+        FetchRequest.TYPE.createResponder(context.messenger(), sourceNodeId, partitionId, request);
     if (machine != null) {
-      RequestResponder<FetchResult> responder =
-          FetchRequest.TYPE.createResponder(
-              context.messenger(), sourceNodeId, partitionId, request);
       StreamHistory history = machine.leader == null ? null : machine.leader.getHistory();
       if (!LoadAdmission.refuseIfFull(context, machine.state.getStreams(), responder)) {
         fetches.onFetch(machine.state, history, responder, request.body());
       }
     } else {
       context.cluster().reportMisrouted(sourceNodeId, partitionId);
+      responder.sendError(ErrorCode.UNAVAILABLE, "this node has no open replica of the partition");
     }
   }
 
-  public void onDamagedRecord(int partitionId, StreamName name, long offset) {
-    repairRecord(partitionId, name, offset, () -> {});
+  public void onDamagedRecord(int partitionId, StreamName name, RecordLocation location) {
+    Scrubber.reportDamage(context, location.position(), location.position() + location.length());
+    repairRecord(partitionId, name, location, () -> {});
   }
 
-  public void repairRecord(int partitionId, StreamName name, long offset, Runnable onFinished) {
+  public void repairRecord(
+      int partitionId, StreamName name, RecordLocation location, Runnable onFinished) {
     PartitionMachine machine = machines.get(partitionId);
     if (machine != null) {
-      repair.repair(machine.replica, name, offset, onFinished);
+      repair.repair(machine.replica, name, location, onFinished);
     } else {
       onFinished.run();
     }

@@ -141,7 +141,8 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
   }
 
   @Override
-  public void onRecord(Stream stream, long offset, long timestamp, long position, int length) {
+  public void onRecord(
+      Stream stream, long offset, long timestamp, long position, int length, int checksum) {
     publisher.publishRecord(stream, offset, timestamp, position, length);
   }
 

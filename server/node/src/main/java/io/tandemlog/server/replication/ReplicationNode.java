@@ -45,7 +45,11 @@ public final class ReplicationNode {
   }
 
   private ReplicationNode(
-      SharedLog log, KeyValueStore store, int loopCount, ReplicationSettings settings) {
+      SharedLog log,
+      KeyValueStore store,
+      long knownSyncedPosition,
+      int loopCount,
+      ReplicationSettings settings) {
     this.settings = settings;
     this.log = log;
     this.lostReplicas = new LostReplicas(settings);
@@ -63,7 +67,7 @@ public final class ReplicationNode {
           slot.recovered.put(groupId, state);
         });
     long replayPosition = ReplicationTables.readReplayPosition(store);
-    replayLog(replayPosition);
+    replayLog(replayPosition, knownSyncedPosition);
     lostReplicas.storeReplicas(store);
     long recoveryPosition = replayPosition;
     for (LoopSlot slot : slots) {
@@ -80,11 +84,17 @@ public final class ReplicationNode {
    * Rebuilds every replica's Raft state from its checkpoint and the log after it. Blocks, and is
    * the one caller of {@link SharedLog#recover}.
    *
+   * @param knownSyncedPosition a synced position above the records that the store refers to outside
+   *     the groups' checkpoints
    * @throws CorruptionException if the store refers to positions outside the log's segments
    */
   public static ReplicationNode recover(
-      SharedLog log, KeyValueStore store, int loopCount, ReplicationSettings settings) {
-    return new ReplicationNode(log, store, loopCount, settings);
+      SharedLog log,
+      KeyValueStore store,
+      long knownSyncedPosition,
+      int loopCount,
+      ReplicationSettings settings) {
+    return new ReplicationNode(log, store, knownSyncedPosition, loopCount, settings);
   }
 
   /** Sets the replicas' proofs. Called once, before {@link #startHost}. */
@@ -140,7 +150,15 @@ public final class ReplicationNode {
 
   /** Returns the lowest position that a restart or a snapshot import needs. Thread-safe. */
   public long getLowestNeededPosition() {
-    return Math.min(getRecoveryPosition(), findLowestPin(host -> host.importPins));
+    return Math.min(getRecoveryPosition(), getLowestImportPosition());
+  }
+
+  /**
+   * Returns the lowest position of the records that a snapshot import or a rebuild has not indexed
+   * yet, or {@link Long#MAX_VALUE}. Thread-safe.
+   */
+  public long getLowestImportPosition() {
+    return findLowestPin(host -> host.importPins);
   }
 
   /**
@@ -188,7 +206,7 @@ public final class ReplicationNode {
     return slots.get(MessageTargets.getLoopIndex(groupId, slots.size()));
   }
 
-  private void replayLog(long replayPosition) {
+  private void replayLog(long replayPosition, long knownSyncedPosition) {
     // A checkpoint is written only after the records that it covers are synced.
     long syncedPosition =
         streamRecoveredGroups().mapToLong(state -> state.endPosition).max().orElse(0);
@@ -209,7 +227,7 @@ public final class ReplicationNode {
         };
     log.recover(
         lostReplicas.getScanPosition(log, replayPosition),
-        Math.max(replayPosition, syncedPosition),
+        Math.max(Math.max(replayPosition, syncedPosition), knownSyncedPosition),
         lostReplicas.filterRecords(replayPosition, visitor));
     streamRecoveredGroups().forEach(EntryLinker::attachEntries);
   }

@@ -101,7 +101,7 @@ final class LogScanner {
     if (length < 0
         || length > SharedLog.MAX_RECORD_BYTES
         || position + FrameFormat.HEADER_BYTES + length > limit
-        || !isCurrent(
+        || !manifest.isCurrent(
             position, FrameFormat.getGeneration(load(position, FrameFormat.HEADER_BYTES)))) {
       return false;
     }
@@ -188,19 +188,11 @@ final class LogScanner {
     long position = batchEnd - FrameFormat.TRAILER_BYTES;
     FrameFormat.Trailer trailer =
         format.decodeTrailer(batchEnd, load(position, FrameFormat.TRAILER_BYTES), 0);
-    if (trailer == null || !isCurrent(position, trailer.generation())) {
+    if (trailer == null || !manifest.isCurrent(position, trailer.generation())) {
       return null;
     }
     highestMark = Math.max(highestMark, trailer.mark());
     return trailer;
-  }
-
-  /** Rejects the intact frames that an earlier recovery discarded with a torn tail. */
-  private boolean isCurrent(long position, int generation) {
-    return generation > 0
-        && (position < manifest.generationStart()
-            ? generation < manifest.generation()
-            : generation == manifest.generation());
   }
 
   /** Returns a view of the range, which is valid until the next call. */

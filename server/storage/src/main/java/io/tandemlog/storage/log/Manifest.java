@@ -60,6 +60,14 @@ record Manifest(
     return endSegment * segmentBytes;
   }
 
+  /** Rejects the intact frames that an earlier recovery discarded with a torn tail. */
+  boolean isCurrent(long position, int frameGeneration) {
+    return frameGeneration > 0
+        && (position < generationStart
+            ? frameGeneration < generation
+            : frameGeneration == generation);
+  }
+
   Manifest withStartPosition(long position) {
     return new Manifest(salt, segmentBytes, position, endSegment, generation, generationStart);
   }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
   private final FrameFormat format;
   private final SegmentReader reader;
   private final ChunkCache chunkCache;
+  private final VerifiedFrames verifiedFrames;
   private final SegmentWriter writer;
   private final ByteBuffer ringMemory;
   private final Runnable syncRequestListener;
@@ -79,6 +81,7 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
             format.blockBytes(),
             files.getManifest().segmentBytes(),
             settings.ringBytes() / 8);
+    this.verifiedFrames = new VerifiedFrames(settings.ringBytes() / 64);
     this.writer = new SegmentWriter(files);
     files.refreshFreeSpace();
   }
@@ -274,6 +277,30 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
         position,
         output,
         () -> reader.readRange(position + FrameFormat.HEADER_BYTES, length, output::writeBytes));
+  }
+
+  @Override
+  public boolean readVerified(
+      long position,
+      int length,
+      ByteBuf output,
+      boolean isUncached,
+      Predicate<ByteBuf> isWellFormed) {
+    if (!isUncached && readCached(position, length, output)) {
+      return isWellFormed.test(output.slice(output.writerIndex() - length, length));
+    }
+    long limit = syncedPosition;
+    RangeVerifier.Source source =
+        isUncached
+            ? reader::readRange
+            : (start, bytes, sink) -> chunkCache.readRange(start, bytes, limit, sink);
+    return new RangeVerifier(source, format, files.getManifest(), limit)
+        .readRange(
+            position + FrameFormat.HEADER_BYTES,
+            length,
+            output,
+            isWellFormed,
+            isUncached ? new VerifiedFrames(0) : verifiedFrames);
   }
 
   @Override

@@ -81,6 +81,26 @@ public final class MemoryDirectory implements BlockDirectory {
     getFile(name).makeUnreadable((int) (offset / BLOCK_BYTES));
   }
 
+  /** Undoes every {@link #makeUnreadable}. */
+  public synchronized void clearReadErrors() {
+    files.values().forEach(MemoryFile::clearReadErrors);
+  }
+
+  /** Overwrites the block that contains {@code targetOffset} by that of {@code sourceOffset}. */
+  public synchronized void copyBlock(
+      String sourceName, long sourceOffset, String targetName, long targetOffset) {
+    getFile(targetName)
+        .copyBlock(
+            getFile(sourceName),
+            (int) (sourceOffset / BLOCK_BYTES),
+            (int) (targetOffset / BLOCK_BYTES));
+  }
+
+  /** Undoes the last write to the block that contains {@code offset}. */
+  public synchronized void revertBlock(String name, long offset) {
+    getFile(name).revertBlock((int) (offset / BLOCK_BYTES));
+  }
+
   /** Returns an independent directory in which the current contents are all synced. */
   public synchronized MemoryDirectory copy() {
     MemoryDirectory copy = new MemoryDirectory();

@@ -22,9 +22,13 @@ final class MemoryFile {
   /** The durable contents of each block that has been written since the last sync. */
   private final TreeMap<Integer, byte[]> durableBlocks = new TreeMap<>();
 
+  /** What each block held before its last write. */
+  private byte[][] previousBlocks;
+
   MemoryFile(int blockCount) {
     blocks = new byte[blockCount][];
     Arrays.fill(blocks, UNWRITTEN);
+    previousBlocks = blocks.clone();
   }
 
   long getSize() {
@@ -46,6 +50,7 @@ final class MemoryFile {
   void write(long offset, ByteBuffer buffer) {
     for (int index = getFirstBlock(offset, buffer); buffer.hasRemaining(); index++) {
       durableBlocks.putIfAbsent(index, blocks[index]);
+      previousBlocks[index] = blocks[index];
       blocks[index] = new byte[BLOCK_BYTES];
       buffer.get(blocks[index]);
       unreadableBlocks.clear(index);
@@ -102,9 +107,22 @@ final class MemoryFile {
     unreadableBlocks.set(blockIndex);
   }
 
+  void clearReadErrors() {
+    unreadableBlocks.clear();
+  }
+
+  void copyBlock(MemoryFile source, int sourceIndex, int targetIndex) {
+    blocks[targetIndex] = source.blocks[sourceIndex];
+  }
+
+  void revertBlock(int blockIndex) {
+    blocks[blockIndex] = previousBlocks[blockIndex];
+  }
+
   MemoryFile copy() {
     MemoryFile copy = new MemoryFile(0);
     copy.blocks = blocks.clone();
+    copy.previousBlocks = previousBlocks.clone();
     copy.isSizeDurable = true;
     copy.unreadableBlocks.or(unreadableBlocks);
     return copy;

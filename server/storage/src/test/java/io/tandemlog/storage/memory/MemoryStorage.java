@@ -100,12 +100,38 @@ public final class MemoryStorage implements NodeStorage {
    * @param isUnreadable whether reads of its block fail, instead of returning a flipped bit
    */
   public void damageLog(long position, boolean isUnreadable) {
-    String name = "%016x.segment".formatted(position / settings.segmentBytes());
+    String name = getSegmentName(position);
     if (isUnreadable) {
       directory.makeUnreadable(name, position % settings.segmentBytes());
     } else {
       directory.flipBit(name, position % settings.segmentBytes());
     }
+  }
+
+  /** Makes all unreadable blocks of the log readable again. */
+  public void clearLogReadErrors() {
+    directory.clearReadErrors();
+  }
+
+  /**
+   * A misdirected write: the block of {@code sourcePosition} replaces that of {@code
+   * targetPosition}.
+   */
+  public void copyLogBlock(long sourcePosition, long targetPosition) {
+    directory.copyBlock(
+        getSegmentName(sourcePosition),
+        sourcePosition % settings.segmentBytes(),
+        getSegmentName(targetPosition),
+        targetPosition % settings.segmentBytes());
+  }
+
+  /** A lost write: the block of {@code position} has zeros, or a recycled segment's old records. */
+  public void revertLogBlock(long position) {
+    directory.revertBlock(getSegmentName(position), position % settings.segmentBytes());
+  }
+
+  private String getSegmentName(long position) {
+    return "%016x.segment".formatted(position / settings.segmentBytes());
   }
 
   /** Deletes the log's manifest, without which none of the log can be read. */

@@ -106,6 +106,23 @@ public record ClusterSettings(
     return withStateMachines(newReplication, data);
   }
 
+  public ClusterSettings withNetwork(NetworkSettings newNetwork) {
+    return new ClusterSettings(
+        nodeCount,
+        replicaCount,
+        partitionCount,
+        loopCount,
+        zoneCount,
+        syncDelayNanos,
+        wakeDelayNanos,
+        newNetwork,
+        storage,
+        sessions,
+        replication,
+        data,
+        control);
+  }
+
   /** Returns these settings with other inputs for the controller's planner. */
   public ClusterSettings withPlacement(int newZoneCount, Duration rebuildDelay) {
     return new ClusterSettings(

@@ -10,11 +10,13 @@ import io.tandemlog.storage.memory.MemoryStorage;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** The intact records in a node's log, for faults that aim at some of them. */
 public record LogContents(List<LogRecord> records) {
   private static final int FRAME_HEADER_BYTES = 12;
-  private static final int BLOCK_BYTES = 256;
+  public static final int BLOCK_BYTES = 256;
   private static final int COMMAND_TYPE = 1;
   private static final int LAST_ENTRY_TYPE = 3;
   private static final int AGE_MARK_TYPE = 16;
@@ -53,6 +55,22 @@ public record LogContents(List<LogRecord> records) {
               ? readField(2)
               : Wire.readVarint(input.skipBytes(Wire.readLength(input)));
       return new EntryId(term, getIndex() - 1);
+    }
+
+    /** Returns the length of the stored records that end a partition's entry, or else 0. */
+    public int getPayloadBytes() {
+      if (bytes.getUnsignedByte(0) != COMMAND_TYPE) {
+        return 0;
+      }
+      ByteBuf input = skipFields(4);
+      return input.skipBytes(Wire.readLength(input)).readableBytes();
+    }
+
+    /** Returns the position of the first occurrence of {@code text}, which must exist. */
+    public long findText(String text) {
+      return start
+          + FRAME_HEADER_BYTES
+          + ByteBufUtil.indexOf(Unpooled.copiedBuffer(text, StandardCharsets.UTF_8), bytes);
     }
 
     public boolean containsText(String text) {
@@ -98,6 +116,29 @@ public record LogContents(List<LogRecord> records) {
               public void visitDamage(long start, long end) {}
             });
     return new LogContents(records);
+  }
+
+  /**
+   * Returns the groups of entries whose payloads have one length, and one index in their blocks.
+   */
+  public List<List<LogRecord>> groupAlignedPayloads() {
+    Map<Long, List<LogRecord>> groups = new TreeMap<>();
+    for (LogRecord record : records) {
+      if (record.getPayloadBytes() > 0) {
+        long key = (long) record.getPayloadBytes() * BLOCK_BYTES + record.end % BLOCK_BYTES;
+        groups.computeIfAbsent(key, _ -> new ArrayList<>()).add(record);
+      }
+    }
+    return groups.values().stream().filter(group -> group.size() > 1).toList();
+  }
+
+  /** Overwrites the blocks of {@code target}'s payload by those of the aligned {@code source}. */
+  public static void misdirectPayload(MemoryStorage storage, LogRecord source, LogRecord target) {
+    for (long position = (target.end - target.getPayloadBytes()) & -BLOCK_BYTES;
+        position < target.end;
+        position += BLOCK_BYTES) {
+      storage.copyLogBlock(position + source.end - target.end, position);
+    }
   }
 
   public List<LogRecord> listRecordsInBlock(long position) {

@@ -120,6 +120,11 @@ final class DiskLossFaults {
   }
 
   void corrupt(SimulatedNode node) {
+    damageDisk(node, () -> corruptStoreOrLog(node));
+  }
+
+  /** Runs {@code damage} if the node serves, and then crashes it in half of the calls. */
+  void damageDisk(SimulatedNode node, Runnable damage) {
     // A pending sync failure would be thrown here, and not in the node.
     if (!node.isServing() || node.isSyncFailureExpected()) {
       return;
@@ -127,6 +132,13 @@ final class DiskLossFaults {
     damagedNodes.add(node);
     damageNanos = scheduler.getNanos();
     node.allowQuarantine();
+    damage.run();
+    if (random.nextBoolean()) {
+      transientFaults.crash(node, random.nextBoolean());
+    }
+  }
+
+  private void corruptStoreOrLog(SimulatedNode node) {
     MemoryStorage storage = node.getDisk().getStorage();
     if (random.nextInt(4) == 0) {
       scheduler.trace(() -> "FAULT corrupt store of " + node);
@@ -138,9 +150,6 @@ final class DiskLossFaults {
       for (int i = 1 << random.nextInt(7); i > 0; i--) {
         storage.flipBit();
       }
-    }
-    if (random.nextBoolean()) {
-      transientFaults.crash(node, random.nextBoolean());
     }
   }
 

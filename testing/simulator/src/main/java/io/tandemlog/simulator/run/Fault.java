@@ -57,7 +57,9 @@ enum Fault {
   CLUSTER_COPY(15),
 
   /** Happens once, after the history has been checked; see {@link MajorityLoss}. */
-  MAJORITY_LOSS(12);
+  MAJORITY_LOSS(12),
+  MISDIRECTED_WRITES(15),
+  LOST_WRITES(10);
 
   final int percent;
 

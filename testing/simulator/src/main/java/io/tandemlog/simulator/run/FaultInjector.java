@@ -172,7 +172,15 @@ final class FaultInjector {
       case CLOCK_JUMP -> clockFaults.stepRandomClocks();
       case RESTART_WITH_WRONG_CLOCKS -> clockFaults.restartWithWrongClocks();
       case SUSPEND_OF_ALL -> clockFaults.suspendAllNodes();
-      case WIPE, INTERRUPTED_REBUILD, ROLLBACK, CLONE, BIT_FLIP, NODE_LOSS, UNMOUNTED_VOLUMES ->
+      case WIPE,
+          INTERRUPTED_REBUILD,
+          ROLLBACK,
+          CLONE,
+          BIT_FLIP,
+          MISDIRECTED_WRITES,
+          LOST_WRITES,
+          NODE_LOSS,
+          UNMOUNTED_VOLUMES ->
           loseDisk(fault, node);
       case LOG_DAMAGE -> diskLossFaults.damageSeveralLogs();
       case OBSTRUCTED_SNAPSHOT -> obstructSnapshot(node);
@@ -200,6 +208,11 @@ final class FaultInjector {
       diskLossFaults.wipeAndInterruptRebuild(node);
     } else if (fault == Fault.BIT_FLIP) {
       diskLossFaults.corrupt(node);
+    } else if (fault == Fault.MISDIRECTED_WRITES) {
+      diskLossFaults.damageDisk(
+          node, () -> new WriteFaults(scheduler, random, node).misdirectWrites());
+    } else if (fault == Fault.LOST_WRITES) {
+      diskLossFaults.damageDisk(node, () -> new WriteFaults(scheduler, random, node).loseWrites());
     } else if (fault == Fault.UNMOUNTED_VOLUMES) {
       unmountVolumes(node);
     } else if (fault == Fault.NODE_LOSS) {

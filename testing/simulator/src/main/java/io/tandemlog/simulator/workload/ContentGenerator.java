@@ -135,6 +135,9 @@ final class ContentGenerator {
 
   private int drawDataLength(int remainingBytes) {
     int sizeClass = random.nextInt(100);
+    if (sizeClass > 0 && settings.has(Feature.EQUAL_LENGTHS)) {
+      return 2 * Payloads.MARKER_BYTES;
+    }
     int maxLength = sizeClass == 0 ? settings.maxDataBytes() : sizeClass < 15 ? 2048 : 64;
     int minLength = settings.has(Feature.HEADERS) ? 0 : Payloads.MARKER_BYTES;
     return minLength + random.nextInt(1 + Math.min(maxLength, remainingBytes));

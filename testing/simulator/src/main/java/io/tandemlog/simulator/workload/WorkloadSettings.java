@@ -67,7 +67,9 @@ public record WorkloadSettings(
     CLIENT_CRASHES(50),
     RECONNECTS(40),
     PAUSED_SOCKETS(25),
-    STALLED_CLIENT(20);
+    STALLED_CLIENT(20),
+    /** All small records have one length, so that one can pass for another on a faulty disk. */
+    EQUAL_LENGTHS(20);
 
     private final int percent;
 

@@ -84,7 +84,9 @@ final class TestNode {
     machines.clear();
     loops.clear();
     SharedLog log = interceptLog(storage.getLog());
-    replication = ReplicationNode.recover(log, storage.getStore(), loopCount, cluster.settings);
+    replication =
+        ReplicationNode.recover(
+            log, storage.getStore(), /* knownSyncedPosition= */ 0, loopCount, cluster.settings);
     if (continuityMemory == null) {
       continuityMemory = ByteBuffer.allocate(Continuity.getByteCount(cluster.groupCount));
     }

@@ -300,7 +300,8 @@ public final class CommitFrame {
     part.name = name;
     part.startIndex = encodedWrites.getSize();
     boolean hasConditions = expectedOffset != WriteConditions.ANY_OFFSET || !cursors.isEmpty();
-    StreamWrite.writeStart(encodedWrites, name, streamIndex, count, hasConditions);
+    StreamWrite.writeStart(
+        encodedWrites, name, streamIndex, count, hasConditions, /* hasChecksums= */ true);
     readRecords(part, count);
     if (hasConditions) {
       new WriteConditions(expectedOffset, cursors).write(encodedWrites);
@@ -323,7 +324,7 @@ public final class CommitFrame {
       addToDigest(checksum);
       checksums.add(checksum);
       recordLengths.add(storedLength);
-      encodedWrites.writeVarint(storedLength);
+      encodedWrites.writeVarint(storedLength).writeInt(checksum);
       part.payloadBytes += storedLength;
     }
   }

@@ -2,17 +2,21 @@ package io.tandemlog.server.messages.operation;
 
 import io.tandemlog.server.messages.ArrayReader;
 import io.tandemlog.server.messages.ArrayWriter;
+import io.tandemlog.server.messages.StoredRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A reusable view of what one transaction does to one stream: {@code name:bytes index_and_flags
- * record_lengths:varints}, and then the conditions if a flag says so. The records are consecutive
- * in the transaction's payload.
+ * record_count}, then {@code length checksum:u32} of each record, and then the conditions if a flag
+ * says so. The records are consecutive in the transaction's payload.
  */
 public final class StreamWrite {
   private static final int CONDITIONS_FLAG = 1;
 
-  /** Two flags are unused. */
+  /** Data formats 1 to 4 have no checksums here. */
+  private static final int CHECKSUMS_FLAG = 2;
+
+  /** One flag is unused. */
   private static final int FLAG_BITS = 3;
 
   private int nameIndex;
@@ -21,15 +25,28 @@ public final class StreamWrite {
   private int recordCount;
   private int lengthsIndex;
   private long payloadBytes;
+  private boolean hasChecksums;
   private @Nullable WriteConditions conditions;
 
-  /** Starts a write. The caller adds each record's length, and then any {@code conditions}. */
+  /**
+   * Starts a write. The caller adds each record's length, with its checksum if {@code
+   * hasChecksums}, and then any conditions.
+   */
   public static void writeStart(
-      ArrayWriter output, byte[] name, int streamIndex, int recordCount, boolean hasConditions) {
-    output
-        .writeBytes(name)
-        .writeVarint(streamIndex << FLAG_BITS | (hasConditions ? CONDITIONS_FLAG : 0));
+      ArrayWriter output,
+      byte[] name,
+      int streamIndex,
+      int recordCount,
+      boolean hasConditions,
+      boolean hasChecksums) {
+    int flags = (hasConditions ? CONDITIONS_FLAG : 0) | (hasChecksums ? CHECKSUMS_FLAG : 0);
+    output.writeBytes(name).writeVarint(streamIndex << FLAG_BITS | flags);
     output.writeVarint(recordCount);
+  }
+
+  /** Reads what follows a record's length. */
+  public static int readChecksum(ArrayReader input, boolean hasChecksums) {
+    return hasChecksums ? input.readInt() : StoredRecord.UNKNOWN_CHECKSUM;
   }
 
   public void read(ArrayReader input) {
@@ -39,9 +56,11 @@ public final class StreamWrite {
     streamIndex = indexAndFlags >> FLAG_BITS;
     recordCount = input.readVarintAsInt();
     lengthsIndex = input.getIndex();
+    hasChecksums = (indexAndFlags & CHECKSUMS_FLAG) != 0;
     payloadBytes = 0;
     for (int i = 0; i < recordCount; i++) {
       payloadBytes += input.readVarintAsInt();
+      readChecksum(input, hasChecksums);
     }
     conditions = hasConditions(indexAndFlags) ? WriteConditions.read(input) : null;
   }
@@ -71,6 +90,10 @@ public final class StreamWrite {
   /** Returns the index of the first record's length, a varint. */
   public int getLengthsIndex() {
     return lengthsIndex;
+  }
+
+  public boolean hasChecksums() {
+    return hasChecksums;
   }
 
   public long getPayloadBytes() {

@@ -2,7 +2,6 @@ package io.tandemlog.server.partition.index;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.tandemlog.server.messages.StoredRecord;
 import io.tandemlog.storage.SharedLog;
 
 /**
@@ -33,19 +32,24 @@ public final class ChunkReader {
     maxSpanBytes = Math.min(maxBytes, MAX_SPAN_BYTES);
   }
 
-  /** Appends a record, and returns whether it is there and intact. */
+  /** Appends a record, and returns whether it is there and is the one that the index describes. */
   public boolean readRecord(long offset, ByteBuf output) {
-    long position = chunk.getPosition(offset);
-    int length = chunk.getLength(offset);
+    RecordLocation location = chunk.getLocation(offset);
+    if (!location.hasChecksum()) {
+      return location.readRecord(log, output);
+    }
+    long position = location.position();
+    int length = location.length();
     if (!isInSpan(position, length)) {
       readSpan(offset);
     }
     int index = (int) (position - spanPosition);
-    if (isInSpan(position, length) && StoredRecord.isIntact(span, index, length)) {
+
+    if (isInSpan(position, length) && location.matchesRecord(span.slice(index, length))) {
       output.writeBytes(span, index, length);
       return true;
     }
-    return StoredRecord.read(log, position, length, output);
+    return location.readRecord(log, output);
   }
 
   private boolean isInSpan(long position, int length) {

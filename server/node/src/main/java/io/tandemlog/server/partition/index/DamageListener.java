@@ -4,5 +4,5 @@ import io.tandemlog.server.messages.StreamName;
 
 /** Learns of records that this node's log has damaged or lost. */
 public interface DamageListener {
-  void onDamagedRecord(int partitionId, StreamName name, long offset);
+  void onDamagedRecord(int partitionId, StreamName name, RecordLocation location);
 }

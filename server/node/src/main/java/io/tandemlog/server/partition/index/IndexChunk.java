@@ -4,11 +4,15 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.messages.Deltas;
+import io.tandemlog.server.messages.StoredRecord;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.storage.KeyValueStore;
-import java.util.Arrays;
+import java.nio.ByteBuffer;
 
-/** The log positions, lengths and timestamps of consecutive records of one stream. */
+/**
+ * The log positions, lengths, checksums and timestamps of consecutive records of one stream. The
+ * checksums end the stored value, and are missing in data formats 1 to 4.
+ */
 public final class IndexChunk {
   /** The most records in one stored chunk. */
   public static final int MAX_STORED_RECORDS = 512;
@@ -31,7 +35,11 @@ public final class IndexChunk {
     for (long offset = chunk.firstOffset; offset < endOffset; offset++) {
       position = Deltas.read(input, position);
       timestamp += Wire.readVarint(input);
-      chunk.set(offset, position, Wire.readVarintAsInt(input), timestamp);
+      chunk.set(
+          offset, position, Wire.readVarintAsInt(input), StoredRecord.UNKNOWN_CHECKSUM, timestamp);
+    }
+    for (long offset = chunk.firstOffset; input.isReadable(); offset++) {
+      chunk.setLocation(offset, chunk.getPosition(offset), input.readInt());
     }
     return chunk;
   }
@@ -51,15 +59,19 @@ public final class IndexChunk {
     }
   }
 
-  public void set(long offset, long position, int length, long timestamp) {
+  public void set(long offset, long position, int length, int checksum, long timestamp) {
     int index = getIndex(offset);
     fields[index] = position;
-    fields[index + 1] = length;
+    fields[index + 1] = (long) checksum << Integer.SIZE | length;
     fields[index + 2] = timestamp;
   }
 
-  public void setPosition(long offset, long position) {
-    fields[getIndex(offset)] = position;
+  public void setLocation(long offset, long position, int checksum) {
+    set(offset, position, getLength(offset), checksum, getTimestamp(offset));
+  }
+
+  public RecordLocation getLocation(long offset) {
+    return new RecordLocation(offset, getPosition(offset), getLength(offset), getChecksum(offset));
   }
 
   public long getFirstOffset() {
@@ -82,6 +94,10 @@ public final class IndexChunk {
     return fields[getIndex(offset) + 2];
   }
 
+  private int getChecksum(long offset) {
+    return (int) (fields[getIndex(offset) + 1] >> Integer.SIZE);
+  }
+
   private int getIndex(long offset) {
     return 3 * Math.toIntExact(offset - firstOffset);
   }
@@ -98,6 +114,11 @@ public final class IndexChunk {
       position = getPosition(offset);
       timestamp = getTimestamp(offset);
     }
-    return Arrays.copyOf(output, size);
+    ByteBuffer value = ByteBuffer.allocate(size + Integer.BYTES * (int) (end - start));
+    value.put(output, 0, size);
+    for (long offset = start; offset < end; offset++) {
+      value.putInt(getChecksum(offset));
+    }
+    return value.array();
   }
 }

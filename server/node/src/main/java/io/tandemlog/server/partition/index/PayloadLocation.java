@@ -5,8 +5,10 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.StoreKeys;
+import io.tandemlog.server.messages.StoredRecord;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
+import io.tandemlog.storage.SharedLog;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -22,6 +24,16 @@ public record PayloadLocation(long ordinal, long position, int length) {
               Wire.readVarint(input), Wire.readVarint(input), Wire.readVarintAsInt(input)));
     }
     return locations;
+  }
+
+  /**
+   * Appends the payload, and returns whether it is what was logged at {@code position}. Blocks.
+   *
+   * @param isUncached whether to read the disk even if the payload is in memory
+   */
+  public boolean readPayload(SharedLog log, ByteBuf output, boolean isUncached) {
+    return length == 0
+        || log.readVerified(position, length, output, isUncached, StoredRecord::areIntact);
   }
 
   public static void store(

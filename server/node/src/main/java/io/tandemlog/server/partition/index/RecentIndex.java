@@ -19,12 +19,13 @@ public final class RecentIndex {
   public static final long NO_ENTRY = -1;
 
   public static final int SKIP_INTERVAL = 256;
-  public static final int ENTRY_BYTES = 4 * Long.BYTES;
+  public static final int ENTRY_BYTES = 4 * Long.BYTES + Integer.BYTES;
 
   private static final int POSITION = 0;
   private static final int TIMESTAMP = 1;
   private static final int SLOT_AND_LENGTH = 2;
   private static final int LINKS = 3;
+  private static final int CHECKSUM = 4;
   private static final int BLOCK_ENTRIES = BlockPool.BLOCK_BYTES / ENTRY_BYTES;
 
   private final BlockPool pool;
@@ -54,6 +55,7 @@ public final class RecentIndex {
     private final long[] positions = new long[Math.toIntExact(getEntryCount())];
     private final long[] timestamps = new long[positions.length];
     private final int[] lengths = new int[positions.length];
+    private final int[] checksums = new int[positions.length];
     private final int[] starts;
 
     /** A counting sort reads the entries sequentially. Following links would miss the cache. */
@@ -70,6 +72,7 @@ public final class RecentIndex {
         positions[index] = get(entry, POSITION);
         timestamps[index] = get(entry, TIMESTAMP);
         lengths[index] = (int) get(entry, SLOT_AND_LENGTH);
+        checksums[index] = getChecksum(entry);
       }
     }
 
@@ -85,7 +88,8 @@ public final class RecentIndex {
       IndexChunk chunk = new IndexChunk(nextOffset - count, count);
       for (int i = count; i > 0; i--) {
         int index = starts[slot + 1] - i;
-        chunk.set(nextOffset - i, positions[index], lengths[index], timestamps[index]);
+        chunk.set(
+            nextOffset - i, positions[index], lengths[index], checksums[index], timestamps[index]);
       }
       return chunk;
     }
@@ -113,7 +117,13 @@ public final class RecentIndex {
 
   /** Adds an entry, and returns its number. A {@code slot} names one stream within one view. */
   public long append(
-      int slot, long position, int length, long timestamp, long previousEntry, long skipEntry) {
+      int slot,
+      long position,
+      int length,
+      int checksum,
+      long timestamp,
+      long previousEntry,
+      long skipEntry) {
     ByteBuffer block = openBlock;
     if (block == null) {
       block = pool.acquireBlock();
@@ -126,6 +136,7 @@ public final class RecentIndex {
     block.putLong(
         getByteIndex(endEntry, LINKS),
         getDistance(previousEntry) << Integer.SIZE | getDistance(skipEntry));
+    block.putInt(getByteIndex(endEntry, CHECKSUM), checksum);
     if ((endEntry + 1) % BLOCK_ENTRIES == 0) {
       openBlock = null;
     }
@@ -162,6 +173,7 @@ public final class RecentIndex {
           toOffset - i,
           get(entry, POSITION),
           (int) get(entry, SLOT_AND_LENGTH),
+          getChecksum(entry),
           get(entry, TIMESTAMP));
     }
     return chunk;
@@ -183,6 +195,10 @@ public final class RecentIndex {
     return (int) (get(entry, SLOT_AND_LENGTH) >>> Integer.SIZE);
   }
 
+  private int getChecksum(long entry) {
+    return blocks.get(getBlockIndex(entry)).getInt(getByteIndex(entry, CHECKSUM));
+  }
+
   private long get(long entry, int field) {
     return blocks.get(getBlockIndex(entry)).getLong(getByteIndex(entry, field));
   }
@@ -192,6 +208,6 @@ public final class RecentIndex {
   }
 
   private static int getByteIndex(long entry, int field) {
-    return ((int) entry & (BLOCK_ENTRIES - 1)) * ENTRY_BYTES + field * Long.BYTES;
+    return (int) (entry % BLOCK_ENTRIES) * ENTRY_BYTES + field * Long.BYTES;
   }
 }

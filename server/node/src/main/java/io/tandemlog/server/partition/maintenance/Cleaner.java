@@ -1,10 +1,16 @@
 package io.tandemlog.server.partition.maintenance;
 
+import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.StreamState;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.MessageType;
+import io.tandemlog.server.kernel.Priority;
+import io.tandemlog.server.kernel.StoreKeys;
+import io.tandemlog.server.partition.index.PartitionKeys;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a node frees log space: after a checkpoint has stored trims, and while its disk is
@@ -17,6 +23,8 @@ public final class Cleaner {
   /** A pause in proportion to a run's work keeps its share of one core at a few percent. */
   private static final long PAUSE_NANOS_PER_CHUNK = 10_000;
 
+  private static final int STREAMS_PER_PAGE = 16_384;
+
   private final LoopContext context;
   private final LogOwner logOwner;
   private final long intervalNanos;
@@ -28,6 +36,11 @@ public final class Cleaner {
 
   private long scannedPosition;
   private boolean hasNewGarbage;
+
+  /**
+   * Where a damaged record has stopped the last run. Runs repeat until it is repaired or trimmed.
+   */
+  private long damagePosition = CleanerRun.NO_DAMAGE;
 
   /** The user of the log's recent part. */
   public interface LogOwner {
@@ -56,11 +69,59 @@ public final class Cleaner {
   /** Starts on loop 0. */
   public void start() {
     context.messenger().register(GARBAGE_NOTICE, (_, _, _) -> noteGarbage());
-    // A new node has no checkpoint yet, and so no stored trim.
-    if (logOwner.getLowestNeededPosition() > 0) {
-      noteGarbage(); // The process may have stopped between a trim and its cleaning.
+    // The process may have stopped between a trim and its cleaning. Without a trim, a run would
+    // release the entries from which a replica can be rebuilt after damage to the store.
+    if (context.log().hasReleasedRecords()) {
+      noteGarbage();
+    } else if (logOwner.getLowestNeededPosition() > 0) {
+      // A new node has no checkpoint yet, and so no stored trim.
+      searchStoredTrim(0, StoreKeys.getTableStart(0, PartitionKeys.STREAM_TABLE));
     }
     scheduleCheck(0);
+  }
+
+  /** Notes garbage if a stream from {@code startKey} on, or in a later partition, is trimmed. */
+  private void searchStoredTrim(int partitionId, byte[] startKey) {
+    if (partitionId == context.cluster().getPartitionCount()) {
+      return;
+    }
+    StreamPage page = new StreamPage();
+    context
+        .loop()
+        .runBlocking(
+            Priority.MAINTENANCE,
+            () -> {
+              context
+                  .store()
+                  .scan(
+                      startKey,
+                      StoreKeys.getTableStart(partitionId, PartitionKeys.STREAM_TABLE + 1),
+                      page::visitStream);
+              return page.hasTrim;
+            },
+            hasTrim -> {
+              if (hasTrim) {
+                noteGarbage();
+              } else if (page.nextKey != null) {
+                searchStoredTrim(partitionId, page.nextKey);
+              } else {
+                searchStoredTrim(
+                    partitionId + 1,
+                    StoreKeys.getTableStart(partitionId + 1, PartitionKeys.STREAM_TABLE));
+              }
+            });
+  }
+
+  private static final class StreamPage {
+    boolean hasTrim;
+    byte @Nullable [] nextKey;
+    private int streamCount;
+
+    boolean visitStream(byte[] key, byte[] value) {
+      hasTrim = StreamState.readCompact(Unpooled.wrappedBuffer(value)).firstOffset() > 0;
+      nextKey = ++streamCount == STREAMS_PER_PAGE ? StoreKeys.getSuccessor(key) : null;
+      return !hasTrim && nextKey == null;
+    }
   }
 
   /** Tells this node's cleaner, from any loop, that records in the store have become garbage. */
@@ -99,10 +160,12 @@ public final class Cleaner {
     hasNewGarbage = false;
     scannedPosition = logOwner.getLowestNeededPosition();
     CleanerRun.Listener listener =
-        (chunkCount, hasMoreToFree) -> {
-          hasNewGarbage |= hasMoreToFree;
+        (chunkCount, hasMoreToFree, newDamagePosition) -> {
+          damagePosition = newDamagePosition;
+          hasNewGarbage |= hasMoreToFree || damagePosition != CleanerRun.NO_DAMAGE;
           scheduleCheck(hasMoreToFree ? 0 : chunkCount * PAUSE_NANOS_PER_CHUNK);
         };
-    new CleanerRun(context, releaser, scannedPosition, maxCopyBytes, listener).start();
+    new CleanerRun(context, releaser, scannedPosition, maxCopyBytes, damagePosition, listener)
+        .start();
   }
 }

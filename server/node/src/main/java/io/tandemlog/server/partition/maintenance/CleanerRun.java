@@ -8,6 +8,7 @@ import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.IndexWalk;
 import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.server.partition.index.PayloadLocation;
+import io.tandemlog.server.partition.index.RecordLocation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -15,9 +16,13 @@ import java.util.function.Supplier;
 
 /**
  * One run of the cleaner: scans every partition's index and drops its trimmed chunks, moves the few
- * untrimmed records out of the log's oldest part, and releases that part.
+ * untrimmed records out of the log's oldest part, and releases that part. A record that fails its
+ * verification stays, and so does the log from there on: the read error may pass, or the file may
+ * be restored, and no other replica need have the record.
  */
 final class CleanerRun {
+  static final long NO_DAMAGE = Long.MAX_VALUE;
+
   /** A byte is moved only if that frees this many, so that copying adds little to the writes. */
   private static final int COPY_COST = 8;
 
@@ -38,8 +43,17 @@ final class CleanerRun {
   private long pageCopyBytes;
   private boolean hasMoreToFree;
 
+  /** The position of the damaged record that has limited the preceding run. */
+  private final long previousDamagePosition;
+
+  /** The lowest position of a record that has failed its verification in this run. */
+  private long damagePosition = NO_DAMAGE;
+
+  private long damageEndPosition;
+  private final ByteBuf record = Unpooled.buffer();
+
   interface Listener {
-    void onFinished(long chunkCount, boolean hasMoreToFree);
+    void onFinished(long chunkCount, boolean hasMoreToFree, long damagePosition);
   }
 
   CleanerRun(
@@ -47,7 +61,9 @@ final class CleanerRun {
       LogReleaser releaser,
       long lowestNeededPosition,
       long maxCopyBytes,
+      long previousDamagePosition,
       Listener listener) {
+    this.previousDamagePosition = previousDamagePosition;
     this.context = context;
     this.releaser = releaser;
     this.maxCopyBytes = maxCopyBytes;
@@ -108,8 +124,25 @@ final class CleanerRun {
     }
     for (long offset = liveOffset; offset < chunk.getEndOffset(); offset++) {
       usage.addRecord(chunk.getPosition(offset), chunk.getLength(offset));
+      // Otherwise every run would move the later records again, and free nothing.
+      if (chunk.getPosition(offset) == previousDamagePosition
+          && !readRecord(chunk.getLocation(offset))) {
+        usage.pin(previousDamagePosition);
+      }
     }
     return true;
+  }
+
+  /** Reads into {@link #record}, or notes the damage and returns false. */
+  private boolean readRecord(RecordLocation location) {
+    // The log's cache may hold the result of a faulty read.
+    if (location.readRecord(context.log(), record.clear())
+        || location.readRecordUncached(context.log(), record.clear())) {
+      return true;
+    }
+    damagePosition = Math.min(damagePosition, location.position());
+    damageEndPosition = Math.max(damageEndPosition, location.position() + location.length());
+    return false;
   }
 
   private void chooseRelease() {
@@ -151,22 +184,20 @@ final class CleanerRun {
 
   private final class PartitionMove {
     private final RecordMover mover;
-    private final ByteBuf record = Unpooled.buffer();
 
     PartitionMove(RecordMover mover) {
       this.mover = mover;
     }
 
-    /** A damaged record is copied as it is: a reader detects it and has it repaired. */
     boolean moveChunk(StreamName name, IndexChunk chunk, long liveOffset) {
       for (long offset = liveOffset; offset < chunk.getEndOffset(); offset++) {
         long position = chunk.getPosition(offset);
-        if (position >= releasePosition) {
+        if (position >= releasePosition || position < context.log().getStartPosition()) {
           continue;
         }
+        RecordLocation location = chunk.getLocation(offset);
         if (pageCopyBytes >= MAX_PAGE_COPY_BYTES
-            || (context.log().read(position, chunk.getLength(offset), record.clear())
-                && !mover.appendCopy(name, offset, position, record))) {
+            || (readRecord(location) && !mover.appendCopy(name, location, record))) {
           return false;
         }
         pageCopyBytes += chunk.getLength(offset);
@@ -176,7 +207,12 @@ final class CleanerRun {
   }
 
   private void release() {
-    Runnable finish = () -> listener.onFinished(chunkCount, hasMoreToFree);
+    if (damagePosition != NO_DAMAGE) {
+      context.counters().increment("cleaner.stopped_at_damage");
+      Scrubber.reportDamage(context, damagePosition, damageEndPosition);
+      releasePosition = Math.min(releasePosition, damagePosition);
+    }
+    Runnable finish = () -> listener.onFinished(chunkCount, hasMoreToFree, damagePosition);
     if (releasePosition <= releaser.getUnreferencedPosition()) {
       finish.run();
       return;

@@ -3,15 +3,15 @@ package io.tandemlog.server.partition.maintenance;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.server.kernel.LoopContext;
-import io.tandemlog.server.messages.StoredRecord;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.IndexWalk;
 import io.tandemlog.server.partition.index.PayloadLocation;
+import io.tandemlog.server.partition.index.RecordLocation;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Finds one partition's stored records that lie in damaged ranges and fail their checksums. */
+/** Finds one partition's stored records that lie in damaged ranges and fail their verification. */
 final class DamageSearch {
   private static final int TARGET_PAGE_RECORDS = 1024;
 
@@ -20,11 +20,11 @@ final class DamageSearch {
   private final DamagedRanges ranges;
   private final IndexWalk walk;
   private final ByteBuf buffer = Unpooled.buffer();
-  private List<RecordLocation> records = new ArrayList<>();
+  private List<Candidate> records = new ArrayList<>();
 
   private boolean isFirstPage = true;
 
-  record RecordLocation(StreamName name, long offset, long position, int length) {}
+  record Candidate(StreamName name, RecordLocation location) {}
 
   /**
    * The result of one job.
@@ -32,7 +32,7 @@ final class DamageSearch {
    * @param records those in damaged ranges, for {@link #selectDamagedRecords}
    * @param damagedPayloadCount unpublished transactions, whose records have no offset to fetch yet
    */
-  record Page(List<RecordLocation> records, long damagedPayloadCount, boolean hasMore) {}
+  record Page(List<Candidate> records, long damagedPayloadCount, boolean hasMore) {}
 
   DamageSearch(LoopContext context, int partitionId, DamagedRanges ranges) {
     this.context = context;
@@ -57,22 +57,17 @@ final class DamageSearch {
     return new Page(records, payloadCount, hasMore);
   }
 
-  /** Returns the {@code candidates} that fail their checksums. Blocks, and is thread-safe. */
-  List<RecordLocation> selectDamagedRecords(List<RecordLocation> candidates) {
+  /** Returns the {@code candidates} that fail their verification. Blocks, and is thread-safe. */
+  List<Candidate> selectDamagedRecords(List<Candidate> candidates) {
     ByteBuf bytes = Unpooled.buffer();
     return candidates.stream()
-        .filter(
-            record ->
-                !context.log().readUncached(record.position, record.length, bytes.clear())
-                    || !StoredRecord.isIntact(bytes, 0, record.length))
+        .filter(record -> !record.location.readRecordUncached(context.log(), bytes.clear()))
         .toList();
   }
 
   private boolean isDamagedPayload(PayloadLocation payload) {
-    return payload.length() > 0
-        && ranges.overlaps(payload.position(), payload.length())
-        && !(context.log().readUncached(payload.position(), payload.length(), buffer.clear())
-            && StoredRecord.areIntact(buffer));
+    return ranges.overlaps(payload.position(), payload.length())
+        && !payload.readPayload(context.log(), buffer.clear(), /* isUncached= */ true);
   }
 
   private boolean searchChunk(StreamName name, IndexChunk chunk, long liveOffset) {
@@ -83,7 +78,7 @@ final class DamageSearch {
       long position = chunk.getPosition(offset);
       int length = chunk.getLength(offset);
       if (ranges.overlaps(position, length)) {
-        records.add(new RecordLocation(name, offset, position, length));
+        records.add(new Candidate(name, chunk.getLocation(offset)));
       }
     }
     return true;

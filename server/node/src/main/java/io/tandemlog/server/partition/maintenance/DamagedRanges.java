@@ -34,6 +34,11 @@ final class DamagedRanges {
     return range != null && range.getValue() > position;
   }
 
+  boolean containsRange(long start, long end) {
+    Map.Entry<Long, Long> range = ends.floorEntry(start);
+    return range != null && range.getValue() >= end;
+  }
+
   int getRangeCount() {
     return ends.size();
   }

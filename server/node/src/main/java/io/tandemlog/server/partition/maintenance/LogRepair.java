@@ -68,7 +68,9 @@ final class LogRepair {
     }
     Runnable search =
         () -> {
-          round.isCheckpointed = target.getRecoveryPosition() > endPosition;
+          round.isCheckpointed =
+              target.getRecoveryPosition() > endPosition
+                  && target.getLowestImportPosition() >= endPosition;
           round.searchPartition(0);
         };
     if (target.getRecoveryPosition() > endPosition) {
@@ -104,7 +106,7 @@ final class LogRepair {
   private final class Round {
     final DamagedRanges ranges;
 
-    /** Whether everything that refers to the ranges was in the store when the search began. */
+    /** Whether everything that refers to the ranges was in the index when the search began. */
     boolean isCheckpointed;
 
     long foundCount;
@@ -164,9 +166,9 @@ final class LogRepair {
      */
     private void verifyRecords(
         DamageSearch search,
-        List<DamageSearch.RecordLocation> candidates,
-        Consumer<List<DamageSearch.RecordLocation>> onVerified) {
-      List<DamageSearch.RecordLocation> damaged = new ArrayList<>();
+        List<DamageSearch.Candidate> candidates,
+        Consumer<List<DamageSearch.Candidate>> onVerified) {
+      List<DamageSearch.Candidate> damaged = new ArrayList<>();
       if (candidates.isEmpty()) {
         onVerified.accept(damaged);
         return;
@@ -190,16 +192,16 @@ final class LogRepair {
     }
 
     private void repairRecords(
-        int partitionId, Iterator<DamageSearch.RecordLocation> records, Runnable onDone) {
+        int partitionId, Iterator<DamageSearch.Candidate> records, Runnable onDone) {
       while (records.hasNext()) {
         if (runningCount == MAX_RUNNING_REPAIRS) {
           continuation = () -> repairRecords(partitionId, records, onDone);
           return;
         }
-        DamageSearch.RecordLocation record = records.next();
+        DamageSearch.Candidate record = records.next();
         context.counters().increment("scrub.damaged_record");
         runningCount++;
-        target.repairRecord(partitionId, record.name(), record.offset(), this::onRepairFinished);
+        target.repairRecord(partitionId, record.name(), record.location(), this::onRepairFinished);
       }
       onDone.run();
     }

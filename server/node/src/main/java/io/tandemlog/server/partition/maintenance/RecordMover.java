@@ -3,11 +3,11 @@ package io.tandemlog.server.partition.maintenance;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.server.kernel.LoopContext;
-import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.messages.StoredRecord;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.PartitionKeys;
+import io.tandemlog.server.partition.index.RecordLocation;
 import io.tandemlog.storage.SharedLog;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -16,8 +16,6 @@ import java.util.concurrent.TimeUnit;
 
 /** Gives stored records a new position in the log: appends the copies, then updates the index. */
 public final class RecordMover {
-  /** The {@code oldPosition} of a move that applies wherever the record is. */
-  static final long ANY_POSITION = -1;
 
   /** The first byte of a copy's log record. Recovery skips types from 128 on. */
   private static final int COPY_RECORD_TYPE = 128;
@@ -28,10 +26,7 @@ public final class RecordMover {
   private final int partitionId;
   private final List<Move> moves = new ArrayList<>();
 
-  /** The end of the last copy of a damaged record since the last commit, or 0. */
-  private long damageEndPosition;
-
-  private record Move(StreamName name, long offset, long oldPosition, long newPosition) {}
+  private record Move(StreamName name, RecordLocation source, long newPosition, int checksum) {}
 
   private record ChangedChunk(StreamName name, IndexChunk chunk) {}
 
@@ -40,22 +35,25 @@ public final class RecordMover {
     this.partitionId = partitionId;
   }
 
-  /** Returns whether a record of the log is the copy of a stored record that was damaged. */
+  /**
+   * Returns whether a record of the log is the copy of a stored record that was damaged. Only data
+   * formats 1 to 4 have such copies.
+   */
   public static boolean isDamagedCopy(ByteBuffer logRecord) {
     return logRecord.hasRemaining()
         && logRecord.get(0) == (byte) COPY_RECORD_TYPE
         && !StoredRecord.isIntact(Unpooled.wrappedBuffer(logRecord), 1, logRecord.remaining() - 1);
   }
 
-  /** Appends a copy, on any thread. Returns false if the log's buffer is full. */
-  boolean appendCopy(StreamName name, long offset, long oldPosition, ByteBuf record) {
+  /**
+   * Appends a copy of the verified {@code record}, on any thread. Returns false if the log's buffer
+   * is full.
+   */
+  boolean appendCopy(StreamName name, RecordLocation source, ByteBuf record) {
     long position =
         context.log().append(Unpooled.wrappedBuffer(new byte[] {(byte) COPY_RECORD_TYPE}), record);
     if (position != SharedLog.BUFFER_FULL) {
-      moves.add(new Move(name, offset, oldPosition, position + 1));
-      if (!StoredRecord.isIntact(record, record.readerIndex(), record.readableBytes())) {
-        damageEndPosition = position + 1 + record.readableBytes();
-      }
+      moves.add(new Move(name, source, position + 1, record.getInt(record.readerIndex())));
     }
     return position != SharedLog.BUFFER_FULL;
   }
@@ -65,33 +63,12 @@ public final class RecordMover {
     if (moves.isEmpty()) {
       onDone.run();
     } else if (context.log().getSyncedPosition() > moves.getLast().newPosition) {
-      long startPosition = moves.getFirst().newPosition;
+
       // This worker also writes checkpoints, so nothing changes a chunk between its read and write.
-      context
-          .loop()
-          .runInStoreOrder(
-              this::updateIndex,
-              _ -> {
-                reportDamage(startPosition);
-                onDone.run();
-              });
+      context.loop().runInStoreOrder(this::updateIndex, _ -> onDone.run());
     } else {
       context.log().requestSync();
       context.loop().schedule(SYNC_POLL_NANOS, () -> commit(onDone));
-    }
-  }
-
-  /** The scrub may be looking for the damage at its old position, or have passed the new one. */
-  private void reportDamage(long startPosition) {
-    if (damageEndPosition > 0) {
-      context
-          .messenger()
-          .send(
-              context.cluster().getLocalNodeId(),
-              MessageTargets.CONTROL_LOOP,
-              DamageNotice.TYPE,
-              new DamageNotice(startPosition, damageEndPosition));
-      damageEndPosition = 0;
     }
   }
 
@@ -103,18 +80,19 @@ public final class RecordMover {
             context.store(),
             partitionId,
             move.name,
-            move.offset,
+            move.source.offset(),
             chunk -> !changed.add(new ChangedChunk(move.name, chunk)));
       }
       if (isInLastChunk(move, changed)) {
         IndexChunk chunk = changed.getLast().chunk;
-        if (move.oldPosition == ANY_POSITION
-            || move.oldPosition == chunk.getPosition(move.offset)) {
-          chunk.setPosition(move.offset, move.newPosition);
+        if (move.source.position() == chunk.getPosition(move.source.offset())) {
+          chunk.setLocation(move.source.offset(), move.newPosition, move.checksum);
         }
       }
     }
     moves.clear();
+    // A crash keeps a prefix of the store's writes, so this one comes first.
+    CopyEndPosition.raisePosition(context.store(), context.log().getSyncedPosition());
 
     context
         .store()
@@ -126,7 +104,7 @@ public final class RecordMover {
     ChangedChunk last = chunks.isEmpty() ? null : chunks.getLast();
     return last != null
         && last.name.equals(move.name)
-        && move.offset >= last.chunk.getFirstOffset()
-        && move.offset < last.chunk.getEndOffset();
+        && move.source.offset() >= last.chunk.getFirstOffset()
+        && move.source.offset() < last.chunk.getEndOffset();
   }
 }

@@ -2,15 +2,19 @@ package io.tandemlog.server.partition.maintenance;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Limits;
+import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.messages.FetchRequest;
 import io.tandemlog.server.messages.FetchResult;
-import io.tandemlog.server.messages.StoredRecord;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.UpstreamRequest;
 import io.tandemlog.server.messages.UpstreamRequests;
+import io.tandemlog.server.partition.index.RecordLocation;
 import io.tandemlog.server.replication.Replica;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -19,29 +23,96 @@ import org.slf4j.LoggerFactory;
 /** Replaces a damaged record with another replica's copy. Each failed read of it tries again. */
 public final class RecordRepair {
   private static final int MAX_CONCURRENT_REPAIRS = 64;
-  private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /**
+   * Ends an attempt whose peer is alive and never answers, as after a hung read. A refusal, a reset
+   * of the session or the peer's failure ends it at the next check, so this can be generous.
+   */
+  private static final long BASE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** Allows for a link of 0.5 Mbit/s. */
+  private static final long TIMEOUT_NANOS_PER_BYTE = 16_000;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(RecordRepair.class);
 
   private final LoopContext context;
   private final UpstreamRequests upstream;
-  private final Set<Address> inProgress = new HashSet<>();
+  private final Map<Address, RepairAttempt> inProgress = new HashMap<>();
 
   /**
-   * The attempts of the last {@link #TIMEOUT_NANOS}, which a failing read must not repeat at once.
+   * The attempts of the last {@link #CHECK_INTERVAL_NANOS}, which a failing read must not repeat at
+   * once.
    */
   private final Set<Address> recentAttempts = new HashSet<>();
 
   private record Address(StreamName name, long offset) {}
 
-  /** Ends at its timeout or when its copy is stored, whichever comes first. */
-  private final class RepairAttempt {
+  /**
+   * One fetch from one peer. It ends when its copy is stored, or at a check after it has failed.
+   */
+  private final class RepairAttempt extends UpstreamRequest<FetchRequest, FetchResult> {
+    final Replica replica;
     final Address address;
+    final RecordLocation location;
+    final int peerId;
+    boolean hasFailed;
+    private final long deadlineNanos;
     private final Runnable onFinished;
     private boolean isFinished;
 
-    RepairAttempt(Address address, Runnable onFinished) {
+    RepairAttempt(
+        Replica replica,
+        Address address,
+        RecordLocation location,
+        int peerId,
+        Runnable onFinished) {
+      super(replica.getGroupId(), FetchRequest.TYPE);
+      this.replica = replica;
       this.address = address;
+      this.location = location;
+      this.peerId = peerId;
       this.onFinished = onFinished;
+      deadlineNanos =
+          context.loop().getNanos()
+              + BASE_TIMEOUT_NANOS
+              + TIMEOUT_NANOS_PER_BYTE * location.length();
+    }
+
+    @Override
+    protected FetchRequest createBody() {
+      return new FetchRequest(
+          address.name,
+          address.offset,
+          /* maxRecords= */ 1,
+          2 * Limits.MAX_RECORD_DATA_BYTES,
+          /* isUrgent= */ false,
+          /* acceptsTrimmed= */ false);
+    }
+
+    @Override
+    protected void onResult(FetchResult result) {
+      hasFailed = !storeCopy(this, result);
+    }
+
+    @Override
+    protected boolean tryHandleRefusal() {
+      hasFailed = true;
+      return true;
+    }
+
+    void checkProgress() {
+      if (isFinished) {
+        return;
+      }
+      if (hasFailed
+          || !context.cluster().isPeerAlive(peerId)
+          || context.loop().getNanos() - deadlineNanos >= 0) {
+        upstream.cancel(this);
+        finish();
+      } else {
+        context.loop().schedule(CHECK_INTERVAL_NANOS, this::checkProgress);
+      }
     }
 
     void finish() {
@@ -56,74 +127,78 @@ public final class RecordRepair {
   public RecordRepair(LoopContext context, UpstreamRequests upstream) {
     this.context = context;
     this.upstream = upstream;
+    context
+        .messenger()
+        .addListener(
+            new Messenger.Listener() {
+              @Override
+              public void onPeerReset(int nodeId) {
+                inProgress
+                    .values()
+                    .forEach(attempt -> attempt.hasFailed |= attempt.peerId == nodeId);
+              }
+            });
   }
 
   /** Runs {@code onFinished} once the copy is stored, or the attempt has failed. */
-  public void repair(Replica replica, StreamName name, long offset, Runnable onFinished) {
+  public void repair(
+      Replica replica, StreamName name, RecordLocation location, Runnable onFinished) {
     int[] peers = replica.getPeerVoters();
-    Address address = new Address(name, offset);
-    if (inProgress.size() >= MAX_CONCURRENT_REPAIRS || !recentAttempts.add(address)) {
+    Address address = new Address(name, location.offset());
+    if (inProgress.size() >= MAX_CONCURRENT_REPAIRS
+        || inProgress.containsKey(address)
+        || !recentAttempts.add(address)) {
       onFinished.run();
       return;
     }
-    inProgress.add(address);
-    RepairAttempt attempt = new RepairAttempt(address, onFinished);
+    int peerId =
+        peers.length == 0
+            ? ClusterView.NO_NODE
+            : peers[context.loop().getRandom().nextInt(peers.length)];
+    RepairAttempt attempt = new RepairAttempt(replica, address, location, peerId, onFinished);
+    inProgress.put(address, attempt);
     LOGGER.warn(
         "Offset {} of stream \"{}\" is unreadable here; asking {} other replicas",
-        offset,
+        location.offset(),
         name,
         peers.length);
     context.counters().increment("record.damaged");
-    UpstreamRequest<?, ?> fetch =
-        new UpstreamRequest<>(replica.getGroupId(), FetchRequest.TYPE) {
-          @Override
-          protected FetchRequest createBody() {
-            return new FetchRequest(
-                name,
-                offset,
-                /* maxRecords= */ 1,
-                2 * Limits.MAX_RECORD_DATA_BYTES,
-                /* isUrgent= */ false,
-                /* acceptsTrimmed= */ false);
-          }
-
-          @Override
-          protected void onResult(FetchResult result) {
-            storeCopy(replica, attempt, result);
-          }
-        };
     if (peers.length > 0) {
-      upstream.submitTo(peers[context.loop().getRandom().nextInt(peers.length)], fetch);
+      upstream.submitTo(peerId, attempt);
+    } else {
+      attempt.hasFailed = true;
     }
     context
         .loop()
         .schedule(
-            TIMEOUT_NANOS,
+            CHECK_INTERVAL_NANOS,
             () -> {
-              upstream.cancel(fetch);
               recentAttempts.remove(address);
-              attempt.finish();
+              attempt.checkProgress();
             });
   }
 
-  private void storeCopy(Replica replica, RepairAttempt attempt, FetchResult result) {
-    Address address = attempt.address;
+  /** Returns whether {@code result} has the record, and the log has taken it. */
+  private boolean storeCopy(RepairAttempt attempt, FetchResult result) {
+    Replica replica = attempt.replica;
     // A record that is still in the recent index can be repaired once a checkpoint has stored it.
     // If the peer has trimmed the record, the checkpoint stores the trim here too.
     replica.requestCheckpoint();
     FetchResult.RecordCursor cursor = result.openCursor();
     if (!cursor.advance() || !cursor.hasRecord()) {
-      return;
+      return false;
     }
     ByteBuf record = result.records().readSlice(cursor.getLength());
     RecordMover mover = new RecordMover(context, replica.getGroupId());
-    if (StoredRecord.isIntact(record, 0, record.readableBytes())
-        && mover.appendCopy(address.name, address.offset, RecordMover.ANY_POSITION, record)) {
-      mover.commit(
-          () -> {
-            context.counters().increment("record.repaired");
-            attempt.finish();
-          });
+    if (!attempt.location.matchesRecord(record)
+        || !mover.appendCopy(attempt.address.name, attempt.location, record)) {
+      return false;
     }
+    mover.commit(
+        () -> {
+          context.counters().increment("record.repaired");
+          attempt.finish();
+        });
+    return true;
   }
 }

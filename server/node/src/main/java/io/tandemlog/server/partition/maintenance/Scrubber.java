@@ -1,6 +1,7 @@
 package io.tandemlog.server.partition.maintenance;
 
 import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.kernel.ScrubStatus;
@@ -66,6 +67,20 @@ public final class Scrubber {
               repair.addRange(notice.startPosition(), notice.endPosition());
             });
     startPass(FIRST_STORE_RATE_FACTOR * (double) settings.bytesPerSecond());
+  }
+
+  /** Tells this node's scrub, from any loop, that a range of the log has failed a verification. */
+  public static void reportDamage(LoopContext context, long startPosition, long endPosition) {
+    // A read also fails if the cleaner has moved its record meanwhile.
+    if (startPosition >= context.log().getStartPosition()) {
+      context
+          .messenger()
+          .send(
+              context.cluster().getLocalNodeId(),
+              MessageTargets.CONTROL_LOOP,
+              DamageNotice.TYPE,
+              new DamageNotice(startPosition, endPosition));
+    }
   }
 
   public ScrubStatus getStatus() {
@@ -146,7 +161,7 @@ public final class Scrubber {
   }
 
   private void onDamagedLog(long start, long end) {
-    if (!reportedRanges.overlaps(start, 1)) {
+    if (!reportedRanges.containsRange(start, end)) {
       reportedRanges.addRange(start, end);
       hasNewDamage = true;
       LOGGER.warn("The log is damaged between positions {} and {}", start, end);

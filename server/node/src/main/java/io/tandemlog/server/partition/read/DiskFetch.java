@@ -6,10 +6,12 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.partition.index.ChunkReader;
 import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.PartitionKeys;
+import io.tandemlog.server.partition.index.RecordLocation;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.SharedLog;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A fetch whose index entries or records are not in memory. One worker finds its records and
@@ -84,14 +86,14 @@ final class DiskFetch {
     return plannedBytes;
   }
 
-  /** Returns the offset of the first record that could not be read, or -1. */
-  long findDamagedOffset() {
+  /** Returns the first record that could not be read, if any. */
+  @Nullable RecordLocation findDamagedRecord() {
     for (Part part : parts) {
       if (!part.isComplete()) {
-        return part.nextOffset;
+        return part.chunk.getLocation(part.nextOffset);
       }
     }
-    return -1;
+    return null;
   }
 
   boolean hasResult() {

@@ -11,6 +11,7 @@ import io.tandemlog.server.messages.FetchResult;
 import io.tandemlog.server.messages.RequestResponder;
 import io.tandemlog.server.partition.index.DamageListener;
 import io.tandemlog.server.partition.index.IndexChunk;
+import io.tandemlog.server.partition.index.RecordLocation;
 import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.Stream;
 import io.tandemlog.server.partition.state.StreamCache;
@@ -140,10 +141,10 @@ public final class FetchServer {
   private void sendFromDisk(DiskFetch result) {
     Fetch fetch = result.request;
     context.counters().increment("follow.fetch_from_disk");
-    long damagedOffset = result.findDamagedOffset();
+    RecordLocation damaged = result.findDamagedRecord();
     // A trimmed record is missing because the cleaner has freed it, and needs no repair.
-    if (damagedOffset >= fetch.state.firstOffset()) {
-      damageListener.onDamagedRecord(fetch.responder.partitionId(), fetch.name, damagedOffset);
+    if (damaged != null && damaged.offset() >= fetch.state.firstOffset()) {
+      damageListener.onDamagedRecord(fetch.responder.partitionId(), fetch.name, damaged);
     }
     int recordBytes = result.getPlannedBytes();
     if (recordBytes > getAvailableBytes(fetch, Lane.BULK)

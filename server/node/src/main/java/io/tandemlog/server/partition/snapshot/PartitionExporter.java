@@ -3,12 +3,12 @@ package io.tandemlog.server.partition.snapshot;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.StoreKeys;
-import io.tandemlog.server.messages.StoredRecord;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.index.DamageListener;
 import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.server.partition.index.PayloadLocation;
+import io.tandemlog.server.partition.index.RecordLocation;
 import io.tandemlog.server.replication.LogReleasedException;
 import io.tandemlog.server.replication.SnapshotPart;
 import io.tandemlog.server.replication.StateMachine;
@@ -108,9 +108,10 @@ public final class PartitionExporter implements StateMachine.SnapshotExporter {
   }
 
   private void readRecord(StreamName name, IndexChunk chunk, long offset, ByteBuf output) {
-    if (!StoredRecord.read(log, chunk.getPosition(offset), chunk.getLength(offset), output)) {
-      checkNotReleased(chunk.getPosition(offset));
-      damageListener.onDamagedRecord(partitionId, name, offset);
+    RecordLocation location = chunk.getLocation(offset);
+    if (!location.readRecord(log, output)) {
+      checkNotReleased(location.position());
+      damageListener.onDamagedRecord(partitionId, name, location);
       throw new CorruptionException("offset " + offset + " of stream \"" + name + "\" is damaged");
     }
   }
@@ -124,10 +125,7 @@ public final class PartitionExporter implements StateMachine.SnapshotExporter {
   private void exportPayload(PayloadLocation payload, ByteBuf output) {
     Wire.writeVarint(output.writeByte(PAYLOAD_ITEM), payload.ordinal());
     Wire.writeVarint(output, payload.length());
-    int startIndex = output.writerIndex();
-    if (payload.length() > 0
-        && !(log.read(payload.position(), payload.length(), output)
-            && StoredRecord.areIntact(output.slice(startIndex, payload.length())))) {
+    if (!payload.readPayload(log, output, /* isUncached= */ false)) {
       checkNotReleased(payload.position());
       throw new CorruptionException(
           "the payload at position " + payload.position() + " is damaged");

@@ -50,7 +50,8 @@ public final class PartitionImporter implements StateMachine.SnapshotImporter {
     for (long offset = records.getFirstOffset(); offset < records.getEndOffset(); offset++) {
       long timestamp = input.readLong();
       int length = Wire.readLength(input);
-      records.set(offset, dataPosition + input.readerIndex(), length, timestamp);
+      int checksum = input.getInt(input.readerIndex());
+      records.set(offset, dataPosition + input.readerIndex(), length, checksum, timestamp);
       input.skipBytes(length);
     }
     return records;

@@ -244,7 +244,8 @@ public final class EntryApplier {
     input.setIndex(write.getLengthsIndex());
     for (int i = 0; i < write.getRecordCount(); i++) {
       int length = input.readVarintAsInt();
-      state.appendRecord(stream, position, length, timestamp);
+      int recordChecksum = StreamWrite.readChecksum(input, write.hasChecksums());
+      state.appendRecord(stream, position, length, recordChecksum, timestamp);
       position += length;
     }
     WriteConditions conditions = write.getConditions();

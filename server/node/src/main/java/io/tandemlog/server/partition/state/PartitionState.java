@@ -135,9 +135,10 @@ public final class PartitionState {
     return !observer.equals(PartitionObserver.NONE);
   }
 
-  void appendRecord(Stream stream, long position, int length, long timestamp) {
+  void appendRecord(Stream stream, long position, int length, int checksum, long timestamp) {
     historyHash += (31L * stream.hashCode() + stream.nextOffset) * (timestamp + length);
-    stream.appendRecord(recentIndex, streams.prepareAppend(stream), position, length, timestamp);
+    stream.appendRecord(
+        recentIndex, streams.prepareAppend(stream), position, length, checksum, timestamp);
     publishedCount++;
   }
 

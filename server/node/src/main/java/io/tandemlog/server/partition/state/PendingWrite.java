@@ -33,6 +33,7 @@ public final class PendingWrite {
   // The encoded PREPARE, the write's index among its writes, and indexes into the encoding.
   final byte[] encoded;
   private final int lengthsIndex;
+  private final boolean hasChecksums;
   int writeIndex;
   int startIndex;
   int endIndex;
@@ -47,7 +48,8 @@ public final class PendingWrite {
   /** Receives published records. */
   public interface RecordVisitor {
     /** The record is {@code length} bytes at {@code position} in the log. */
-    void onRecord(Stream stream, long offset, long timestamp, long position, int length);
+    void onRecord(
+        Stream stream, long offset, long timestamp, long position, int length, int checksum);
   }
 
   private PendingWrite(TransactionId transaction, Stream stream, byte[] encoded, StreamWrite view) {
@@ -58,6 +60,7 @@ public final class PendingWrite {
     streamIndex = view.getStreamIndex();
     recordCount = view.getRecordCount();
     lengthsIndex = view.getLengthsIndex();
+    hasChecksums = view.hasChecksums();
   }
 
   /** Decodes the writes of PREPAREs, and resolves their streams, which may not be loaded. */
@@ -101,7 +104,8 @@ public final class PendingWrite {
     long position = payloadPosition + payloadIndex;
     for (int i = 0; i < recordCount; i++) {
       int length = reader.readVarintAsInt();
-      visitor.onRecord(stream, offset + i, timestamp, position, length);
+      int checksum = StreamWrite.readChecksum(reader, hasChecksums);
+      visitor.onRecord(stream, offset + i, timestamp, position, length, checksum);
       position += length;
     }
   }

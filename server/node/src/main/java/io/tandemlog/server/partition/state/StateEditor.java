@@ -1,6 +1,7 @@
 package io.tandemlog.server.partition.state;
 
 import io.tandemlog.server.kernel.RetentionRule;
+import io.tandemlog.server.messages.StoredRecord;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.operation.CursorChange;
 import io.tandemlog.server.messages.operation.Finish;
@@ -56,7 +57,7 @@ public final class StateEditor {
   }
 
   public void appendRecord(Stream stream, long position, int length, long timestamp) {
-    state.appendRecord(stream, position, length, timestamp);
+    state.appendRecord(stream, position, length, StoredRecord.UNKNOWN_CHECKSUM, timestamp);
   }
 
   public void setCursors(Stream stream, List<CursorChange> changes) {

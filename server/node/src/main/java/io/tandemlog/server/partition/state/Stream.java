@@ -170,9 +170,10 @@ public final class Stream extends StreamName {
     cursors = CursorMap.createPlaceholder(getCursorBytes());
   }
 
-  void appendRecord(RecentIndex index, int slot, long position, int length, long timestamp) {
+  void appendRecord(
+      RecentIndex index, int slot, long position, int length, int checksum, long timestamp) {
     long skipEntry = lastEntry - skipDistance;
-    lastEntry = index.append(slot, position, length, timestamp, lastEntry, skipEntry);
+    lastEntry = index.append(slot, position, length, checksum, timestamp, lastEntry, skipEntry);
     boolean isSkipOffset = nextOffset++ % RecentIndex.SKIP_INTERVAL == 0;
     skipDistance = isSkipOffset ? 0 : (int) Math.min(lastEntry - skipEntry, Integer.MAX_VALUE);
   }

@@ -62,9 +62,9 @@ final class UnappliedPublications {
           return;
         }
         write.visitRecords(
-            (_, offset, timestamp, position, length) -> {
+            (_, offset, timestamp, position, length, checksum) -> {
               if (offset >= chunk.getFirstOffset() && offset < chunk.getEndOffset()) {
-                chunk.set(offset, position, length, timestamp);
+                chunk.set(offset, position, length, checksum, timestamp);
               }
             });
       }

@@ -41,7 +41,12 @@ record LegacyWrite(
   /** Writes this write as a {@link StreamWrite}. */
   void writeConverted(ArrayWriter output) {
     StreamWrite.writeStart(
-        output, name.getBytes(), streamIndex, recordLengths.length, hasConditions());
+        output,
+        name.getBytes(),
+        streamIndex,
+        recordLengths.length,
+        hasConditions(),
+        /* hasChecksums= */ false);
     for (int length : recordLengths) {
       output.writeVarint(length);
     }

@@ -17,18 +17,23 @@ import java.util.Collections;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ChunkReaderTest {
   private static final long FIRST_OFFSET = 100;
   private static final int UNLIMITED_BYTES = Integer.MAX_VALUE;
 
   private final MemoryStorage storage = new MemoryStorage(StorageSettings.forSimulation(), 1);
-  private final SharedLog log = storage.getLog();
+  private SharedLog log = storage.getLog();
   private final List<byte[]> records = new ArrayList<>();
   private final List<Long> positions = new ArrayList<>();
 
   /** The length of each call of {@link SharedLog#read} by the reader. */
   private final List<Integer> readLengths = new ArrayList<>();
+
+  /** False for an index of data formats 1 to 4. */
+  private boolean hasChecksums = true;
 
   ChunkReaderTest() {
     log.recover(0, (_, _) -> {});
@@ -95,6 +100,29 @@ class ChunkReaderTest {
     assertReadsRecords(reader, 2, 3);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void rejectsAnIntactRecordOfAnotherPosition(boolean hasChecksums) {
+    this.hasChecksums = hasChecksums;
+    for (int i = 0; i < 3; i++) {
+      appendRecords(1);
+      storage.commitAll();
+    }
+    storage.copyLogBlock(positions.get(0), positions.get(1));
+    storage.close();
+    log = storage.getLog();
+    log.recover(positions.get(2), (_, _) -> {});
+
+    for (int maxBytes : List.of(0, UNLIMITED_BYTES)) {
+      ChunkReader reader = createReader(3, maxBytes);
+      assertReadsRecords(reader, 0, 1);
+      ByteBuf output = Unpooled.buffer();
+      assertThat(reader.readRecord(FIRST_OFFSET + 1, output)).isFalse();
+      assertThat(ByteBufUtil.getBytes(output)).isEqualTo(records.get(0));
+      assertReadsRecords(reader, 2, 3);
+    }
+  }
+
   @Test
   void reportsReleasedRecordsAsMissing() {
     appendRecords(2);
@@ -119,7 +147,11 @@ class ChunkReaderTest {
   private ChunkReader createReader(int recordCount, int maxBytes) {
     IndexChunk chunk = new IndexChunk(FIRST_OFFSET, records.size());
     for (int i = 0; i < records.size(); i++) {
-      chunk.set(FIRST_OFFSET + i, positions.get(i), records.get(i).length, i);
+      int checksum =
+          hasChecksums
+              ? Unpooled.wrappedBuffer(records.get(i)).getInt(0)
+              : StoredRecord.UNKNOWN_CHECKSUM;
+      chunk.set(FIRST_OFFSET + i, positions.get(i), records.get(i).length, checksum, i);
     }
     SharedLog observedLog =
         (SharedLog)

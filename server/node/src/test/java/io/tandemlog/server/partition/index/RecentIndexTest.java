@@ -22,7 +22,14 @@ class RecentIndexTest {
 
     void append(RecentIndex index, long position) {
       lastEntry =
-          index.append(slot, position, (int) position % 100, 7 * position, lastEntry, skipEntry);
+          index.append(
+              slot,
+              position,
+              (int) position % 100,
+              (int) -position,
+              7 * position,
+              lastEntry,
+              skipEntry);
       if (positions.size() % RecentIndex.SKIP_INTERVAL == 0) {
         skipEntry = lastEntry;
       }
@@ -77,6 +84,7 @@ class RecentIndexTest {
       long expected = stream.positions.get((int) offset);
       assertThat(chunk.getPosition(offset)).isEqualTo(expected);
       assertThat(chunk.getLength(offset)).isEqualTo(expected % 100);
+      assertThat(chunk.getLocation(offset).checksum()).isEqualTo(-expected);
       assertThat(chunk.getTimestamp(offset)).isEqualTo(7 * expected);
     }
   }

@@ -337,7 +337,7 @@ class RetentionIndexTest {
     int endOffset = stream.timestamps.size();
     IndexChunk chunk = new IndexChunk(startOffset, endOffset - startOffset);
     IntStream.range(startOffset, endOffset)
-        .forEach(offset -> chunk.set(offset, 1, RECORD_BYTES, stream.timestamps.get(offset)));
+        .forEach(offset -> chunk.set(offset, 1, RECORD_BYTES, 0, stream.timestamps.get(offset)));
     chunk.store(batch, PARTITION_ID, stream.name);
     ByteBuf state = Unpooled.buffer();
     new StreamState(stream.firstOffset, endOffset, false, Map.of()).write(state);

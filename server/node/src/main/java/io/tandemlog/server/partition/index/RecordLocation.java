@@ -1,0 +1,45 @@
+package io.tandemlog.server.partition.index;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.server.messages.StoredRecord;
+import io.tandemlog.storage.SharedLog;
+
+/**
+ * The index entry of the record at {@code offset} of some stream. Every read from disk is verified
+ * here. The record's own checksum is not enough, because a misdirected or lost write leaves another
+ * intact record at {@code position}. So it must equal {@code checksum}, which has come from the
+ * gateway through the rows and the store. If that is unknown, the log's frame has to be intact.
+ */
+public record RecordLocation(long offset, long position, int length, int checksum) {
+  /** Appends the bytes at {@code position}, and returns whether they are this record. Blocks. */
+  public boolean readRecord(SharedLog log, ByteBuf output) {
+    return readRecord(log, output, /* isUncached= */ false);
+  }
+
+  /** Like {@link #readRecord}, but from disk even if the synced record is in memory. */
+  public boolean readRecordUncached(SharedLog log, ByteBuf output) {
+    return readRecord(log, output, /* isUncached= */ true);
+  }
+
+  /** Returns whether {@code bytes} are intact, and agree with all that this entry stores. */
+  public boolean matchesRecord(ByteBuf bytes) {
+    return bytes.readableBytes() == length
+        && StoredRecord.isIntact(bytes, bytes.readerIndex(), length)
+        && (!hasChecksum() || checksum == bytes.getInt(bytes.readerIndex()));
+  }
+
+  boolean hasChecksum() {
+    return checksum != StoredRecord.UNKNOWN_CHECKSUM;
+  }
+
+  private boolean readRecord(SharedLog log, ByteBuf output, boolean isUncached) {
+    if (!hasChecksum()) {
+      return log.readVerified(position, length, output, isUncached, this::matchesRecord);
+    }
+    int index = output.writerIndex();
+    return (isUncached
+            ? log.readUncached(position, length, output)
+            : log.read(position, length, output))
+        && matchesRecord(output.slice(index, length));
+  }
+}
