@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""machine_snapshot.py [away|restarted|present|partition] [--control].
+"""machine_snapshot.py [away|restarted|present|partition] [--control] [--same-inode] [--choose].
 
 A's data directory and continuity file are copied. A and B then acknowledge records while C is away,
 and A is restored.
@@ -9,6 +9,9 @@ and A is restored.
   partition  C is cut off, and the copy of A starts on C's side at a new address. The original runs
   on. Needs root.
 --control restores the data directory only, as for a machine that boots from a disk snapshot.
+--same-inode makes the continuity file look like the original, as after a hypervisor's revert.
+--choose, for away and restarted, accepts that the first read lacks records. It requires that status
+reports the fork once B is back, and that trust-disk on B restores every record.
 """
 
 import sys
@@ -21,6 +24,7 @@ from rig import (
     count_lost_records,
     log_step,
     run_scenario,
+    wait_until,
 )
 
 A, B, C, COPY = 0, 1, 2, 3
@@ -91,6 +95,16 @@ def stage_restore():
     log_step(len(later.keys() & acknowledged.keys()), "offsets were acknowledged a second time")
     if MODE == "away":
         cluster.start_nodes(B)
+    if "--choose" in sys.argv and first_read is not None:
+        if not wait_until(lambda: "forked" in cluster.get_status(C).get("summary", ""), 30):
+            assert count_lost_records(acknowledged, first_read), "B was back before an election"
+            return True, "records are missing, and status reports no fork"
+        time.sleep(5)
+        describe_nodes(cluster, (A, B, C))
+        cluster.show_command(
+            C, "node", "trust-disk", cluster.get_addresses(B), "--accept-data-loss"
+        )
+        first_read = None
     restart_failed_nodes(cluster)
     describe_nodes(cluster, (A, B, C))
     final_read = cluster.read_records(C, STREAMS)

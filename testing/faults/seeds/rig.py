@@ -174,11 +174,16 @@ class Cluster:
                 bytes=hashlib.md5(bytes(self.get_data_directory(target))).digest(), version=3
             )
             for path in self.get_continuity_directory(source).iterdir():
-                shutil.copy2(
+                copy = shutil.copy2(
                     path,
                     self.get_continuity_directory(target)
                     / f"tandem-{path.name.split('-')[1]}-{path_hash}",
                 )
+                if "--same-inode" in sys.argv:
+                    # A hypervisor preserves the inode number, with which the file's header ends.
+                    with copy.open("r+b") as file:
+                        file.seek(56)
+                        file.write(copy.stat().st_ino.to_bytes(8, "big"))
         self.signal_nodes(signal.SIGCONT, *running_nodes)
 
     def flip_log_bit(self, node, data):

@@ -89,17 +89,35 @@ public record Configuration(
    *
    * <p>A unanimous election assumes that old disks are a minority. Damage takes one more copy, so
    * once a member reports it, every member without proof may have lost the entry too.
+   *
+   * @param forkedMemberIds see {@link VoterState#forkedMemberIds}. A learner among them prevents
+   *     the election, because it would depose the winner.
    */
-  public boolean isElectedBy(Map<Integer, EntryId> proofs, Map<Integer, EntryLoss> losses) {
+  public boolean isElectedBy(
+      Map<Integer, EntryId> grantedProofs,
+      Map<Integer, EntryLoss> losses,
+      List<Integer> forkedMemberIds) {
+    Map<Integer, EntryId> proofs = new TreeMap<>(grantedProofs);
+    forkedMemberIds.forEach(proofs::remove);
     boolean isDamageReported =
         getElectorate().stream().anyMatch(id -> losses.get(id) == EntryLoss.DAMAGE);
+    IntPredicate isDiskOld =
+        id -> losses.get(id) == EntryLoss.OLD_DISK || losses.get(id) == EntryLoss.LOST_WRITES;
+    // An operator has restored every voter. On machines that have booted since, nothing shows that
+    // the latest of the copies is old.
+    boolean isGroupRestored =
+        voters.stream().allMatch(isDiskOld::test)
+            || voters.stream()
+                .noneMatch(id -> hasProof(id, proofs) || losses.get(id) == EntryLoss.LOST_WRITES);
     IntPredicate mayHaveLostEntry =
         id ->
             losses.get(id) == EntryLoss.DAMAGE
+                || (isDiskOld.test(id) && !isGroupRestored)
                 || (losses.get(id) == EntryLoss.EMPTY_LOG && isVoter(id))
                 || (isDamageReported && !hasProof(id, proofs));
     return (hasQuorumWithProof(proofs) || proofs.keySet().containsAll(getElectorate()))
-        && !canHaveCommitted(mayHaveLostEntry);
+        && !canHaveCommitted(mayHaveLostEntry)
+        && learners.stream().noneMatch(forkedMemberIds::contains);
   }
 
   boolean hasQuorumWithProof(Map<Integer, EntryId> proofs) {

@@ -201,6 +201,7 @@ final class Election {
     if (response.candidateStartId() != environment.getProofClaim().startId()) {
       return;
     }
+    state.forks.checkVoter(senderId, response);
     if (response.isPreVote()) {
       if (role == Role.PRE_CANDIDATE && response.term() == state.getTerm() + 1) {
         countPreVote(senderId, response.claim(), response.loss());
@@ -226,6 +227,10 @@ final class Election {
     }
   }
 
+  private EntryLoss getOwnLoss() {
+    return state.getVoterState().getLossBeyond(state.log.getLastEntry());
+  }
+
   private int getRank() {
     return Math.max(0, state.log.getConfiguration().getMembers().indexOf(state.id));
   }
@@ -237,7 +242,9 @@ final class Election {
         isGranted,
         state.getVoterState().getLossBeyond(request.lastEntry()),
         request.startId(),
-        environment.getProofClaim());
+        environment.getProofClaim(),
+        state.log.getDigest(state.commitIndex),
+        state.log.getDigest(state.log.getLastIndex()));
   }
 
   /** A learner campaigns too, because its log may be the only one that the others can elect. */
@@ -250,7 +257,7 @@ final class Election {
     preVotes.clear();
     startTimeout(Timing.computeBackoffNanos(Timing.PRE_VOTE_TIMEOUT_NANOS, attemptCount++));
     requestVotes(state.getTerm() + 1, true);
-    countPreVote(state.id, environment.getProofClaim(), EntryLoss.NONE);
+    countPreVote(state.id, environment.getProofClaim(), getOwnLoss());
   }
 
   private void countPreVote(int memberId, ProofClaim claim, EntryLoss loss) {
@@ -271,7 +278,7 @@ final class Election {
           if (role == Role.CANDIDATE) {
             startTimeout(Timing.computeBackoffNanos(Timing.VOTE_TIMEOUT_NANOS, attemptCount / 2));
             requestVotes(state.getTerm(), false);
-            countVote(state.id, claim, EntryLoss.NONE);
+            countVote(state.id, claim, getOwnLoss());
           }
         });
   }

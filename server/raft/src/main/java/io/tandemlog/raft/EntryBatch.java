@@ -7,7 +7,10 @@ public interface EntryBatch {
   /** Moves to the next entry. Returns false after the last one. */
   boolean advance();
 
-  long getTerm();
+  EntryDigest getDigest();
+
+  /** Returns the hash of the entry that precedes the current one in the leader's log. */
+  long getPreviousHash();
 
   /** Returns the current entry's configuration, or null if it is another kind of entry. */
   @Nullable Configuration getConfiguration();

@@ -6,6 +6,10 @@ public enum EntryLoss {
   NONE,
   /** It has neither a log nor a vote floor. If it is a voter, it may have held any entry. */
   EMPTY_LOG,
+  /** Another node has seen a later state of its disk, so it may have held any entry. */
+  OLD_DISK,
+  /** The same, but its own machine, which has not rebooted since, remembers the later state. */
+  LOST_WRITES,
   /**
    * Damage has taken entries beyond the candidate's log, or every record of where its log ended.
    */

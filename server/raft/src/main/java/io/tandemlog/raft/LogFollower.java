@@ -11,13 +11,14 @@ final class LogFollower {
   private final RaftLog log;
   private final int leaderId;
 
-  /** The log equals the leader's up to here, so the leader's commit index holds up to here. */
+  /** A hash has shown that the log equals the leader's up to here, so its commit index holds. */
   private long matchIndex;
 
   private long leaderCommitIndex;
   private long latestEpoch;
-  private long durableIndex;
+
   private long durableEpoch;
+  private @Nullable EntryDigest durableEntry;
   private boolean isAcknowledgementDue;
   private boolean isStorageFull;
 
@@ -25,6 +26,10 @@ final class LogFollower {
     this.state = state;
     this.log = state.log;
     this.leaderId = leaderId;
+  }
+
+  int getLeaderId() {
+    return leaderId;
   }
 
   long getLeaderCommitIndex() {
@@ -36,18 +41,44 @@ final class LogFollower {
     if (isStorageFull) {
       return;
     }
-    long index = append.previousIndex();
-    if (index > state.commitIndex && !log.containsEntry(index, append.previousTerm())) {
+    EntryDigest previous = append.previousEntry();
+    EntryBatch batch = entries != null && entries.advance() ? entries : null;
+    if (batch != null) {
+      previous = new EntryDigest(previous.term(), previous.index(), batch.getPreviousHash());
+    }
+    EntryDigest fixedEntry = state.getFixedEntry();
+    if (reportFork(previous, fixedEntry)) {
+      return;
+    } else if (previous.index() > fixedEntry.index() && !log.containsEntry(previous)) {
       state.environment.countEvent("raft.append_rejected");
-      reject(append.epoch(), log.findPossibleMatch(index, append.previousTerm()));
+      // Terms do not show where two logs with different hashes have forked.
+      reject(
+          append.epoch(),
+          log.containsEntry(previous.index(), previous.term())
+              ? fixedEntry.index()
+              : log.findPossibleMatch(previous.index(), previous.term()));
     } else {
-      while (entries != null && entries.advance() && storeEntry(index + 1, entries)) {
-        index++;
+      EntryDigest last = previous;
+      for (; batch != null; batch = batch.advance() ? batch : null) {
+        EntryDigest entry = batch.getDigest();
+        if (reportFork(entry, fixedEntry)) {
+          return;
+        } else if (entry.index() > fixedEntry.index() && !storeEntry(entry, batch)) {
+          break;
+        }
+        last = entry;
       }
-      matchIndex = Math.max(matchIndex, index);
-      acknowledgeWhenDurable(append.epoch(), matchIndex);
+      onEntriesStored(append.epoch(), last, fixedEntry.index());
     }
     advanceCommit(append.commitIndex());
+  }
+
+  /** The leader may have been rolled back, so its commit index may be that of other entries. */
+  void onPeerReset(int memberId) {
+    if (memberId == leaderId) {
+      matchIndex = 0;
+      leaderCommitIndex = 0;
+    }
   }
 
   void advanceCommit(long commitIndex) {
@@ -57,7 +88,7 @@ final class LogFollower {
 
   /** With proof, the member repeats its acknowledgement, which now counts. */
   void onProofGrant(RaftMessage.ProofGrant grant) {
-    isAcknowledgementDue |= state.acceptGrant(grant);
+    isAcknowledgementDue |= grant.index() <= matchIndex && state.acceptGrant(grant);
   }
 
   /** Asks for the entries that were dropped while storage was full. */
@@ -70,41 +101,65 @@ final class LogFollower {
 
   /** Sends one acknowledgement for all the appends that have become durable. */
   void flush() {
-    if (isAcknowledgementDue) {
+    if (isAcknowledgementDue && durableEntry != null) {
       isAcknowledgementDue = false;
       state.environment.send(
           leaderId,
           new AppendAccepted(
-              state.getTerm(), durableEpoch, durableIndex, state.environment.getProofClaim()));
+              state.getTerm(), durableEpoch, durableEntry, state.environment.getProofClaim()));
     }
   }
 
-  private boolean storeEntry(long index, EntryBatch entries) {
-    if (index <= state.commitIndex || log.containsEntry(index, entries.getTerm())) {
+  /** Returns whether {@code leaderEntry} would replace {@code fixedEntry}, and tells the leader. */
+  private boolean reportFork(EntryDigest leaderEntry, EntryDigest fixedEntry) {
+    if (leaderEntry.index() != fixedEntry.index() || log.containsEntry(leaderEntry)) {
+      return false;
+    }
+    state.environment.send(leaderId, new RaftMessage.ForkReport(state.getTerm(), fixedEntry));
+    return true;
+  }
+
+  private void onEntriesStored(long epoch, EntryDigest last, long fixedIndex) {
+    if (last.index() >= fixedIndex && last.isHashKnown()) {
+      matchIndex = Math.max(matchIndex, last.index());
+      state.forks.removeResolvedForks();
+    }
+    // A leader forgets only the hashes of committed entries, so an unverified index commits none.
+    long index = Math.max(matchIndex, last.index());
+    if (index >= fixedIndex) {
+      acknowledgeWhenDurable(epoch, log.getDigest(index));
+    } else {
+      reject(epoch, fixedIndex); // Nothing has been compared yet.
+    }
+  }
+
+  private boolean storeEntry(EntryDigest entry, EntryBatch entries) {
+    if (log.containsEntry(entry)) {
       return true;
     }
     if (!entries.store()) {
       isStorageFull = true;
       return false;
     }
-    if (index <= log.getLastIndex()) {
+    if (entry.index() <= log.getLastIndex()) {
       state.environment.countEvent("raft.log_truncated");
     }
-    log.putEntry(index, entries.getTerm(), entries.getConfiguration());
+    log.putEntry(entry, entries.getConfiguration());
     return true;
   }
 
-  private void acknowledgeWhenDurable(long epoch, long index) {
+  private void acknowledgeWhenDurable(long epoch, EntryDigest entry) {
     state.runWhenDurableInTerm(
         () -> {
           durableEpoch = Math.max(durableEpoch, epoch);
-          durableIndex = index;
+          durableEntry = entry;
           isAcknowledgementDue = true;
         });
   }
 
   private void reject(long epoch, long hintIndex) {
     EntryId hint = new EntryId(log.getTerm(hintIndex), hintIndex);
-    state.environment.send(leaderId, new AppendRejected(state.getTerm(), epoch, hint));
+    state.environment.send(
+        leaderId, new AppendRejected(state.getTerm(), epoch, hint, state.getFixedEntry()));
   }
 }

@@ -98,16 +98,18 @@ final class LogLeader {
   }
 
   boolean appendInternalEntry(@Nullable Configuration configuration) {
-    if (!environment.storeInternalEntry(log.getLastIndex() + 1, state.getTerm(), configuration)) {
+    EntryDigest entry =
+        environment.storeInternalEntry(log.getLastIndex() + 1, state.getTerm(), configuration);
+    if (entry == null) {
       return false;
     }
-    onEntryStored(configuration);
+    onEntryStored(entry.hash(), configuration);
     return true;
   }
 
-  void onEntryStored(@Nullable Configuration configuration) {
+  void onEntryStored(long hash, @Nullable Configuration configuration) {
     long index = log.getLastIndex() + 1;
-    log.putEntry(index, state.getTerm(), configuration);
+    log.putEntry(new EntryDigest(state.getTerm(), index, hash), configuration);
     if (configuration != null) {
       updateFollowers();
     }
@@ -127,13 +129,9 @@ final class LogLeader {
   }
 
   Append createAppend(Progress follower) {
-    long previousIndex = follower.nextIndex - 1;
+
     return new Append(
-        state.getTerm(),
-        follower.epoch,
-        previousIndex,
-        log.getTerm(previousIndex),
-        state.commitIndex);
+        state.getTerm(), follower.epoch, log.getDigest(follower.nextIndex - 1), state.commitIndex);
   }
 
   void onAccepted(Progress follower, AppendAccepted accepted) {
@@ -143,17 +141,17 @@ final class LogLeader {
     long nowNanos = environment.getNanos();
     follower.mode = Mode.REPLICATE;
     follower.probeCount = 0;
-    follower.matchIndex = Math.max(follower.matchIndex, accepted.matchIndex());
+    long matchIndex = accepted.matchEntry().index();
+    follower.matchIndex = Math.max(follower.matchIndex, matchIndex);
     follower.nextIndex = Math.max(follower.nextIndex, follower.matchIndex + 1);
     boolean isIdle = follower.nextIndex == follower.matchIndex + 1;
     follower.retryDeadlineNanos = isIdle ? Raft.NO_DEADLINE : nowNanos + Timing.STALL_TIMEOUT_NANOS;
     follower.advanceRound(log.getLastIndex(), nowNanos);
     follower.hasProof = state.acceptsProof(follower.memberId, accepted.claim());
     follower.isCounted =
-        follower.hasProof
-            || proofs.requestProof(follower.memberId, accepted.claim(), accepted.matchIndex());
+        follower.hasProof || proofs.requestProof(follower.memberId, accepted.claim(), matchIndex);
     if (follower.isCounted) {
-      follower.countedIndex = Math.max(follower.countedIndex, accepted.matchIndex());
+      follower.countedIndex = Math.max(follower.countedIndex, matchIndex);
     }
     advanceCommit();
     scheduleCommitNotice();

@@ -8,6 +8,7 @@ final class MemberState {
   final int id;
   final RaftEnvironment environment;
   final RaftLog log;
+  final ForkTable forks = new ForkTable(this);
   HardState hardState;
   long commitIndex;
 
@@ -45,13 +46,25 @@ final class MemberState {
     return new EntryId(getTerm(), log.getLastIndex() + 1);
   }
 
+  /**
+   * Returns the last entry that the current term's leader must have, and so never replaces: the
+   * last entry of its own term, or else the last committed one.
+   */
+  EntryDigest getFixedEntry() {
+    long lastIndex = log.getLastIndex();
+    return log.getDigest(log.getTerm(lastIndex) == getTerm() ? lastIndex : commitIndex);
+  }
+
   VoterState getVoterState() {
     ProofClaim claim = environment.getProofClaim();
     return new VoterState(
         log.getLastEntry(),
         hardState.getLastKnownEntry(log, requiredEntry),
         environment.hasLostEntries() && !claim.hasProof(),
-        claim.proof());
+        claim.proof(),
+        claim.hasProof() ? EntryLoss.NONE : environment.getDiskLoss(),
+        getTerm(),
+        forks.listMemberIds());
   }
 
   boolean acceptsProof(int memberId, ProofClaim claim) {

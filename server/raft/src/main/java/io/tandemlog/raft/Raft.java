@@ -63,15 +63,30 @@ public final class Raft {
   }
 
   /**
-   * Gives this member proof on an operator's word, unless it has a leader. If it has forgotten a
-   * vote or an entry, committed entries can be lost.
+   * Gives this member proof on an operator's word. If it has forgotten a vote or an entry,
+   * committed entries can be lost. So it first enters {@code term}, which starts a new history.
    */
-  public void trustDisk() {
-    if (getLeaderId() == NO_MEMBER) {
-      environment.countEvent("raft.disk_trusted");
-      // It must pass the floor of every leader that this member has answered.
-      environment.saveProof(new EntryId(Math.max(1, getTerm()), TRUSTED_PROOF_INDEX));
-    }
+  public void trustDisk(long term) {
+    enterHigherTerm(term);
+    long startId = environment.getProofClaim().startId();
+    environment.runWhenDurable(
+        () -> {
+          if (startId == environment.getProofClaim().startId() && !hasProof()) {
+            environment.countEvent("raft.disk_trusted");
+            // It must pass the floor of every leader that this member has answered.
+            environment.saveProof(new EntryId(term, TRUSTED_PROOF_INDEX));
+          }
+        });
+  }
+
+  /**
+   * Makes this member's log the most up to date, with an entry in {@code term}, which starts a new
+   * history. The members whose logs have forked from it are then rebuilt. Has no effect while
+   * storage is full, other than the new term.
+   */
+  public void selectOwnBranch(long term) {
+    enterHigherTerm(term);
+    appendWithoutLeader(null);
   }
 
   /**
@@ -172,15 +187,17 @@ public final class Raft {
    */
   public boolean acceptLeader(int senderId, long term) {
     if (!acceptTerm(term)) {
-      environment.send(senderId, new HeartbeatResponse(getTerm(), 0, environment.getProofClaim()));
+      answerHeartbeat(senderId, 0);
       return false;
     }
     if (leadership != null) {
-      throw new IllegalStateException(
-          "members " + state.id + " and " + senderId + " both lead term " + term);
+      // Both lead this term, so a voter was rolled back. The next election compares the logs.
+      answerHeartbeat(senderId, 0);
+      resign();
+      return false;
     }
     election.followLeader(senderId);
-    if (state.logFollower == null) {
+    if (state.logFollower == null || state.logFollower.getLeaderId() != senderId) {
       state.logFollower = new LogFollower(state, senderId);
     }
     return true;
@@ -190,6 +207,8 @@ public final class Raft {
   public void onPeerReset(int memberId) {
     if (leadership != null) {
       leadership.onPeerReset(memberId);
+    } else if (state.logFollower != null) {
+      state.logFollower.onPeerReset(memberId);
     }
     election.suspectLeader(memberId);
   }
@@ -260,8 +279,8 @@ public final class Raft {
   }
 
   /** Adds the entry that the caller has just stored at the next index, in the current term. */
-  public void onProposalStored() {
-    getLeadership().replication.onEntryStored(null);
+  public void onProposalStored(long hash) {
+    getLeadership().replication.onEntryStored(hash, null);
   }
 
   /** Returns a leader's followers, which the caller must not change; otherwise an empty list. */
@@ -338,12 +357,32 @@ public final class Raft {
    */
   public boolean restartAsOnlyVoter(long term) {
     enterHigherTerm(term);
-    long index = state.log.getLastIndex() + 1;
-    Configuration configuration = Configuration.ofVoters(state.id);
-    if (!environment.storeInternalEntry(index, term, configuration)) {
+    return appendWithoutLeader(Configuration.ofVoters(state.id));
+  }
+
+  private boolean appendWithoutLeader(@Nullable Configuration configuration) {
+    EntryDigest entry =
+        environment.storeInternalEntry(state.log.getLastIndex() + 1, getTerm(), configuration);
+    if (entry == null) {
       return false;
     }
-    state.log.putEntry(index, term, configuration);
+    state.log.putEntry(entry, configuration);
+    return true;
+  }
+
+  /**
+   * Returns whether this leader has the last committed entry of a former member. If not, it asks
+   * that node to save and discard its log. See {@link RaftEnvironment#requestRebuild}.
+   *
+   * @param storedHash the hash that this member's disk has at that index, or {@link
+   *     EntryDigest#UNKNOWN_HASH}
+   */
+  public boolean checkFormerMember(int nodeId, EntryDigest committedEntry, long storedHash) {
+    if (state.log.lacksEntry(committedEntry)
+        || (storedHash != EntryDigest.UNKNOWN_HASH && storedHash != committedEntry.hash())) {
+      sendRebuildRequest(nodeId, committedEntry);
+      return false;
+    }
     return true;
   }
 
@@ -378,23 +417,82 @@ public final class Raft {
           state.logFollower.onProofGrant(grant);
         }
       }
+      case RaftMessage.RebuildRequest request -> {
+        if (request.entry().index() <= state.commitIndex
+            && state.log.containsHash(request.entry())) {
+          EntryId match = request.possibleMatch();
+          boolean isShared =
+              match.index() < request.entry().index()
+                  && state.log.containsEntry(match.index(), match.term());
+          environment.requestRebuild(isShared ? match.index() : 0);
+        }
+      }
       case TimeoutNow _ -> election.onTimeoutNow();
       case Resignation _ -> election.onResignation(senderId);
       default -> {
         if (leadership != null) {
-          leadership.onMessage(senderId, message);
+          EntryDigest missingEntry = findMissingEntry(message);
+          if (missingEntry == null) {
+            leadership.onMessage(senderId, message);
+          } else if (state.log.getConfiguration().isMember(senderId)) {
+            onFork(senderId, missingEntry);
+          }
         }
       }
     }
+  }
+
+  /** Returns the entry that, by a follower's {@code response}, this leader must have but lacks. */
+  private @Nullable EntryDigest findMissingEntry(RaftMessage response) {
+    RaftLog log = state.log;
+    return switch (response) {
+      case RaftMessage.ForkReport report -> report.fixedEntry();
+      case RaftMessage.AppendAccepted accepted when log.lacksEntry(accepted.matchEntry()) ->
+          accepted.matchEntry();
+      case RaftMessage.AppendRejected rejected when log.lacksEntry(rejected.fixedEntry()) ->
+          rejected.fixedEntry();
+      case HeartbeatResponse heartbeat when log.lacksEntry(heartbeat.fixedEntry()) ->
+          heartbeat.fixedEntry();
+      default -> null;
+    };
+  }
+
+  /**
+   * A follower is rebuilt only if a later history has given up {@code missingEntry}. Otherwise this
+   * leader stops, and only a log with the committed entries of all its voters can succeed it.
+   */
+  private void onFork(int followerId, EntryDigest missingEntry) {
+    if (!Terms.isInLaterHistory(getTerm(), missingEntry.term())) {
+      environment.countEvent("raft.fork_detected");
+      state.forks.addFork(followerId, missingEntry);
+      environment.onForkDetected(followerId, missingEntry);
+    } else if (state.log.getLastEntry().term() == getTerm()) {
+      sendRebuildRequest(followerId, missingEntry);
+    }
+  }
+
+  private void sendRebuildRequest(int nodeId, EntryDigest missingEntry) {
+    RaftLog log = state.log;
+    long index = log.findPossibleMatch(missingEntry.index(), missingEntry.term());
+    EntryId match =
+        index < log.getBaseIndex() ? EntryId.NONE : new EntryId(log.getTerm(index), index);
+    RaftMessage request = new RaftMessage.RebuildRequest(getTerm(), missingEntry, match);
+    // The receiver keeps a vote floor, which this log must pass after a crash too.
+    state.runWhenDurableInTerm(() -> environment.send(nodeId, request));
+  }
+
+  private void answerHeartbeat(int leaderId, long round) {
+    environment.send(
+        leaderId,
+        new HeartbeatResponse(
+            getTerm(), round, environment.getProofClaim(), state.getFixedEntry()));
   }
 
   private void onHeartbeat(int senderId, Heartbeat heartbeat) {
     if (acceptLeader(senderId, heartbeat.term())) {
       requireNonNull(state.logFollower).advanceCommit(heartbeat.commitIndex());
       if (heartbeat.round() > 0) {
-        environment.send(
-            senderId,
-            new HeartbeatResponse(getTerm(), heartbeat.round(), environment.getProofClaim()));
+        answerHeartbeat(senderId, heartbeat.round());
       }
     }
   }

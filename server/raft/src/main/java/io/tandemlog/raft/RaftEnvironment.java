@@ -22,10 +22,11 @@ public interface RaftEnvironment {
   void saveHardState(HardState state);
 
   /**
-   * Stores one of Raft's own entries: a configuration, or with null a no-op. Returns false if
-   * storage is full; {@link Raft#onStorageReady} must then follow.
+   * Stores one of Raft's own entries: a configuration, or with null a no-op. Returns its digest, or
+   * null if storage is full; {@link Raft#onStorageReady} must then follow.
    */
-  boolean storeInternalEntry(long index, long term, @Nullable Configuration configuration);
+  @Nullable EntryDigest storeInternalEntry(
+      long index, long term, @Nullable Configuration configuration);
 
   /**
    * Runs {@code task} once everything that this member has stored so far is durable. Tasks run in
@@ -41,6 +42,26 @@ public interface RaftEnvironment {
 
   /** Returns whether this member's vote floor stands for entries that it has lost to damage. */
   boolean hasLostEntries();
+
+  /**
+   * Returns {@link EntryLoss#OLD_DISK} or {@link EntryLoss#LOST_WRITES} if the disk has lost synced
+   * data.
+   */
+  EntryLoss getDiskLoss();
+
+  /**
+   * This member led without {@code missingEntry}, which {@code memberId} holds and which may be
+   * committed. The caller withdraws its proof before it returns.
+   */
+  void onForkDetected(int memberId, EntryDigest missingEntry);
+
+  /**
+   * This member has applied entries that a later history has given up. The caller replaces it by an
+   * empty member, after this call has returned. The call is repeated until then.
+   *
+   * @param sharedIndex the leader has the entries up to here; 0 if that is unknown
+   */
+  void requestRebuild(long sharedIndex);
 
   /** Counts an event on a recovery path. */
   void countEvent(String name);

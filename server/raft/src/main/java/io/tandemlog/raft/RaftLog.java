@@ -4,12 +4,13 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The terms and configurations of a log. Its size depends on how often they change. */
+/** The terms and configurations of a log, and the hashes from its last compaction on. */
 public final class RaftLog {
   private EntryId base;
   private long lastIndex;
   private final List<EntryId> termStarts;
   private final List<ConfigurationEntry> configurations;
+  private EntryHashes hashes;
 
   /** A configuration and the index from which it holds. */
   public record ConfigurationEntry(long index, Configuration configuration) {}
@@ -20,21 +21,28 @@ public final class RaftLog {
    * @param base the committed entry that precedes the first one
    * @param termStarts the first entry of each term above the term of {@code base}
    * @param configurations in order of index; the first is committed
+   * @param hashes of the last entries, down to an applied one
    */
   public record Image(
       EntryId base,
       long lastIndex,
       List<EntryId> termStarts,
-      List<ConfigurationEntry> configurations) {
-    public static final Image EMPTY = ofSnapshot(EntryId.NONE, Configuration.EMPTY);
+      List<ConfigurationEntry> configurations,
+      EntryHashes hashes) {
+    public static final Image EMPTY = ofSnapshot(EntryDigest.NONE, Configuration.EMPTY);
 
     /** Returns a log with no entries after {@code base}. */
-    public static Image ofSnapshot(EntryId base, Configuration configuration) {
+    public static Image ofSnapshot(EntryDigest base, Configuration configuration) {
       return new Image(
-          base,
+          new EntryId(base.term(), base.index()),
           base.index(),
           List.of(),
-          List.of(new ConfigurationEntry(base.index(), configuration)));
+          List.of(new ConfigurationEntry(base.index(), configuration)),
+          EntryHashes.ofRepeatedHash(base.hash(), 1));
+    }
+
+    public Image withHashes(EntryHashes newHashes) {
+      return new Image(base, lastIndex, termStarts, configurations, newHashes);
     }
   }
 
@@ -43,10 +51,16 @@ public final class RaftLog {
     lastIndex = image.lastIndex();
     termStarts = new ArrayList<>(image.termStarts());
     configurations = new ArrayList<>(image.configurations());
+    hashes = image.hashes().copyLast(Long.MAX_VALUE);
   }
 
   public Image captureImage() {
-    return new Image(base, lastIndex, List.copyOf(termStarts), List.copyOf(configurations));
+    return new Image(
+        base,
+        lastIndex,
+        List.copyOf(termStarts),
+        List.copyOf(configurations),
+        hashes.copyLast(Long.MAX_VALUE));
   }
 
   public long getBaseIndex() {
@@ -77,6 +91,35 @@ public final class RaftLog {
 
   public boolean containsEntry(long index, long term) {
     return index >= base.index() && index <= lastIndex && getTerm(index) == term;
+  }
+
+  /** Compares the hashes too, if both are known. */
+  public boolean containsEntry(EntryDigest entry) {
+    if (!containsEntry(entry.index(), entry.term())) {
+      return false;
+    }
+    long hash = getHash(entry.index());
+    return hash == entry.hash() || hash == EntryDigest.UNKNOWN_HASH || !entry.isHashKnown();
+  }
+
+  /** Returns whether a known hash shows that the log contains {@code entry}. */
+  boolean containsHash(EntryDigest entry) {
+    return containsEntry(entry) && entry.isHashKnown() && getHash(entry.index()) == entry.hash();
+  }
+
+  /** Returns whether the log certainly lacks {@code entry}. Below the base that is unknown. */
+  boolean lacksEntry(EntryDigest entry) {
+    return entry.index() >= base.index() && !containsEntry(entry);
+  }
+
+  /** Returns the digest of an entry from the base index to the last index. */
+  public EntryDigest getDigest(long index) {
+    return new EntryDigest(getTerm(index), index, getHash(index));
+  }
+
+  private long getHash(long index) {
+    long offset = hashes.getCount() - 1 - (lastIndex - index);
+    return offset < 0 ? EntryDigest.UNKNOWN_HASH : hashes.getHash((int) offset);
   }
 
   /**
@@ -110,8 +153,10 @@ public final class RaftLog {
     return configurations.get(i).configuration();
   }
 
-  /** Sets the entry at {@code index}, and removes the entries that were at or after it. */
-  public void putEntry(long index, long term, @Nullable Configuration configuration) {
+  /** Sets {@code entry}, and removes the entries that were at or after its index. */
+  public void putEntry(EntryDigest entry, @Nullable Configuration configuration) {
+    long index = entry.index();
+    long term = entry.term();
     if (index <= base.index() || index > lastIndex + 1 || term < getTerm(index - 1)) {
       throw new IllegalStateException(
           "entry " + index + " of term " + term + " does not fit the log " + captureImage());
@@ -125,6 +170,7 @@ public final class RaftLog {
     if (configuration != null) {
       configurations.add(new ConfigurationEntry(index, configuration));
     }
+    hashes.addHash(entry.hash());
     lastIndex = index;
   }
 
@@ -132,14 +178,17 @@ public final class RaftLog {
   public void removeFrom(long index) {
     termStarts.removeIf(start -> start.index() >= index);
     configurations.removeIf(entry -> entry.index() >= index);
+    hashes.removeLast(Math.max(0, lastIndex + 1 - index));
     lastIndex = Math.min(lastIndex, index - 1);
   }
 
   /**
-   * Forgets the configurations that were replaced at {@code appliedIndex}, and the oldest applied
-   * terms beyond {@code maxTermCount}. A follower that needs such a term gets a snapshot.
+   * Forgets the hashes below {@code appliedIndex}, the configurations that were replaced at it, and
+   * the oldest applied terms beyond {@code maxTermCount}. A follower that needs such a term gets a
+   * snapshot.
    */
   public void compact(long appliedIndex, int maxTermCount) {
+    hashes = hashes.copyLast(lastIndex + 1 - appliedIndex);
     while (configurations.size() > 1 && configurations.get(1).index() <= appliedIndex) {
       configurations.removeFirst();
     }

@@ -13,6 +13,7 @@ public sealed interface RaftMessage {
    *
    * @param candidateStartId from the request. A later start of the candidate may have a shorter
    *     log.
+   * @param committedEntry the entry at the sender's commit index
    */
   record VoteResponse(
       long term,
@@ -20,7 +21,9 @@ public sealed interface RaftMessage {
       boolean isGranted,
       EntryLoss loss,
       long candidateStartId,
-      ProofClaim claim)
+      ProofClaim claim,
+      EntryDigest committedEntry,
+      EntryDigest lastEntry)
       implements RaftMessage {}
 
   /**
@@ -29,20 +32,37 @@ public sealed interface RaftMessage {
    * @param epoch numbers the leader's attempts to find the follower's last matching entry. The
    *     responses repeat it, so that the leader can ignore those to an abandoned pipeline.
    */
-  record Append(long term, long epoch, long previousIndex, long previousTerm, long commitIndex)
+  record Append(long term, long epoch, EntryDigest previousEntry, long commitIndex)
       implements RaftMessage {}
 
-  /** The sender's log matches the leader's, and is durable, up to {@code matchIndex}. */
-  record AppendAccepted(long term, long epoch, long matchIndex, ProofClaim claim)
+  /** The sender's log is durable up to {@code matchEntry}, which it takes to be the leader's. */
+  record AppendAccepted(long term, long epoch, EntryDigest matchEntry, ProofClaim claim)
       implements RaftMessage {}
 
-  /** The sender lacks entries. {@code hint} is its last entry that can match the leader's log. */
-  record AppendRejected(long term, long epoch, EntryId hint) implements RaftMessage {}
+  /**
+   * The sender lacks entries. {@code hint} is its last entry that can match the leader's log.
+   *
+   * @param fixedEntry see {@link MemberState#getFixedEntry}
+   */
+  record AppendRejected(long term, long epoch, EntryId hint, EntryDigest fixedEntry)
+      implements RaftMessage {}
+
+  /** The leader has sent another entry for the index of the follower's {@code fixedEntry}. */
+  record ForkReport(long term, EntryDigest fixedEntry) implements RaftMessage {}
+
+  /**
+   * The leader's history has given up {@code entry}, so a log that contains it must be rebuilt.
+   *
+   * @param possibleMatch the leader's last entry that such a log can have too
+   */
+  record RebuildRequest(long term, EntryDigest entry, EntryId possibleMatch)
+      implements RaftMessage {}
 
   /** Carries the commit index and a read round. It is sent on demand, never periodically. */
   record Heartbeat(long term, long round, long commitIndex) implements RaftMessage {}
 
-  record HeartbeatResponse(long term, long round, ProofClaim claim) implements RaftMessage {}
+  record HeartbeatResponse(long term, long round, ProofClaim claim, EntryDigest fixedEntry)
+      implements RaftMessage {}
 
   /** Gives proof to one start of the receiver, which holds the committed entry at {@code index}. */
   record ProofGrant(long term, long startId, long index) implements RaftMessage {}

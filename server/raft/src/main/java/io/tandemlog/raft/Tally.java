@@ -18,7 +18,10 @@ final class Tally {
   boolean addGrant(int memberId, ProofClaim claim, EntryLoss loss) {
     grants.put(memberId, claim);
     losses.put(memberId, loss);
-    return state.log.getConfiguration().isElectedBy(getProofs(), losses);
+    return state
+        .log
+        .getConfiguration()
+        .isElectedBy(getProofs(), losses, state.forks.listMemberIds());
   }
 
   boolean isMajorityWithProof() {

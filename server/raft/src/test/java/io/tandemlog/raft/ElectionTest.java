@@ -63,7 +63,14 @@ class ElectionTest {
     third.raft.onMessage(
         2,
         new VoteResponse(
-            term, false, true, EntryLoss.NONE, earlierStartId, second.getProofClaim()));
+            term,
+            false,
+            true,
+            EntryLoss.NONE,
+            earlierStartId,
+            second.getProofClaim(),
+            EntryDigest.NONE,
+            EntryDigest.NONE));
     assertThat(third.raft.isLeader()).isFalse();
     third.raft.onMessage(
         2,
@@ -73,7 +80,9 @@ class ElectionTest {
             true,
             EntryLoss.NONE,
             third.getProofClaim().startId(),
-            second.getProofClaim()));
+            second.getProofClaim(),
+            EntryDigest.NONE,
+            EntryDigest.NONE));
     assertThat(third.raft.isLeader()).isTrue();
   }
 

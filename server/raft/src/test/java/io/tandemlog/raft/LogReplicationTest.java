@@ -42,7 +42,7 @@ class LogReplicationTest {
         .matches(
             packet ->
                 packet.message() instanceof AppendAccepted accepted
-                    && accepted.matchIndex() == leader.entries.size());
+                    && accepted.matchEntry().index() == leader.entries.size());
   }
 
   @Test

@@ -69,10 +69,12 @@ final class ProofScript {
       case "reboot" -> members.forEach(member -> member.reboot(member.disk));
       case "restore" -> members.forEach(member -> member.reboot(backups.put(member, member.disk)));
       case "damage" -> members.forEach(member -> member.reboot(member.previousDisk));
+      case "report" -> members.forEach(member -> member.diskLoss = EntryLoss.valueOf(argument));
+      case "allow-loss" -> group.isSafetyChecked = false;
       case "lose" -> members.forEach(TestMember::loseLog);
       case "accept" -> actor.raft.giveUpLostEntries(actor.raft.getTerm() + 1);
       case "swap" -> group.swapWithCopy(actor.id);
-      case "trust" -> actor.raft.trustDisk();
+      case "trust" -> actor.raft.trustDisk(TestGroup.NEW_HISTORY_TERM);
       case "stall" -> stalledId = actor.id;
       case "hold" ->
           holdFilter =

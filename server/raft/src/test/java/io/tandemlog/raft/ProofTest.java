@@ -74,6 +74,11 @@ class ProofTest {
         "the same with five voters | 5 | save BC; write ABC; lose A; restore BC | ABCDE | false",
         "the rolled back holder is a learner to the candidate | 2 | join C ABC; save C; join C AC; write AC; lose A; restore C | ABC | false",
         "the damaged holder is a learner to the candidate | 2 | join C ABC; save A; join C AC; write AC; lose C; restore A | ABC | false",
+        "both holders know of their rollback | 3 | save AB; write AB; restore AB; report OLD_DISK AB | ABC | false",
+        "both holders have lost writes, the third reboots | 3 | save AB; write AB; restore AB; report LOST_WRITES AB; reboot C | ABC | false",
+        "one holder knows of its rollback | 3 | save A; write AB; restore A; report LOST_WRITES A; reboot B | ABC | true",
+        "all are restored in place | 3 | write ABC; reboot ABC; report LOST_WRITES ABC | ABC | true",
+        "all are restored from different times | 3 | save AB; write ABC; restore AB; report OLD_DISK AB; reboot C | ABC | true",
         "a majority has proof | 3 | write A; lose A | ABC | true",
         "the other of two voters has proof | 2 | write A; lose A | AB | true",
         "a rebooted voter has every lost entry | 3 | write AB; lose A; reboot BC | ABC | true",
@@ -102,6 +107,20 @@ class ProofTest {
     long term = script.group.findLeader().log.getConfiguration().getUnprovenTerm();
 
     assertThat(term > 0).as(name).isEqualTo(isUnproven);
+  }
+
+  /** C lacks the entry that has voided the proof of the original A, so two pairs commit. */
+  @Test
+  void trustDiskBesideTwoRunningCopiesStartsANewHistoryThatReplacesTheOther() {
+    ProofScript script =
+        new ProofScript(
+            3,
+            "swap A; reboot BC; hold append BC; elect BCA; write BA; swap A; allow-loss C; trust C; elect CA; write CA");
+    assertThat(script.group.getMember(2).getCommittedValues()).containsExactly(1);
+
+    assertThat(script.isServedBy("ABC")).isTrue();
+    assertThat(script.group.findLeader().raft.getTerm()).isGreaterThan(TestGroup.NEW_HISTORY_TERM);
+    assertThat(script.group.getMember(2).getCommittedValues()).containsExactly(2, 3);
   }
 
   @Test

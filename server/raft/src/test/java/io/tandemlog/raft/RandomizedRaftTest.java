@@ -80,7 +80,7 @@ class RandomizedRaftTest {
     group.members.forEach(peer -> group.resetSession(member.id, peer.id));
   }
 
-  private static void takeStep(TestGroup group, int step, int minVoterCount) {
+  static void takeStep(TestGroup group, int step, int minVoterCount) {
     RandomGenerator random = group.random;
     TestMember member = group.getMember(1 + random.nextInt(group.members.size()));
     int otherId = 1 + random.nextInt(group.members.size());
@@ -89,6 +89,7 @@ class RandomizedRaftTest {
       transmitPacket(group);
     } else if (choice < 800) {
       member.sync();
+      member.log.compact(member.raft.getCommitIndex(), Integer.MAX_VALUE);
     } else if (choice < 900) {
       group.nowNanos += random.nextLong(20 * TestGroup.MILLISECOND);
       member.raft.onTimer();

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 /** Members, the packets between them, and the safety properties of the Raft paper's figure 3. */
 final class TestGroup {
   static final long MILLISECOND = 1_000_000;
+  static final long NEW_HISTORY_TERM = 1L << Integer.SIZE;
 
   record Packet(int sourceId, int destinationId, RaftMessage message, TestMember.Entry entry) {}
 
@@ -27,6 +28,12 @@ final class TestGroup {
   long nowNanos;
   int deliveredCount;
   long startCount;
+  boolean isForkExpected;
+  boolean isSafetyChecked = true;
+
+  /** The term whose leader has been reverted, and so lacks committed entries until it stops. */
+  long revertedTerm;
+
   private final Map<Integer, TestMember> unreachableCopies = new HashMap<>();
   private final Set<Integer> minorityIds = new HashSet<>();
   private final Map<Long, Integer> leadersByTerm = new HashMap<>();
@@ -132,6 +139,9 @@ final class TestGroup {
   }
 
   void checkSafety() {
+    if (!isSafetyChecked) {
+      return;
+    }
     for (TestMember member : members) {
       long term = member.raft.getTerm();
       for (int i = 0; i < member.raft.getCommitIndex(); i++) {
@@ -141,7 +151,7 @@ final class TestGroup {
         }
         requireCommittedEntry(member, i, "state machine safety");
       }
-      if (member.raft.isLeader()) {
+      if (member.raft.isLeader() && term != revertedTerm) {
         if (leadersByTerm.computeIfAbsent(term, _ -> member.id) != member.id) {
           throw new AssertionError("election safety: term " + term + " has two leaders");
         }

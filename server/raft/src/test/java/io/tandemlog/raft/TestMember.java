@@ -3,19 +3,26 @@ package io.tandemlog.raft;
 import io.tandemlog.raft.RaftMessage.Append;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
 /** A member whose disk syncs only when told to, and which loses unsynced writes in a crash. */
 final class TestMember implements RaftEnvironment {
   /** An entry. {@code value} is 0 in Raft's own entries. */
-  record Entry(long term, int value, Configuration configuration) {}
+  record Entry(long term, int value, Configuration configuration, long previousHash) {
+    long computeHash() {
+      return Integer.toUnsignedLong(new SplittableRandom(hashCode()).nextInt());
+    }
+  }
 
   final int id;
   final List<Entry> entries = new ArrayList<>();
   Raft raft;
   boolean isStorageFull;
+  EntryLoss diskLoss = EntryLoss.NONE;
+  private boolean isRebuildRequested;
   private boolean hasLostEntries;
-  private final TestGroup group;
+  TestGroup group;
   private final List<Runnable> durableTasks = new ArrayList<>();
   HardState hardState = HardState.INITIAL;
   RaftLog log;
@@ -33,7 +40,7 @@ final class TestMember implements RaftEnvironment {
     this.group = group;
     this.id = id;
     if (configuration.isMember(id)) {
-      entries.add(new Entry(1, 0, configuration));
+      entries.add(new Entry(1, 0, configuration, EntryDigest.NO_HASH));
       hardState = new HardState(1, Raft.NO_MEMBER, EntryId.NONE);
       saveProof(ProofClaim.INITIAL_PROOF);
     }
@@ -67,7 +74,10 @@ final class TestMember implements RaftEnvironment {
     durableTasks.clear();
     log = new RaftLog(RaftLog.Image.EMPTY);
     entries.forEach(
-        entry -> log.putEntry(log.getLastIndex() + 1, entry.term(), entry.configuration()));
+        entry ->
+            log.putEntry(
+                new EntryDigest(entry.term(), log.getLastIndex() + 1, entry.computeHash()),
+                entry.configuration()));
     raft = new Raft(id, this, hardState, log, Math.min(1, entries.size()));
   }
 
@@ -85,8 +95,8 @@ final class TestMember implements RaftEnvironment {
     if (!raft.canPropose()) {
       return false;
     }
-    entries.add(new Entry(raft.getTerm(), value, null));
-    raft.onProposalStored();
+    entries.add(new Entry(raft.getTerm(), value, null, entries.getLast().computeHash()));
+    raft.onProposalStored(entries.getLast().computeHash());
     return true;
   }
 
@@ -100,6 +110,10 @@ final class TestMember implements RaftEnvironment {
 
   /** Does what the caller of {@link Raft} must do after inputs. It sends one entry per append. */
   void flush() {
+    if (isRebuildRequested) {
+      isRebuildRequested = false;
+      discardLog();
+    }
     raft.flush();
     for (Progress follower : raft.getFollowers()) {
       while (follower.getMode() == Progress.Mode.REPLICATE
@@ -115,7 +129,9 @@ final class TestMember implements RaftEnvironment {
   void receive(TestGroup.Packet packet) {
     if (packet.entry() != null && packet.message() instanceof Append append) {
       raft.onAppend(
-          packet.sourceId(), append, new SingleEntry(append.previousIndex() + 1, packet.entry()));
+          packet.sourceId(),
+          append,
+          new SingleEntry(append.previousEntry().index() + 1, packet.entry()));
     } else {
       raft.onMessage(packet.sourceId(), packet.message());
     }
@@ -147,8 +163,9 @@ final class TestMember implements RaftEnvironment {
   }
 
   @Override
-  public boolean storeInternalEntry(long index, long term, Configuration configuration) {
-    return storeEntry(index, new Entry(term, 0, configuration));
+  public EntryDigest storeInternalEntry(long index, long term, Configuration configuration) {
+    Entry entry = new Entry(term, 0, configuration, log.getDigest(index - 1).hash());
+    return storeEntry(index, entry) ? new EntryDigest(term, index, entry.computeHash()) : null;
   }
 
   @Override
@@ -170,6 +187,26 @@ final class TestMember implements RaftEnvironment {
   @Override
   public boolean hasLostEntries() {
     return hasLostEntries;
+  }
+
+  @Override
+  public EntryLoss getDiskLoss() {
+    return diskLoss;
+  }
+
+  @Override
+  public void onForkDetected(int memberId, EntryDigest missingEntry) {
+    if (!group.isForkExpected) {
+      throw new AssertionError(
+          "leader " + id + " lacks " + missingEntry + " of member " + memberId);
+    }
+    claim = new ProofClaim(++group.startCount, EntryId.NONE);
+    raft.onProofLost();
+  }
+
+  @Override
+  public void requestRebuild(long sharedIndex) {
+    isRebuildRequested = true;
   }
 
   @Override
@@ -199,8 +236,13 @@ final class TestMember implements RaftEnvironment {
     }
 
     @Override
-    public long getTerm() {
-      return entry.term();
+    public EntryDigest getDigest() {
+      return new EntryDigest(entry.term(), index, entry.computeHash());
+    }
+
+    @Override
+    public long getPreviousHash() {
+      return entry.previousHash();
     }
 
     @Override

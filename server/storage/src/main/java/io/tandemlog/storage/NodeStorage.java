@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The contents are opened on first use, so that a caller who gets a {@link CorruptionException}
  * still holds this object and can {@link #quarantine} them.
  */
-public interface NodeStorage extends AutoCloseable {
+public interface NodeStorage extends ForkArchive, AutoCloseable {
   /** The size limit of the metadata blob. */
   int MAX_METADATA_BYTES = 60 << 10;
 

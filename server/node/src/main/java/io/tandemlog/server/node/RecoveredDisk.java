@@ -111,6 +111,7 @@ record RecoveredDisk(
             new Continuity.DiskState(identity.lastStart().startId(), position, wasEmpty),
             startId);
     replication.setContinuity(continuity);
+    replication.setForkArchive(storage);
     return new StoredMembership(identity, metadata, position, startId, continuity, bytes != null);
   }
 }

@@ -1,7 +1,10 @@
 package io.tandemlog.server.replication;
 
+import io.tandemlog.raft.EntryDigest;
 import io.tandemlog.raft.EntryId;
+import io.tandemlog.raft.EntryLoss;
 import io.tandemlog.raft.ProofClaim;
+import io.tandemlog.raft.RaftLog;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.NodeLoop;
 import java.lang.invoke.VarHandle;
@@ -37,8 +40,8 @@ public final class Continuity {
 
   private static final int HEADER_LENGTH = SYNCED_POSITIONS + NodeLoop.MAX_LOOP_COUNT;
 
-  private static final int PROOF_TERM = 0;
-  private static final int PROOF_INDEX = 1;
+  /** A term, and then an index. */
+  private static final int PROOF = 0;
 
   /** An entry that only the store holds durably, as after a snapshot. */
   private static final int STORED_INDEX = 2;
@@ -46,14 +49,24 @@ public final class Continuity {
   /** 1 if the node has ever had a replica of the group. */
   private static final int IS_USED = 3;
 
-  private static final int SLOT_LENGTH = 4;
+  /** The term and then the index of the last entry that the replica may have acknowledged. */
+  private static final int DURABLE_ENTRY = 4;
+
+  /**
+   * The index and hash of the last committed entry. The log shows a commit only in later entries.
+   */
+  private static final int COMMIT_INDEX = 6;
+
+  private static final int COMMIT_HASH = 7;
+
+  private static final int SLOT_LENGTH = 8;
 
   private final LongBuffer memory;
   private final AtomicReferenceArray<ProofClaim> claims;
   private final List<Runnable> withdrawalListeners = new CopyOnWriteArrayList<>();
   private final Set<Integer> openSlots = ConcurrentHashMap.newKeySet();
-  private final boolean isDiskOld;
   private final AtomicLong lastStartId;
+  private volatile EntryLoss diskLoss;
 
   /**
    * What a start has found on its disk.
@@ -69,19 +82,18 @@ public final class Continuity {
     memory = bytes.asLongBuffer();
     claims = new AtomicReferenceArray<>((memory.capacity() - HEADER_LENGTH) / SLOT_LENGTH);
     lastStartId = new AtomicLong(startId);
-    isDiskOld =
+    boolean isDiskOld =
         IntStream.range(SYNCED_POSITIONS, HEADER_LENGTH)
             .anyMatch(index -> memory.get(index) > disk.logPosition());
+    diskLoss = isDiskOld ? EntryLoss.LOST_WRITES : EntryLoss.NONE;
     if (isDiskOld
         || (disk.startId() != memory.get(START_ID)
             && disk.startId() != memory.get(NEXT_START_ID))) {
       withdrawAllProofs();
+      IntStream.range(0, claims.length()).forEach(this::forgetEntries);
     }
     for (int slot = 0; slot < claims.length(); slot++) {
-      long term = memory.get(getIndex(slot, PROOF_TERM));
-      EntryId proof =
-          term == 0 ? EntryId.NONE : new EntryId(term, memory.get(getIndex(slot, PROOF_INDEX)));
-      claims.set(slot, new ProofClaim(startId, proof));
+      claims.set(slot, new ProofClaim(startId, loadEntryId(slot, PROOF)));
     }
     storeValue(START_ID, disk.startId());
     storeValue(NEXT_START_ID, startId);
@@ -95,9 +107,22 @@ public final class Continuity {
     return Long.BYTES * getIndex(partitionCount + 1, 0);
   }
 
-  /** Returns whether the recovered log lacks something that an earlier start had synced. */
+  /**
+   * Returns whether the disk lacks something that it had synced. Until {@link #setDiskLoss}, only
+   * this memory is evidence of that.
+   */
   public boolean isDiskOld() {
-    return isDiskOld;
+    return diskLoss != EntryLoss.NONE;
+  }
+
+  /** See {@link io.tandemlog.raft.RaftEnvironment#getDiskLoss}. */
+  public EntryLoss getDiskLoss() {
+    return diskLoss;
+  }
+
+  /** Called before {@link #withdrawAllProofs}, so that no vote without proof omits the loss. */
+  public void setDiskLoss(EntryLoss loss) {
+    diskLoss = loss;
   }
 
   /**
@@ -133,6 +158,32 @@ public final class Continuity {
   /** Called before that loop acknowledges anything below {@code position}. */
   void recordSync(int loopIndex, long position) {
     storeValue(SYNCED_POSITIONS + loopIndex, position);
+  }
+
+  /** Called before the replica acknowledges {@code lastEntry}, at which its durable log ends. */
+  void recordDurableEntry(int groupId, EntryId lastEntry) {
+    storeEntryId(getSlot(groupId), DURABLE_ENTRY, lastEntry);
+  }
+
+  /** Returns the argument of the last {@link #recordDurableEntry}, or {@link EntryId#NONE}. */
+  EntryId getDurableEntry(int groupId) {
+    return loadEntryId(getSlot(groupId), DURABLE_ENTRY);
+  }
+
+  /** Called before the replica applies {@code entry}. */
+  void recordCommit(int groupId, EntryDigest entry) {
+    storeValue(getIndex(getSlot(groupId), COMMIT_HASH), entry.hash());
+    storeValue(getIndex(getSlot(groupId), COMMIT_INDEX), entry.index());
+  }
+
+  /** Returns the index of the last {@link #recordCommit} if {@code log} has that entry, or 0. */
+  long findCommitIndex(int groupId, RaftLog log) {
+    long index = memory.get(getIndex(getSlot(groupId), COMMIT_INDEX));
+    long hash = memory.get(getIndex(getSlot(groupId), COMMIT_HASH));
+    boolean isInLog = index > log.getBaseIndex() && index <= log.getLastIndex();
+    return isInLog && hash != EntryDigest.NO_HASH && log.getDigest(index).hash() == hash
+        ? index
+        : 0;
   }
 
   ProofClaim getClaim(int groupId) {
@@ -171,13 +222,28 @@ public final class Continuity {
 
   void onReplicaClosed(int groupId) {
     openSlots.remove(getSlot(groupId));
+    forgetEntries(getSlot(groupId));
+  }
+
+  private void forgetEntries(int slot) {
+    storeEntryId(slot, DURABLE_ENTRY, EntryId.NONE);
+    storeValue(getIndex(slot, COMMIT_INDEX), 0);
   }
 
   private void setClaim(int slot, ProofClaim claim) {
-    storeValue(getIndex(slot, PROOF_TERM), 0);
-    storeValue(getIndex(slot, PROOF_INDEX), claim.proof().index());
-    storeValue(getIndex(slot, PROOF_TERM), claim.proof().term());
+    storeEntryId(slot, PROOF, claim.proof());
     claims.set(slot, claim);
+  }
+
+  private void storeEntryId(int slot, int field, EntryId id) {
+    storeValue(getIndex(slot, field), 0);
+    storeValue(getIndex(slot, field + 1), id.index());
+    storeValue(getIndex(slot, field), id.term());
+  }
+
+  private EntryId loadEntryId(int slot, int field) {
+    long term = memory.get(getIndex(slot, field));
+    return term == 0 ? EntryId.NONE : new EntryId(term, memory.get(getIndex(slot, field + 1)));
   }
 
   private void storeValue(int index, long value) {

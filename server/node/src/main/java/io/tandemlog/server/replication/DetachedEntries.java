@@ -3,6 +3,7 @@ package io.tandemlog.server.replication;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.raft.Configuration;
+import io.tandemlog.raft.EntryDigest;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.RaftLog;
 import java.util.ArrayList;
@@ -23,10 +24,20 @@ final class DetachedEntries {
 
   record Entry(
       EntryId id,
+      long hash,
+      long previousHash,
       long previousTerm,
       long position,
       int length,
       @Nullable Configuration configuration) {
+    EntryDigest getDigest() {
+      return new EntryDigest(id.term(), id.index(), hash);
+    }
+
+    EntryDigest getPreviousDigest() {
+      return new EntryDigest(previousTerm, id.index() - 1, previousHash);
+    }
+
     EntryId getPreviousId() {
       return new EntryId(previousTerm, id.index() - 1);
     }
@@ -46,6 +57,7 @@ final class DetachedEntries {
       Wire.writeVarint(output, entries.size());
       for (Entry entry : entries) {
         RaftCodec.writeEntryId(output, entry.id);
+        output.writeInt((int) entry.hash).writeInt((int) entry.previousHash);
         Wire.writeVarint(output, entry.previousTerm);
         Wire.writeVarint(output, entry.position);
         Wire.writeVarint(output, entry.length);
@@ -56,7 +68,7 @@ final class DetachedEntries {
       }
     }
 
-    static Image read(ByteBuf input) {
+    static Image read(ByteBuf input, boolean hasHashes) {
       EntryId requiredEntry = RaftCodec.readEntryId(input);
       long knownCommitIndex = Wire.readVarint(input);
       List<Entry> entries = new ArrayList<>();
@@ -64,6 +76,8 @@ final class DetachedEntries {
         entries.add(
             new Entry(
                 RaftCodec.readEntryId(input),
+                hasHashes ? input.readUnsignedInt() : EntryDigest.NO_HASH,
+                hasHashes ? input.readUnsignedInt() : EntryDigest.NO_HASH,
                 Wire.readVarint(input),
                 Wire.readVarint(input),
                 Wire.readVarintAsInt(input),
@@ -136,6 +150,17 @@ final class DetachedEntries {
   EntryId findChainBase(EntryId lastId, RaftLog log) {
     List<Entry> chain = listChain(lastId, log);
     return chain.isEmpty() ? lastId : chain.getLast().getPreviousId();
+  }
+
+  /**
+   * Returns false if the chain needs another entry than {@code copy}, which may be from a forked
+   * log.
+   */
+  boolean isMissingEntry(EntryRecord copy, RaftLog log) {
+    List<Entry> chain = listChain(requiredEntry, log);
+    return chain.isEmpty()
+        ? copy.getId().equals(requiredEntry)
+        : copy.getDigest().equals(chain.getLast().getPreviousDigest());
   }
 
   /** Returns the members of every detached configuration. */

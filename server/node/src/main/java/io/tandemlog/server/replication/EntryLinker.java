@@ -1,6 +1,7 @@
 package io.tandemlog.server.replication;
 
 import io.tandemlog.raft.Configuration;
+import io.tandemlog.raft.EntryDigest;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.RaftLog;
 import java.util.HashMap;
@@ -18,16 +19,16 @@ final class EntryLinker {
       return; // Damage hides the record that had emptied this replica.
     }
     long previousTerm = findPreviousTerm(state, entry, state.hasReplayedDamage);
-    if (!log.containsEntry(index - 1, previousTerm)) {
+    if (!log.containsEntry(new EntryDigest(previousTerm, index - 1, entry.previousHash()))) {
       addDetachedEntry(state, position, length, entry);
       return;
     }
     // Only a leader's entry replaces the later ones. A copy that repairs damage does not.
     if (index <= log.getLastIndex()
-        && (!state.detached.isEmpty() || log.containsEntry(index, entry.term()))) {
+        && (!state.detached.isEmpty() || log.containsEntry(entry.getDigest()))) {
       detachFrom(state, index, index);
     }
-    log.putEntry(index, entry.term(), entry.readConfiguration());
+    log.putEntry(entry.getDigest(), entry.readConfiguration());
     state.putEntry(position, length, entry);
     state.commitIndex = Math.max(Math.min(state.commitIndex, index - 1), entry.commitIndex());
   }
@@ -37,6 +38,8 @@ final class EntryLinker {
     DetachedEntries.Entry detached =
         new DetachedEntries.Entry(
             entry.getId(),
+            entry.hash(),
+            entry.previousHash(),
             findPreviousTerm(state, entry, true),
             position,
             length,
@@ -66,7 +69,10 @@ final class EntryLinker {
         return false;
       }
       for (DetachedEntries.Entry entry : state.detached.listChain(requiredEntry, log).reversed()) {
-        log.putEntry(entry.id().index(), entry.id().term(), entry.configuration());
+        if (!log.containsEntry(entry.getPreviousDigest())) {
+          break; // The rest is from a forked log, and a leader has replaced its predecessor.
+        }
+        log.putEntry(entry.getDigest(), entry.configuration());
         state.entries.putEntry(entry.id().index(), entry.position(), entry.length(), null);
       }
     }
@@ -96,6 +102,8 @@ final class EntryLinker {
       state.detached.addEntry(
           new DetachedEntries.Entry(
               new EntryId(log.getTerm(index), index),
+              log.getDigest(index).hash(),
+              log.getDigest(index - 1).hash(),
               log.getTerm(index - 1),
               locations.getPosition(index),
               locations.getLength(index),

@@ -6,10 +6,10 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.raft.Configuration;
 import io.tandemlog.raft.EntryId;
+import io.tandemlog.raft.EntryLoss;
 import io.tandemlog.raft.Raft;
 import io.tandemlog.raft.RaftLog.ConfigurationEntry;
 import io.tandemlog.raft.RaftMessage.LeaderQuery;
-import io.tandemlog.server.kernel.HistoryEpochs;
 import io.tandemlog.storage.SharedLog;
 import java.util.Collections;
 import java.util.Comparator;
@@ -113,6 +113,13 @@ final class EntryRepair {
           state.groupId,
           state.getLastKnownEntry());
       startNewHistory();
+    } else if (raft.getVoterState().diskLoss() != EntryLoss.NONE
+        && raft.getLeaderId() == Raft.NO_MEMBER) {
+      LOGGER.warn(
+          "Group {} gives up any entries that this disk has lost after {}",
+          state.groupId,
+          state.getLastKnownEntry());
+      startNewHistory();
     }
   }
 
@@ -124,13 +131,17 @@ final class EntryRepair {
       latestConfiguration = reply.configuration();
       peerIds.addAll(latestConfiguration.configuration().getMembers());
     }
+    boolean hasMissingEntry =
+        reply.entries().isReadable()
+            && state.detached.isMissingEntry(
+                RaftEnvelope.readEntry(reply.entries().duplicate()), state.raftLog);
     // A leader sends a snapshot instead, and may still count this replica's acknowledgements.
-    if (reply.entries().isReadable() || reply.hasLeader()) {
+    if (hasMissingEntry || reply.hasLeader()) {
       logEnds.remove(nodeId);
     } else {
       logEnds.put(nodeId, new LogEnd(reply.lastKnownEntry(), reply.proof()));
     }
-    if (storeEntries(reply.entries())) {
+    if (hasMissingEntry && storeEntries(reply.entries())) {
       requestMissingEntry();
     }
   }
@@ -244,10 +255,7 @@ final class EntryRepair {
     host.counters.increment("replication.loss_accepted");
     GroupMember member = requireNonNull(group.getMember());
     member.withdrawProof();
-    int epoch =
-        Math.max(
-            HistoryEpochs.getEpoch(state.hardState.term()), host.cluster.getHighestHistoryEpoch());
-    member.raft.giveUpLostEntries(HistoryEpochs.getFirstTerm(epoch + 1));
+    member.raft.giveUpLostEntries(member.getNextHistoryTerm());
   }
 
   private EntryId findLastPossibleCommit(Configuration members) {

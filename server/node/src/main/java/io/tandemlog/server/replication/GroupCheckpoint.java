@@ -4,6 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.raft.EntryDigest;
+import io.tandemlog.raft.EntryHashes;
 import io.tandemlog.raft.HardState;
 import io.tandemlog.raft.RaftLog;
 
@@ -22,7 +24,7 @@ record GroupCheckpoint(
     EntryLocations unapplied,
     AgeMarks ageMarks,
     DetachedEntries.Image detached) {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   /** The version of release 0.1.0, which has no age marks. */
   private static final int FIRST_VERSION = 1;
@@ -56,6 +58,7 @@ record GroupCheckpoint(
     Wire.writeVarint(output, coveredPosition);
     Wire.writeVarint(output, commitIndex);
     RaftCodec.writeLogImage(output, logImage);
+    RaftCodec.writeHashes(output, logImage.hashes());
     unapplied.write(output);
     ageMarks.write(output);
     if (!detached.equals(DetachedEntries.Image.EMPTY)) {
@@ -67,18 +70,31 @@ record GroupCheckpoint(
   static GroupCheckpoint decode(byte[] value) {
     ByteBuf input = Unpooled.wrappedBuffer(value);
     int version = input.readUnsignedByte();
-    if (version != FORMAT_VERSION && version != FIRST_VERSION) {
+    if (version < FIRST_VERSION || version > FORMAT_VERSION) {
       throw new IllegalStateException(
           "group checkpoint has format version " + version + ", expected " + FORMAT_VERSION);
     }
+    boolean isRemoved = input.readBoolean();
+    HardState hardState = RaftCodec.readHardState(input);
+    long coveredPosition = Wire.readVarint(input);
+    long commitIndex = Wire.readVarint(input);
+    RaftLog.Image logImage = RaftCodec.readLogImage(input);
+    EntryHashes hashes = version == FORMAT_VERSION ? RaftCodec.readHashes(input) : null;
+    EntryLocations unapplied = EntryLocations.read(input);
+    int unappliedCount = Math.toIntExact(unapplied.getEndIndex() - unapplied.getFirstIndex());
     return new GroupCheckpoint(
-        input.readBoolean(),
-        RaftCodec.readHardState(input),
-        Wire.readVarint(input),
-        Wire.readVarint(input),
-        RaftCodec.readLogImage(input),
-        EntryLocations.read(input),
+        isRemoved,
+        hardState,
+        coveredPosition,
+        commitIndex,
+        logImage.withHashes(
+            hashes != null
+                ? hashes
+                : EntryHashes.ofRepeatedHash(EntryDigest.NO_HASH, unappliedCount + 1)),
+        unapplied,
         version == FIRST_VERSION ? AgeMarks.EMPTY : AgeMarks.read(input),
-        input.isReadable() ? DetachedEntries.Image.read(input) : DetachedEntries.Image.EMPTY);
+        input.isReadable()
+            ? DetachedEntries.Image.read(input, hashes != null)
+            : DetachedEntries.Image.EMPTY);
   }
 }

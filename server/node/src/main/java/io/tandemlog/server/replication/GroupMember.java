@@ -1,9 +1,10 @@
 package io.tandemlog.server.replication;
 
 import io.netty.buffer.ByteBuf;
-import io.tandemlog.protocol.Wire;
 import io.tandemlog.raft.Configuration;
+import io.tandemlog.raft.EntryDigest;
 import io.tandemlog.raft.EntryId;
+import io.tandemlog.raft.EntryLoss;
 import io.tandemlog.raft.HardState;
 import io.tandemlog.raft.Progress;
 import io.tandemlog.raft.ProofClaim;
@@ -11,13 +12,18 @@ import io.tandemlog.raft.Raft;
 import io.tandemlog.raft.RaftEnvironment;
 import io.tandemlog.raft.RaftMessage;
 import io.tandemlog.raft.RaftMessage.Append;
+import io.tandemlog.server.kernel.HistoryEpochs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs one generation of a group's {@link Raft} on the loop, the log and the messenger. */
 final class GroupMember implements RaftEnvironment {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GroupMember.class);
+
   /** A follower that has this many committed entries left to apply still counts as caught up. */
   private static final int CAUGHT_UP_ENTRY_COUNT = 256;
 
@@ -32,6 +38,7 @@ final class GroupMember implements RaftEnvironment {
   private boolean isReportedAsCommitted = true;
   private long timerNanos = Raft.NO_DEADLINE;
   private boolean isUpdateScheduled;
+  private boolean isRebuildRequested;
   private boolean isClosed;
 
   GroupMember(HostServices host, ReplicaGroup group) {
@@ -97,8 +104,15 @@ final class GroupMember implements RaftEnvironment {
     scheduleUpdate();
   }
 
-  void onProposalStored(int length) {
-    raft.onProposalStored();
+  /** Returns the first term of a new history epoch. A leader in that epoch ends all follows. */
+  long getNextHistoryTerm() {
+    int epoch =
+        Math.max(HistoryEpochs.getEpoch(raft.getTerm()), host.cluster.getHighestHistoryEpoch());
+    return HistoryEpochs.getFirstTerm(epoch + 1);
+  }
+
+  void onProposalStored(int length, long hash) {
+    raft.onProposalStored(hash);
     for (EntrySender sender : senders) {
       if (sender.isCatchingUp()) {
         host.bulkScheduler.addAllowance(length);
@@ -193,19 +207,27 @@ final class GroupMember implements RaftEnvironment {
   }
 
   @Override
-  public boolean storeInternalEntry(long index, long term, @Nullable Configuration configuration) {
+  public @Nullable EntryDigest storeInternalEntry(
+      long index, long term, @Nullable Configuration configuration) {
     ByteBuf record =
         GroupWriter.encodeInternalEntry(
-            state.groupId, new EntryId(term, index), state.commitIndex, configuration);
-    Wire.writeVarint(record, state.raftLog.getTerm(index - 1));
-    return group.writer.appendEntry(record, EntryRecord.parse(record));
+            state.groupId,
+            state.raftLog.getDigest(index - 1),
+            term,
+            state.commitIndex,
+            configuration);
+    EntryRecord entry = EntryRecord.parse(record);
+    return group.writer.appendEntry(record, entry) ? entry.getDigest() : null;
   }
 
   @Override
   public void runWhenDurable(Runnable task) {
+    EntryId lastEntry =
+        state.detached.isEmpty() ? state.raftLog.getLastEntry() : state.detached.getRequiredEntry();
     group.writer.runWhenDurable(
         () -> {
           if (!isClosed) {
+            host.continuity.recordDurableEntry(state.groupId, lastEntry);
             task.run();
             scheduleUpdate();
           }
@@ -228,6 +250,30 @@ final class GroupMember implements RaftEnvironment {
   }
 
   @Override
+  public EntryLoss getDiskLoss() {
+    return host.continuity.getDiskLoss();
+  }
+
+  @Override
+  public void onForkDetected(int memberId, EntryDigest missingEntry) {
+    LOGGER.error(
+        "The log of group {} has forked: node {} holds entry {} of term {}, which may be committed, and this leader lacks it. A machine was rolled back or copied. This replica stops leading; see \"tandem status\"",
+        state.groupId,
+        memberId,
+        missingEntry.index(),
+        missingEntry.term());
+    withdrawProof();
+  }
+
+  @Override
+  public void requestRebuild(long sharedIndex) {
+    if (!isRebuildRequested) {
+      isRebuildRequested = true;
+      new ForkArchiver(host, this, sharedIndex).start();
+    }
+  }
+
+  @Override
   public void countEvent(String name) {
     host.counters.increment(name);
   }
@@ -239,6 +285,7 @@ final class GroupMember implements RaftEnvironment {
     }
     raft.flush();
     state.commitIndex = raft.getCommitIndex();
+    host.continuity.recordCommit(state.groupId, state.raftLog.getDigest(state.commitIndex));
     updateSenders();
     reportConfiguration();
     scheduleTimer();

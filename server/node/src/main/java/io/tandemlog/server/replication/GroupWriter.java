@@ -2,7 +2,9 @@ package io.tandemlog.server.replication;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.Wire;
 import io.tandemlog.raft.Configuration;
+import io.tandemlog.raft.EntryDigest;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.storage.SharedLog;
 import java.util.ArrayList;
@@ -79,22 +81,33 @@ final class GroupWriter {
     return appendRecord(parts);
   }
 
-  /** Returns the record of one of Raft's own entries: a configuration, or with null a no-op. */
+  /**
+   * Returns the record of Raft's own entry after {@code previous}: a configuration, or with null a
+   * no-op.
+   */
   static ByteBuf encodeInternalEntry(
-      int groupId, EntryId id, long commitIndex, @Nullable Configuration configuration) {
+      int groupId,
+      EntryDigest previous,
+      long term,
+      long commitIndex,
+      @Nullable Configuration configuration) {
     ByteBuf body = Unpooled.buffer();
     if (configuration != null) {
       RaftCodec.writeConfiguration(body, configuration);
     }
+    ByteBuf payload = Unpooled.buffer();
+    Wire.writeVarint(payload, previous.term());
     ByteBuf record = Unpooled.buffer();
     EntryRecord.writeHeader(
         record,
         configuration == null ? RecordType.NO_OP : RecordType.CONFIGURATION,
         groupId,
-        id,
+        new EntryId(term, previous.index() + 1),
+        previous.hash(),
         commitIndex,
-        body.readableBytes());
-    return record.writeBytes(body);
+        body,
+        payload);
+    return record.writeBytes(body).writeBytes(payload);
   }
 
   /** Appends the entry that is all of {@code record}. Returns false if the log is full. */

@@ -129,13 +129,16 @@ final class LocalReplica implements Replica {
   private boolean appendEntry(int type, ByteBuf operations, ByteBuf payload) {
     long index = state.raftLog.getLastIndex() + 1;
     ByteBuf header = host.headerBuffer.clear();
-    EntryRecord.writeHeader(
-        header,
-        type,
-        state.groupId,
-        new EntryId(activeTerm, index),
-        raft.getCommitIndex(),
-        operations.readableBytes());
+    long hash =
+        EntryRecord.writeHeader(
+            header,
+            type,
+            state.groupId,
+            new EntryId(activeTerm, index),
+            state.raftLog.getDigest(index - 1).hash(),
+            raft.getCommitIndex(),
+            operations,
+            payload);
     long position = member.group.writer.append(header, operations, payload);
     if (position == SharedLog.BUFFER_FULL) {
       return false;
@@ -148,7 +151,7 @@ final class LocalReplica implements Replica {
         position,
         length,
         new Operations(type, ByteBufUtil.getBytes(operations), payloadOffset));
-    member.onProposalStored(length);
+    member.onProposalStored(length, hash);
     return true;
   }
 

@@ -37,7 +37,7 @@ final class LostReplicaReplay {
       raiseLastKnownEntry(entry.getId());
       isReplayed = hasCapacityForEntry && continuesLog(entry);
       // A repaired copy of an entry that the log already has says nothing about later entries.
-      mayHaveStaleEntries &= state.raftLog.containsEntry(entry.index(), entry.term());
+      mayHaveStaleEntries &= state.raftLog.containsEntry(entry.getDigest());
     } else if (type == RecordType.SNAPSHOT) {
       GroupState installed = new GroupState(state.groupId, new Operations.Budget(0));
       installed.replayRecord(position, record.slice());

@@ -6,6 +6,8 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.raft.Configuration;
+import io.tandemlog.raft.EntryDigest;
+import io.tandemlog.raft.EntryHashes;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.EntryLoss;
 import io.tandemlog.raft.HardState;
@@ -23,12 +25,14 @@ import io.tandemlog.raft.RaftMessage.Resignation;
 import io.tandemlog.raft.RaftMessage.TimeoutNow;
 import io.tandemlog.raft.RaftMessage.VoteRequest;
 import io.tandemlog.raft.RaftMessage.VoteResponse;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.zip.CRC32C;
 
 /** Encodes Raft's messages and values for the wire and the disk. */
 public final class RaftCodec {
@@ -43,6 +47,8 @@ public final class RaftCodec {
   private static final int RESIGNATION = 8;
   private static final int LEADER_QUERY = 9;
   private static final int PROOF_GRANT = 10;
+  private static final int FORK_REPORT = 11;
+  private static final int REBUILD_REQUEST = 12;
 
   /**
    * Starts a configuration with proof floors. One without them starts with its number of voters.
@@ -51,37 +57,49 @@ public final class RaftCodec {
 
   /** In the order of their values on the wire. */
   private static final List<EntryLoss> ENTRY_LOSSES =
-      List.of(EntryLoss.NONE, EntryLoss.DAMAGE, EntryLoss.EMPTY_LOG);
+      List.of(
+          EntryLoss.NONE,
+          EntryLoss.DAMAGE,
+          EntryLoss.EMPTY_LOG,
+          EntryLoss.OLD_DISK,
+          EntryLoss.LOST_WRITES);
 
   private RaftCodec() {}
 
   static void writeMessage(ByteBuf output, RaftMessage message) {
     Wire.writeVarint(output, message.term());
     switch (message) {
-      case Append append ->
-          writeFields(
-              output,
-              APPEND,
-              append.epoch(),
-              append.previousIndex(),
-              append.previousTerm(),
-              append.commitIndex());
+      case Append append -> {
+        writeFields(output, APPEND, append.epoch());
+        writeDigest(output, append.previousEntry());
+        Wire.writeVarint(output, append.commitIndex());
+      }
       case AppendAccepted accepted -> {
-        writeFields(output, APPEND_ACCEPTED, accepted.epoch(), accepted.matchIndex());
+        writeFields(output, APPEND_ACCEPTED, accepted.epoch());
+        writeDigest(output, accepted.matchEntry());
         writeClaim(output, accepted.claim());
       }
-      case AppendRejected rejected ->
-          writeFields(
-              output,
-              APPEND_REJECTED,
-              rejected.epoch(),
-              rejected.hint().term(),
-              rejected.hint().index());
+      case AppendRejected rejected -> {
+        writeFields(
+            output,
+            APPEND_REJECTED,
+            rejected.epoch(),
+            rejected.hint().term(),
+            rejected.hint().index());
+        writeDigest(output, rejected.fixedEntry());
+      }
+      case RaftMessage.ForkReport report ->
+          writeDigest(output.writeByte(FORK_REPORT), report.fixedEntry());
+      case RaftMessage.RebuildRequest request -> {
+        writeDigest(output.writeByte(REBUILD_REQUEST), request.entry());
+        writeEntryId(output, request.possibleMatch());
+      }
       case Heartbeat heartbeat ->
           writeFields(output, HEARTBEAT, heartbeat.round(), heartbeat.commitIndex());
       case HeartbeatResponse response -> {
         writeFields(output, HEARTBEAT_RESPONSE, response.round());
         writeClaim(output, response.claim());
+        writeDigest(output, response.fixedEntry());
       }
       case RaftMessage.ProofGrant grant ->
           output.writeByte(PROOF_GRANT).writeLong(grant.startId()).writeLong(grant.index());
@@ -90,15 +108,18 @@ public final class RaftCodec {
             output.writeByte(VOTE_REQUEST).writeBoolean(request.isPreVote()), request.lastEntry());
         output.writeLong(request.startId());
       }
-      case VoteResponse response ->
-          writeClaim(
-              output
-                  .writeByte(VOTE_RESPONSE)
-                  .writeBoolean(response.isPreVote())
-                  .writeBoolean(response.isGranted())
-                  .writeByte(ENTRY_LOSSES.indexOf(response.loss()))
-                  .writeLong(response.candidateStartId()),
-              response.claim());
+      case VoteResponse response -> {
+        writeClaim(
+            output
+                .writeByte(VOTE_RESPONSE)
+                .writeBoolean(response.isPreVote())
+                .writeBoolean(response.isGranted())
+                .writeByte(encodeLoss(response.loss()))
+                .writeLong(response.candidateStartId()),
+            response.claim());
+        writeDigest(output, response.committedEntry());
+        writeDigest(output, response.lastEntry());
+      }
       case TimeoutNow _ -> output.writeByte(TIMEOUT_NOW);
       case Resignation _ -> output.writeByte(RESIGNATION);
       case LeaderQuery _ -> output.writeByte(LEADER_QUERY);
@@ -110,14 +131,17 @@ public final class RaftCodec {
     long term = readVarint(input);
     int kind = input.readUnsignedByte();
     return switch (kind) {
-      case APPEND ->
-          new Append(
-              term, readVarint(input), readVarint(input), readVarint(input), readVarint(input));
+      case APPEND -> new Append(term, readVarint(input), readDigest(input), readVarint(input));
       case APPEND_ACCEPTED ->
-          new AppendAccepted(term, readVarint(input), readVarint(input), readClaim(input));
-      case APPEND_REJECTED -> new AppendRejected(term, readVarint(input), readEntryId(input));
+          new AppendAccepted(term, readVarint(input), readDigest(input), readClaim(input));
+      case APPEND_REJECTED ->
+          new AppendRejected(term, readVarint(input), readEntryId(input), readDigest(input));
+      case FORK_REPORT -> new RaftMessage.ForkReport(term, readDigest(input));
+      case REBUILD_REQUEST ->
+          new RaftMessage.RebuildRequest(term, readDigest(input), readEntryId(input));
       case HEARTBEAT -> new Heartbeat(term, readVarint(input), readVarint(input));
-      case HEARTBEAT_RESPONSE -> new HeartbeatResponse(term, readVarint(input), readClaim(input));
+      case HEARTBEAT_RESPONSE ->
+          new HeartbeatResponse(term, readVarint(input), readClaim(input), readDigest(input));
       case PROOF_GRANT -> new RaftMessage.ProofGrant(term, input.readLong(), input.readLong());
       case VOTE_REQUEST ->
           new VoteRequest(term, input.readBoolean(), readEntryId(input), input.readLong());
@@ -126,9 +150,11 @@ public final class RaftCodec {
               term,
               input.readBoolean(),
               input.readBoolean(),
-              ENTRY_LOSSES.get(input.readUnsignedByte()),
+              readLoss(input),
               input.readLong(),
-              readClaim(input));
+              readClaim(input),
+              readDigest(input),
+              readDigest(input));
       case TIMEOUT_NOW -> new TimeoutNow(term);
       case RESIGNATION -> new Resignation(term);
       case LEADER_QUERY -> new LeaderQuery(term);
@@ -144,6 +170,14 @@ public final class RaftCodec {
     }
   }
 
+  public static int encodeLoss(EntryLoss loss) {
+    return ENTRY_LOSSES.indexOf(loss);
+  }
+
+  public static EntryLoss readLoss(ByteBuf input) {
+    return ENTRY_LOSSES.get(input.readUnsignedByte());
+  }
+
   public static void writeEntryId(ByteBuf output, EntryId id) {
     Wire.writeVarint(output, id.term());
     Wire.writeVarint(output, id.index());
@@ -151,6 +185,43 @@ public final class RaftCodec {
 
   public static EntryId readEntryId(ByteBuf input) {
     return new EntryId(readVarint(input), readVarint(input));
+  }
+
+  /** Returns the CRC-32C of the readable bytes of {@code parts}. */
+  static int computeChecksum(ByteBuf... parts) {
+    CRC32C checksum = new CRC32C();
+    for (ByteBuf part : parts) {
+      for (ByteBuffer buffer : part.nioBuffers()) {
+        checksum.update(buffer);
+      }
+    }
+    return (int) checksum.getValue();
+  }
+
+  public static void writeDigest(ByteBuf output, EntryDigest digest) {
+    Wire.writeVarint(output, digest.term());
+    Wire.writeVarint(output, digest.index());
+    Wire.writeVarint(output, digest.hash() - EntryDigest.UNKNOWN_HASH);
+  }
+
+  public static EntryDigest readDigest(ByteBuf input) {
+    return new EntryDigest(
+        readVarint(input), readVarint(input), readVarint(input) + EntryDigest.UNKNOWN_HASH);
+  }
+
+  static void writeHashes(ByteBuf output, EntryHashes hashes) {
+    Wire.writeVarint(output, hashes.getCount());
+    for (int offset = 0; offset < hashes.getCount(); offset++) {
+      output.writeInt((int) hashes.getHash(offset));
+    }
+  }
+
+  static EntryHashes readHashes(ByteBuf input) {
+    EntryHashes hashes = new EntryHashes();
+    for (int remaining = Wire.readLength(input); remaining > 0; remaining--) {
+      hashes.addHash(input.readUnsignedInt());
+    }
+    return hashes;
   }
 
   static void writeHardState(ByteBuf output, HardState state) {
@@ -196,6 +267,7 @@ public final class RaftCodec {
     return new ProofClaim(input.readLong(), readEntryId(input));
   }
 
+  /** Omits the hashes, which earlier data formats lack. */
   static void writeLogImage(ByteBuf output, RaftLog.Image image) {
     writeEntryId(output, image.base());
     Wire.writeVarint(output, image.lastIndex());
@@ -214,7 +286,8 @@ public final class RaftCodec {
         readEntryId(input),
         readVarint(input),
         readList(input, RaftCodec::readEntryId),
-        readList(input, _ -> new ConfigurationEntry(readVarint(input), readConfiguration(input))));
+        readList(input, _ -> new ConfigurationEntry(readVarint(input), readConfiguration(input))),
+        new EntryHashes());
   }
 
   private static <T> void writeList(ByteBuf output, List<T> values, Consumer<T> writer) {

@@ -59,7 +59,7 @@ record RaftEnvelope(RaftMessage message, ByteBuf entries, int entryGroupId) {
     int entriesIndex = input.readerIndex();
     int groupId = NO_GROUP;
     if (message instanceof Append append) {
-      for (long index = append.previousIndex() + 1; input.isReadable(); index++) {
+      for (long index = append.previousEntry().index() + 1; input.isReadable(); index++) {
         EntryRecord entry = readEntry(input);
         if (entry.index() != index || (groupId != NO_GROUP && entry.groupId() != groupId)) {
           throw new MalformedMessageException(

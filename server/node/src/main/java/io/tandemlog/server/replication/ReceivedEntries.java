@@ -7,6 +7,7 @@ import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.raft.Configuration;
 import io.tandemlog.raft.EntryBatch;
+import io.tandemlog.raft.EntryDigest;
 import io.tandemlog.raft.RaftMessage.Append;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,7 @@ final class ReceivedEntries implements EntryBatch {
     this.leaderCommitIndex = append.commitIndex();
     this.group = group;
     this.input = input;
-    this.index = append.previousIndex();
+    this.index = append.previousEntry().index();
   }
 
   @Override
@@ -42,8 +43,13 @@ final class ReceivedEntries implements EntryBatch {
   }
 
   @Override
-  public long getTerm() {
-    return requireNonNull(entry).term();
+  public EntryDigest getDigest() {
+    return requireNonNull(entry).getDigest();
+  }
+
+  @Override
+  public long getPreviousHash() {
+    return requireNonNull(entry).previousHash();
   }
 
   @Override

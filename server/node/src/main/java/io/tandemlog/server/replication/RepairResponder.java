@@ -1,12 +1,14 @@
 package io.tandemlog.server.replication;
 
 import io.netty.buffer.ByteBuf;
+import io.tandemlog.raft.EntryDigest;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.Raft;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.Priority;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /** Answers one group's {@link RepairRequest}s, from its log or its detached entries. */
@@ -37,8 +39,26 @@ final class RepairResponder {
         });
   }
 
+  /** See {@link ReplicationHost#readCommittedHash}. */
+  void readCommittedHash(long index, LongConsumer consumer) {
+    if (index <= state.raftLog.getBaseIndex() || index > state.commitIndex) {
+      consumer.accept(EntryDigest.UNKNOWN_HASH);
+      return;
+    }
+    Supplier<EntryLocations> locations =
+        locateEntries(new RepairRequest(new EntryId(state.raftLog.getTerm(index), index), index));
+    host.loop.runBlocking(
+        Priority.CATCH_UP,
+        () -> EntryReader.readEntries(host.log, state.groupId, locations.get()),
+        entries ->
+            consumer.accept(
+                entries.isReadable()
+                    ? RaftEnvelope.readEntry(entries).hash()
+                    : EntryDigest.UNKNOWN_HASH));
+  }
+
   /** The result may block. It lists the locations from the highest index down. */
-  private Supplier<EntryLocations> locateEntries(RepairRequest request) {
+  Supplier<EntryLocations> locateEntries(RepairRequest request) {
     EntryId id = request.missingEntry();
     EntryLocations known = state.entries.locations;
     if (!state.raftLog.containsEntry(id.index(), id.term())) {

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.tandemlog.raft.EntryId;
+import io.tandemlog.raft.EntryDigest;
 import io.tandemlog.raft.RaftMessage;
 import io.tandemlog.raft.RaftMessage.LeaderQuery;
 import io.tandemlog.storage.SharedLog;
@@ -111,9 +111,8 @@ final class ReplicaGroup {
     if (!requireNonNull(member).acceptLeader(sourceNodeId, chunk.term())) {
       return;
     }
-    EntryId lastEntry = chunk.header().image().base();
-    if (lastEntry.index() <= state.commitIndex
-        || state.raftLog.containsEntry(lastEntry.index(), lastEntry.term())) {
+    EntryDigest lastEntry = chunk.header().getLastEntry();
+    if (lastEntry.index() <= state.commitIndex || state.raftLog.containsEntry(lastEntry)) {
       SnapshotReply.ofEnd(chunk.transferId()).send(host, sourceNodeId, state.groupId);
     } else if (receiver != null && receiver.getTransferId() == chunk.transferId()) {
       receiver.onChunk(chunk);

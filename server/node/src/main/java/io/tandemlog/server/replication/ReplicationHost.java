@@ -3,6 +3,7 @@ package io.tandemlog.server.replication;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.raft.ChangeResult;
 import io.tandemlog.raft.Configuration;
+import io.tandemlog.raft.EntryDigest;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.Raft;
 import io.tandemlog.raft.RaftMessage;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,11 +118,26 @@ public final class ReplicationHost {
         groupId, raft -> raft.restartAsOnlyVoter(term) ? ChangeResult.STARTED : ChangeResult.BUSY);
   }
 
-  /** See {@link Raft#trustDisk}. */
+  /** See {@link Raft#trustDisk}. Does nothing if the replica has a leader or proof. */
   public void trustDisk(int groupId) {
     GroupMember member = findMember(groupId);
-    if (member != null) {
-      member.raft.trustDisk();
+    if (member != null && member.raft.getLeaderId() == Raft.NO_MEMBER && !member.raft.hasProof()) {
+      member.raft.trustDisk(member.getNextHistoryTerm());
+      member.scheduleUpdate();
+    }
+  }
+
+  /**
+   * See {@link Raft#selectOwnBranch}. Does nothing if the replica has a leader or has left {@code
+   * term}.
+   */
+  public void selectBranch(int groupId, long term) {
+    GroupMember member = findMember(groupId);
+    if (member != null
+        && member.raft.getLeaderId() == Raft.NO_MEMBER
+        && member.raft.getTerm() == term) {
+      member.raft.selectOwnBranch(member.getNextHistoryTerm());
+      member.scheduleUpdate();
     }
   }
 
@@ -138,6 +155,34 @@ public final class ReplicationHost {
     if (member != null) {
       member.replica.confirmLeadership(callback);
     }
+  }
+
+  /** Returns the replica's last committed entry, or {@link EntryDigest#NONE} without a replica. */
+  public EntryDigest getCommittedEntry(int groupId) {
+    GroupMember member = findMember(groupId);
+    return member == null
+        ? EntryDigest.NONE
+        : member.group.state.raftLog.getDigest(member.raft.getCommitIndex());
+  }
+
+  /**
+   * Passes on the hash of the committed entry at {@code index}, or {@link
+   * EntryDigest#UNKNOWN_HASH}.
+   */
+  public void readCommittedHash(int groupId, long index, LongConsumer consumer) {
+    GroupMember member = findMember(groupId);
+    if (member == null) {
+      consumer.accept(EntryDigest.UNKNOWN_HASH);
+    } else {
+      member.group.repairResponder.readCommittedHash(index, consumer);
+    }
+  }
+
+  /** See {@link Raft#checkFormerMember}. Called on the group's confirmed leader. */
+  public boolean checkFormerMember(
+      int groupId, int nodeId, EntryDigest committedEntry, long storedHash) {
+    GroupMember member = findMember(groupId);
+    return member != null && member.raft.checkFormerMember(nodeId, committedEntry, storedHash);
   }
 
   public boolean hasReplica(int groupId) {
@@ -165,7 +210,8 @@ public final class ReplicationHost {
     if (!pendingGroupIds.contains(groupId)) {
       return;
     }
-    ByteBuf record = GroupWriter.encodeInternalEntry(groupId, new EntryId(1, 1), 1, configuration);
+    ByteBuf record =
+        GroupWriter.encodeInternalEntry(groupId, EntryDigest.NONE, 1, 1, configuration);
     long position = host.log.append(record);
     if (position == SharedLog.BUFFER_FULL) {
       host.logSync.runWhenCapacityAvailable(() -> bootstrapGroup(groupId, configuration));

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.raft.EntryId;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.storage.CorruptionException;
+import io.tandemlog.storage.ForkArchive;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.SharedLog;
 import java.util.ArrayList;
@@ -32,6 +34,7 @@ public final class ReplicationNode {
   private boolean hasReplayedDamage;
   private volatile long unreferencedPosition;
   private volatile @Nullable Continuity continuity;
+  private volatile @Nullable ForkArchive forkArchive;
 
   /** One loop's recovered groups and, once it has started, its services. */
   private static final class LoopSlot {
@@ -100,10 +103,31 @@ public final class ReplicationNode {
   /** Sets the replicas' proofs. Called once, before {@link #startHost}. */
   public void setContinuity(Continuity newContinuity) {
     continuity = newContinuity;
+    for (GroupState state : streamRecoveredGroups().toList()) {
+      state.commitIndex =
+          Math.max(state.commitIndex, newContinuity.findCommitIndex(state.groupId, state.raftLog));
+    }
+
     // Damage may hide a vote or the last entries.
     streamRecoveredGroups()
         .filter(state -> state.hasReplayedDamage)
-        .forEach(state -> newContinuity.withdrawProof(state.groupId));
+        .forEach(
+            state -> {
+              newContinuity.withdrawProof(state.groupId);
+              EntryId durableEntry = newContinuity.getDurableEntry(state.groupId);
+              if (!state.isRemoved && durableEntry.compareTo(state.getLastKnownEntry()) > 0) {
+                state.detached.raiseRequiredEntry(durableEntry, state.commitIndex);
+              }
+            });
+  }
+
+  /** Called once, before {@link #startHost}. */
+  public void setForkArchive(ForkArchive archive) {
+    forkArchive = archive;
+  }
+
+  ForkArchive getForkArchive() {
+    return requireNonNull(forkArchive);
   }
 
   Continuity getContinuity() {

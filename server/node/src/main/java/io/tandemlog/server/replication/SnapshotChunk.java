@@ -7,8 +7,6 @@ import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MalformedMessageException;
 import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageType;
-import java.util.Arrays;
-import java.util.zip.CRC32C;
 
 /**
  * One message of a snapshot transfer.
@@ -46,17 +44,11 @@ record SnapshotChunk(
   private static ByteBuf readData(ByteBuf input) {
     int checksum = input.readInt();
     ByteBuf data = Unpooled.wrappedBuffer(Wire.readBytes(input));
-    if (checksum != computeChecksum(data)) {
+    if (checksum != RaftCodec.computeChecksum(data)) {
       throw new MalformedMessageException(
           "a snapshot fragment of " + data.readableBytes() + " bytes fails its checksum");
     }
     return data;
-  }
-
-  private static int computeChecksum(ByteBuf data) {
-    CRC32C checksum = new CRC32C();
-    Arrays.stream(data.nioBuffers()).forEach(checksum::update);
-    return (int) checksum.getValue();
   }
 
   void send(HostServices host, int nodeId, int groupId) {
@@ -68,7 +60,7 @@ record SnapshotChunk(
     header.write(output);
     output.writeBoolean(fragment.endsPart).writeBoolean(fragment.endsSnapshot);
     Wire.writeVarint(
-        output.writeInt(computeChecksum(fragment.data)), fragment.data.readableBytes());
+        output.writeInt(RaftCodec.computeChecksum(fragment.data)), fragment.data.readableBytes());
     output.writeBytes(fragment.data, fragment.data.readerIndex(), fragment.data.readableBytes());
   }
 }

@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * {@link ContinuityMemory} in a locked, mapped file on a memory file system. The file starts with
- * the kernel's boot id, in case something saves and restores the directory.
+ * the kernel's boot id and its own inode number, in case something saves and restores the
+ * directory.
  */
 public final class ContinuityFile implements ContinuityMemory, AutoCloseable {
   public static final Path DEFAULT_DIRECTORY = Path.of("/dev/shm");
@@ -32,7 +33,7 @@ public final class ContinuityFile implements ContinuityMemory, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ContinuityFile.class);
   private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
   private static final Set<String> MEMORY_FILE_SYSTEMS = Set.of("tmpfs", "ramfs");
-  private static final int BOOT_ID_BYTES = 64;
+  private static final int HEADER_BYTES = 64;
 
   private final Path directory;
   private final Path dataDirectory;
@@ -53,13 +54,18 @@ public final class ContinuityFile implements ContinuityMemory, AutoCloseable {
           directory + " is on a file system of type " + type + ", expected tmpfs");
     }
     String pathHash = hashPath(dataDirectory.toRealPath());
-    FileChannel file = openFile(directory.resolve("tandem-%016x-%s".formatted(diskId, pathHash)));
+    Path filePath = directory.resolve("tandem-%016x-%s".formatted(diskId, pathHash));
+    FileChannel file = openFile(filePath);
     ByteBuffer blank =
-        ByteBuffer.allocate(BOOT_ID_BYTES + byteCount).put(0, Files.readAllBytes(BOOT_ID_FILE));
-    ByteBuffer storedBootId = ByteBuffer.allocate(BOOT_ID_BYTES);
-    file.read(storedBootId, 0);
+        ByteBuffer.allocate(HEADER_BYTES + byteCount)
+            .put(0, Files.readAllBytes(BOOT_ID_FILE))
+            .putLong(
+                HEADER_BYTES - Long.BYTES,
+                (Long) Files.getAttribute(filePath, "unix:ino", NOFOLLOW_LINKS));
+    ByteBuffer storedHeader = ByteBuffer.allocate(HEADER_BYTES);
+    file.read(storedHeader, 0);
     if (file.size() != blank.capacity()
-        || !storedBootId.flip().equals(blank.slice(0, BOOT_ID_BYTES))) {
+        || !storedHeader.flip().equals(blank.slice(0, HEADER_BYTES))) {
       // Writing allocates the pages. On a full file system, a store to a sparse mapping would
       // fault.
       file.truncate(0);
@@ -67,7 +73,7 @@ public final class ContinuityFile implements ContinuityMemory, AutoCloseable {
         file.write(blank, blank.position());
       }
     }
-    return file.map(FileChannel.MapMode.READ_WRITE, BOOT_ID_BYTES, byteCount);
+    return file.map(FileChannel.MapMode.READ_WRITE, HEADER_BYTES, byteCount);
   }
 
   /** Deletes the file, if this object has opened one, so that the next start has no proof. */

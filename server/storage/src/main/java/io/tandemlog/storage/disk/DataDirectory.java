@@ -10,6 +10,7 @@ import io.tandemlog.storage.file.RedundantFile;
 import io.tandemlog.storage.log.ReserveFiles;
 import io.tandemlog.storage.log.SegmentedLog;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,6 +34,7 @@ public final class DataDirectory implements NodeStorage {
   private static final String CURRENT = "tandem";
   private static final String INCOMPLETE = "tandem.new";
   private static final String QUARANTINED = "tandem.quarantined";
+  private static final String FORKED = "tandem.forked";
   private static final String LOG = "log";
   private static final String STORE = "store";
   private static final String METADATA = "metadata";
@@ -143,6 +145,24 @@ public final class DataDirectory implements NodeStorage {
       createStoreRepair().repairStore(salvager);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot repair the store in " + path + ": " + e, e);
+    }
+  }
+
+  @Override
+  public void writeForkFile(String fileName, long position, byte[] bytes) {
+    Path directory = path.resolve(FORKED).toAbsolutePath();
+    try {
+      FileTrees.createDirectories(directory);
+      Files.setPosixFilePermissions(directory, FileTrees.OWNER_ONLY);
+      try (RandomAccessFile file =
+          new RandomAccessFile(directory.resolve(fileName).toFile(), "rw")) {
+        file.seek(position);
+        file.write(bytes);
+        file.getFD().sync();
+      }
+      FileTrees.syncPath(directory);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write " + directory.resolve(fileName) + ": " + e, e);
     }
   }
 

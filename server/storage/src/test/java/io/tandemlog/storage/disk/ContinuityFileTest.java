@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -41,6 +42,16 @@ class ContinuityFileTest {
   void fileOfAnotherBootIsCleared() throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
       Files.writeString(files.findAny().orElseThrow(), "x", StandardOpenOption.WRITE);
+    }
+    assertThat(exchangeValue(dataDirectory, 1, 0)).isZero();
+  }
+
+  @Test
+  void fileThatIsRestoredFromACopyIsCleared() throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      Path file = files.findAny().orElseThrow();
+      Files.move(
+          Files.copy(file, directory.resolve("copy")), file, StandardCopyOption.REPLACE_EXISTING);
     }
     assertThat(exchangeValue(dataDirectory, 1, 0)).isZero();
   }

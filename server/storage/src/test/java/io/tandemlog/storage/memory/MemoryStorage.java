@@ -8,7 +8,10 @@ import io.tandemlog.storage.StorageSettings;
 import io.tandemlog.storage.log.ReserveFiles;
 import io.tandemlog.storage.log.SegmentedLog;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryStorage implements NodeStorage {
   private final StorageSettings settings;
   private final SplittableRandom random;
+  private final Map<String, byte[]> forkFiles = new TreeMap<>();
 
   private MemoryDirectory directory = new MemoryDirectory();
   private MemoryStore store = new MemoryStore();
@@ -138,6 +142,18 @@ public final class MemoryStorage implements NodeStorage {
   public void deleteLogManifest() {
     directory.deleteFile("manifest");
     directory.sync();
+  }
+
+  @Override
+  public void writeForkFile(String fileName, long position, byte[] bytes) {
+    byte[] file =
+        Arrays.copyOf(forkFiles.getOrDefault(fileName, new byte[0]), (int) position + bytes.length);
+    System.arraycopy(bytes, 0, file, (int) position, bytes.length);
+    forkFiles.put(fileName, file);
+  }
+
+  public Map<String, byte[]> getForkFiles() {
+    return forkFiles;
   }
 
   /** Returns a backup of the whole disk for {@link #restore}. */

@@ -21,6 +21,7 @@ public record LogContents(List<LogRecord> records) {
   private static final int LAST_ENTRY_TYPE = 3;
   private static final int AGE_MARK_TYPE = 16;
   private static final int LAST_HARD_STATE_TYPE = 6;
+  private static final int HASHES_BYTES = 8;
 
   /** A record, whose frame takes the positions from {@code start} to {@code end} (exclusive). */
   public record LogRecord(long start, long end, ByteBuf bytes) {
@@ -49,7 +50,7 @@ public record LogContents(List<LogRecord> records) {
     /** Only a no-op or a configuration starts a term. Its payload is the previous entry's term. */
     public EntryId getPreviousEntryId() {
       int type = bytes.getUnsignedByte(0);
-      ByteBuf input = skipFields(4);
+      ByteBuf input = skipToOperations();
       long term =
           type == COMMAND_TYPE || type == AGE_MARK_TYPE
               ? readField(2)
@@ -62,7 +63,7 @@ public record LogContents(List<LogRecord> records) {
       if (bytes.getUnsignedByte(0) != COMMAND_TYPE) {
         return 0;
       }
-      ByteBuf input = skipFields(4);
+      ByteBuf input = skipToOperations();
       return input.skipBytes(Wire.readLength(input)).readableBytes();
     }
 
@@ -86,6 +87,14 @@ public record LogContents(List<LogRecord> records) {
 
     private long readField(int fieldIndex) {
       return Wire.readVarint(skipFields(fieldIndex));
+    }
+
+    private ByteBuf skipToOperations() {
+      ByteBuf input = skipFields(3);
+      if (Wire.readVarint(input) == 0 && getIndex() > 1) {
+        Wire.readVarint(input.skipBytes(HASHES_BYTES));
+      }
+      return input;
     }
 
     private ByteBuf skipFields(int fieldCount) {

@@ -2,6 +2,8 @@ package io.tandemlog.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.tandemlog.server.control.context.ControlSettings;
 import io.tandemlog.server.control.disk.DiskIdentity;
 import io.tandemlog.server.kernel.MessageTargets;
@@ -100,6 +102,25 @@ public final class SimulatedNode {
     getProcess().powerOff();
     continuityFiles.clear();
     disk.getStorage().crash();
+  }
+
+  /** A copy of the disk and of the continuity files. */
+  public record Snapshot(MemoryStorage storage, Map<Long, byte[]> continuityFiles) {}
+
+  public Snapshot takeSnapshot() {
+    Map<Long, byte[]> files = new TreeMap<>();
+    continuityFiles.forEach(
+        (diskId, file) -> files.put(diskId, ByteBufUtil.getBytes(Unpooled.wrappedBuffer(file))));
+    return new Snapshot(disk.getStorage().copy(), files);
+  }
+
+  /** Kills the process, and reverts the disk together with the memory, as a hypervisor does. */
+  public void revertToSnapshot(Snapshot snapshot) {
+    kill();
+    disk.getStorage().restore(snapshot.storage);
+    continuityFiles.clear();
+    snapshot.continuityFiles.forEach(
+        (diskId, bytes) -> continuityFiles.put(diskId, ByteBuffer.wrap(bytes.clone())));
   }
 
   /** Begins a graceful stop, as SIGTERM does. */

@@ -34,7 +34,7 @@ final class DiskLossFaults {
 
   private long damageNanos;
 
-  private record Backup(MemoryStorage storage, int diskGeneration) {}
+  private record Backup(SimulatedNode.Snapshot snapshot, int diskGeneration) {}
 
   DiskLossFaults(
       SimulatedCluster cluster, RandomGenerator random, TransientFaults transientFaults) {
@@ -97,7 +97,7 @@ final class DiskLossFaults {
   void backUpOrRestore(SimulatedNode node) {
     if (backups.isEmpty()) {
       scheduler.trace(() -> "backup of " + node);
-      backups.put(node, new Backup(node.getDisk().getStorage().copy(), node.getDiskGeneration()));
+      backups.put(node, new Backup(node.takeSnapshot(), node.getDiskGeneration()));
       return;
     }
     SimulatedNode victim = backups.keySet().iterator().next();
@@ -109,7 +109,11 @@ final class DiskLossFaults {
       // The backup is of a disk that has been replaced since.
       victim.allowQuarantine();
     }
-    oldDiskFaults.rollBackDisk(victim, backup.storage());
+    if (random.nextInt(3) == 0) {
+      oldDiskFaults.revertMachine(victim, backup.snapshot());
+    } else {
+      oldDiskFaults.rollBackDisk(victim, backup.snapshot().storage());
+    }
   }
 
   void cloneNode(SimulatedNode node) {

@@ -1,5 +1,6 @@
 package io.tandemlog.simulator.run;
 
+import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 
 import io.tandemlog.raft.Raft;
@@ -55,6 +56,18 @@ public final class DiskTrustOperator {
     isCommandRunning = true;
     administrator.execute(
         "trust-disk", "{\"all\":true,\"accept_data_loss\":true}", _ -> isCommandRunning = false);
+    allowChangesOfWaitingGroups();
+  }
+
+  /** The command starts a new history in each group that waits for proof while it runs. */
+  private void allowChangesOfWaitingGroups() {
+    cluster.getNodes().stream()
+        .flatMap(node -> node.getReplicaStatuses().stream())
+        .filter(replica -> replica.leaderId() == Raft.NO_MEMBER && !replica.hasProof())
+        .forEach(replica -> cluster.allowHistoryChange(replica.groupId()));
+    if (isCommandRunning) {
+      cluster.getScheduler().schedule(MILLISECOND, this::allowChangesOfWaitingGroups);
+    }
   }
 
   private List<LeaderlessGroup> findGroupsWithLostEntries() {

@@ -42,12 +42,25 @@ final class OldDiskFaults {
     repairCluster();
   }
 
+  /**
+   * Rolls back the continuity file too, so that only the other nodes can notice it. They stay
+   * reachable, because nothing else tells this from a run without the lost writes.
+   */
+  void revertMachine(SimulatedNode victim, SimulatedNode.Snapshot snapshot) {
+    crashNode(victim);
+    victim.revertToSnapshot(snapshot);
+    runUpToSeconds(2);
+    victim.start();
+    runUpToSeconds(3);
+    repairCluster();
+  }
+
   /** Runs a copy of {@code original} on the other side of a cut, and then ends one of the two. */
   void cloneNode(SimulatedNode original) {
     List<SimulatedNode> others = shuffleOtherNodes(original);
     SimulatedNode copy = cluster.addNode();
     copy.setZone(original.getZone());
-    copy.getDisk().getStorage().restore(original.getDisk().getStorage());
+    copy.revertToSnapshot(original.takeSnapshot());
     for (int round = 0; round < 2; round++) {
       Collections.shuffle(others, random);
       List<SimulatedNode> side =

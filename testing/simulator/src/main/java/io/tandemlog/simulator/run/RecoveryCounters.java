@@ -27,11 +27,18 @@ import java.util.stream.Stream;
  * to date. A name is a string constant such as {@code area.event} in a class that counts events.
  */
 final class RecoveryCounters {
-  /** The paths that need a part which the simulator replaces, with the test that runs each. */
+  /**
+   * The paths that need a part which the simulator replaces, or a loss that no seed allows, with
+   * the test that runs each.
+   */
   static final Map<String, String> TESTS_OUTSIDE_SIMULATOR =
       Map.of(
           "security.tls_failed",
-          "TlsClusterTest.invalidAndUnfinishedHandshakesEndOnlyTheirConnections");
+          "TlsClusterTest.invalidAndUnfinishedHandshakesEndOnlyTheirConnections",
+          "raft.fork_detected",
+          "LogForkTest.forkWaitsForTheOperatorWhoChoosesASide",
+          "replication.forked_replica_rebuilt",
+          "LogForkTest.replicaThatReturnsAfterTrustDiskIsRebuilt");
 
   private static final List<String> REFUSAL_CODES =
       List.of("DISK_FULL", "OVERLOADED", "UNAVAILABLE");

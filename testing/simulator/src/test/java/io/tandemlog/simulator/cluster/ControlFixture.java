@@ -148,6 +148,11 @@ final class ControlFixture {
     client.close();
   }
 
+  /** Expects that the last call of {@link #commitRecords} has been given up. */
+  void forgetLastCommit() {
+    committedCount--;
+  }
+
   void assertAllRecordsRemain() {
     TandemClient client = cluster.addClient().client();
     assertThat(cluster.waitFor(client.readAll(getStreams(), Position.earliest())))

@@ -61,8 +61,9 @@ class SnapshotInstallationTest {
   @Test
   void importedRecordsStayPinnedWhileTheReplicaIsReplaced() {
     awaitCount("replication.snapshot_started", 1);
-    cluster.scheduler.runFor(100 * MILLISECOND);
     long importedPosition = receiver.storage.getLog().getEndPosition();
+    cluster.waitUntil(
+        "imported records", () -> receiver.storage.getLog().getEndPosition() > importedPosition);
     receiver.runOnHost(GROUP, host -> host.checkpointNode(() -> {}));
     TreeSet<Long> neededPositions = new TreeSet<>();
     receiver.nodeIdReadListener =

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damage in the part of the log that a start replays. */
@@ -142,6 +143,7 @@ class ReplayDamageTest {
     scenario.runFor(10 * SECOND);
 
     assertThat(cluster.findLeader(0)).isNull();
+    scenario.assertTrustDiskIsRefused(client);
     assertRepairedAfterStart();
   }
 
@@ -154,6 +156,8 @@ class ReplayDamageTest {
     appendRecords(1);
     killAllNodes();
     // The checkpoint names the last entry, and does not show that it was committed.
+    // The continuity file would.
+    leader.powerOff();
     checkpointAlone(leader);
     damageText(leader, 2, false);
     second.powerOff();
@@ -186,6 +190,34 @@ class ReplayDamageTest {
     damageEntriesFrom(second, lastSharedIndex + 1);
 
     assertOnlyOperatorEndsWait(4);
+  }
+
+  /**
+   * No later entry and no checkpoint shows that the entries existed. Only the continuity files do.
+   */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, true"})
+  void lastEntriesThatBothHoldersHaveLostAreGivenUpOnlyByTheOperator(
+      boolean isLeaderRolledBack, boolean isSecondRolledBack) {
+    appendRecords(2);
+    scenario.runFor(3 * SECOND);
+    third.kill();
+    long lastSharedIndex =
+        listRecords(third, ReplayDamageTest::isPartitionEntry).getLast().getIndex();
+    List<SimulatedNode> holders = List.of(leader, second);
+    List<MemoryStorage> backups =
+        holders.stream().map(node -> node.getDisk().getStorage().copy()).toList();
+    appendRecords(1);
+    killAllNodes();
+    for (int index = 0; index < holders.size(); index++) {
+      if (index == 0 ? isLeaderRolledBack : isSecondRolledBack) {
+        holders.get(index).getDisk().getStorage().restore(backups.get(index));
+      } else {
+        damageEntriesFrom(holders.get(index), lastSharedIndex + 1);
+      }
+    }
+
+    assertOnlyOperatorEndsWait(2);
   }
 
   @Test
@@ -230,7 +262,7 @@ class ReplayDamageTest {
       node.start();
     }
     scenario.runFor(5 * SECOND);
-    cluster.waitFor(client.admin("trust-disk", "{\"all\":true,\"accept_data_loss\":true}"));
+    scenario.assertTrustDiskIsRefused(client);
     scenario.runFor(5 * SECOND);
 
     assertRepairedAfterStart();

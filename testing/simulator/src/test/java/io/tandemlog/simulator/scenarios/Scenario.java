@@ -4,6 +4,7 @@ import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tandemlog.client.CommitResult;
 import io.tandemlog.client.Position;
@@ -179,6 +180,14 @@ final class Scenario {
     assertThat(cluster.waitFor(client.admin("status", "{}")))
         .contains("damaged entries", "trust-disk");
     cluster.waitFor(client.admin("trust-disk", "{\"all\":true,\"accept_data_loss\":true}"));
+  }
+
+  void assertTrustDiskIsRefused(TandemClient client) {
+    assertThatThrownBy(
+            () ->
+                cluster.waitFor(
+                    client.admin("trust-disk", "{\"all\":true,\"accept_data_loss\":true}")))
+        .hasMessageContaining("cannot be trusted");
   }
 
   /** Returns the texts in one snapshot of {@code streams}, read by a new client. */

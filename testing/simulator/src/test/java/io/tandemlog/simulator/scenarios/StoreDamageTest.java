@@ -167,7 +167,7 @@ class StoreDamageTest {
     nodes.get(2).start();
     scenario.runFor(10 * SECOND);
 
-    cluster.waitFor(client.admin("trust-disk", "{\"all\":true,\"accept_data_loss\":true}"));
+    scenario.assertTrustDiskIsRefused(client);
     nodes.get(1).start();
 
     scenario.assertWaitForDamagedEntriesAndAcceptLoss(client);

@@ -1,5 +1,7 @@
 package io.tandemlog.server.control.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.server.control.balancing.LocalReplicas;
 import io.tandemlog.server.control.command.CommandException;
@@ -13,6 +15,7 @@ import io.tandemlog.server.control.status.NodeReport;
 import io.tandemlog.server.control.status.ReplicaReport;
 import io.tandemlog.server.control.status.StatusEvaluator.Action;
 import io.tandemlog.server.kernel.AdminService;
+import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Decoder;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageId;
@@ -22,12 +25,14 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The command {@code trust-disk}, which ends the waits of groups without a leader. It gives proof
- * to their replicas, and lets damaged ones give up the entries that no replica can supply.
+ * to their replicas, lets damaged ones give up the entries that no replica can supply, and selects
+ * one side of a fork. Each of these starts a new history.
  */
 public final class DiskTrust {
   static final String COMMAND = "trust-disk";
@@ -38,8 +43,25 @@ public final class DiskTrust {
   private final long startId;
   private final LocalReplicas replicas;
 
-  /** One replica gives up its damaged entries if {@code acceptsLoss}, and otherwise gets proof. */
-  private record Step(int groupId, boolean acceptsLoss) {}
+  private enum StepType {
+    GRANT_PROOF,
+    ACCEPT_LOSS,
+    SELECT_BRANCH
+  }
+
+  /** What one replica does, which has reported {@code term}. */
+  private record Step(int groupId, StepType type, long term) {
+    /** In the order of their values on the wire. */
+    private static final List<StepType> TYPES = List.of(StepType.values());
+
+    static Step read(ByteBuf input) {
+      return new Step(input.readInt(), TYPES.get(input.readUnsignedByte()), input.readLong());
+    }
+
+    void write(ByteBuf output) {
+      output.writeInt(groupId).writeByte(TYPES.indexOf(type)).writeLong(term);
+    }
+  }
 
   /** The steps for one start of a node. */
   private record Request(long startId, List<Step> steps) {
@@ -47,14 +69,12 @@ public final class DiskTrust {
         MessageType.of(MessageId.TRUST_DISK, Lane.CONTROL, Request::read, Request::write);
 
     private static Request read(ByteBuf input) {
-      return new Request(
-          input.readLong(),
-          Decoder.readRemaining(input, step -> new Step(step.readInt(), step.readBoolean())));
+      return new Request(input.readLong(), Decoder.readRemaining(input, Step::read));
     }
 
     private void write(ByteBuf output) {
       output.writeLong(startId);
-      steps.forEach(step -> output.writeInt(step.groupId).writeBoolean(step.acceptsLoss));
+      steps.forEach(step -> step.write(output));
     }
   }
 
@@ -73,17 +93,23 @@ public final class DiskTrust {
     }
     Map<Integer, Request> requests = new TreeMap<>();
     List<Integer> oldIds = new ArrayList<>();
-    for (int nodeId : nodeIds) {
+    for (Map.Entry<Integer, List<Step>> plan : planSteps(status, nodeIds).entrySet()) {
+      int nodeId = plan.getKey();
       NodeReport report = status.getReport(nodeId);
-      List<Step> steps = planSteps(status, nodeId);
+      List<Step> steps = plan.getValue();
       if (report == null ? nodeIds.size() == 1 : !report.isServing()) {
         throw CommandException.ofUnavailable("node " + nodeId + " is down or still starting");
       } else if (report == null || steps.isEmpty()) {
         continue;
       }
-      if (report.continuity().isOld()) {
+      if (steps.removeIf(
+          step ->
+              step.type == StepType.GRANT_PROOF
+                  && (report.continuity().isOld()
+                      || status.findNodesLackingEntries(step.groupId).contains(nodeId)))) {
         oldIds.add(nodeId);
-      } else {
+      }
+      if (!steps.isEmpty()) {
         requests.put(nodeId, new Request(report.continuity().startId(), steps));
       }
     }
@@ -113,26 +139,68 @@ public final class DiskTrust {
     throw CommandException.ofUnavailable("the replicas have not confirmed their proof yet");
   }
 
-  private static List<Step> planSteps(ClusterStatus status, int nodeId) {
-    List<Step> steps = new ArrayList<>();
+  /**
+   * Returns the steps by node id. The most recent log of a selected branch may be on another node.
+   */
+  private static Map<Integer, List<Step>> planSteps(
+      ClusterStatus status, Collection<Integer> nodeIds) {
+    Map<Integer, List<Step>> steps = new TreeMap<>();
+    nodeIds.forEach(nodeId -> steps.put(nodeId, new ArrayList<>()));
     for (Placement placement : status.getMetadata().placements()) {
       int groupId = placement.groupId();
-      ReplicaReport replica = status.getReplica(groupId, nodeId);
-      if (replica == null) {
-        continue;
+      List<Integer> branch =
+          status.getLeader(groupId) != ClusterView.NO_NODE
+              ? List.of()
+              : Electability.findForkBranches(status.getReplicas(groupId)).stream()
+                  .filter(ids -> ids.stream().anyMatch(nodeIds::contains))
+                  .findFirst()
+                  .orElse(List.of());
+      if (!branch.isEmpty()) {
+        checkBranchCanElect(status, groupId, branch.getFirst());
       }
-      boolean lacksEntries = status.findNodesLackingEntries(groupId).contains(nodeId);
-      // With proof it would refuse every vote, and stop reporting the loss that it must give up.
-      boolean mustReportLoss = lacksEntries && replica.voterState().hasLostEntries();
-      if (lacksEntries && hasEveryMemberReported(status, groupId)) {
-        steps.add(new Step(groupId, true));
-      } else if (!replica.hasProof()
-          && !mustReportLoss
-          && !status.findAwaitedNodes(groupId).isEmpty()) {
-        steps.add(new Step(groupId, false));
+      for (int nodeId : branch.isEmpty() ? nodeIds : branch.subList(0, 1)) {
+        StepType type =
+            branch.isEmpty() ? chooseStepType(status, groupId, nodeId) : StepType.SELECT_BRANCH;
+        if (type != null) {
+          long term = requireNonNull(status.getReplica(groupId, nodeId)).term();
+          steps.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(new Step(groupId, type, term));
+        }
       }
     }
     return steps;
+  }
+
+  /** The members in the log of a replica that was away for long may have been replaced since. */
+  private static void checkBranchCanElect(ClusterStatus status, int groupId, int nodeId) {
+    List<Integer> absentIds =
+        requireNonNull(status.getReplica(groupId, nodeId)).configuration().getElectorate().stream()
+            .filter(id -> status.getReplica(groupId, id) == null)
+            .toList();
+    if (!absentIds.isEmpty()) {
+      throw CommandException.ofInvalid(
+          "the side of node "
+              + nodeId
+              + " in group "
+              + groupId
+              + " needs the replicas on "
+              + ProblemList.formatIds("node", absentIds)
+              + "; start those nodes, or choose the other side");
+    }
+  }
+
+  private static @Nullable StepType chooseStepType(ClusterStatus status, int groupId, int nodeId) {
+    ReplicaReport replica = status.getReplica(groupId, nodeId);
+    if (replica == null) {
+      return null;
+    }
+    boolean lacksEntries = status.findNodesLackingEntries(groupId).contains(nodeId);
+    if (lacksEntries && hasEveryMemberReported(status, groupId)) {
+      return StepType.ACCEPT_LOSS;
+    }
+
+    return !replica.hasProof() && !status.findAwaitedNodes(groupId).isEmpty()
+        ? StepType.GRANT_PROOF
+        : null;
   }
 
   private static boolean hasEveryMemberReported(ClusterStatus status, int groupId) {
@@ -144,10 +212,10 @@ public final class DiskTrust {
     if (request.startId == startId) {
       LOGGER.warn("An operator vouches for this disk in {} groups", request.steps.size());
       for (Step step : request.steps) {
-        if (step.acceptsLoss) {
-          replicas.acceptLoss(step.groupId);
-        } else {
-          replicas.trustDisk(step.groupId);
+        switch (step.type) {
+          case GRANT_PROOF -> replicas.trustDisk(step.groupId);
+          case ACCEPT_LOSS -> replicas.acceptLoss(step.groupId);
+          case SELECT_BRANCH -> replicas.selectBranch(step.groupId, step.term);
         }
       }
     }

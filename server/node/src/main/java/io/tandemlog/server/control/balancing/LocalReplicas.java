@@ -131,6 +131,13 @@ public final class LocalReplicas {
         () -> {});
   }
 
+  public void selectBranch(int groupId, long term) {
+    visitManager(
+        MessageTargets.getLoopIndex(groupId, managers.length),
+        (manager, _) -> manager.selectBranch(groupId, term),
+        () -> {});
+  }
+
   public void collectReport(Consumer<NodeReport.LoopPart> consumer) {
     NodeReport.LoopPart total = NodeReport.LoopPart.createEmpty();
     visitManagers(

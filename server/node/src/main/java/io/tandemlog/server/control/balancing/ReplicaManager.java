@@ -163,6 +163,10 @@ public final class ReplicaManager {
     host.trustDisk(groupId);
   }
 
+  void selectBranch(int groupId, long term) {
+    host.selectBranch(groupId, term);
+  }
+
   /** Starts to hand over every leadership, and returns whether any can still be handed over. */
   boolean handOverLeaderships() {
     isStopping = true;

@@ -1,5 +1,6 @@
 package io.tandemlog.server.control.balancing;
 
+import io.tandemlog.raft.EntryDigest;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.server.control.routing.LoopView;
 import io.tandemlog.server.kernel.ClusterView;
@@ -8,6 +9,7 @@ import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Messenger;
+import io.tandemlog.server.replication.RaftCodec;
 import io.tandemlog.server.replication.ReplicaStatus;
 import io.tandemlog.server.replication.ReplicationHost;
 
@@ -21,8 +23,14 @@ import io.tandemlog.server.replication.ReplicationHost;
  * only if it has no later entry.
  */
 final class ReplicaRemover {
-  private static final MessageType<MessageType.Empty> REMOVAL_QUERY =
-      MessageType.ofEmpty(MessageId.REMOVAL_QUERY, Lane.CONTROL);
+  /** Carries the replica's last committed entry. */
+  private static final MessageType<EntryDigest> REMOVAL_QUERY =
+      MessageType.of(
+          MessageId.REMOVAL_QUERY,
+          Lane.CONTROL,
+          RaftCodec::readDigest,
+          (entry, output) -> RaftCodec.writeDigest(output, entry));
+
   private static final MessageType<EntryId> REMOVAL_CONFIRMATION =
       MessageType.of(
           MessageId.REMOVAL_CONFIRMATION,
@@ -40,7 +48,7 @@ final class ReplicaRemover {
     this.host = host;
     this.messenger = messenger;
     this.counters = counters;
-    messenger.register(REMOVAL_QUERY, (sourceId, groupId, _) -> onQuery(sourceId, groupId));
+    messenger.register(REMOVAL_QUERY, this::onQuery);
     messenger.register(REMOVAL_CONFIRMATION, this::onConfirmation);
   }
 
@@ -48,20 +56,27 @@ final class ReplicaRemover {
   void checkReplica(int groupId) {
     int leaderId = view.getLeader(groupId);
     if (!isHosted(groupId, view.getLocalNodeId()) && leaderId != ClusterView.NO_NODE) {
-      messenger.send(leaderId, groupId, REMOVAL_QUERY, MessageType.Empty.BODY);
+      messenger.send(leaderId, groupId, REMOVAL_QUERY, host.getCommittedEntry(groupId));
     }
   }
 
-  private void onQuery(int sourceId, int groupId) {
-    host.confirmLeadership(groupId, () -> confirmRemoval(sourceId, groupId));
+  private void onQuery(int sourceId, int groupId, EntryDigest committedEntry) {
+    host.readCommittedHash(
+        groupId,
+        committedEntry.index(),
+        storedHash ->
+            host.confirmLeadership(
+                groupId, () -> confirmRemoval(sourceId, groupId, committedEntry, storedHash)));
   }
 
-  private void confirmRemoval(int nodeId, int groupId) {
+  private void confirmRemoval(
+      int nodeId, int groupId, EntryDigest committedEntry, long storedHash) {
     ReplicaStatus status = host.getStatus(groupId);
     if (status != null
         && status.isConfigurationCommitted()
         && !status.configuration().isMember(nodeId)
-        && !isHosted(groupId, nodeId)) {
+        && !isHosted(groupId, nodeId)
+        && host.checkFormerMember(groupId, nodeId, committedEntry, storedHash)) {
       // An active leader's last committed entry has its own term.
       messenger.send(
           nodeId, groupId, REMOVAL_CONFIRMATION, new EntryId(status.term(), status.commitIndex()));

@@ -4,7 +4,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.raft.EntryLoss;
 import io.tandemlog.storage.NodeStorage;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -13,23 +15,31 @@ import java.util.TreeMap;
  *
  * @param nodeId the id that a cluster assigned to this disk, or 0
  * @param lastStart the stamp with which the node last started to serve
- * @param isOld see {@link DiskReport#isOld}
+ * @param loss the evidence for {@link DiskReport#isOld}
  * @param witnessedStamps the latest stamps of other nodes, by node id
  */
 public record DiskIdentity(
     long diskId,
     int nodeId,
     DiskStamp lastStart,
-    boolean isOld,
+    EntryLoss loss,
     Map<Integer, DiskStamp> witnessedStamps) {
   /** A stamp with its node id takes at most 35 bytes. */
   static final int MAX_STAMP_COUNT = NodeStorage.MAX_METADATA_BYTES / 36;
 
   private static final int FORMAT_VERSION = 2;
 
+  /** In the order of their stored values. */
+  private static final List<EntryLoss> LOSSES =
+      List.of(EntryLoss.NONE, EntryLoss.OLD_DISK, EntryLoss.LOST_WRITES);
+
   /** Creates the identity of a node that has never served. */
   public DiskIdentity(long diskId, int nodeId) {
-    this(diskId, nodeId, DiskStamp.UNKNOWN, false, Map.of());
+    this(diskId, nodeId, DiskStamp.UNKNOWN, EntryLoss.NONE, Map.of());
+  }
+
+  public boolean isOld() {
+    return loss != EntryLoss.NONE;
   }
 
   public static DiskIdentity decode(byte[] bytes) {
@@ -46,7 +56,7 @@ public record DiskIdentity(
             input.readLong(),
             input.readInt(),
             DiskStamp.read(input),
-            input.readBoolean(),
+            LOSSES.get(input.readUnsignedByte()),
             new TreeMap<>());
     while (input.isReadable()) {
       identity.witnessedStamps.put(Wire.readVarintAsInt(input), DiskStamp.read(input));
@@ -59,7 +69,7 @@ public record DiskIdentity(
     ByteBuf output = Unpooled.buffer();
     output.writeInt(FORMAT_VERSION).writeLong(diskId).writeInt(nodeId);
     lastStart.write(output);
-    output.writeBoolean(isOld);
+    output.writeByte(LOSSES.indexOf(loss));
     witnessedStamps.forEach(
         (witnessedId, stamp) -> {
           Wire.writeVarint(output, witnessedId);
@@ -75,7 +85,7 @@ public record DiskIdentity(
             input.readLong(),
             input.readInt(),
             new DiskStamp(input.readLong(), 0, 0, 0),
-            false,
+            EntryLoss.NONE,
             new TreeMap<>());
     while (input.isReadable()) {
       identity.witnessedStamps.put(

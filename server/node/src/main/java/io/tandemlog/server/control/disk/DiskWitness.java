@@ -1,5 +1,6 @@
 package io.tandemlog.server.control.disk;
 
+import io.tandemlog.raft.EntryLoss;
 import io.tandemlog.server.control.context.ControlContext;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.storage.NodeStorage;
@@ -15,8 +16,9 @@ import org.slf4j.LoggerFactory;
  * Remembers how far other nodes' disks have been durable, and checks this node's disk against what
  * others remember of it.
  *
- * <p>Proof does not depend on it. It finds a rollback that included the machine's memory, and keeps
- * an operator from vouching for a disk that is known to be old. See {@code journal/old-disks.md}.
+ * <p>Proof does not depend on it. It finds a rollback that included the machine's memory. A disk
+ * that is known to be old reports that in elections, and no operator can vouch for it. See {@code
+ * journal/old-disks.md}.
  */
 public final class DiskWitness {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskWitness.class);
@@ -34,8 +36,10 @@ public final class DiskWitness {
   private BitSet peerIds = new BitSet();
   private long earlierStartCount;
   private long lostStartCount;
-  private boolean isOld;
-  private boolean isStartDurable;
+
+  /** The start count on the disk, or 0 before {@link #countStart}. */
+  private long durableStartCount;
+
   private boolean isDirty;
   private boolean isSaving;
 
@@ -46,10 +50,12 @@ public final class DiskWitness {
     this.membership = membership;
     earlierStartCount = identity.lastStart().startCount();
     lostStartCount = identity.lastStart().lostStartCount();
-    isOld = identity.isOld();
+
     stamps = new TreeMap<>(identity.witnessedStamps());
     if (membership.continuity().isDiskOld()) {
       markDiskOld(earlierStartCount, "its continuity file shows a later position");
+    } else {
+      membership.continuity().setDiskLoss(identity.loss());
     }
   }
 
@@ -57,19 +63,22 @@ public final class DiskWitness {
   public void countStart(Runnable onDurable) {
     saveIdentity(
         () -> {
-          isStartDurable = true;
           membership.continuity().onStartStored(membership.recoveredPosition());
           context.runPeriodically(SAVE_INTERVAL_NANOS, this::saveIfDirty);
           onDurable.run();
         });
   }
 
+  /** A start count that a crash could undo would later make this disk look like another copy. */
   public DiskStamp getOwnStamp() {
-    return isStartDurable ? createStamp() : DiskStamp.UNKNOWN;
+    return durableStartCount == earlierStartCount + 1 ? createStamp() : DiskStamp.UNKNOWN;
   }
 
   public DiskReport createReport() {
-    return new DiskReport(membership.startId(), isOld, membership.hasContinuityMemory());
+    return new DiskReport(
+        membership.startId(),
+        membership.continuity().isDiskOld(),
+        membership.hasContinuityMemory());
   }
 
   public DiskStamp getStamp(int nodeId) {
@@ -147,13 +156,15 @@ public final class DiskWitness {
     context.counters().increment("cluster.old_disk_detected");
     earlierStartCount = Math.max(earlierStartCount, seenStartCount);
     lostStartCount = earlierStartCount;
-    isOld = true;
+    if (!membership.continuity().isDiskOld()) {
+      membership.continuity().setDiskLoss(EntryLoss.OLD_DISK);
+    }
     isDirty = true;
   }
 
   private void saveIfDirty() {
-    if (isOld && membership.continuity().hasAllProofs()) {
-      isOld = false;
+    if (membership.continuity().isDiskOld() && membership.continuity().hasAllProofs()) {
+      membership.continuity().setDiskLoss(EntryLoss.NONE);
       isDirty = true;
     }
     if (isDirty && !isSaving) {
@@ -171,11 +182,16 @@ public final class DiskWitness {
         .forEach(nodeId -> saved.put(nodeId, getStamp(nodeId)));
     DiskIdentity identity =
         new DiskIdentity(
-            membership.identity().diskId(), context.nodeId(), createStamp(), isOld, saved);
+            membership.identity().diskId(),
+            context.nodeId(),
+            createStamp(),
+            membership.continuity().getDiskLoss(),
+            saved);
     context.writeToDisk(
         () -> identity.writeTo(storage),
         _ -> {
           isSaving = false;
+          durableStartCount = identity.lastStart().startCount();
           onDurable.run();
         });
   }

@@ -4,10 +4,12 @@ import io.tandemlog.raft.Configuration;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.EntryLoss;
 import io.tandemlog.raft.VoterState;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Predicts a group's elections from the reports of its replicas, which are keyed by node id. */
@@ -19,8 +21,27 @@ public final class Electability {
    * survive and elect no one, because a replica lacks proof, or has discarded a longer log.
    */
   public static boolean canElectLeader(Map<Integer, ReplicaReport> replicas) {
-    return replicas.entrySet().stream()
-        .anyMatch(entry -> canWinElection(entry.getKey(), entry.getValue(), replicas));
+    return canElectLeader(replicas, ReplicaReport::voterState);
+  }
+
+  /**
+   * Returns the nodes on each side of a fork that keeps the group from electing a leader, or
+   * nothing. The two sides, and the nodes of each, are ordered from the most recent log down.
+   */
+  public static List<List<Integer>> findForkBranches(Map<Integer, ReplicaReport> replicas) {
+    if (!needsNewHistory(replicas)) {
+      return List.of();
+    }
+    List<Map.Entry<Integer, ReplicaReport>> ranked = new ArrayList<>(replicas.entrySet());
+    ranked.sort(
+        Map.Entry.comparingByValue(Comparator.comparing(ReplicaReport::getLastEntry).reversed()));
+    // Every replica answers the most recent log with a grant, so that one has compared them all.
+    List<Integer> forkedIds = ranked.getFirst().getValue().voterState().forkedMemberIds();
+    List<Integer> first = new ArrayList<>();
+    List<Integer> second = new ArrayList<>();
+    ranked.forEach(
+        entry -> (forkedIds.contains(entry.getKey()) ? second : first).add(entry.getKey()));
+    return second.isEmpty() ? List.of() : List.of(first, second);
   }
 
   /**
@@ -33,7 +54,7 @@ public final class Electability {
     Map<Integer, EntryId> proofs = new HashMap<>();
     replicas.forEach((nodeId, replica) -> proofs.put(nodeId, replica.voterState().proof()));
     if (!configuration.hasQuorum(replicas::containsKey)
-        || configuration.isElectedBy(proofs, Map.of())) {
+        || configuration.isElectedBy(proofs, Map.of(), List.of())) {
       return List.of();
     }
     return configuration.getElectorate().stream()
@@ -43,12 +64,18 @@ public final class Electability {
   }
 
   /**
-   * Returns the members that have lost entries to damage which no complete log has, or nothing if
-   * the group can elect a leader regardless.
+   * Returns the members that have lost entries, to damage or a rollback, which no complete log may
+   * have, or nothing if the group can elect a leader regardless.
    */
   static List<Integer> findNodesLackingEntries(Map<Integer, ReplicaReport> replicas) {
     if (canElectLeader(replicas)) {
       return List.of();
+    } else if (needsNewHistory(replicas)) {
+      return replicas.entrySet().stream()
+          .filter(entry -> entry.getValue().voterState().diskLoss() != EntryLoss.NONE)
+          .map(Map.Entry::getKey)
+          .sorted()
+          .toList();
     }
     EntryId bestEntry =
         replicas.values().stream()
@@ -77,13 +104,28 @@ public final class Electability {
         .orElse(Configuration.EMPTY);
   }
 
+  /** Returns whether only a fork or old disks prevent an election. */
+  private static boolean needsNewHistory(Map<Integer, ReplicaReport> replicas) {
+    return !canElectLeader(replicas)
+        && canElectLeader(replicas, replica -> replica.voterState().withNewHistory());
+  }
+
+  private static boolean canElectLeader(
+      Map<Integer, ReplicaReport> replicas, Function<ReplicaReport, VoterState> getState) {
+    return replicas.entrySet().stream()
+        .anyMatch(entry -> canWinElection(entry.getKey(), entry.getValue(), replicas, getState));
+  }
+
   private static boolean canWinElection(
-      int candidateId, ReplicaReport candidate, Map<Integer, ReplicaReport> replicas) {
+      int candidateId,
+      ReplicaReport candidate,
+      Map<Integer, ReplicaReport> replicas,
+      Function<ReplicaReport, VoterState> getState) {
     Map<Integer, EntryId> proofs = new HashMap<>();
     Map<Integer, EntryLoss> losses = new HashMap<>();
     replicas.forEach(
         (nodeId, replica) -> {
-          VoterState voter = replica.voterState();
+          VoterState voter = getState.apply(replica);
           if (voter.canVoteFor(candidate.getLastEntry())) {
             proofs.put(nodeId, voter.proof());
             losses.put(nodeId, voter.getLossBeyond(candidate.getLastEntry()));
@@ -91,6 +133,8 @@ public final class Electability {
         });
     return candidate.configuration().isMember(candidateId)
         && candidate.voterState().isLogComplete()
-        && candidate.configuration().isElectedBy(proofs, losses);
+        && candidate
+            .configuration()
+            .isElectedBy(proofs, losses, getState.apply(candidate).forkedMemberIds());
   }
 }

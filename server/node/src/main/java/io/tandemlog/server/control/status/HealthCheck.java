@@ -72,7 +72,20 @@ final class HealthCheck {
     ReplicaReport leader = status.getReplica(groupId, status.getLeader(groupId));
     long answerCount = placement.target().intStream().filter(this::hasAnswered).count();
     List<Integer> awaitedIds = leader == null ? status.findAwaitedNodes(groupId) : List.of();
-    if (!awaitedIds.isEmpty()) {
+    List<List<Integer>> branches =
+        leader == null ? Electability.findForkBranches(status.getReplicas(groupId)) : List.of();
+    if (!branches.isEmpty()) {
+      List<String> sides =
+          branches.stream()
+              .map(ids -> ProblemList.formatIds("node", ids.stream().sorted().toList()))
+              .sorted()
+              .toList();
+      return Problem.ofUnavailable(
+          "no leader because the log has forked between "
+              + String.join(" and ", sides)
+              + ", and each side may hold acknowledged records",
+          "copy their data directories, and choose a side as \"tandem node trust-disk --help\" describes");
+    } else if (!awaitedIds.isEmpty()) {
       String nodes = ProblemList.formatIds("node", awaitedIds);
       return Problem.ofUnavailable(
           "no leader until "

@@ -81,7 +81,10 @@ public record ReplicaReport(
             RaftCodec.readEntryId(input),
             RaftCodec.readEntryId(input),
             input.readBoolean(),
-            RaftCodec.readEntryId(input)),
+            RaftCodec.readEntryId(input),
+            RaftCodec.readLoss(input),
+            Wire.readVarint(input),
+            NodeIds.read(input)),
         Wire.readVarint(input));
   }
 
@@ -98,6 +101,9 @@ public record ReplicaReport(
     RaftCodec.writeEntryId(output, voterState.lastEntry());
     RaftCodec.writeEntryId(output, voterState.lastKnownEntry());
     RaftCodec.writeEntryId(output.writeBoolean(voterState.hasLostEntries()), voterState.proof());
+    Wire.writeVarint(
+        output.writeByte(RaftCodec.encodeLoss(voterState.diskLoss())), voterState.term());
+    NodeIds.write(output, voterState.forkedMemberIds());
     Wire.writeVarint(output, clockMicros);
   }
 }

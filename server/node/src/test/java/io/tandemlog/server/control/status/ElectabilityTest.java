@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.raft.Configuration;
 import io.tandemlog.raft.EntryId;
+import io.tandemlog.raft.EntryLoss;
 import io.tandemlog.raft.VoterState;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
@@ -53,10 +54,10 @@ class ElectabilityTest {
   void twoEmptyVotersOfFourPreventAnElection() {
     Configuration configuration = Configuration.ofVoters(1, 2, 3, 4);
     ReplicaReport intact =
-        createReport(configuration, new VoterState(LAST_ENTRY, LAST_ENTRY, false, PROOF_FLOOR));
+        createReport(configuration, createVoter(LAST_ENTRY, LAST_ENTRY, false, PROOF_FLOOR));
     ReplicaReport empty =
         createReport(
-            Configuration.EMPTY, new VoterState(EntryId.NONE, EntryId.NONE, false, EntryId.NONE));
+            Configuration.EMPTY, createVoter(EntryId.NONE, EntryId.NONE, false, EntryId.NONE));
 
     assertThat(Electability.canElectLeader(Map.of(1, intact, 2, intact, 3, empty, 4, empty)))
         .isFalse();
@@ -70,8 +71,7 @@ class ElectabilityTest {
     ReplicaReport rebooted = createReport(LAST_ENTRY, EntryId.NONE);
     ReplicaReport damaged =
         createReport(
-            Configuration.EMPTY,
-            new VoterState(EntryId.NONE, new EntryId(3, 90), true, EntryId.NONE));
+            Configuration.EMPTY, createVoter(EntryId.NONE, new EntryId(3, 90), true, EntryId.NONE));
 
     assertThat(Electability.findNodesLackingEntries(Map.of(1, intact, 2, rebooted, 3, damaged)))
         .containsExactly(3);
@@ -80,11 +80,17 @@ class ElectabilityTest {
   }
 
   private static ReplicaReport createReport(EntryId lastKnownEntry, EntryId proof) {
-    return createReport(CONFIGURATION, new VoterState(LAST_ENTRY, lastKnownEntry, false, proof));
+    return createReport(CONFIGURATION, createVoter(LAST_ENTRY, lastKnownEntry, false, proof));
   }
 
   private static ReplicaReport createReport(Configuration configuration, VoterState voter) {
     return new ReplicaReport(
         0, false, false, true, false, 3, configuration, 0, IntList.of(), 0, 0, voter, 0);
+  }
+
+  private static VoterState createVoter(
+      EntryId lastEntry, EntryId lastKnownEntry, boolean hasLostEntries, EntryId proof) {
+    return new VoterState(
+        lastEntry, lastKnownEntry, hasLostEntries, proof, EntryLoss.NONE, 3, List.of());
   }
 }

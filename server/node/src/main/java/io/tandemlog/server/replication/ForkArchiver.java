@@ -1,0 +1,98 @@
+package io.tandemlog.server.replication;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tandemlog.raft.EntryId;
+import io.tandemlog.server.kernel.Priority;
+import java.io.UncheckedIOException;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Saves the entries that a replica's group has given up to a file, and then empties the replica.
+ * The file has the newest entry first, each as a varint length and an {@link EntryRecord}.
+ */
+final class ForkArchiver {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ForkArchiver.class);
+
+  private final HostServices host;
+  private final GroupMember member;
+  private final GroupState state;
+  private final EntryId lastEntry;
+  private final long lowestIndex;
+  private final String fileName;
+  private long nextIndex;
+  private long writtenBytes;
+
+  ForkArchiver(HostServices host, GroupMember member, long sharedIndex) {
+    this.host = host;
+    this.member = member;
+    state = member.group.state;
+    lastEntry = state.raftLog.getLastEntry();
+    lowestIndex = sharedIndex + 1;
+    nextIndex = lastEntry.index();
+    fileName = "group-" + state.groupId + "-term-" + lastEntry.term() + "-index-" + nextIndex;
+  }
+
+  void start() {
+    host.loop.deferWork(this::saveNextBatch);
+  }
+
+  private void saveNextBatch() {
+    if (member.isClosed()) {
+      return;
+    } else if (nextIndex < lowestIndex
+        || nextIndex <= state.raftLog.getBaseIndex()
+        || nextIndex > state.raftLog.getLastIndex()
+        || !hasDiskSpace()) {
+      resetReplica();
+      return;
+    }
+    EntryId nextEntry = new EntryId(state.raftLog.getTerm(nextIndex), nextIndex);
+    Supplier<EntryLocations> locations =
+        member.group.repairResponder.locateEntries(new RepairRequest(nextEntry, lowestIndex));
+    long position = writtenBytes;
+    host.bulkScheduler.submit(
+        Priority.CATCH_UP, () -> copyEntries(locations.get(), position), this::onBatchSaved);
+  }
+
+  /** Returns the entries that it has saved. Blocks. */
+  private ByteBuf copyEntries(EntryLocations locations, long position) {
+    ByteBuf entries = EntryReader.readEntries(host.log, state.groupId, locations);
+    try {
+      host.node.getForkArchive().writeForkFile(fileName, position, ByteBufUtil.getBytes(entries));
+      return entries;
+    } catch (UncheckedIOException e) {
+      LOGGER.warn("Group {} cannot save more entries: {}", state.groupId, e.getMessage());
+      return Unpooled.EMPTY_BUFFER;
+    }
+  }
+
+  private void onBatchSaved(ByteBuf entries) {
+    writtenBytes += entries.readableBytes();
+    nextIndex -= EntryReader.countEntries(entries);
+    if (entries.isReadable()) {
+      saveNextBatch();
+    } else if (!member.isClosed()) {
+      resetReplica();
+    }
+  }
+
+  /** The files of all groups together take about half of the free space at most. */
+  private boolean hasDiskSpace() {
+    long groupCount = (long) host.groups.size() * host.node.getLoopCount();
+    return !host.log.isNearlyFull() && writtenBytes * groupCount <= host.log.getFreeBytes();
+  }
+
+  private void resetReplica() {
+    LOGGER.warn(
+        "Group {} has continued without committed entries of this replica, so acknowledged records may be lost. The replica is discarded; its last {} entries are saved as tandem.forked/{}",
+        state.groupId,
+        lastEntry.index() - nextIndex,
+        fileName);
+    host.counters.increment("replication.forked_replica_rebuilt");
+    member.group.reset();
+  }
+}

@@ -1,0 +1,9 @@
+package io.tandemlog.storage;
+
+/** Files for an operator, with entries that a group has given up. The node never reads them. */
+public interface ForkArchive {
+  /**
+   * Writes {@code bytes} durably at {@code position} of a file, which it creates if needed. Blocks.
+   */
+  void writeForkFile(String fileName, long position, byte[] bytes);
+}

@@ -1,0 +1,219 @@
+package io.tandemlog.simulator.cluster;
+
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tandemlog.client.FollowHandler;
+import io.tandemlog.client.FollowOptions;
+import io.tandemlog.client.Position;
+import io.tandemlog.client.StreamRecord;
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.TandemException;
+import io.tandemlog.client.Transaction;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.Names;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Machines that are reverted or copied with their continuity files, and replicas that return with
+ * entries that the others lack.
+ */
+class LogForkTest {
+  private static final Duration REBUILD_DELAY = Duration.ofSeconds(60);
+
+  private final ControlFixture fixture =
+      ControlFixture.startCluster(
+          1, ClusterSettings.createDefault(3, 4).withPlacement(0, REBUILD_DELAY));
+  private final SimulatedCluster cluster = fixture.cluster;
+  private final SimulatedNode reverted = cluster.getNode(0);
+  private final SimulatedNode intact = cluster.getNode(1);
+  private final SimulatedNode lagging = cluster.getNode(2);
+
+  @Test
+  void replicaThatReturnsAfterTrustDiskIsRebuilt() {
+    List<ErrorCode> followErrors = new ArrayList<>();
+    cluster
+        .addClient()
+        .client()
+        .follow(
+            "stream-0",
+            FollowOptions.from(Position.earliest()),
+            new FollowHandler() {
+              @Override
+              public void onRecord(StreamRecord record) {}
+
+              @Override
+              public void onError(String stream, TandemException error) {
+                followErrors.add(error.getCode());
+              }
+            });
+    commitAndRevert();
+    reverted.powerOff();
+    reverted.start();
+    lagging.start();
+    fixture.runFor(5 * SECOND);
+    trustDisk(reverted);
+    fixture.forgetLastCommit();
+    fixture.runFor(5 * SECOND);
+    assertThat(followErrors).containsExactly(ErrorCode.HISTORY_CHANGED);
+    intact.start();
+    fixture.waitUntilHealthy();
+    lagging.kill();
+    fixture.commitRecords();
+    reverted.kill();
+    lagging.start();
+
+    fixture.assertAllRecordsRemain();
+    assertThat(fixture.getCount("replication.forked_replica_rebuilt")).isGreaterThanOrEqualTo(4);
+    assertIntactNodeHasSavedItsEntries();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void forkWaitsForTheOperatorWhoChoosesASide(boolean keepsIntactSide) {
+    commitAndRevert();
+    reverted.start();
+    lagging.start();
+    fixture.forgetLastCommit();
+    fixture.commitRecords();
+    fixture.commitRecords();
+    intact.start();
+    assertPartitionsWait();
+    cluster.getNodes().forEach(SimulatedNode::powerOff);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    assertPartitionsWait();
+
+    trustDisk(keepsIntactSide ? intact : lagging);
+    if (keepsIntactSide) {
+      fixture.forgetLastCommit();
+    }
+    fixture.waitUntilHealthy();
+    fixture.commitRecords();
+    fixture.assertAllRecordsRemain();
+    cluster.waitUntilQuiescent();
+  }
+
+  /** No later entry shows that the last ones were committed. */
+  @Test
+  void holderThatWasKilledRightAfterTheCommitReportsTheFork() {
+    lagging.kill();
+    fixture.runFor(2 * SECOND);
+    SimulatedNode.Snapshot snapshot = reverted.takeSnapshot();
+    String stream =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "s" + index)
+            .filter(
+                name ->
+                    intact.equals(
+                        cluster.findLeader(Names.getPartition(name.getBytes(ISO_8859_1), 4))))
+            .findFirst()
+            .orElseThrow();
+    cluster.waitFor(
+        cluster.addClient().client().commit(Transaction.builder().append(stream, "text").build()));
+    intact.kill();
+    reverted.revertToSnapshot(snapshot);
+    reverted.start();
+    lagging.start();
+    fixture.runFor(SECOND);
+    intact.start();
+    fixture.runFor(10 * SECOND);
+
+    assertThat(fixture.getStatus().path("summary").asString()).contains("forked");
+  }
+
+  @Test
+  void forkOfAReplicaThatReturnsAsALearnerWaitsToo() {
+    commitAndRevert();
+    continueBeyondRebuildDelay();
+    intact.start();
+    fixture.runFor(10 * SECOND);
+
+    assertThat(fixture.getStatus().path("summary").asString())
+        .contains("forked between node 2 and nodes 1, 3");
+    assertThat(fixture.getCount("replication.forked_replica_rebuilt")).isZero();
+    trustDisk(intact);
+    fixture.waitUntilHealthy();
+    fixture.assertAllRecordsRemain();
+  }
+
+  @Test
+  void forkedReplicaThatHasBeenReplacedIsSavedBeforeItsRemoval() {
+    commitAndRevert();
+    cluster.addNode().start();
+    fixture.forgetLastCommit();
+    continueBeyondRebuildDelay();
+    intact.start();
+    fixture.runFor(10 * SECOND);
+    // Only the partitions that the balancer moves back to that node wait.
+    assertThat(fixture.findLeaderlessPartitions()).hasSizeLessThan(4);
+    trustDisk(lagging);
+    fixture.waitUntilHealthy();
+
+    assertIntactNodeHasSavedItsEntries();
+    fixture.assertAllRecordsRemain();
+  }
+
+  @Test
+  void copyAtANewAddressDoesNotCountBesideItsOriginal() {
+    fixture.runFor(5 * SECOND);
+    SimulatedNode copy = cluster.addNode();
+    cluster.partition(List.of(lagging, copy));
+    copy.revertToSnapshot(reverted.takeSnapshot());
+    copy.start();
+    fixture.commitRecords();
+    TandemClient client =
+        cluster
+            .addClient(builder -> builder.servers(lagging.getAddress()).pinGateway(true))
+            .client();
+    var commit = client.commit(Transaction.builder().append("other", "text").build());
+    fixture.runFor(15 * SECOND);
+
+    assertThat(commit).isNotCompleted();
+    cluster.retireNode(copy);
+    cluster.getNetwork().heal();
+    fixture.assertAllRecordsRemain();
+  }
+
+  /** Leaves all nodes down, and the last commit only on {@link #intact}. */
+  private void commitAndRevert() {
+    fixture.commitRecords();
+    lagging.kill();
+    fixture.runFor(2 * SECOND);
+    SimulatedNode.Snapshot snapshot = reverted.takeSnapshot();
+    fixture.commitRecords();
+    fixture.runFor(3 * SECOND);
+    intact.kill();
+    reverted.revertToSnapshot(snapshot);
+  }
+
+  private void assertIntactNodeHasSavedItsEntries() {
+    assertThat(intact.getDisk().getStorage().getForkFiles().values())
+        .filteredOn(file -> new String(file, ISO_8859_1).contains("stream-"))
+        .hasSize(4);
+  }
+
+  private void continueBeyondRebuildDelay() {
+    reverted.start();
+    lagging.start();
+    fixture.runFor(2 * REBUILD_DELAY.toNanos());
+  }
+
+  private void trustDisk(SimulatedNode node) {
+    fixture.runCommand(
+        node, "trust-disk", "{\"node\":" + node.readNodeId() + ",\"accept_data_loss\":true}");
+  }
+
+  private void assertPartitionsWait() {
+    fixture.runFor(10 * SECOND);
+    assertThat(fixture.findLeaderlessPartitions()).hasSize(4);
+    assertThat(fixture.getStatus().path("summary").asString())
+        .contains("forked between node 2 and nodes 1, 3", "trust-disk");
+  }
+}
