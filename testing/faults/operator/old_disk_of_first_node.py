@@ -1,0 +1,77 @@
+"""One rolled-back disk of three must lose no record, also if it predates the other two nodes.
+
+A cluster starts with one node, is backed up, and grows to three. That node then starts on the
+backup, before its peers. --peers-running leaves the peers running, and writes from the node's start
+on. --control takes the backup after the growth.
+"""
+
+import sys
+import time
+
+from rig import IS_CONTROL, Servers, log_step, run_scenario, wait_until
+
+NODES = [0, 1, 2]
+BACKUP_NODE = 10
+STOPPED_PEERS = [] if "--peers-running" in sys.argv else [1, 2]
+STREAMS = [f"agent-{index}" for index in range(20)]
+
+
+def grow_cluster(servers):
+    def has_grown():
+        status = servers.get_status(0)
+        counts = {len(partition["replicas"]) for partition in status.get("partitions", [])}
+        return status.get("healthy") and counts == {3}
+
+    servers.start_nodes([1, 2])
+    assert wait_until(has_grown, 60), "the cluster did not grow to three replicas"
+
+
+def check_rollback():
+    servers = Servers()
+    servers.form_cluster([0])
+    if IS_CONTROL:
+        grow_cluster(servers)
+    earlier = servers.commit_exchanges(0, "before-backup", 20, STREAMS)
+    servers.stop_nodes([0])
+    servers.copy_data(0, BACKUP_NODE)
+    servers.start_nodes([0])
+    assert servers.wait_healthy(0)
+    if not IS_CONTROL:
+        grow_cluster(servers)
+    earlier |= servers.commit_exchanges(0, "after-backup", 100, STREAMS)
+
+    servers.stop_nodes([0, *STOPPED_PEERS])
+    servers.copy_data(BACKUP_NODE, 0)
+    servers.start_nodes([0])
+    later, deadline = {}, time.monotonic() + 8
+    while len(later) < 200 and time.monotonic() < deadline:
+        later |= servers.commit_exchanges(0, f"after-rollback-{len(later)}", 20, STREAMS, 2)
+        time.sleep(0.01)
+    log_step(f"the rolled-back node acknowledged {len(later)} records")
+    log_step("it knows that its disk is old:", "has lost synced data" in servers.read_log(0))
+    servers.start_nodes(STOPPED_PEERS)
+    time.sleep(10)
+    lost_counts = []
+    for node in NODES:
+        records = servers.read_records(node, STREAMS)
+        summary = servers.get_status(node).get("summary")
+        log_step(f"node {node}: exit code {servers.processes[node].poll()}, {summary}")
+        if records is not None:
+            counts = [len(part.items() - records.items()) for part in (earlier, later)]
+            lost_counts = max(lost_counts, counts)
+    if exited_nodes := [node for node in NODES if not servers.is_running(node)]:
+        servers.start_nodes(exited_nodes)
+        time.sleep(8)
+        log_step("running after a restart:", list(filter(servers.is_running, NODES)))
+    if not lost_counts:
+        return True, f"no node can read the streams, and nodes {exited_nodes} exited"
+    return (
+        any(lost_counts) or exited_nodes,
+        f"lost {lost_counts[0]} of {len(earlier)} records from before the rollback and "
+        f"{lost_counts[1]} of {len(later)} from after it; "
+        f"{len(earlier.keys() & later.keys())} offsets were acknowledged twice; "
+        f"nodes {exited_nodes} exited",
+    )
+
+
+run_scenario(check_rollback)
