@@ -45,6 +45,9 @@ public interface NodeStorage extends ForkArchive, AutoCloseable {
    */
   void repairStore(Salvager salvager);
 
+  /** After a {@link ReadOutageException}, makes the next attempt treat failed reads as damage. */
+  void acceptReadErrors();
+
   /** Returns the latest sample of disk usage. Does not block. */
   DiskUsage getDiskUsage();
 

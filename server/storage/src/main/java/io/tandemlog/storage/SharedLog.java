@@ -69,7 +69,10 @@ public interface SharedLog {
    *     was synced
    * @param syncedPosition a position that the caller knows to have been synced. An invalid batch
    *     that starts below it is damaged, not torn.
-   * @throws CorruptionException if either position is outside the log's segments
+   * @throws CorruptionException if either position is outside the log's segments, or if the
+   *     manifest is from before the last recovery
+   * @throws ReadOutageException if failed reads may hide intact records. The log is unchanged, and
+   *     the call can be repeated with a new visitor.
    */
   void recover(long fromPosition, long syncedPosition, RecordVisitor visitor);
 

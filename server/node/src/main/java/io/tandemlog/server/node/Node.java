@@ -35,6 +35,7 @@ import io.tandemlog.storage.ContinuityMemory;
 import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.DiskUsage;
 import io.tandemlog.storage.NodeStorage;
+import io.tandemlog.storage.ReadOutageException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -246,14 +247,33 @@ public final class Node {
               .bindToAddress(storage, settings.advertisedAddress(), newDiskId);
       return () -> onRecovered(disk, _ -> {});
     } catch (CorruptionException e) {
-      return () -> {
-        UnusableDisk unusableDisk =
-            new UnusableDisk(createServices(newDiskId), String.valueOf(e.getMessage()));
-        commands = unusableDisk;
-        acceptor.setMemberListener(unusableDisk::addAddress);
-        unusableDisk.start();
-      };
+      return () -> reportUnusableDisk(newDiskId, e).start();
+    } catch (ReadOutageException e) {
+      return () -> retryRecovery(newDiskId, e);
     }
+  }
+
+  private void retryRecovery(long newDiskId, ReadOutageException cause) {
+    UnusableDisk disk =
+        commands instanceof UnusableDisk reported ? reported : reportUnusableDisk(newDiskId, cause);
+    disk.awaitNextAttempt(
+        acceptsReadErrors ->
+            runStartStep(
+                () -> {
+                  if (acceptsReadErrors) {
+                    storage.acceptReadErrors();
+                  }
+                  return recoverDisk(newDiskId);
+                },
+                Runnable::run));
+  }
+
+  private UnusableDisk reportUnusableDisk(long newDiskId, RuntimeException cause) {
+    UnusableDisk disk =
+        new UnusableDisk(createServices(newDiskId), String.valueOf(cause.getMessage()));
+    commands = disk;
+    acceptor.setMemberListener(disk::addAddress);
+    return disk;
   }
 
   private NodeServices createServices(long diskId) {

@@ -2,6 +2,7 @@ package io.tandemlog.server.replication;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.SharedLog;
 import java.util.ArrayList;
@@ -134,10 +135,11 @@ final class LostReplicas {
 
   private static void pollRestoration(HostServices host, ReplicaGroup group, Runnable unpin) {
     int groupId = group.state.groupId;
-    if (group.state.isRemoved
-        || group.getGeneration() > 0
-        || host.continuity.getClaim(groupId).hasProof()) {
-      group.state.hasLostTables = false;
+    boolean isReplaced = group.state.isRemoved || group.getGeneration() > 0;
+    boolean hasProof = !group.state.isRemoved && host.continuity.getClaim(groupId).hasProof();
+    group.state.hasLostTables = !isReplaced && !hasProof;
+    // A replica that has lost its checkpoint counts as removed, although it may have been needed.
+    if (hasProof || (isReplaced && host.cluster.getLeader(groupId) != ClusterView.NO_NODE)) {
       HostServices.runMaintenance(
           host.loop,
           () -> host.store.write(batch -> ReplicationTables.deleteLossMark(batch, groupId)),

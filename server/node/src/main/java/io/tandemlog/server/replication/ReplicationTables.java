@@ -96,9 +96,14 @@ final class ReplicationTables {
         StoreKeys.getTableStart(groupId + 1, 0));
   }
 
-  /** Deletes the group's entry locations and the tables of its state machine. */
+  /**
+   * Deletes the group's entry locations and the tables of its state machine. Its loss mark stays.
+   */
   static void deleteGroupTables(KeyValueStore.Batch batch, int groupId) {
-    batch.deleteRange(StoreKeys.getTableStart(groupId, 0), StoreKeys.getTableStart(groupId + 1, 0));
+    batch.deleteRange(
+        StoreKeys.getTableStart(groupId, 0), StoreKeys.getTableStart(groupId, LOSS_TABLE));
+    batch.deleteRange(
+        StoreKeys.getTableStart(groupId, LOSS_TABLE + 1), StoreKeys.getTableStart(groupId + 1, 0));
   }
 
   static void putLocations(KeyValueStore.Batch batch, int groupId, EntryLocations locations) {

@@ -4,6 +4,7 @@ import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.DiskUsage;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.NodeStorage;
+import io.tandemlog.storage.ReadOutageException;
 import io.tandemlog.storage.SharedLog;
 import io.tandemlog.storage.StorageSettings;
 import io.tandemlog.storage.file.RedundantFile;
@@ -54,6 +55,11 @@ public final class DataDirectory implements NodeStorage {
 
   private volatile long storeBytes;
   private boolean isClosed;
+
+  /** Set until a repair of the store has ended. A read outage postpones it to the next opening. */
+  private @Nullable Salvager pendingSalvager;
+
+  private boolean acceptsStoreReadErrors;
 
   private record Contents(RedundantFile metadata, RocksStore store, LogDriver driver) {}
 
@@ -141,8 +147,12 @@ public final class DataDirectory implements NodeStorage {
   public synchronized void repairStore(Salvager salvager) {
     checkOpen();
     closeContents();
+    pendingSalvager = salvager;
+    acceptsStoreReadErrors = false;
     try {
-      createStoreRepair().repairStore(salvager);
+      runPendingRepair();
+    } catch (ReadOutageException e) {
+      LOGGER.warn("The repair of the store is postponed: {}", e.getMessage());
     } catch (IOException e) {
       throw new UncheckedIOException("cannot repair the store in " + path + ": " + e, e);
     }
@@ -175,6 +185,15 @@ public final class DataDirectory implements NodeStorage {
   }
 
   @Override
+  public synchronized void acceptReadErrors() {
+    acceptsStoreReadErrors = true;
+    Contents current = contents;
+    if (current != null) {
+      current.driver().getLog().acceptReadErrors();
+    }
+  }
+
+  @Override
   public long getSyncDelayNanos(long nowNanos) {
     Contents current = contents;
     return current == null ? 0 : current.driver().getLog().getSyncDelayNanos(nowNanos);
@@ -188,6 +207,13 @@ public final class DataDirectory implements NodeStorage {
       closeContents();
     } catch (IOException e) {
       throw new UncheckedIOException("cannot unlock data directory " + path + ": " + e, e);
+    }
+  }
+
+  private void runPendingRepair() throws IOException {
+    if (pendingSalvager != null) {
+      createStoreRepair().repairStore(pendingSalvager, acceptsStoreReadErrors);
+      pendingSalvager = null;
     }
   }
 
@@ -241,6 +267,7 @@ public final class DataDirectory implements NodeStorage {
       FileTrees.syncPath(path);
       createStoreRepair().finishReplacement();
       ReserveFiles.releaseForStart(new LocalDirectory(root.resolve(LOG), false), settings);
+      runPendingRepair();
       int version = FormatFile.readVersion(root);
       if (version == 0) {
         throw new CorruptionException("both format files in " + root + " are missing or damaged");

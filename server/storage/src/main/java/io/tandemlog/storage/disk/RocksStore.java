@@ -72,6 +72,7 @@ final class RocksStore implements KeyValueStore, AutoCloseable {
   /** Held for reading by every operation: using a closed native handle would crash the JVM. */
   private final StampedLock closeLock = new StampedLock();
 
+  private final Object backupLock = new Object();
   private final StoreParity parity;
   private final ScheduledThreadPoolExecutor parityWriter =
       new ScheduledThreadPoolExecutor(
@@ -153,7 +154,10 @@ final class RocksStore implements KeyValueStore, AutoCloseable {
 
   @Override
   public void backUpRange(byte[] startKey, byte[] endKey) {
-    RangeBackup.ofStore(path).saveEntries(this, startKey, endKey);
+    // Concurrent calls would share the temporary file, and could write the older scan last.
+    synchronized (backupLock) {
+      RangeBackup.ofStore(path).saveEntries(this, startKey, endKey);
+    }
   }
 
   @Override

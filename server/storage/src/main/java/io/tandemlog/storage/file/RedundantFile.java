@@ -12,7 +12,7 @@ import java.util.zip.CRC32C;
  * <p>A copy is: checksum (4 bytes), length (4), sequence number (8), value.
  */
 public final class RedundantFile {
-  private static final int HEADER_BYTES = 16;
+  public static final int HEADER_BYTES = 16;
 
   private final BlockDirectory directory;
   private final String name;

@@ -1,6 +1,7 @@
 package io.tandemlog.storage.log;
 
 import io.netty.buffer.Unpooled;
+import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.SharedLog;
 import java.nio.ByteBuffer;
 import java.util.function.LongBinaryOperator;
@@ -188,6 +189,11 @@ final class LogScanner {
     long position = batchEnd - FrameFormat.TRAILER_BYTES;
     FrameFormat.Trailer trailer =
         format.decodeTrailer(batchEnd, load(position, FrameFormat.TRAILER_BYTES), 0);
+    if (trailer != null && trailer.generation() > manifest.generation()) {
+      throw new CorruptionException(
+          "the log's manifest is an old copy: it has generation %d, but the segments have %d"
+              .formatted(manifest.generation(), trailer.generation()));
+    }
     if (trailer == null || !manifest.isCurrent(position, trailer.generation())) {
       return null;
     }

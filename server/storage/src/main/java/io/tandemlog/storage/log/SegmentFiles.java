@@ -1,5 +1,6 @@
 package io.tandemlog.storage.log;
 
+import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.StorageSettings;
 import io.tandemlog.storage.file.BlockDirectory;
 import io.tandemlog.storage.file.BlockFile;
@@ -9,9 +10,13 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +29,7 @@ import org.slf4j.LoggerFactory;
 final class SegmentFiles {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentFiles.class);
   private static final String SUFFIX = ".segment";
+  private static final Pattern FILE_NAME = Pattern.compile("0[0-9a-f]{15}" + Pattern.quote(SUFFIX));
   private static final int MAX_POOLED_SEGMENTS = 16;
 
   private final BlockDirectory directory;
@@ -50,17 +56,18 @@ final class SegmentFiles {
     this.settings = settings;
     // A killed process may have left a rename unsynced.
     directory.sync();
-    this.manifestFile = RedundantFile.open(directory, Manifest.FILE_NAME, Manifest.ENCODED_BYTES);
+    this.manifestFile =
+        RedundantFile.open(directory, Manifest.FILE_NAME, getMaxManifestBytes(directory));
     this.manifest = Manifest.decode(manifestFile.getValue());
-    checkFiles();
     this.reserveFiles = new ReserveFiles(directory, settings);
   }
 
   static void createManifest(BlockDirectory directory, int segmentBytes, long salt) {
     // The first block stays unused, so that 0 is never a record's position.
     long start = directory.getBlockBytes();
-    Manifest manifest = new Manifest(salt, segmentBytes, start, 0, 0, start);
-    RedundantFile.create(directory, Manifest.FILE_NAME, Manifest.ENCODED_BYTES, manifest.encode());
+    Manifest manifest = new Manifest(salt, segmentBytes, start, 0, 0, start, List.of());
+    RedundantFile.create(
+        directory, Manifest.FILE_NAME, getMaxManifestBytes(directory), manifest.encode());
   }
 
   Manifest getManifest() {
@@ -108,8 +115,39 @@ final class SegmentFiles {
     runChange(manifestFile::repairCopies);
   }
 
+  /**
+   * Lists the segments below {@code endSegment} too, in memory only: {@link #startGeneration}
+   * stores the change.
+   */
+  synchronized void adoptSegments(long endSegment) {
+    manifest = manifest.withEndSegment(endSegment);
+  }
+
+  /** Returns the segments, listed or not, whose files exist and have the full size. */
+  synchronized NavigableSet<Long> findCompleteSegments() {
+    NavigableSet<Long> segments = new TreeSet<>();
+    directory
+        .listFiles()
+        .forEach(
+            (name, size) -> {
+              if (FILE_NAME.matcher(name).matches() && size == manifest.segmentBytes()) {
+                segments.add(
+                    HexFormat.fromHexDigitsToLong(name, 0, name.length() - SUFFIX.length()));
+              }
+            });
+    return segments;
+  }
+
+  /** Ends a recovery. No segment is deleted or pooled before that has confirmed the manifest. */
   synchronized void startGeneration(long position) {
-    updateManifest(current -> current.withNextGeneration(position));
+    updateManifest(current -> current.withNextGeneration(position, getMaxManifestBytes(directory)));
+    checkFiles();
+  }
+
+  /** Replaces the missing file of a listed segment. Any records that it had count as damaged. */
+  synchronized void recreateSegment(long segment) {
+    LOGGER.warn("Log segment {} is missing, and is created again", getFileName(segment));
+    runChange(() -> createSegmentFile(getFileName(segment)));
   }
 
   /** Moves the start to the batch boundary {@code position}, and pools the segments below it. */
@@ -183,16 +221,26 @@ final class SegmentFiles {
   }
 
   private void createSegmentFile(String name) {
-    String pooledName = pool.poll();
-    if (pooledName != null) {
-      directory.renameFile(pooledName, name);
-    } else {
+    if (!recycleFile(name)) {
       reserveFiles.releaseIfFull();
       try (BlockFile file = directory.createFile(name, manifest.segmentBytes())) {
         file.sync();
       }
     }
     directory.sync();
+  }
+
+  /** Gives a pooled file the name {@code name}, and returns false if there is none. */
+  private boolean recycleFile(String name) {
+    while (!pool.isEmpty()) {
+      try {
+        directory.renameFile(pool.remove(), name);
+        return true;
+      } catch (CorruptionException e) {
+        LOGGER.warn("A released segment cannot be reused: {}", e.getMessage());
+      }
+    }
+    return false;
   }
 
   /**
@@ -254,7 +302,11 @@ final class SegmentFiles {
         });
   }
 
-  private static String getFileName(long segment) {
+  private static int getMaxManifestBytes(BlockDirectory directory) {
+    return directory.getBlockBytes() - RedundantFile.HEADER_BYTES;
+  }
+
+  static String getFileName(long segment) {
     return HexFormat.of().toHexDigits(segment) + SUFFIX;
   }
 }

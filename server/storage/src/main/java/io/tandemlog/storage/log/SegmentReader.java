@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +37,7 @@ final class SegmentReader implements AutoCloseable {
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
 
   private boolean isClosed;
+  private volatile LongConsumer readErrorListener = _ -> {};
 
   /** The cache holds one reference, and each running read another. */
   private static final class SharedFile {
@@ -62,6 +64,11 @@ final class SegmentReader implements AutoCloseable {
 
   ByteBuffer allocateBuffer(int bytes) {
     return directory.allocateBuffer(bytes);
+  }
+
+  /** Sets what receives the position of each unreadable block. It may throw to end the read. */
+  void setReadErrorListener(LongConsumer listener) {
+    readErrorListener = listener;
   }
 
   /** Passes any range to {@code sink} in pieces. */
@@ -111,6 +118,7 @@ final class SegmentReader implements AutoCloseable {
       try {
         readFromSegment(position + index, buffer.slice(index, blockBytes));
       } catch (CorruptionException _) {
+        readErrorListener.accept(position + index);
         buffer.put(index, new byte[blockBytes]);
         unreadableEnd = position + index + blockBytes;
       }
@@ -159,10 +167,16 @@ final class SegmentReader implements AutoCloseable {
     }
   }
 
+  /** Makes later reads open their files again, because one may have been replaced. */
+  synchronized void closeCachedFiles() {
+    openFiles.values().forEach(SharedFile::releaseReference);
+    openFiles.clear();
+  }
+
   @Override
   public synchronized void close() {
     isClosed = true;
-    closeReleasedFiles();
+    closeCachedFiles();
   }
 
   private SharedFile acquireFile(long segment) {

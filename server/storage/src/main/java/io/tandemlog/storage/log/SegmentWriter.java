@@ -11,10 +11,12 @@ import java.util.concurrent.ConcurrentSkipListMap;
  */
 final class SegmentWriter implements AutoCloseable {
   private final SegmentFiles files;
+  private final SegmentReader reader;
   private final int segmentBytes;
   private final ConcurrentSkipListMap<Long, BlockFile> openFiles = new ConcurrentSkipListMap<>();
 
-  SegmentWriter(SegmentFiles files) {
+  SegmentWriter(SegmentFiles files, SegmentReader reader) {
+    this.reader = reader;
     this.files = files;
     this.segmentBytes = files.getManifest().segmentBytes();
   }
@@ -62,7 +64,13 @@ final class SegmentWriter implements AutoCloseable {
   private BlockFile getFile(long segment) {
     BlockFile file = openFiles.get(segment);
     if (file == null) {
-      file = files.openSegment(segment);
+      try {
+        file = files.openSegment(segment);
+      } catch (CorruptionException _) {
+        files.recreateSegment(segment);
+        reader.closeCachedFiles();
+        file = files.openSegment(segment);
+      }
       openFiles.put(segment, file);
     }
     return file;

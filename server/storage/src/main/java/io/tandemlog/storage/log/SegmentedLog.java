@@ -9,6 +9,8 @@ import io.tandemlog.storage.Verifier;
 import io.tandemlog.storage.file.BlockDirectory;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -54,6 +56,7 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
   /** Whether the last batch written has records, which no mark can cover yet. */
   private volatile boolean hasUnmarkedRecords;
 
+  private volatile boolean acceptsReadErrors;
   private long watchedPosition;
   private long watchedSinceNanos;
 
@@ -82,7 +85,7 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
             files.getManifest().segmentBytes(),
             settings.ringBytes() / 8);
     this.verifiedFrames = new VerifiedFrames(settings.ringBytes() / 64);
-    this.writer = new SegmentWriter(files);
+    this.writer = new SegmentWriter(files, reader);
     files.refreshFreeSpace();
   }
 
@@ -91,12 +94,56 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
     SegmentFiles.createManifest(directory, settings.segmentBytes(), salt);
   }
 
+  /** See {@link NodeStorage#acceptReadErrors}. */
+  public void acceptReadErrors() {
+    acceptsReadErrors = true;
+  }
+
   @Override
   public void recover(long fromPosition, long knownSyncedPosition, RecordVisitor visitor) {
-    Manifest manifest = files.getManifest();
     if (ring != null) {
       throw new IllegalStateException("the log has already been recovered");
     }
+    reader.closeCachedFiles();
+    NavigableSet<Long> completeSegments = files.findCompleteSegments();
+    RecoveryReadErrors readErrors =
+        new RecoveryReadErrors(
+            acceptsReadErrors ? Set.of() : completeSegments,
+            files.getManifest().segmentBytes(),
+            format.blockBytes());
+    reader.setReadErrorListener(readErrors::addUnreadableBlock);
+    try {
+      adoptWrittenSegments(completeSegments);
+      reader.closeCachedFiles(); // The file of an unlisted segment is replaced later.
+      replaySegments(fromPosition, knownSyncedPosition, visitor, readErrors);
+    } finally {
+      reader.setReadErrorListener(_ -> {});
+    }
+  }
+
+  /**
+   * A crash leaves no batch in an unlisted segment. If one has a batch, the manifest is an older
+   * copy, and the segment is a part of the log.
+   */
+  private void adoptWrittenSegments(NavigableSet<Long> completeSegments) {
+    Manifest manifest = files.getManifest();
+    for (long segment : completeSegments.tailSet(manifest.endSegment(), true).descendingSet()) {
+      long start = segment * manifest.segmentBytes();
+      if (reader.findBatchBoundary(start + format.blockBytes(), start + manifest.segmentBytes())
+          > 0) {
+        // The next segment was allocated ahead of the writer.
+        files.adoptSegments(segment + (completeSegments.contains(segment + 1) ? 2 : 1));
+        return;
+      }
+    }
+  }
+
+  private void replaySegments(
+      long fromPosition,
+      long knownSyncedPosition,
+      RecordVisitor visitor,
+      RecoveryReadErrors readErrors) {
+    Manifest manifest = files.getManifest();
     if (fromPosition != 0 && fromPosition < manifest.startPosition()) {
       throw new CorruptionException(
           "fromPosition " + fromPosition + " is below the log's start " + manifest.startPosition());
@@ -112,6 +159,7 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
     ByteBuffer window = ringMemory.slice(0, Math.min(ringMemory.capacity(), RECOVERY_WINDOW_BYTES));
     LogScanner scanner = new LogScanner(reader, format, manifest, window);
     long end = scanner.scan(Math.max(fromPosition, manifest.startPosition()), minEnd, visitor);
+    readErrors.checkRepeatable(reader);
     if (scanner.getHighestMark() < end) {
       writer.syncRecoveredRange(scanner.getHighestMark(), end);
     }

@@ -2,13 +2,17 @@ package io.tandemlog.storage.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.fail;
 
 import io.tandemlog.storage.KeyValueReader;
+import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.NodeStorage;
 import io.tandemlog.storage.StorageSettings;
 import io.tandemlog.storage.StoreDamageException;
 import io.tandemlog.storage.Verifier;
+import io.tandemlog.storage.memory.MemoryStorage;
+import io.tandemlog.storage.memory.MemoryStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -16,7 +20,11 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -142,11 +150,65 @@ class StoreRepairTest {
     assertThat(countIntactValues(storage.getStore())).isEqualTo(2);
   }
 
-  @Test
-  void startFinishesAnInterruptedReplacement() throws IOException {
-    FileTrees.renameDurably(path.resolve("tandem/store"), "store.new");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void startFinishesAnInterruptedReplacement(boolean hasDamagedStore) throws IOException {
+    FileTrees.renameDurably(path.resolve("tandem/store"), "store.repaired");
+    if (hasDamagedStore) {
+      Files.createDirectory(path.resolve("tandem/store"));
+    }
     openStorage();
     assertThat(countIntactValues(storage.getStore())).isEqualTo(KEY_COUNT);
+  }
+
+  @Test
+  void incompleteCopyDoesNotReplaceAMissingStore() throws IOException {
+    zeroTableRange(1_000_000, 200_000);
+    openStorage();
+    NodeStorage.Salvager interrupted =
+        (_, target) -> {
+          target.flush();
+          throw new IllegalStateException("injected crash");
+        };
+    assertThatThrownBy(() -> storage.repairStore(interrupted)).hasMessage("injected crash");
+    storage.close();
+    FileTrees.deleteTree(path.resolve("tandem/store"));
+
+    openStorage();
+    assertThatThrownBy(storage::getStore).isInstanceOf(StoreDamageException.class);
+  }
+
+  @Test
+  void storeWhoseReadsRecoverDuringTheCopyIsKept() throws IOException {
+    Path table = findFile(".sst");
+    byte[] original = Files.readAllBytes(table);
+    zeroTableRange(1_000_000, 200_000);
+    openStorage();
+
+    storage.repairStore((_, _) -> assertDoesNotThrow(() -> Files.write(table, original)));
+
+    assertThat(countIntactValues(storage.getStore())).isEqualTo(KEY_COUNT);
+  }
+
+  @Test
+  void concurrentBackupsLeaveAnIntactFile() throws IOException {
+    openStorage();
+    KeyValueStore store = storage.getStore();
+    try (ExecutorService executor = Executors.newFixedThreadPool(8)) {
+      for (int round = 0; round < 20; round++) {
+        IntStream.range(0, 8)
+            .mapToObj(index -> createKey(500 + index))
+            .map(
+                endKey ->
+                    CompletableFuture.runAsync(
+                        () -> store.backUpRange(createKey(0), endKey), executor))
+            .toList()
+            .forEach(CompletableFuture::join);
+        MemoryStore restored = new MemoryStorage(StorageSettings.forSimulation(), 1).getStore();
+        restored.write(RangeBackup.ofStore(path.resolve("tandem/store"))::restoreEntries);
+        assertThat(countIntactValues(restored)).isBetween(500, 507);
+      }
+    }
   }
 
   private void openStorage() throws IOException {

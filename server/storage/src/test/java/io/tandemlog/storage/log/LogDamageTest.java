@@ -7,8 +7,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.storage.CorruptionException;
+import io.tandemlog.storage.ReadOutageException;
 import io.tandemlog.storage.SharedLog;
 import io.tandemlog.storage.TestRecords;
+import io.tandemlog.storage.file.BlockFile;
 import io.tandemlog.storage.memory.MemoryDirectory;
 import java.nio.ByteBuffer;
 import java.util.Map;
@@ -219,6 +221,135 @@ class LogDamageTest {
     }
     assertThat(fixture.restart())
         .isEqualTo(fixture.records.getAll().tailMap(fixture.log.getStartPosition()));
+  }
+
+  @Test
+  void discardedTailStaysInvalidAfterARecoveryHasSkippedOverIt() {
+    long tornPosition = fixture.records.append(fixture.log, 2000);
+    fixture.appendWritten(100);
+    LogFixture.damageLog(fixture.directory, tornPosition + 50, 1);
+    assertThat(fixture.restart()).isEmpty();
+    long position = fixture.appendSynced(100);
+    fixture.log.prepareSegment();
+    fixture.directory.deleteFile("0000000000000001.segment");
+
+    for (int startCount = 0; startCount < 20; startCount++) {
+      assertThat(new Recovery(fixture.directory, 0).records).containsOnlyKeys(position);
+    }
+  }
+
+  @Test
+  void lostWriteDoesNotReviveADiscardedBatch() {
+    long tornPosition = fixture.appendWritten(100);
+    fixture.appendWritten(100);
+    LogFixture.damageLog(fixture.directory, tornPosition + 50, 1);
+    assertThat(fixture.restart()).isEmpty();
+    fixture.appendSynced(100);
+    long position = fixture.appendSynced(100);
+    fixture.restart();
+    fixture.directory.revertBlock(FIRST_SEGMENT, position);
+
+    assertThat(new Recovery(fixture.directory, 0).records).containsOnlyKeys(tornPosition);
+  }
+
+  @Test
+  void oldManifestOfTheSameGenerationOpensTheNewerSegments() {
+    fixture.appendSynced(100);
+    ByteBuffer manifest = readManifest();
+    for (int count = 0; count < 10; count++) {
+      fixture.appendSynced(10_000);
+    }
+    writeManifest(manifest);
+
+    assertThat(fixture.restart()).isEqualTo(fixture.records.getAll());
+    fixture.appendSynced(10_000);
+    assertThat(fixture.restart()).isEqualTo(fixture.records.getAll());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 10})
+  void manifestOfAnEarlierGenerationIsRefusedWithoutAChange(int recordCount) {
+    fixture.appendSynced(100);
+    ByteBuffer oldManifest = readManifest();
+    fixture.restart();
+    for (int count = 0; count < recordCount; count++) {
+      fixture.appendSynced(10_000);
+    }
+    ByteBuffer currentManifest = readManifest();
+    writeManifest(oldManifest);
+
+    assertThatThrownBy(() -> new Recovery(fixture.directory, 0))
+        .isInstanceOf(CorruptionException.class)
+        .hasMessageContaining("manifest is an old copy");
+    assertThat(readManifest()).isEqualTo(oldManifest);
+    writeManifest(currentManifest);
+    assertThat(fixture.restart()).isEqualTo(fixture.records.getAll());
+  }
+
+  @Test
+  void readErrorThatDoesNotRepeatEndsTheRecoveryWithoutAChange() {
+    fixture.directory.makeUnreadable(FIRST_SEGMENT, fixture.appendSynced(100));
+    SegmentedLog log = LogFixture.openLog(fixture.directory);
+    SharedLog.RecordVisitor visitor =
+        new SharedLog.RecordVisitor() {
+          @Override
+          public void visitRecord(long position, ByteBuf record) {}
+
+          @Override
+          public void visitDamage(long start, long end) {
+            fixture.directory.clearReadErrors();
+          }
+        };
+
+    assertThatThrownBy(() -> log.recover(0, visitor)).isInstanceOf(ReadOutageException.class);
+    assertThat(TestRecords.recover(log, 0)).isEqualTo(fixture.records.getAll());
+  }
+
+  @Test
+  void segmentThatDisappearsBeforeItsReleaseIsNotRecycled() {
+    fixture.appendSynced(10_000);
+    fixture.appendSynced(10_000);
+    fixture.directory.deleteFile(FIRST_SEGMENT);
+    for (int count = 0; count < 10; count++) {
+      fixture.appendSynced(10_000);
+    }
+    fixture.log.releaseBefore(fixture.log.getSyncedPosition());
+    for (int count = 0; count < 10; count++) {
+      fixture.appendSynced(10_000);
+    }
+
+    assertThat(fixture.restart())
+        .isEqualTo(fixture.records.getAll().tailMap(fixture.log.getStartPosition()));
+  }
+
+  @Test
+  void segmentThatDisappearsAheadOfTheWriterIsCreatedAgain() {
+    fixture.appendSynced(10_000);
+    fixture.log.prepareSegment();
+    fixture.restart(); // The reader now has a descriptor of the empty segment.
+    fixture.directory.deleteFile("0000000000000001.segment");
+    long position = fixture.appendSynced(10_000);
+    fixture.appendSynced(10_000);
+    fixture.appendSynced(10_000);
+
+    assertThat(TestRecords.readRecord(fixture.log, position, 10_000))
+        .isEqualTo(fixture.records.getAll().get(position));
+    assertThat(fixture.restart()).isEqualTo(fixture.records.getAll());
+  }
+
+  private ByteBuffer readManifest() {
+    ByteBuffer content = ByteBuffer.allocate(2 * fixture.directory.getBlockBytes());
+    try (BlockFile file = fixture.directory.openFile(Manifest.FILE_NAME)) {
+      file.read(0, content);
+    }
+    return content.flip();
+  }
+
+  private void writeManifest(ByteBuffer content) {
+    try (BlockFile file = fixture.directory.openFile(Manifest.FILE_NAME)) {
+      file.write(0, content.duplicate());
+      file.sync();
+    }
   }
 
   @Test

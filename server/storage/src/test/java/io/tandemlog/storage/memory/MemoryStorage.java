@@ -250,6 +250,13 @@ public final class MemoryStorage implements NodeStorage {
   }
 
   @Override
+  public void acceptReadErrors() {
+    if (log != null) {
+      log.acceptReadErrors();
+    }
+  }
+
+  @Override
   public long getSyncDelayNanos(long nowNanos) {
     return log == null ? 0 : log.getSyncDelayNanos(nowNanos);
   }

@@ -48,6 +48,31 @@ class ReplayDamageTest {
   }
 
   @Test
+  void readOutageDuringTheStartOfEveryNodeLosesNothing() {
+    appendRecords(10);
+    killAllNodes();
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.powerOff();
+      makeLogUnreadable(node);
+      node.start();
+    }
+    scenario.runFor(60 * SECOND);
+    cluster.getNodes().forEach(node -> node.getDisk().getStorage().clearLogReadErrors());
+
+    assertRepairedAfterStart();
+  }
+
+  @Test
+  void nodeWithAnUnreadableLogStartsOnceTheOthersHaveAMajority() {
+    appendRecords(10);
+    killAllNodes();
+    makeLogUnreadable(second);
+
+    assertRepairedAfterStart();
+    assertThat(second.getDiskGeneration()).isZero();
+  }
+
+  @Test
   void longestUndamagedLogDoesNotWinOverEntriesBehindDamage() {
     appendRecords(5);
     third.kill();
@@ -365,6 +390,13 @@ class ReplayDamageTest {
         leader,
         listRecords(leader, record -> record.containsText("uncommitted")).getFirst(),
         isUnreadable);
+  }
+
+  private void makeLogUnreadable(SimulatedNode node) {
+    long endPosition = listRecords(node, _ -> true).getLast().end();
+    for (long position = findText(node, 1).start(); position < endPosition; position += 100) {
+      node.getDisk().getStorage().damageLog(position, true);
+    }
   }
 
   private static void damageEntriesFrom(SimulatedNode node, long firstIndex) {

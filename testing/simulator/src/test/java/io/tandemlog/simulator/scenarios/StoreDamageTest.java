@@ -215,6 +215,51 @@ class StoreDamageTest {
     assertThat(scenario.readTexts(streams[0])).isEqualTo(texts);
   }
 
+  @Test
+  void lostTablesAreRememberedAcrossRestartsWithARetentionRule() {
+    cluster.waitFor(client.admin("retention", "{\"prefix\":\"other\",\"max_age_s\":3600}"));
+    releaseLogs();
+    appendRecords(2);
+    nodes.get(2).kill();
+    scenario.commit(client, appendToAll("acknowledged", streams[0]));
+    for (SimulatedNode node : nodes.subList(0, 2)) {
+      node.kill();
+      damageTable(node, 0, PartitionKeys.STATE_TABLE);
+    }
+    nodes.forEach(SimulatedNode::start);
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      appendRecords(0);
+      nodes.subList(0, 2).forEach(SimulatedNode::kill);
+      nodes.forEach(SimulatedNode::start);
+    }
+
+    scenario.assertWaitForDamagedEntriesAndAcceptLoss(client);
+    assertThat(scenario.readTexts(streams[0])).isEqualTo(texts);
+  }
+
+  @Test
+  void lastCopiesStayInTheLogIfTheCheckpointIsLostToo() {
+    releaseLogs();
+    long recordPosition = nodes.getFirst().getDisk().getStorage().getLog().getEndPosition();
+    appendRecords(10);
+    // After a clean stop, the replay meets no record of the group.
+    nodes.forEach(SimulatedNode::stop);
+    for (SimulatedNode node : nodes) {
+      cluster.waitUntil("the stop", () -> !node.isRunning());
+      node.damageStore(createCheckpointKey(0), createCheckpointKey(1), false);
+    }
+    nodes.forEach(SimulatedNode::start);
+    awaitRepairedStores();
+    writeGarbage();
+
+    assertThat(cluster.findLeader(0)).isNull();
+    assertThat(getLogStart(nodes.getFirst())).isLessThanOrEqualTo(recordPosition);
+  }
+
+  private static byte[] createCheckpointKey(int groupId) {
+    return StoreKeys.allocateKey(StoreKeys.NODE_GROUP, 0, Integer.BYTES).putInt(groupId).array();
+  }
+
   private void assertRepaired() {
     awaitRepairedStores();
     cluster.waitUntilReplicated();

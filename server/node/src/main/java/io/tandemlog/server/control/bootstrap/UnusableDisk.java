@@ -10,6 +10,7 @@ import io.tandemlog.server.kernel.AdminService;
 import io.tandemlog.server.kernel.NodeLoop;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +28,7 @@ public final class UnusableDisk implements CommandHandler {
   private final NodeLoop loop;
   private final String problem;
   private final ArrayDeque<String> memberAddresses = new ArrayDeque<>();
+  private boolean hasReportedOutage;
 
   public UnusableDisk(NodeServices services, String cause) {
     this.services = services;
@@ -35,11 +37,26 @@ public final class UnusableDisk implements CommandHandler {
     services.joinAddresses().forEach(this::addAddress);
   }
 
+  /** Waits until the data can be set aside. */
   public void start() {
     LOGGER.error(
         "{}. Restore the file and restart the node, or wait: it moves its data aside and is rebuilt once every partition has a majority without it",
         problem);
-    askNextMember();
+    awaitQuarantine();
+  }
+
+  /**
+   * Ends one round of the wait after a read outage. {@code restart} gets true if a member reports
+   * that the unreadable data is not needed, and otherwise false after a delay.
+   */
+  public void awaitNextAttempt(Consumer<Boolean> restart) {
+    if (!hasReportedOutage) {
+      hasReportedOutage = true;
+      LOGGER.error(
+          "{}. The node starts once the reads succeed, or once every partition has a majority without it. If the errors are permanent, replace the file by a copy with zeros for its unreadable blocks",
+          problem);
+    }
+    askNextMember(() -> restart.accept(true), () -> restart.accept(false));
   }
 
   @Override
@@ -57,10 +74,18 @@ public final class UnusableDisk implements CommandHandler {
     }
   }
 
-  private void askNextMember() {
+  private void awaitQuarantine() {
+    askNextMember(
+        () -> {
+          throw new DiskNotNeededException(problem);
+        },
+        this::awaitQuarantine);
+  }
+
+  private void askNextMember(Runnable onNotNeeded, Runnable retry) {
     String address = memberAddresses.poll();
     if (address == null) {
-      scheduleRetry();
+      loop.schedule(RETRY_NANOS, retry);
       return;
     }
     memberAddresses.add(address);
@@ -71,18 +96,11 @@ public final class UnusableDisk implements CommandHandler {
         new JsonObject().put("node", services.self().address()),
         answer -> {
           if (answer.getBoolean("safe")) {
-            loop.execute(
-                () -> {
-                  throw new DiskNotNeededException(problem);
-                });
+            loop.execute(onNotNeeded);
           } else {
-            scheduleRetry();
+            loop.schedule(RETRY_NANOS, retry);
           }
         },
-        _ -> scheduleRetry());
-  }
-
-  private void scheduleRetry() {
-    loop.schedule(RETRY_NANOS, this::askNextMember);
+        _ -> loop.schedule(RETRY_NANOS, retry));
   }
 }
