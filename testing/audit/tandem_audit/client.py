@@ -127,8 +127,12 @@ class Client(Connection):
             submission.timestamp = body.read_i64()
             self._seen_timestamp = max(self._seen_timestamp, submission.timestamp)
             offsets = [body.read_var() for _ in range(body.read_var())]
-            for stream, offset in zip(dict.fromkeys(submission.streams), offsets, strict=False):
-                submission.offsets += range(offset, offset + submission.streams.count(stream))
+            if submission.status == KEY_MISMATCH and len(offsets) == len(submission.streams):
+                # One offset per append. Keys of data formats up to 4 have one per stream.
+                submission.offsets += offsets
+            else:
+                for stream, offset in zip(dict.fromkeys(submission.streams), offsets, strict=False):
+                    submission.offsets += range(offset, offset + submission.streams.count(stream))
         elif error and (status == ABORTED or is_only_transmission):
             submission.status = FAILED
             submission.error, submission.actual_value = error.name, error.actual_value
