@@ -25,5 +25,9 @@ for over an hour, or while its client's wall clock jumps that far ahead, ends as
 
 ## Limits and wrong guesses
 
+The first version still stored two copies with `--case pause`: the HTTP request waited in the paused node's socket, and looked new when the
+node read it. `PauseDetector` now refuses keyed requests, retryably, for 2 s after a pause of over 5 s
+(`ConnectionReuseTest.keyedCommitThatWaitedThroughASuspendIsRefused`). HTTP carries no age, so a delay elsewhere, as in a paused proxy, stays invisible.
+
 Clients of earlier releases send no age, so they are protected only from a frame that is delayed in transit. An HTTP call begins
 when the node reads it.

@@ -10,6 +10,7 @@ in one series, and each checks `position`, so none can move it past a reply that
 
 import asyncio
 import contextlib
+import secrets
 import sys
 from collections.abc import Callable
 
@@ -43,27 +44,47 @@ async def commit_until_known(client: Client, transaction: Transaction) -> None:
                 raise
 
 
+async def try_commit(client: Client, create_transaction: Callable[[], Transaction]) -> bool:
+    """Returns False if a condition fails. Builds the transaction again if it expires."""
+    while True:
+        try:
+            await commit_until_known(client, create_transaction())
+            return True
+        except TandemError as error:
+            if error.code == ErrorCode.CONDITION_FAILED:
+                return False
+            if error.code != ErrorCode.EXPIRED:
+                raise
+
+
+async def raise_epoch(client: Client, inbox: str, epoch: int, position: int | None) -> bool:
+    """Returns whether this call has raised the epoch from `epoch - 1` to `epoch`."""
+    claim_id = secrets.randbits(63)
+
+    def create_claim() -> Transaction:
+        claim = Transaction().expect_cursor(inbox, "epoch", epoch - 1)
+        if position is not None:
+            claim.set_cursor(inbox, "position", position)
+        return claim.set_cursor(inbox, "epoch", epoch).set_cursor(inbox, "claim", claim_id)
+
+    def create_check() -> Transaction:
+        check = Transaction().expect_cursor(inbox, "epoch", epoch)
+        return check.expect_cursor(inbox, "claim", claim_id)
+
+    # The repeat of an expired claim also fails if that claim has committed.
+    return await try_commit(client, create_claim) or await try_commit(client, create_check)
+
+
 async def claim_inbox(
     client: Client, inbox: str, owned_epoch: int = 0, position: int | None = None
 ) -> int | None:
     """Raises the epoch, and returns it. Returns None if a successor has replaced `owned_epoch`."""
     epoch = owned_epoch
-    while True:
-        claim = Transaction().expect_cursor(inbox, "epoch", epoch)
-        if position is not None and owned_epoch:
-            claim.set_cursor(inbox, "position", position)
-        try:
-            await commit_until_known(client, claim.set_cursor(inbox, "epoch", epoch + 1))
-            return epoch + 1
-        except TandemError as error:
-            if error.code == ErrorCode.EXPIRED:
-                # The outcome is unknown, so only a new claim can tell who the owner is.
-                owned_epoch = 0
-            elif error.code != ErrorCode.CONDITION_FAILED:
-                raise
-            elif owned_epoch:
-                return None
+    while not await raise_epoch(client, inbox, epoch + 1, position):
+        if owned_epoch:
+            return None
         epoch = (await client.stat(inbox)).cursors.get("epoch", 0)
+    return epoch + 1
 
 
 def append_answer(reply: Transaction, record: Record, respond: Callable[[str], str]) -> None:

@@ -177,3 +177,19 @@ async def test_example_host_outlasts_bad_inputs_and_a_deleted_inbox(nodes, clien
     assert [reply.text for reply in replies] == ["\ufffd", "", "LAST"]
     assert agent_host.ERROR_HEADER in replies[1].headers
     assert "agent bad/deleted has stopped" in capsys.readouterr().err
+
+
+@pytest.mark.parametrize("has_committed", [False, True])
+async def test_example_keeps_an_inbox_only_if_its_expired_renewal_committed(
+    client, monkeypatch, has_committed
+):
+    inbox = f"renewal/{has_committed}"
+    epoch = await agent_host.claim_inbox(client, inbox)
+
+    async def expire_commit(self, renewal):
+        monkeypatch.undo()
+        await (client.commit(renewal) if has_committed else agent_host.claim_inbox(client, inbox))
+        raise tandemlog.TandemError(ErrorCode.EXPIRED, "expired", is_outcome_known=False)
+
+    monkeypatch.setattr(tandemlog.Client, "commit", expire_commit)
+    assert await agent_host.claim_inbox(client, inbox, epoch) == (2 if has_committed else None)

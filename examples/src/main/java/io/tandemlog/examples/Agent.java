@@ -41,6 +41,9 @@ public final class Agent {
   /** The header of an empty reply that says why the input has no answer. */
   public static final String ERROR_HEADER = "error";
 
+  /** Identifies the claim that set the epoch, for a host whose claim has an unknown outcome. */
+  private static final String CLAIM_CURSOR = "claim";
+
   private static final System.Logger LOGGER = System.getLogger(Agent.class.getName());
   private static final long UNCHANGED_POSITION = -1;
   private static final int MAX_PENDING_REPLIES = 1024;
@@ -219,20 +222,41 @@ public final class Agent {
 
   /** Raises the epoch cursor from {@code epoch - 1} to {@code epoch}, and follows the inbox. */
   private CompletableFuture<Void> startEpoch(long epoch, long position) {
+    return raiseEpoch(epoch, position).thenRun(new InputHandler(epoch)::followInbox);
+  }
+
+  private CompletableFuture<Void> raiseEpoch(long epoch, long position) {
     Transaction.Builder claim =
         Transaction.builder()
+            .setCursor(inbox, CLAIM_CURSOR, client.getClientId() + epoch)
             .expectCursor(inbox, EPOCH_CURSOR, epoch - 1)
             .setCursor(inbox, EPOCH_CURSOR, epoch);
     if (position != UNCHANGED_POSITION) {
       claim.setCursor(inbox, POSITION_CURSOR, position);
     }
-    // If the claim expires, its outcome is unknown, so only a new claim can tell who the owner is.
     return commitUntilKnown(claim.build())
-        .thenRun(new InputHandler(epoch)::followInbox)
+        .thenRun(() -> {})
         .exceptionallyCompose(
             error ->
                 hasCode(error, ErrorCode.EXPIRED)
-                    ? claimInbox(epoch)
+                    ? raiseEpoch(epoch, position)
+                        .exceptionallyCompose(failure -> checkOwnClaim(epoch))
+                    : CompletableFuture.failedFuture(error));
+  }
+
+  /** The repeat of an expired claim also fails if that claim has committed. */
+  private CompletableFuture<Void> checkOwnClaim(long epoch) {
+    Transaction check =
+        Transaction.builder()
+            .expectCursor(inbox, EPOCH_CURSOR, epoch)
+            .expectCursor(inbox, CLAIM_CURSOR, client.getClientId() + epoch)
+            .build();
+    return commitUntilKnown(check)
+        .thenRun(() -> {})
+        .exceptionallyCompose(
+            error ->
+                hasCode(error, ErrorCode.EXPIRED)
+                    ? checkOwnClaim(epoch)
                     : CompletableFuture.failedFuture(error));
   }
 

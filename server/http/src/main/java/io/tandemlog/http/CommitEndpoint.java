@@ -39,6 +39,7 @@ final class CommitEndpoint {
   private final ByteBuf body;
   private final CommitCharge charge;
   private final @Nullable String keyRequirement;
+  private final boolean mayPrecedePause;
 
   /** The response to one transaction. */
   private record Outcome(HttpResponseStatus status, Consumer<JsonGenerator> fieldWriter) {
@@ -77,6 +78,7 @@ final class CommitEndpoint {
     client = call.getClient();
     body = call.getBody();
     keyRequirement = call.findKeyRequirement();
+    mayPrecedePause = call.services.pauses().mayPrecedePause(call.startNanos);
     charge = new CommitCharge(call.services.commitBytes(), client);
   }
 
@@ -181,6 +183,16 @@ final class CommitEndpoint {
                 "every transaction needs an idempotency key "
                     + keyRequirement
                     + "; send the header Idempotency-Key, or the field idempotency_key"));
+      }
+      if (hasKey && mayPrecedePause) {
+        var error =
+            new HttpError(
+                ErrorCode.UNAVAILABLE,
+                "the node was paused, so this request may be older than its idempotency key's window");
+        return CompletableFuture.completedFuture(
+            new Outcome(
+                error.getStatus(),
+                json -> error.writeFields(json, FailureOutcome.UNKNOWN_WITH_KEY)));
       }
       CompletableFuture<CommitResult> commit = client.commit(transaction, timeout);
       charge.holdWhilePending(transaction, commit);

@@ -50,6 +50,7 @@ final class HttpCall {
   final Channel channel;
   final HttpServices services;
   final HttpRequest request;
+  final long startNanos = System.nanoTime();
   private final HttpConnection connection;
   private final HttpHeaders responseHeaders = new DefaultHttpHeaders();
   private final String path;

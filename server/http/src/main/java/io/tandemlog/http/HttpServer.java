@@ -35,7 +35,7 @@ public final class HttpServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpServer.class);
   private static final long CLOSE_TIMEOUT_MILLIS = 1000;
 
-  private final HttpServices services;
+  final HttpServices services;
   private final EventLoopGroup threads;
   private final Map<EventExecutor, ClientPool> pools = new ConcurrentHashMap<>();
   private int port;
@@ -72,6 +72,16 @@ public final class HttpServer implements AutoCloseable {
               + binding.cause().getMessage(),
           binding.cause());
     }
+    long intervalSeconds = PauseDetector.CHECK_INTERVAL_SECONDS;
+    var _ =
+        binding
+            .channel()
+            .eventLoop()
+            .scheduleWithFixedDelay(
+                http.services.pauses()::checkClocks,
+                intervalSeconds,
+                intervalSeconds,
+                TimeUnit.SECONDS);
     http.port = ((InetSocketAddress) binding.channel().localAddress()).getPort();
     LOGGER.info(
         "serving {} on {}",

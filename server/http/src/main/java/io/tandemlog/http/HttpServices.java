@@ -12,6 +12,7 @@ record HttpServices(
     HttpSettings settings,
     NodeSampler sampler,
     RunningCommits runningCommits,
+    PauseDetector pauses,
     Quota connections,
     Quota clients,
     Quota requestBytes,
@@ -24,6 +25,7 @@ record HttpServices(
         settings,
         new NodeSampler(server),
         new RunningCommits(),
+        new PauseDetector(),
         new Quota(
             "connections",
             DescriptorBudget.ofProcess()

@@ -107,6 +107,19 @@ class ConnectionReuseTest {
     assertThat(countRecords()).isEqualTo(needsKey ? 2 : 3);
   }
 
+  @Test
+  void keyedCommitThatWaitedThroughASuspendIsRefused() throws Exception {
+    String request = formatCommit("Idempotency-Key: k\r\nExpect: 100-continue\r\n");
+    try (Socket socket = cluster.sendRaw(request.replace(KEYLESS, ""))) {
+      assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8)).endsWith("100");
+      cluster.simulateSuspend();
+      socket.getOutputStream().write(KEYLESS.getBytes(UTF_8));
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .contains(" 503 ", "\"unknown\"", "\"retryable\":true");
+    }
+    assertThat(countRecords()).isEqualTo(1);
+  }
+
   private static String formatCommit(String headers) {
     return "POST /v1/commit HTTP/1.1\r\n%sContent-Length: %d\r\n\r\n%s"
         .formatted(headers, KEYLESS.length(), KEYLESS);

@@ -166,6 +166,12 @@ final class HttpCluster implements AutoCloseable {
     return resumption;
   }
 
+  /** Makes the first node's wall clock appear to have skipped a day. */
+  void simulateSuspend() {
+    long earlierMillis = System.currentTimeMillis() - Duration.ofDays(1).toMillis();
+    httpServers.getFirst().services.pauses().recordClocks(System.nanoTime(), earlierMillis);
+  }
+
   int getPort(int nodeIndex) {
     return httpServers.get(nodeIndex).getPort();
   }
