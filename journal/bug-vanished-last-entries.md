@@ -1,0 +1,25 @@
+# Entries that both holders had lost vanished without a report
+
+**Found by** reading, and staged by an independent tester (a model) in `testing/faults/seeds/vanished_tail.py`.
+
+**Symptom.** The last entry was damaged on A, and damaged or rolled back on B. Both logged "has lost synced data", and then elected a leader without it.
+
+**Cause.** That knowledge only withdrew proofs, and a unanimous election needs none.
+
+**Fix.** A vote reports a disk that is known to be old, and a group waits if such voters can have committed an entry. For damage that hides a
+group's last entries in the middle of the log, the continuity file names each group's last durable entry, and the usual repair asks for it.
+
+| Option | Verdict |
+|---|---|
+| Count a whole disk as old after any damage in the replay | Two flipped bits in unrelated entries would stop every idle partition. |
+| Always wait for a majority of old disks | Built first. It broke `ClusterCopyTest`, in which a cluster starts from backups of different times. |
+| **Wait, unless all voters appear restored** | Chosen. Either all are old, or none has proof and none has evidence from its own continuity file. |
+
+Our first version missed two rollbacks, because a candidate counted its own vote as free of loss.
+
+**What remains.** With `--reboot` the script still fails. A's last batch then looks like a torn write, and B has no trace of the entry, which is the state after a power loss
+during an unacknowledged write. Telling them apart needs a second synced write before each acknowledgement. Waiting after every torn write would need an operator after every power loss.
+
+**Tests.** `ReplayDamageTest.lastEntriesThatBothHoldersHaveLostAreGivenUpOnlyByTheOperator`, five rows of `ProofTest`, and the mutations `votes-report-old-disk` and `continuity-names-last-entry`.
+
+**Cost.** With two old disks, every partition that they share waits for `trust-disk`, even one that lost nothing.
