@@ -191,4 +191,19 @@ async def test_read_opens_its_follows_in_the_history_of_its_snapshot(cluster, cl
     records = client.read(["a", "b"])
     await anext(records)
     await wait_until(lambda: cluster.gateway.find_follow("b"))
-    assert cluster.gateway.find_follow("b").history_id == b"\x07"
+    assert cluster.gateway.find_follow("b").history_id == b"\x07" + bytes(8) + b"\x02"
+
+
+@pytest.mark.parametrize("is_past_tail", [False, True])
+async def test_reopened_follow_repeats_its_timeline(cluster, client, is_past_tail):
+    history_id = b"\x05" + (1 << 40).to_bytes(8)
+    cluster.history_id = history_id + bytes([is_past_tail])
+    with client.follow("a") as follow:
+        await wait_until(lambda: follow.history)
+        assert follow.history.endswith(history_id.hex())
+        assert Position.offset(0, follow.history).history.history_id == history_id
+        cluster.gateway.follows.clear()
+        cluster.gateway.transport.close()
+        await wait_until(lambda: any(gateway.follows for gateway in cluster.gateways))
+        end_offset = b"\0" if is_past_tail else b""
+        assert cluster.gateway.find_follow("a").history_id == history_id + end_offset

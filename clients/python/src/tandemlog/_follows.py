@@ -122,7 +122,7 @@ class FollowTable:
                 self._free_ids.append(follow_id)
         elif frame_type == wire.FOLLOW_OPENED:
             offset = reader.read_varint()
-            subscription.history_id = reader.data[reader.index : reader.index + 1]
+            subscription.set_history(reader.data[reader.index :])
             self._on_opened(subscription, offset)
             if not self._is_refused_since_probe:
                 self._reopen_refused(_REOPENS_PER_SUCCESS)
@@ -208,6 +208,7 @@ class FollowTable:
             subscription.records = deque()
         subscription.records.append((record, frame_bytes))
         subscription.receive_offset += 1
+        subscription.is_past_tail = False
         subscription.queued_bytes += frame_bytes
         subscription.record_credit -= 1
         subscription.byte_credit -= frame_bytes

@@ -3,11 +3,11 @@
 import re
 from typing import NamedTuple
 
-_SYNTAX = re.compile("[0-9a-fA-F]{18}")
+_SYNTAX = re.compile("[0-9a-fA-F]{18}([0-9a-fA-F]{16})?")
 
 
 class History(NamedTuple):
-    """A cluster, and its partition's history id from FOLLOW_OPENED."""
+    """A cluster, and its partition's history id from FOLLOW_OPENED, with any timeline id."""
 
     cluster_id: int
     history_id: bytes
@@ -19,7 +19,7 @@ ANY_HISTORY = History(0, b"")
 def parse_history(text: str) -> History:
     if not _SYNTAX.fullmatch(text):
         raise ValueError(
-            f"history is {text!r}; expected the 18 hexadecimal digits that a follow reported"
+            f"history is {text!r}; expected the 34 or 18 hexadecimal digits of a follow"
         )
     encoded = bytes.fromhex(text)
     return History(int.from_bytes(encoded[:8], signed=True), encoded[8:])

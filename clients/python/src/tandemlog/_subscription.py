@@ -22,6 +22,7 @@ _HEADERS_ONLY_FLAG = 1
 _RESUMED_FLAG = 2
 _CAUGHT_UP_FLAG = 4
 _SNAPSHOT_FLAG = 8
+_HISTORY_AND_TIMELINE_BYTES = 9
 
 
 class Subscription:
@@ -40,6 +41,7 @@ class Subscription:
         "history_id",
         "is_closed",
         "is_in_ready_queue",
+        "is_past_tail",
         "is_rewound",
         "next_offset",
         "queued_bytes",
@@ -60,6 +62,8 @@ class Subscription:
         self.follow_id = NO_ID
         # Repeated in a reopening, so that the gateway can report a recovery with data loss.
         self.history_id = start.history.history_id
+        # Whether it waits beyond the stream's end, so that its offset refers to no record.
+        self.is_past_tail = False
         # The consumer's next record, and the gateway's.
         self.next_offset = self.receive_offset = UNRESOLVED_OFFSET
         # Each record, with the length of its frame's body.
@@ -109,7 +113,23 @@ class Subscription:
             + encode_varints(flags, start.kind, start.value)
             + encode_string(start.cursor_name)
             + encode_varints(self.record_credit, self.byte_credit)
-            + self.history_id
+            + self._encode_history()
+        )
+
+    def _encode_history(self) -> bytes:
+        is_read = self.end_offset != MAX_INT64
+        if not (self.history_id and (is_read or self.is_past_tail)):
+            return self.history_id
+        padded_id = self.history_id.ljust(_HISTORY_AND_TIMELINE_BYTES, b"\0")
+        return padded_id + encode_varints(self.end_offset if is_read else 0)
+
+    def set_history(self, fields: bytes) -> None:
+        """Takes the fields of FOLLOW_OPENED that follow its offset."""
+        has_timeline = any(fields[1:_HISTORY_AND_TIMELINE_BYTES])
+        self.history_id = fields[: _HISTORY_AND_TIMELINE_BYTES if has_timeline else 1]
+        # Only the first opening has a linearizable tail.
+        self.is_past_tail = fields[_HISTORY_AND_TIMELINE_BYTES:].startswith(b"\1") and (
+            self.is_past_tail or self.next_offset == UNRESOLVED_OFFSET
         )
 
     def needs_credit(self, byte_window: int) -> bool:

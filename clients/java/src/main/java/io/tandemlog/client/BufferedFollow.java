@@ -32,6 +32,7 @@ abstract class BufferedFollow implements Follow {
   /** The items other than records and the final error. */
   enum Event {
     OPENED,
+    HISTORY_UPDATED,
     CAUGHT_UP
   }
 
@@ -67,6 +68,12 @@ abstract class BufferedFollow implements Follow {
   /** Repeated in a reopening, so that the gateway can report a recovery with data loss. */
   private byte historyId;
 
+  private long timelineId;
+  private boolean hasUnreportedHistory;
+
+  /** Whether it waits beyond the stream's end, so that its offset refers to no record. */
+  private boolean isPastTail;
+
   private boolean wasSlowAtLastCheck;
   private boolean isStarted;
   private boolean isClosed;
@@ -86,14 +93,19 @@ abstract class BufferedFollow implements Follow {
     this.options = options;
     this.demand = options.initialDemand();
     this.historyId = options.start().history.partitionHistoryId();
+    this.timelineId = options.start().history.timelineId();
   }
 
   /** Tells the consumer to call {@link #take} until it returns null. */
   abstract void wakeConsumer(Executor executor);
 
-  /** Returns whether it delivers the records of a read, whose snapshot gave the start offset. */
-  boolean isSnapshot() {
-    return false;
+  /** Returns the stream's end in the snapshot of the read that this follow serves, or else 0. */
+  long getSnapshotEndOffset() {
+    return 0;
+  }
+
+  private boolean isSnapshot() {
+    return getSnapshotEndOffset() > 0;
   }
 
   /** Returns whether the consumer waits for a thread, in which case it is not slow itself. */
@@ -113,7 +125,9 @@ abstract class BufferedFollow implements Follow {
 
   @Override
   public final synchronized @Nullable String getHistory() {
-    return nextOffset < 0 ? null : new HistoryToken(table.getClusterId(), historyId).toString();
+    return nextOffset < 0
+        ? null
+        : new HistoryToken(table.getClusterId(), historyId, timelineId).toString();
   }
 
   @Override
@@ -167,6 +181,9 @@ abstract class BufferedFollow implements Follow {
     } else if (!isOpenedReported && nextOffset >= 0) {
       isOpenedReported = true;
       return Event.OPENED;
+    } else if (hasUnreportedHistory) {
+      hasUnreportedHistory = false;
+      return Event.HISTORY_UPDATED;
     } else if (!isCaughtUpReported && nextOffset >= caughtUpOffset) {
       isCaughtUpReported = true;
       return Event.CAUGHT_UP;
@@ -265,6 +282,11 @@ abstract class BufferedFollow implements Follow {
     Wire.writeVarint(output, byteCredit);
     if (historyId != 0) {
       output.writeByte(historyId);
+      if (isSnapshot() || isPastTail) {
+        Wire.writeVarint(output.writeLong(timelineId), getSnapshotEndOffset());
+      } else if (timelineId != 0) {
+        output.writeLong(timelineId);
+      }
     }
     Wire.endFrame(output, startIndex);
   }
@@ -283,8 +305,13 @@ abstract class BufferedFollow implements Follow {
     }
   }
 
-  final synchronized void onOpened(long offset, byte newHistoryId) {
-    historyId = newHistoryId;
+  final synchronized void onOpened(long offset, ByteBuf body) {
+    historyId = body.isReadable() ? Wire.readByte(body) : 0;
+    long newTimelineId = body.isReadable() ? Wire.readLong(body) : 0;
+    // Only the first opening has a linearizable tail.
+    isPastTail = body.isReadable() && Wire.readBoolean(body) && (isPastTail || nextOffset < 0);
+    hasUnreportedHistory |= isOpenedReported && newTimelineId != timelineId;
+    timelineId = newTimelineId;
     if (nextOffset < 0) {
       nextOffset = offset;
       notifyConsumer();
@@ -307,6 +334,7 @@ abstract class BufferedFollow implements Follow {
     }
     StreamRecord record = new StreamRecord(stream, offset, body, options.isHeadersOnly());
     table.context.observeTimestamp(record.getTimestamp());
+    isPastTail = false;
     table.budget.hold(frameBytes);
     record.frameBytes = frameBytes;
     if (tail == null) {

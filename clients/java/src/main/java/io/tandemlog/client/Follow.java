@@ -11,7 +11,8 @@ public interface Follow extends AutoCloseable {
 
   /**
    * Returns the text that identifies the history of this follow's offsets, or null before it has
-   * opened. Store it with an offset, and pass both to {@link Position#offset(long, String)}.
+   * opened. It can change, so store the current text with each offset, and pass both to {@link
+   * Position#offset(long, String)}.
    */
   @Nullable String getHistory();
 

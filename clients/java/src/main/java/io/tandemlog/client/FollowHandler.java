@@ -17,6 +17,12 @@ public interface FollowHandler {
   /** Reports the offset of the follow's first record. Called once, before any record. */
   default void onOpened(String stream, long offset) {}
 
+  /**
+   * Reports that {@link Follow#getHistory} has a new value, as after a reboot of all machines. The
+   * follow continues without a gap, and its later offsets are valid only with the new value.
+   */
+  default void onHistoryUpdated(String stream) {}
+
   /** Reports that the follow has reached the tail for the first time. Called once. */
   default void onCaughtUp(String stream) {}
 

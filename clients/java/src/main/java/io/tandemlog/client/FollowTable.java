@@ -123,7 +123,7 @@ final class FollowTable {
         trackStalledFollow(follow);
       }
       case FrameType.FOLLOW_OPENED -> {
-        follow.onOpened(Wire.readVarint(body), body.isReadable() ? Wire.readByte(body) : 0);
+        follow.onOpened(Wire.readVarint(body), body);
         context.statistics.increment(Counter.FOLLOW_OPENS);
         if (!isRefusedSinceProbe) {
           reopenRefusedFollows(REOPENS_PER_SUCCESS);

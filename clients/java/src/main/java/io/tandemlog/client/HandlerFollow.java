@@ -55,6 +55,8 @@ class HandlerFollow extends BufferedFollow implements Runnable {
       handler.onRecord(record);
     } else if (item == Event.OPENED) {
       handler.onOpened(getStream(), getNextOffset());
+    } else if (item == Event.HISTORY_UPDATED) {
+      handler.onHistoryUpdated(getStream());
     } else {
       handler.onCaughtUp(getStream());
     }

@@ -32,7 +32,8 @@ public final class Position {
 
   /**
    * Starts a follow at {@code offset} of {@code history}, which is from {@link Follow#getHistory}.
-   * It ends with {@code HISTORY_CHANGED} on another cluster, or after a recovery with data loss.
+   * It ends with {@code HISTORY_CHANGED} on another cluster, after a recovery with data loss, or
+   * after a restore that lacks a record below {@code offset}.
    */
   public static Position offset(long offset, String history) {
     ClientBuilder.checkAtLeast("offset", offset, 0);
@@ -41,7 +42,7 @@ public final class Position {
 
   /** Starts at {@code offset} of a partition's history in the connected cluster. */
   static Position createInHistory(long offset, byte historyId) {
-    return new Position(StartKind.OFFSET, offset, "", new HistoryToken(0, historyId));
+    return new Position(StartKind.OFFSET, offset, "", new HistoryToken(0, historyId, 0));
   }
 
   /** Starts at the first offset that is not trimmed. */

@@ -53,8 +53,8 @@ final class SnapshotReader implements Runnable {
     }
 
     @Override
-    boolean isSnapshot() {
-      return true;
+    long getSnapshotEndOffset() {
+      return endOffset;
     }
 
     @Override

@@ -50,6 +50,11 @@ abstract class FollowEvents implements FollowHandler {
   }
 
   @Override
+  public void onHistoryUpdated(String stream) {
+    onOpened(stream, getFollow(stream).getNextOffset());
+  }
+
+  @Override
   public void onRecord(StreamRecord record) {
     writeEvent("record", json -> StreamFormat.writeRecord(json, record));
   }

@@ -141,7 +141,7 @@ paths:
         - name: Last-Event-ID
           in: header
           description: The id of the last event, OFFSET@HISTORY, or a bare offset. Resumes after it, and overrides from.
-          schema: { type: string, pattern: "^-?[0-9]+(@[0-9a-f]{18})?$" }
+          schema: { type: string, pattern: "^-?[0-9]+(@[0-9a-f]{18}([0-9a-f]{16})?)?$" }
       responses:
         "200":
           description: The events opened, record (a Record), caught_up, ended and closed (each an Error).

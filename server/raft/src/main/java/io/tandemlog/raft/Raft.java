@@ -393,7 +393,8 @@ public final class Raft {
     return leadership;
   }
 
-  private void enterHigherTerm(long term) {
+  /** Ends any leadership, so that the group's next leader has a term above {@code term}. */
+  public void enterHigherTerm(long term) {
     if (term <= getTerm()) {
       throw new IllegalArgumentException("term is " + term + ", expected above " + getTerm());
     }

@@ -39,6 +39,11 @@ public interface ClusterView {
   /** Returns the node that leads the partition, or {@link #NO_NODE} if none is known to be up. */
   int getLeader(int partitionId);
 
+  /** Returns the nodes that the placement gives a replica of the partition. */
+  default int[] getReplicaNodes(int partitionId) {
+    return new int[0];
+  }
+
   /**
    * Returns the {@link HistoryEpochs epoch} of the partition's last known leader. A change comes
    * with {@link Listener#onRouteReset}.

@@ -16,9 +16,10 @@ public final class HistoryEpochs {
     return (long) epoch << Integer.SIZE;
   }
 
-  /** Returns the byte by which clients know a partition's and a stream's epoch. It is never 0. */
-  public static byte getHistoryId(int partitionEpoch, byte streamEpoch) {
+  /** Returns the byte by which clients know the two epochs and the timeline. It is never 0. */
+  public static byte getHistoryId(int partitionEpoch, byte streamEpoch, long timelineId) {
     // A recovery raises partitionEpoch and can lower streamEpoch, so a plain sum could repeat.
-    return (byte) ((partitionEpoch + 101 * Byte.toUnsignedInt(streamEpoch)) % 255 + 1);
+    return (byte)
+        ((partitionEpoch + 101 * Byte.toUnsignedInt(streamEpoch) + timelineId % 255) % 255 + 1);
   }
 }

@@ -10,7 +10,12 @@ import io.tandemlog.protocol.Wire;
  *     the request's {@code maxBytes} ends the result after its length.
  */
 public record FetchResult(
-    long firstOffset, long nextOffset, boolean isDeleted, int epoch, ByteBuf records) {
+    long firstOffset,
+    long nextOffset,
+    boolean isDeleted,
+    int epoch,
+    long timelineId,
+    ByteBuf records) {
   /** Iterates over a result's records, and consumes them. */
   public static final class RecordCursor {
     private final ByteBuf input;
@@ -54,10 +59,16 @@ public record FetchResult(
 
   /** Starts a result. The caller appends the records, each after {@link #writeRecordHeader}. */
   public static void writeHeader(
-      ByteBuf output, long firstOffset, long nextOffset, boolean isDeleted, int epoch) {
+      ByteBuf output,
+      long firstOffset,
+      long nextOffset,
+      boolean isDeleted,
+      int epoch,
+      long timelineId) {
     Wire.writeVarint(output, firstOffset);
     Wire.writeVarint(output, nextOffset);
     Wire.writeVarint(output.writeBoolean(isDeleted), epoch);
+    Wire.writeVarint(output, timelineId);
   }
 
   public static void writeRecordHeader(ByteBuf output, long timestamp, int length) {
@@ -75,6 +86,7 @@ public record FetchResult(
             Wire.readVarint(input),
             input.readBoolean(),
             Wire.readVarintAsInt(input),
+            Wire.readVarint(input),
             input);
     int recordsIndex = input.readerIndex();
     RecordCursor cursor = result.openCursor();
@@ -86,7 +98,7 @@ public record FetchResult(
   }
 
   void write(ByteBuf output) {
-    writeHeader(output, firstOffset, nextOffset, isDeleted, epoch);
+    writeHeader(output, firstOffset, nextOffset, isDeleted, epoch, timelineId);
     output.writeBytes(records);
   }
 }

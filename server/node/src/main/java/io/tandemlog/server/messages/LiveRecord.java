@@ -16,6 +16,7 @@ public final class LiveRecord {
   private int partitionId;
   private StreamName name = new StreamName(new byte[0]);
   private int epoch;
+  private long timelineId;
   private long offset;
   private long timestamp;
   private ByteBuf storedRecord = Unpooled.EMPTY_BUFFER;
@@ -24,10 +25,17 @@ public final class LiveRecord {
 
   /** Starts a body. The caller appends the {@link StoredRecord}. */
   public static void writeHeader(
-      ByteBuf output, int partitionId, StreamName name, int epoch, long offset, long timestamp) {
+      ByteBuf output,
+      int partitionId,
+      StreamName name,
+      int epoch,
+      long timelineId,
+      long offset,
+      long timestamp) {
     Wire.writeVarint(output, partitionId);
     name.writeName(output);
     Wire.writeVarint(output, epoch);
+    Wire.writeVarint(output, timelineId);
     Wire.writeVarint(output, offset);
     output.writeLong(timestamp);
   }
@@ -42,6 +50,10 @@ public final class LiveRecord {
 
   public int getEpoch() {
     return epoch;
+  }
+
+  public long getTimelineId() {
+    return timelineId;
   }
 
   public long getOffset() {
@@ -60,6 +72,7 @@ public final class LiveRecord {
     partitionId = Wire.readVarintAsInt(input);
     name = StreamName.read(input);
     epoch = Wire.readVarintAsInt(input);
+    timelineId = Wire.readVarint(input);
     offset = Wire.readVarint(input);
     timestamp = input.readLong();
     StoredRecord.checkLayout(input, input.readableBytes());
@@ -68,7 +81,7 @@ public final class LiveRecord {
   }
 
   private void write(ByteBuf output) {
-    writeHeader(output, partitionId, name, epoch, offset, timestamp);
+    writeHeader(output, partitionId, name, epoch, timelineId, offset, timestamp);
     output.writeBytes(storedRecord);
   }
 }

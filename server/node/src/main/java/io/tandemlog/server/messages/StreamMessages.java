@@ -28,36 +28,54 @@ public final class StreamMessages {
   private StreamMessages() {}
 
   /** Reads a stream linearizably. If {@code isSnapshot}, a {@link StatAt} follows. */
-  public record Stat(StreamName name, boolean isSnapshot) {
+  public record Stat(StreamName name, boolean isSnapshot, HistoryClaim claim) {
     public static final RequestType<Stat, StatResult> TYPE =
         RequestType.of(
             MessageId.STAT, Stat::read, Stat::write, StatResult::read, StatResult::write);
 
+    public Stat(StreamName name, boolean isSnapshot) {
+      this(name, isSnapshot, HistoryClaim.NONE);
+    }
+
     private static Stat read(ByteBuf input) {
-      return new Stat(StreamName.read(input), input.readBoolean());
+      return new Stat(StreamName.read(input), input.readBoolean(), HistoryClaim.read(input, 0));
     }
 
     private void write(ByteBuf output) {
       name.writeName(output);
-      output.writeBoolean(isSnapshot);
+      claim.write(output.writeBoolean(isSnapshot));
     }
   }
 
-  /** A stream's state and epoch, and its partition's clock. */
-  public record StatResult(long clockMicros, StreamState state, int epoch) {
+  /**
+   * A stream's state and epoch, and its partition's clock and timeline.
+   *
+   * @param isClaimValid whether the stream still has the records that the request's claim covers
+   */
+  public record StatResult(
+      long clockMicros, StreamState state, int epoch, long timelineId, boolean isClaimValid) {
     private static StatResult read(ByteBuf input) {
       return new StatResult(
-          input.readLong(), StreamState.readCompact(input), Wire.readVarintAsInt(input));
+          input.readLong(),
+          StreamState.readCompact(input),
+          Wire.readVarintAsInt(input),
+          Wire.readVarint(input),
+          input.readBoolean());
     }
 
     private void write(ByteBuf output) {
       state.write(output.writeLong(clockMicros));
       Wire.writeVarint(output, epoch);
+      Wire.writeVarint(output, timelineId);
+      output.writeBoolean(isClaimValid);
     }
   }
 
-  /** Reads a stream at {@code timestamp}. The result is empty if the leader lacks that state. */
-  public record StatAt(StreamName name, long timestamp, long knownNextOffset) {
+  /**
+   * Reads a stream at {@code timestamp}. The result is empty if the leader lacks that state, or has
+   * left the timeline of the {@link Stat}.
+   */
+  public record StatAt(StreamName name, long timestamp, long knownNextOffset, long timelineId) {
     public static final RequestType<StatAt, Optional<StreamState>> TYPE =
         RequestType.of(
             MessageId.STAT_AT,
@@ -68,12 +86,14 @@ public final class StreamMessages {
             (result, output) -> result.ifPresent(state -> state.write(output)));
 
     private static StatAt read(ByteBuf input) {
-      return new StatAt(StreamName.read(input), input.readLong(), Wire.readVarint(input));
+      return new StatAt(
+          StreamName.read(input), input.readLong(), Wire.readVarint(input), Wire.readVarint(input));
     }
 
     private void write(ByteBuf output) {
       name.writeName(output);
       Wire.writeVarint(output.writeLong(timestamp), knownNextOffset);
+      Wire.writeVarint(output, timelineId);
     }
   }
 

@@ -14,6 +14,7 @@ import io.tandemlog.server.kernel.AdminService;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.PolicyStore;
+import io.tandemlog.server.kernel.TimelineStatus;
 import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.UpstreamRequests;
@@ -133,6 +134,12 @@ public final class DataPlane implements PartitionMetrics {
   public long getClockMicros(int partitionId) {
     PartitionState state = findState(partitionId);
     return state == null ? 0 : state.getClock();
+  }
+
+  @Override
+  public TimelineStatus getTimelineStatus(int partitionId) {
+    PartitionMachine machine = partitions == null ? null : partitions.find(partitionId);
+    return machine == null ? TimelineStatus.VERIFIED : machine.getTimelineStatus();
   }
 
   /** Returns the submit time below which a partition's replica here has forgotten all ids. */

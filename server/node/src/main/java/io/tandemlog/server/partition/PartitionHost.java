@@ -27,6 +27,7 @@ import io.tandemlog.server.partition.snapshot.PartitionExporter;
 import io.tandemlog.server.partition.snapshot.PartitionImporter;
 import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.StreamCache;
+import io.tandemlog.server.partition.timeline.TimelineVerifier;
 import io.tandemlog.server.partition.upgrade.PartitionUpgrade;
 import io.tandemlog.server.replication.Replica;
 import io.tandemlog.server.replication.StateMachine;
@@ -52,6 +53,7 @@ public final class PartitionHost
   public final LoopContext context;
   final LeaderServices leaderServices;
   final UndoQueue undoQueue;
+  final TimelineVerifier timelineVerifier;
   private final DataSettings settings;
   private final LeaderSettings leaderSettings;
 
@@ -93,6 +95,7 @@ public final class PartitionHost
     undoQueue =
         new UndoQueue(
             context.loop(), Math.min(leaderSettings.deliveryBudgetBytes() / 4, MAX_UNDO_BYTES));
+    timelineVerifier = new TimelineVerifier(context);
     fetches = new FetchServer(context, leaderSettings.deliveryBudgetBytes(), this::onDamagedRecord);
   }
 
@@ -103,6 +106,7 @@ public final class PartitionHost
     new CommitInbox(this, router).registerHandlers();
 
     messenger.register(FetchRequest.TYPE.messageType(), this::onFetch);
+    timelineVerifier.registerHandlers();
     messenger.addListener(this);
     context.cluster().addListener(this);
     new IndexBuilder(

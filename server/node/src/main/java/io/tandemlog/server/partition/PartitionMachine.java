@@ -1,5 +1,6 @@
 package io.tandemlog.server.partition;
 
+import io.tandemlog.server.kernel.TimelineStatus;
 import io.tandemlog.server.partition.keys.KeyPolicy;
 import io.tandemlog.server.partition.keys.StoredKeys;
 import io.tandemlog.server.partition.maintenance.Cleaner;
@@ -7,6 +8,7 @@ import io.tandemlog.server.partition.state.EntryApplier;
 import io.tandemlog.server.partition.state.PartitionCheckpoint;
 import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.StateCodec;
+import io.tandemlog.server.partition.timeline.TimelineStarter;
 import io.tandemlog.server.partition.upgrade.PartitionUpgrade;
 import io.tandemlog.server.replication.Replica;
 import io.tandemlog.server.replication.StateMachine;
@@ -22,6 +24,9 @@ public final class PartitionMachine implements StateMachine {
   private final EntryApplier applier;
   private final PartitionUpgrade upgrade;
 
+  /** Exists while this replica leads, and does not serve yet. */
+  private @Nullable TimelineStarter starter;
+
   /** Whether a checkpoint is requested or running. */
   private boolean isCheckpointPending;
 
@@ -36,6 +41,7 @@ public final class PartitionMachine implements StateMachine {
     this.replica = replica;
     this.state = state;
     applier = new EntryApplier(state, replica::resumeApply);
+    host.timelineVerifier.addReplica(replica, state);
   }
 
   /** Builds the missing filters of the stored keys, one per job, so checkpoints run in between. */
@@ -87,6 +93,7 @@ public final class PartitionMachine implements StateMachine {
       host.context.counters().increment("partition.apply_waited_for_streams");
       return false;
     }
+    state.setLastEntryIndex(index);
     if (leader != null) {
       leader.getCommits().onEntryApplied();
     }
@@ -97,13 +104,35 @@ public final class PartitionMachine implements StateMachine {
   @Override
   public void onLeaderStart() {
     upgrade.convertState(host.context.cluster().getPartitionCount());
+    starter = new TimelineStarter(host.context, replica, state, host.timelineVerifier);
+  }
+
+  @Override
+  public boolean tryStartServing() {
+    if (starter == null || !starter.advanceStart()) {
+      return false;
+    }
+    closeStarter();
     leader = new PartitionLeader(host.context, replica, state, host.leaderServices, host.undoQueue);
     host.setLeader(state.getPartitionId(), leader);
     leader.start();
+    return true;
+  }
+
+  public TimelineStatus getTimelineStatus() {
+    return starter == null ? TimelineStatus.VERIFIED : starter.getStatus();
+  }
+
+  private void closeStarter() {
+    if (starter != null) {
+      starter.close();
+      starter = null;
+    }
   }
 
   @Override
   public void onLeaderStop() {
+    closeStarter();
     if (leader != null) {
       leader.close();
       leader = null;
@@ -137,6 +166,7 @@ public final class PartitionMachine implements StateMachine {
     isClosed = true;
     onLeaderStop();
     state.getStreams().close();
+    host.timelineVerifier.removeReplica(replica, state);
     host.remove(this);
   }
 

@@ -49,6 +49,7 @@ final class LocalReplica implements Replica {
   private long burstEndIndex;
   private long nextBurstNanos;
   private boolean isBurstScheduled;
+  private boolean isServing;
   private boolean isApplyPaused;
   private boolean isReloading;
   private boolean isProposerWaiting;
@@ -91,7 +92,8 @@ final class LocalReplica implements Replica {
   @Override
   public boolean isAwaitingUnprovenElection() {
     return !raft.hasProof()
-        && raft.getTerm() == openingTerm
+        && (raft.getTerm() == openingTerm || state.hardState.votedFor() == Raft.NO_MEMBER)
+        && state.raftLog.getLastEntry().term() <= openingTerm
         && raft.getLeaderId() == Raft.NO_MEMBER
         && state.raftLog.getConfiguration().isVoter(host.cluster.getLocalNodeId());
   }
@@ -237,6 +239,11 @@ final class LocalReplica implements Replica {
         && state.appliedIndex >= raft.getFirstLeaderIndex()) {
       startLeading(loaded);
     }
+    if (!isServing && isActiveLeader() && loaded.tryStartServing()) {
+      isServing = true;
+      long term = activeTerm;
+      host.loop.deferWork(() -> host.listener.onLeaderStart(state.groupId, term));
+    }
     while (isActiveLeader() && !reads.isEmpty() && isConfirmed(reads.getFirst())) {
       reads.removeFirst().callback().run();
     }
@@ -316,10 +323,9 @@ final class LocalReplica implements Replica {
   }
 
   private void startLeading(StateMachine loaded) {
-    long term = raft.getTerm();
-    activeTerm = term;
+    activeTerm = raft.getTerm();
     isProposerWaiting = false;
-    host.loop.deferWork(() -> host.listener.onLeaderStart(state.groupId, term));
+    isServing = false;
     loaded.onLeaderStart();
   }
 

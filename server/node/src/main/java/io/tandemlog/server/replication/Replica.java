@@ -19,7 +19,10 @@ public interface Replica {
   /** See {@link io.tandemlog.raft.Configuration#getUnprovenTerm}. */
   long getUnprovenTerm();
 
-  /** Returns whether this is a voter that has no proof, and no new term since it was opened. */
+  /**
+   * Returns whether this is a voter that has no proof or leader, and has not voted since it was
+   * opened.
+   */
   boolean isAwaitingUnprovenElection();
 
   /**

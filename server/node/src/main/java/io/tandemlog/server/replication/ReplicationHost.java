@@ -118,6 +118,15 @@ public final class ReplicationHost {
         groupId, raft -> raft.restartAsOnlyVoter(term) ? ChangeResult.STARTED : ChangeResult.BUSY);
   }
 
+  /** See {@link Raft#enterHigherTerm}. */
+  public void enterHigherTerm(int groupId, long term) {
+    GroupMember member = findMember(groupId);
+    if (member != null) {
+      member.raft.enterHigherTerm(term);
+      member.scheduleUpdate();
+    }
+  }
+
   /** See {@link Raft#trustDisk}. Does nothing if the replica has a leader or proof. */
   public void trustDisk(int groupId) {
     GroupMember member = findMember(groupId);

@@ -23,6 +23,14 @@ public interface StateMachine {
   /** This replica is the active leader: it has applied every entry of earlier terms. */
   void onLeaderStart();
 
+  /**
+   * Returns whether the active leader handles messages, so that routes may lead to it. It is called
+   * again after every change of the replica, until it returns true.
+   */
+  default boolean tryStartServing() {
+    return true;
+  }
+
   void onLeaderStop();
 
   /** A proposal that was refused may now succeed. */

@@ -16,6 +16,7 @@ final class FollowEvents implements FollowHandler {
   final List<String> texts = new ArrayList<>();
   long openedOffset = -1;
   long caughtUpOffset = -1;
+  int historyUpdateCount;
   TandemException error;
 
   static FollowEvents followStream(TandemClient client, String stream, Position start) {
@@ -32,6 +33,11 @@ final class FollowEvents implements FollowHandler {
   @Override
   public void onOpened(String stream, long offset) {
     openedOffset = offset;
+  }
+
+  @Override
+  public void onHistoryUpdated(String stream) {
+    historyUpdateCount++;
   }
 
   @Override

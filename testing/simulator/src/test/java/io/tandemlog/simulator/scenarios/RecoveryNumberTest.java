@@ -72,7 +72,8 @@ class RecoveryNumberTest extends TwoPartitionFixture {
             recoveryNumber,
             0,
             0,
-            Vote.ofAbort(recoveryNumber, AbortReason.UNKNOWN));
+            Vote.ofAbort(recoveryNumber, AbortReason.UNKNOWN),
+            List.of());
     Messenger messenger = thirdLeader.getNode().getSessionLayer().getMessenger(0);
     int nodeId = coordinator.getNode().getNodeId();
     thirdLeader

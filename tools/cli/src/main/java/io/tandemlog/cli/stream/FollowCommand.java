@@ -96,6 +96,11 @@ public final class FollowCommand implements Callable<Integer> {
         console.printNotice(
             "following " + streamCount + (streamCount == 1 ? " stream" : " streams"));
       }
+      onHistoryUpdated(stream);
+    }
+
+    @Override
+    public void onHistoryUpdated(String stream) {
       // --from gives all streams the same offset, so only a follow of one stream can resume.
       Follow follow = streamCount == 1 && follows != null ? follows.getFollow(stream) : null;
       if (follow != null) {

@@ -25,6 +25,7 @@ import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.MessageType;
+import io.tandemlog.server.kernel.TimelineStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -33,7 +34,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@code recover} command, which restarts the groups that have lost a majority for good.
+ * The {@code recover} command, which restarts the groups that have lost a majority for good, and
+ * the partitions whose {@link TimelineStatus timelines} cannot be verified.
  *
  * <p>It has no state. Each call takes the next step that a status round calls for, and the caller
  * repeats it: retire the lost nodes, and then restart the groups. See {@code journal/recovery.md}.
@@ -126,6 +128,16 @@ public final class GroupRecovery {
         throw CommandException.ofInvalid("no replica of the controller survives");
       } else {
         unrecoverableIds.add(groupId);
+      }
+    }
+    for (int groupId = 0; groupId < metadata.getPartitionCount(); groupId++) {
+      TimelineStatus timeline = status.getTimelineStatus(groupId);
+      if (timeline == TimelineStatus.UNVERIFIED && unrecoverableIds.isEmpty()) {
+        electingIds.add(groupId);
+      } else if (timeline != TimelineStatus.VERIFIED) {
+        int leaderId = status.getLeader(groupId);
+        lostGroups.add(
+            new LostGroup(groupId, leaderId, requireNonNull(status.getReplica(groupId, leaderId))));
       }
     }
     // A displaced disk may return until it is retired, and must not once a group has restarted.

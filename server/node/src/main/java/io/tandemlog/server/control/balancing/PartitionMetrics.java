@@ -1,8 +1,10 @@
 package io.tandemlog.server.control.balancing;
 
+import io.tandemlog.server.kernel.TimelineStatus;
+
 /**
  * The figures of one loop's partitions that the control plane reports and balances by. Called on
- * that loop. Each method returns 0 for a partition that has no replica there.
+ * that loop. Each figure is 0 for a partition that has no replica there.
  */
 public interface PartitionMetrics {
   /** Returns the number of undecided transactions. */
@@ -13,4 +15,6 @@ public interface PartitionMetrics {
 
   /** Returns the partition's clock at the last entry that its replica here has applied. */
   long getClockMicros(int partitionId);
+
+  TimelineStatus getTimelineStatus(int partitionId);
 }

@@ -14,6 +14,7 @@ import io.tandemlog.server.kernel.HistoryEpochs;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.TimelineStatus;
 import io.tandemlog.server.replication.ReplicaStatus;
 import io.tandemlog.server.replication.ReplicationHost;
 import java.util.ArrayList;
@@ -144,7 +145,12 @@ public final class ReplicaManager {
       return;
     }
     int epoch = Math.max(minEpoch, HistoryEpochs.getEpoch(status.term()) + 1);
-    if (host.restartAsOnlyVoter(groupId, HistoryEpochs.getFirstTerm(epoch))
+    if (lostIds.isEmpty()
+        && partitionMetrics.getTimelineStatus(groupId) != TimelineStatus.VERIFIED) {
+      // The group has lost no voter, so it only elects again.
+      host.enterHigherTerm(groupId, HistoryEpochs.getFirstTerm(epoch));
+      LOGGER.warn("Partition {} will serve, although transactions may be partly lost", groupId);
+    } else if (host.restartAsOnlyVoter(groupId, HistoryEpochs.getFirstTerm(epoch))
         == ChangeResult.STARTED) {
       counters.increment("cluster.group_restarted");
       LOGGER.warn(
@@ -184,8 +190,10 @@ public final class ReplicaManager {
 
   NodeReport.LoopPart createReport() {
     List<ReplicaReport> replicas = new ArrayList<>();
+    Map<Integer, TimelineStatus> timelines = new TreeMap<>();
     for (ReplicaStatus status : host.getStatuses()) {
       boolean isPartition = status.groupId() != MessageTargets.CONTROLLER_GROUP;
+      timelines.put(status.groupId(), partitionMetrics.getTimelineStatus(status.groupId()));
       replicas.add(
           ReplicaReport.fromStatus(
               status,
@@ -195,7 +203,8 @@ public final class ReplicaManager {
     }
     Map<String, Long> counts = new TreeMap<>();
     counters.addTo(counts);
-    return new NodeReport.LoopPart(replicas, counts);
+    timelines.values().removeIf(TimelineStatus.VERIFIED::equals);
+    return new NodeReport.LoopPart(replicas, counts, timelines);
   }
 
   private void onTick() {

@@ -115,6 +115,11 @@ public final class LoopView implements ClusterView {
   }
 
   @Override
+  public int[] getReplicaNodes(int partitionId) {
+    return metadata.getPlacement(partitionId).streamHosts().filter(id -> !isRetired(id)).toArray();
+  }
+
+  @Override
   public int getHistoryEpoch(int partitionId) {
     return historyEpochs[ClusterMetadata.getGroupIndex(partitionId, getPartitionCount())];
   }

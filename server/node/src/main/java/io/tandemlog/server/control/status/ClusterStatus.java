@@ -3,6 +3,7 @@ package io.tandemlog.server.control.status;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.ScrubStatus;
+import io.tandemlog.server.kernel.TimelineStatus;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +57,14 @@ public final class ClusterStatus {
         .mapToInt(Map.Entry::getKey)
         .findFirst()
         .orElse(ClusterView.NO_NODE);
+  }
+
+  /** Returns {@code VERIFIED} unless the group has a leader that does not serve yet. */
+  public TimelineStatus getTimelineStatus(int groupId) {
+    NodeReport leader = reports.get(getLeader(groupId));
+    return leader == null
+        ? TimelineStatus.VERIFIED
+        : leader.loops().timelines().getOrDefault(groupId, TimelineStatus.VERIFIED);
   }
 
   /** Returns the missing members that a group needs because too few of the others have proof. */

@@ -8,6 +8,7 @@ import io.tandemlog.server.control.metadata.MemberCount;
 import io.tandemlog.server.control.metadata.NodeState;
 import io.tandemlog.server.control.metadata.Placement;
 import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.TimelineStatus;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -48,7 +49,10 @@ final class HealthCheck {
     // A move cannot finish while the controller has no leader, so that cause comes first.
     List<Placement> placements = new ArrayList<>(metadata.placements());
     placements.sort(
-        Comparator.comparing(each -> status.getLeader(each.groupId()) != ClusterView.NO_NODE));
+        Comparator.comparing(
+                (Placement each) -> status.getLeader(each.groupId()) != ClusterView.NO_NODE)
+            .thenComparing(
+                each -> status.getTimelineStatus(each.groupId()) != TimelineStatus.CONFLICTING));
     for (Placement placement : placements) {
       Problem problem = findGroupProblem(placement);
       if (problem != null) {
@@ -100,6 +104,14 @@ final class HealthCheck {
           "start or reconnect every replica; if none has the entries, see \"tandem node trust-disk --help\"");
     } else if (leader == null) {
       return Problem.ofUnavailable("no leader", describeElectionStep(placement));
+    } else if (status.getTimelineStatus(groupId) == TimelineStatus.CONFLICTING) {
+      return Problem.ofUnavailable(
+          "disks from different times, on which transactions may be incomplete",
+          "restore a backup of the stopped cluster, or run \"tandem partition recover --accept-data-loss\"");
+    } else if (status.getTimelineStatus(groupId) == TimelineStatus.UNVERIFIED) {
+      return Problem.ofUnavailable(
+          "no comparison with all other partitions yet, which follows a reboot or a restore",
+          "wait until every partition has a leader");
     } else if (answerCount < placement.target().size()) {
       int nodeId =
           placement.target().intStream().filter(id -> !hasAnswered(id)).findFirst().orElseThrow();

@@ -5,6 +5,7 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.control.clock.ClockReport;
 import io.tandemlog.server.control.disk.DiskReport;
 import io.tandemlog.server.kernel.ScrubStatus;
+import io.tandemlog.server.kernel.TimelineStatus;
 import io.tandemlog.storage.DiskUsage;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,14 +38,22 @@ public record NodeReport(
   public static final String DISK_STALLED = "stalled";
   public static final String DISK_NEARLY_FULL = "nearly_full";
 
-  /** The replicas and counters of one loop, or of several together. */
-  public record LoopPart(List<ReplicaReport> replicas, Map<String, Long> counters) {
+  /**
+   * The replicas and counters of one loop, or of several together.
+   *
+   * @param timelines by partition id, the status of each leader that does not serve yet
+   */
+  public record LoopPart(
+      List<ReplicaReport> replicas,
+      Map<String, Long> counters,
+      Map<Integer, TimelineStatus> timelines) {
     public static LoopPart createEmpty() {
-      return new LoopPart(new ArrayList<>(), new TreeMap<>());
+      return new LoopPart(new ArrayList<>(), new TreeMap<>(), new TreeMap<>());
     }
 
     public void addPart(LoopPart other) {
       replicas.addAll(other.replicas);
+      timelines.putAll(other.timelines);
       other.counters.forEach((name, count) -> counters.merge(name, count, Long::sum));
     }
   }
@@ -59,6 +68,13 @@ public record NodeReport(
 
   static NodeReport read(ByteBuf input) {
     LoopPart loops = LoopPart.createEmpty();
+    for (int count = Wire.readLength(input); count > 0; count--) {
+      loops
+          .timelines()
+          .put(
+              Wire.readVarintAsInt(input),
+              input.readBoolean() ? TimelineStatus.CONFLICTING : TimelineStatus.UNVERIFIED);
+    }
     for (int count = Wire.readLength(input); count > 0; count--) {
       loops.replicas().add(ReplicaReport.read(input));
     }
@@ -82,6 +98,14 @@ public record NodeReport(
   }
 
   void write(ByteBuf output, boolean includesCounters) {
+    Wire.writeVarint(output, loops.timelines().size());
+    loops
+        .timelines()
+        .forEach(
+            (partitionId, status) -> {
+              Wire.writeVarint(output, partitionId);
+              output.writeBoolean(status == TimelineStatus.CONFLICTING);
+            });
     Wire.writeVarint(output, loops.replicas().size());
     loops.replicas().forEach(replica -> replica.write(output));
     Map<String, Long> counters = includesCounters ? loops.counters() : Map.of();

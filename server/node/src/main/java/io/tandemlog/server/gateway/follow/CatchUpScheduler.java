@@ -250,7 +250,8 @@ final class CatchUpScheduler {
       owner.completeRequest(follow);
       releaseBudget(this);
       backoffLevelsByPartition.remove(subscription.partitionId);
-      if (subscription.acceptEpoch(result.epoch()) && follow.getPhase() == Follow.Phase.FETCHING) {
+      if (owner.service.acceptHistory(subscription, result.timelineId(), result.epoch())
+          && follow.getPhase() == Follow.Phase.FETCHING) {
         deliverResult(result);
       }
       if (follow.getPhase() == Follow.Phase.FETCHING) {

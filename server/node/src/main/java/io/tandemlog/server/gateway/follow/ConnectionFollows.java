@@ -19,6 +19,7 @@ import io.tandemlog.server.kernel.BulkWork;
 import io.tandemlog.server.kernel.HistoryEpochs;
 import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.kernel.security.Right;
+import io.tandemlog.server.messages.HistoryClaim;
 import io.tandemlog.server.messages.StoredRecord;
 import io.tandemlog.server.messages.StreamMessages.Stat;
 import io.tandemlog.server.messages.StreamMessages.StatResult;
@@ -44,7 +45,7 @@ public final class ConnectionFollows {
   /** Less than a busy loop's cadence, so that a throttled job runs once in every iteration. */
   private static final long OPEN_PAUSE_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
 
-  private final FollowService service;
+  final FollowService service;
   final ClientOutput output;
   private final Access access;
 
@@ -56,6 +57,9 @@ public final class ConnectionFollows {
   /** The request that resolves a follow's start, or fetches for it. */
   private final Int2ObjectOpenHashMap<UpstreamRequest<?, ?>> requests =
       new Int2ObjectOpenHashMap<>(2);
+
+  /** The histories that the clients of opening follows have seen, until they are checked. */
+  private final Int2ObjectOpenHashMap<HistoryClaim> claims = new Int2ObjectOpenHashMap<>(2);
 
   final CatchUpQueue catchUpQueue;
 
@@ -93,7 +97,7 @@ public final class ConnectionFollows {
     long startValue = Wire.readVarint(body);
     byte[] cursorName = Wire.readBytes(body);
     follow.addCredit(Wire.readVarint(body), Wire.readVarint(body));
-    follow.historyId = body.isReadable() ? Wire.readByte(body) : 0;
+    HistoryClaim claim = HistoryClaim.read(body, startKind == StartKind.OFFSET ? startValue : 0);
     if (follows.contains(follow)) {
       throw new MalformedFrameException("follow_id " + followId + " is in use");
     }
@@ -104,6 +108,9 @@ public final class ConnectionFollows {
       return;
     }
     follows.add(follow);
+    if (claim.historyId() != 0) {
+      claims.put(followId, claim);
+    }
     boolean isResumed = startKind == StartKind.OFFSET && (flags & RESUMED_FLAG) != 0;
     if (isResumed && (flags & SNAPSHOT_FLAG) != 0) {
       follow.markSnapshot();
@@ -244,16 +251,8 @@ public final class ConnectionFollows {
       }
       return;
     }
-    if (follow.getPhase() == Follow.Phase.OPENING) {
-      if (endIfHistoryChanged(follow, subscription)) {
-        return;
-      }
-      follow.setPhase(Follow.Phase.IDLE);
-      ByteBuf frame = output.beginFrame(FrameType.FOLLOW_OPENED);
-      Wire.writeVarint(frame, follow.id);
-      Wire.writeVarint(frame, follow.nextOffset);
-      frame.writeByte(getHistoryId(subscription));
-      output.endFrame();
+    if (follow.getPhase() == Follow.Phase.OPENING && !tryOpenFollow(follow, subscription)) {
+      return;
     }
     if (subscription.isDeleted) {
       String stream = subscription.toString();
@@ -283,7 +282,7 @@ public final class ConnectionFollows {
   void endWithHistoryChange(Follow follow, Subscription subscription) {
     service.context.counters().increment("follow.history_changed");
     String message =
-        "a recovery with data loss has affected partition %d, so stream \"%s\" may now have other records at offsets that this follow has delivered"
+        "a restore or a recovery with data loss has affected partition %d, so stream \"%s\" may now have other records at offsets that this follow has delivered"
             .formatted(subscription.partitionId, subscription);
     end(
         follow,
@@ -299,17 +298,30 @@ public final class ConnectionFollows {
     requests.remove(follow.id);
   }
 
-  private byte getHistoryId(Subscription subscription) {
-    return HistoryEpochs.getHistoryId(
-        service.context.cluster().getHistoryEpoch(subscription.partitionId), subscription.epoch);
-  }
-
-  private boolean endIfHistoryChanged(Follow follow, Subscription subscription) {
-    boolean isChanged = follow.historyId != 0 && follow.historyId != getHistoryId(subscription);
-    if (isChanged) {
-      endWithHistoryChange(follow, subscription);
+  /** Sends FOLLOW_OPENED, or returns false if the leader must first check the client's history. */
+  private boolean tryOpenFollow(Follow follow, Subscription subscription) {
+    int partitionEpoch = service.context.cluster().getHistoryEpoch(subscription.partitionId);
+    long timelineId = service.getPartition(subscription).getTimelineId();
+    HistoryClaim claim = claims.getOrDefault(follow.id, HistoryClaim.NONE);
+    if (!claim.matchesHistory(partitionEpoch, subscription.epoch, timelineId)) {
+      Opening opening =
+          new Opening(follow, subscription, StartKind.OFFSET, follow.nextOffset, "", true);
+      follow.nextOffset = Follow.UNRESOLVED;
+      submitRequest(follow, new StartRequest(opening));
+      return false;
     }
-    return isChanged;
+    claims.remove(follow.id);
+    follow.setPhase(Follow.Phase.IDLE);
+    ByteBuf frame = output.beginFrame(FrameType.FOLLOW_OPENED);
+    Wire.writeVarint(frame, follow.id);
+    Wire.writeVarint(frame, follow.nextOffset);
+    frame.writeByte(HistoryEpochs.getHistoryId(partitionEpoch, subscription.epoch, timelineId));
+    boolean isPastTail = follow.nextOffset > subscription.tailOffset;
+    if (timelineId != 0 || isPastTail) {
+      frame.writeLong(timelineId).writeBoolean(isPastTail);
+    }
+    output.endFrame();
+    return true;
   }
 
   /** Counts a new follow against its token's limit and the node's memory, or returns the error. */
@@ -382,6 +394,7 @@ public final class ConnectionFollows {
     if (follow.getPhase() == Follow.Phase.ENDED) {
       return;
     }
+    claims.remove(follow.id);
     UpstreamRequest<?, ?> request = requests.remove(follow.id);
     if (request != null) {
       service.upstream.cancel(request);
@@ -428,20 +441,27 @@ public final class ConnectionFollows {
 
     @Override
     protected Stat createBody() {
-      return new Stat(subscription, /* isSnapshot= */ false);
+      return new Stat(
+          subscription,
+          /* isSnapshot= */ false,
+          claims.getOrDefault(opening.follow.id, HistoryClaim.NONE));
     }
 
     @Override
     protected void onResult(StatResult result) {
       Follow follow = opening.follow;
       completeRequest(follow);
-      if (!subscription.acceptEpoch(result.epoch())) {
-        submitRequest(follow, new StartRequest(opening));
+      if (!service.acceptHistory(subscription, result.timelineId(), result.epoch())) {
+        if (follow.getPhase() != Follow.Phase.ENDED) {
+          submitRequest(follow, new StartRequest(opening));
+        }
         return;
       }
-      if (endIfHistoryChanged(follow, subscription)) {
+      if (!result.isClaimValid()) {
+        endWithHistoryChange(follow, subscription);
         return;
       }
+      claims.remove(follow.id);
       StreamState state = result.state();
       long offset = state.resolveStart(opening.startKind, opening.startValue, opening.cursorName);
       ErrorDetail error = state.checkStart(subscription.toString(), offset, opening.cursorName);

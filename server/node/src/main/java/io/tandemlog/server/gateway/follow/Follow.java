@@ -35,9 +35,6 @@ final class Follow extends FollowId {
   int byteCredit;
   private byte flags;
 
-  /** The history that the client has seen, as in FOLLOW_OPENED, or 0 for none. */
-  byte historyId;
-
   /** The phase in the low bits, and above them the binary logarithm of the large record's size. */
   private byte packedState;
 

@@ -90,13 +90,31 @@ public final class FollowService {
       return;
     }
     int partitionId = subscription.partitionId;
-    PartitionSubscriptions subscriptions =
-        requireNonNull(subscriptionsByPartition.get(partitionId));
+    PartitionSubscriptions subscriptions = getPartition(subscription);
     subscriptions.remove(subscription);
     if (subscriptions.isEmpty()) {
       subscriptionsByPartition.remove(partitionId);
     }
     unsubscribe(context.cluster().getLeader(partitionId), partitionId, subscription);
+  }
+
+  /** Returns the subscriptions among which {@code subscription}, which has not been removed, is. */
+  PartitionSubscriptions getPartition(Subscription subscription) {
+    return requireNonNull(subscriptionsByPartition.get(subscription.partitionId));
+  }
+
+  /** Returns whether a result for a subscription that has follows is from their history. */
+  boolean acceptHistory(Subscription subscription, long timelineId, int epoch) {
+    return getPartition(subscription).acceptTimeline(timelineId) && subscription.acceptEpoch(epoch);
+  }
+
+  /**
+   * A deposed leader can push too, so only results change the timeline. A new leader's result
+   * follows its pushes, and has the tail.
+   */
+  private boolean acceptPush(Subscription subscription, long timelineId, int epoch) {
+    return getPartition(subscription).getTimelineId() == timelineId
+        && subscription.acceptEpoch(epoch);
   }
 
   private @Nullable Subscription find(int partitionId, StreamName name) {
@@ -136,7 +154,7 @@ public final class FollowService {
   private void onLiveRecord(int sourceNodeId, LiveRecord live) {
     Subscription subscription =
         findOrUnsubscribe(sourceNodeId, live.getPartitionId(), live.getName());
-    if (subscription == null || !subscription.acceptEpoch(live.getEpoch())) {
+    if (subscription == null || !acceptPush(subscription, live.getTimelineId(), live.getEpoch())) {
       return;
     }
     long offset = live.getOffset();
@@ -150,7 +168,8 @@ public final class FollowService {
   private void onTail(int sourceNodeId, TailChange change) {
     Subscription subscription =
         findOrUnsubscribe(sourceNodeId, change.partitionId(), change.name());
-    if (subscription != null && subscription.acceptEpoch(change.tail().epoch())) {
+    if (subscription != null
+        && acceptPush(subscription, change.tail().timelineId(), change.tail().epoch())) {
       subscription.updateTail(change.tail().nextOffset(), change.tail().isDeleted());
     }
   }

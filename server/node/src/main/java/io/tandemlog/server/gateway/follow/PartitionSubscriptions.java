@@ -1,5 +1,7 @@
 package io.tandemlog.server.gateway.follow;
 
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.server.kernel.CacheWarmer;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.LoopContext;
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class PartitionSubscriptions {
   private static final int MAX_BATCH_SIZE = 128;
   private static final int MAX_OUTSTANDING_BATCHES = 3;
+  private static final long UNKNOWN_TIMELINE = -1;
 
   private final LoopContext context;
   private final UpstreamRequests upstream;
@@ -38,6 +41,9 @@ final class PartitionSubscriptions {
 
   /** The partition's history epoch in which the follows opened. */
   private int historyEpoch;
+
+  /** The timeline in the latest result from the partition's leader. */
+  private long timelineId = UNKNOWN_TIMELINE;
 
   PartitionSubscriptions(LoopContext context, UpstreamRequests upstream, int partitionId) {
     this.context = context;
@@ -86,8 +92,30 @@ final class PartitionSubscriptions {
     int epoch = context.cluster().getHistoryEpoch(partitionId);
     if (epoch != historyEpoch) {
       historyEpoch = epoch;
+      timelineId = UNKNOWN_TIMELINE;
       List.copyOf(subscriptions).forEach(Subscription::discardHistory);
     }
+  }
+
+  long getTimelineId() {
+    return timelineId;
+  }
+
+  /**
+   * Returns whether a result from {@code reportedId} may be used. Otherwise every follow has ended
+   * retryably, so that its position is checked against the new timeline when it opens again.
+   */
+  boolean acceptTimeline(long reportedId) {
+    boolean isChanged = timelineId != UNKNOWN_TIMELINE && timelineId != reportedId;
+    timelineId = reportedId;
+    if (isChanged) {
+      context.counters().increment("follow.timeline_changed");
+      ErrorDetail error =
+          ErrorDetail.of(
+              ErrorCode.UNAVAILABLE, "partition " + partitionId + " has started a new timeline");
+      List.copyOf(subscriptions).forEach(subscription -> subscription.endFollows(error));
+    }
+    return !isChanged;
   }
 
   /** Sends every subscription again. */
@@ -148,6 +176,9 @@ final class PartitionSubscriptions {
     @Override
     protected void onResult(List<Tail> tails) {
       outstanding.remove(this);
+      if (!tails.isEmpty() && !acceptTimeline(tails.getFirst().timelineId())) {
+        return;
+      }
       for (int i = 0; i < members.size(); i++) {
         Subscription subscription = members.get(i);
         Tail tail = tails.get(i);

@@ -1,5 +1,6 @@
 package io.tandemlog.server.gateway.follow;
 
+import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.server.kernel.CacheWarmer;
 import io.tandemlog.server.messages.StreamName;
 import org.jspecify.annotations.Nullable;
@@ -89,6 +90,12 @@ final class Subscription extends StreamName implements CacheWarmer.Source {
         follow.owner.endWithHistoryChange(follow, this);
       }
       follow = next;
+    }
+  }
+
+  void endFollows(ErrorDetail error) {
+    while (firstFollow != null) {
+      firstFollow.owner.end(firstFollow, error);
     }
   }
 

@@ -33,6 +33,7 @@ final class StatRequest {
   private final StreamName[] names;
   private final byte[][] encodedStates;
   private final byte[] historyIds;
+  private final long[] timelineIds;
   private long timestamp;
   private long resultBytes;
   private int remainingCount;
@@ -54,6 +55,7 @@ final class StatRequest {
     }
     encodedStates = new byte[count][];
     historyIds = new byte[isSnapshot ? count : 0];
+    timelineIds = new long[historyIds.length];
     request.setWeight(count);
   }
 
@@ -74,8 +76,10 @@ final class StatRequest {
           },
           result -> {
             if (isSnapshot) {
+              timelineIds[index] = result.timelineId();
               historyIds[index] =
-                  HistoryEpochs.getHistoryId(partitionEpochs[index], (byte) result.epoch());
+                  HistoryEpochs.getHistoryId(
+                      partitionEpochs[index], (byte) result.epoch(), result.timelineId());
             }
             timestamp = Math.max(timestamp, result.clockMicros());
             collectState(index, result.state(), next);
@@ -96,7 +100,7 @@ final class StatRequest {
       request.sendPartitionRequest(
           services.getPartition(names[i]),
           StatAt.TYPE,
-          () -> new StatAt(names[index], timestamp, knownNextOffset),
+          () -> new StatAt(names[index], timestamp, knownNextOffset, timelineIds[index]),
           result -> {
             isTimestampTooOld |= result.isEmpty();
             collectState(

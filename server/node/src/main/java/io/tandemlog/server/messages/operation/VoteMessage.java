@@ -2,6 +2,8 @@ package io.tandemlog.server.messages.operation;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.kernel.Decoder;
+import java.util.List;
 
 /**
  * The only message between the leaders of two partitions.
@@ -10,6 +12,8 @@ import io.tandemlog.protocol.Wire;
  * @param watermark every transaction of the source with a proposal at or below it is durable, and
  *     no other can get such a proposal
  * @param submitMicros the transaction's submit time; only in a query or a no vote
+ * @param dependencies the entries that the vote relies on: the source's last applied one, and those
+ *     with the votes that it has combined but not logged
  */
 public record VoteMessage(
     int flags,
@@ -18,7 +22,8 @@ public record VoteMessage(
     int recoveryNumber,
     long watermark,
     long submitMicros,
-    Vote vote) {
+    Vote vote,
+    List<Dependency> dependencies) {
   /** Asks for the receiver's vote. A receiver that lacks the id fences it. */
   public static final int QUERY_FLAG = 1;
 
@@ -34,7 +39,14 @@ public record VoteMessage(
     Vote vote = Vote.read(input);
     long submitMicros = hasSubmitTime(flags, vote) ? input.readLong() : 0;
     return new VoteMessage(
-        flags, id, sourcePartition, recoveryNumber, watermark, submitMicros, vote);
+        flags,
+        id,
+        sourcePartition,
+        recoveryNumber,
+        watermark,
+        submitMicros,
+        vote,
+        Decoder.readRemaining(input, Dependency::read));
   }
 
   void write(ByteBuf output) {
@@ -45,6 +57,9 @@ public record VoteMessage(
     vote.write(output);
     if (hasSubmitTime(flags, vote)) {
       output.writeLong(submitMicros);
+    }
+    for (int i = 0; i < dependencies.size(); i++) {
+      dependencies.get(i).write(output);
     }
   }
 

@@ -225,7 +225,7 @@ final class AttemptDriver {
     }
     attempt.outcome = Math.max(attempt.proposal, votes.getHighestVote());
     overlay.clock.raiseTo(attempt.outcome);
-    if (isMixed) {
+    if (isMixed || votes.getCount() > DependencyLogger.MAX_FORWARDED_COUNT) {
       publisher.logTimestamp(attempt);
       awaitOutcomeRow(attempt);
     } else if (votes.getCount() == 0) {

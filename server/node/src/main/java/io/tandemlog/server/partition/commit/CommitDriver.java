@@ -171,6 +171,7 @@ public final class CommitDriver {
   public void onVote(VoteMessage message) {
     raiseRecoveryNumber(message.recoveryNumber());
     peerWatermarks.recordMessage(message);
+    overlay.dependencies.addDependencies(message);
     Attempt attempt = overlay.findAttempt(message.id());
     if (attempt == null || attempt.stage == Attempt.Stage.AWAITING_PREPARE) {
       onVoteWithoutPrepare(attempt, message);

@@ -200,7 +200,9 @@ final class CommitMessages {
               overlay.entries.getRecoveryNumber(),
               overlay.watermarks.getLocalWatermark(),
               submitMicros,
-              vote);
+              vote,
+              overlay.dependencies.listDependencies(
+                  overlay.state, id instanceof Attempt attempt ? attempt.votes : PeerVotes.NONE));
       messenger.send(nodeId, peer, CommitProtocol.VOTE, message);
     }
   }

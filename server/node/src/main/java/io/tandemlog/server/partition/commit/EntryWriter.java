@@ -33,6 +33,7 @@ public final class EntryWriter {
   private final LoopContext context;
   private final Replica replica;
   private final LeaderClock clock;
+  private final DependencyLogger dependencies;
   private final int targetEntryBytes;
   private final Runnable deferralTask = this::deferSeal;
   private final Runnable sealTask = this::sealAndPropose;
@@ -81,11 +82,13 @@ public final class EntryWriter {
       LoopContext context,
       Replica replica,
       LeaderClock clock,
+      DependencyLogger dependencies,
       int targetEntryBytes,
       int recoveryNumber) {
     this.context = context;
     this.replica = replica;
     this.clock = clock;
+    this.dependencies = dependencies;
     this.targetEntryBytes = targetEntryBytes;
     this.recoveryNumber = recoveryNumber;
   }
@@ -287,6 +290,7 @@ public final class EntryWriter {
     if (!isOpen) {
       return;
     }
+    dependencies.writeRows(rows);
     ByteBuf operations = reuseBuffer(spareOperations, Rows.HEADER_BYTES + rows.getSize());
     spareOperations = null;
     long ceiling = clock.takeCeiling();

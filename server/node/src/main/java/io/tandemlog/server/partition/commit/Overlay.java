@@ -22,6 +22,7 @@ final class Overlay {
   final PartitionState state;
   final LeaderSettings settings;
   final LeaderClock clock;
+  final DependencyLogger dependencies;
   final EntryWriter entries;
   final Watermarks watermarks;
   final Timeouts timeouts = new Timeouts();
@@ -47,10 +48,18 @@ final class Overlay {
     recentAttempts =
         new RecentAttempts(state.getTransactions().getMark(), context.loop().getNanos());
     clock = new LeaderClock(context.cluster(), state.getCeiling());
+    dependencies = new DependencyLogger(services.peerWatermarks());
     entries =
         new EntryWriter(
-            context, replica, clock, settings.targetEntryBytes(), state.getRecoveryNumber());
-    watermarks = new Watermarks(state, clock, entries, recentAttempts, services.peerWatermarks());
+            context,
+            replica,
+            clock,
+            dependencies,
+            settings.targetEntryBytes(),
+            state.getRecoveryNumber());
+    watermarks =
+        new Watermarks(
+            state, clock, entries, recentAttempts, services.peerWatermarks(), dependencies);
     writeParser = new PendingWrite.Parser(state.getStreams());
   }
 

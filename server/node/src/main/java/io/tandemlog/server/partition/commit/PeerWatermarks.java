@@ -1,5 +1,6 @@
 package io.tandemlog.server.partition.commit;
 
+import io.tandemlog.server.messages.operation.Dependency;
 import io.tandemlog.server.messages.operation.VoteMessage;
 
 /**
@@ -10,9 +11,29 @@ public final class PeerWatermarks {
   private final long[] watermarks;
   private final int[] recoveryNumbers;
 
+  // The latest entry of each partition that a message has relied on.
+  private final long[] timelineIds;
+  private final long[] entryIndexes;
+
   public PeerWatermarks(int partitionCount) {
     watermarks = new long[partitionCount];
     recoveryNumbers = new int[partitionCount];
+    timelineIds = new long[partitionCount];
+    entryIndexes = new long[partitionCount];
+  }
+
+  /** Returns false if the cluster has no such partition. */
+  boolean recordEntry(Dependency entry) {
+    int id = entry.partitionId();
+    if (id < timelineIds.length && entry.isAfter(timelineIds[id], entryIndexes[id])) {
+      timelineIds[id] = entry.timelineId();
+      entryIndexes[id] = entry.entryIndex();
+    }
+    return id < timelineIds.length;
+  }
+
+  Dependency getLatestEntry(int partitionId) {
+    return new Dependency(partitionId, timelineIds[partitionId], entryIndexes[partitionId]);
   }
 
   void recordMessage(VoteMessage message) {

@@ -17,6 +17,7 @@ final class Watermarks {
   private final EntryWriter entries;
   private final RecentAttempts recent;
   private final PeerWatermarks peerWatermarks;
+  private final DependencyLogger dependencies;
 
   /**
    * In order of proposal, the inherited and the kept attempts from the first one that is not
@@ -35,7 +36,9 @@ final class Watermarks {
       LeaderClock clock,
       EntryWriter entries,
       RecentAttempts recent,
-      PeerWatermarks peerWatermarks) {
+      PeerWatermarks peerWatermarks,
+      DependencyLogger dependencies) {
+    this.dependencies = dependencies;
     this.peerWatermarks = peerWatermarks;
     this.state = state;
     this.clock = clock;
@@ -115,6 +118,12 @@ final class Watermarks {
   }
 
   private boolean isCoveredByPeer(int peer, long timestamp) {
-    return peerWatermarks.coversTimestamp(peer, entries.getRecoveryNumber(), timestamp);
+    boolean isCovered =
+        peerWatermarks.coversTimestamp(peer, entries.getRecoveryNumber(), timestamp);
+    if (isCovered) {
+      // Another leader on this loop may have received that watermark.
+      dependencies.addDependency(peer);
+    }
+    return isCovered;
   }
 }

@@ -38,6 +38,7 @@ public final class LivePublisher {
   private final LoopContext context;
   private final Messenger messenger;
   private final int partitionId;
+  private final long timelineId;
   private final long budgetBytes;
   private final StreamCache streams;
   private final Int2IntOpenHashMap streamCountByNode = new Int2IntOpenHashMap();
@@ -51,6 +52,7 @@ public final class LivePublisher {
     this.context = context;
     this.messenger = context.messenger();
     this.partitionId = state.getPartitionId();
+    this.timelineId = state.getTimelines().id();
     this.streams = state.getStreams();
   }
 
@@ -94,7 +96,8 @@ public final class LivePublisher {
       }
       int target = MessageTargets.ofLoopMask(stream.getSubscriberLoopMask(i));
       ByteBuf output = messenger.begin(nodeId, target, LiveRecord.TYPE);
-      LiveRecord.writeHeader(output, partitionId, stream, stream.getEpoch(), offset, timestamp);
+      LiveRecord.writeHeader(
+          output, partitionId, stream, stream.getEpoch(), timelineId, offset, timestamp);
       if (context.log().readCached(position, length, Wire.reserveBytes(output, length))) {
         messenger.end();
       } else {
@@ -182,8 +185,8 @@ public final class LivePublisher {
         new TailChange(partitionId, stream, getTail(stream)));
   }
 
-  private static Tail getTail(Stream stream) {
-    return new Tail(stream.getNextOffset(), stream.isDeleted(), stream.getEpoch());
+  private Tail getTail(Stream stream) {
+    return new Tail(stream.getNextOffset(), stream.isDeleted(), stream.getEpoch(), timelineId);
   }
 
   /** Answers a SUBSCRIBE once all its streams are loaded. It runs once more than it has streams. */
@@ -209,7 +212,7 @@ public final class LivePublisher {
       }
       if (!isClosed) {
         responder.sendResult(
-            Lane.DELIVERY, pinnedStreams.stream().map(LivePublisher::getTail).toList());
+            Lane.DELIVERY, pinnedStreams.stream().map(LivePublisher.this::getTail).toList());
       }
       pinnedStreams.forEach(streams::unpin);
     }

@@ -25,6 +25,7 @@ final class Fetch {
 
   StreamState state = new StreamState(0, 0, false, Map.of());
   int epoch;
+  long timelineId;
   IndexChunk recent = new IndexChunk(0, 0);
 
   Fetch(RequestResponder<FetchResult> responder, FetchRequest request) {
@@ -43,7 +44,7 @@ final class Fetch {
 
   void writeHeader(ByteBuf output) {
     FetchResult.writeHeader(
-        output, state.firstOffset(), state.nextOffset(), state.isDeleted(), epoch);
+        output, state.firstOffset(), state.nextOffset(), state.isDeleted(), epoch, timelineId);
   }
 
   static void writeRecordHeader(ByteBuf output, IndexChunk chunk, long offset) {

@@ -52,6 +52,7 @@ public final class FetchServer {
         () -> {
           fetch.state = stream.getState();
           fetch.epoch = stream.getEpoch();
+          fetch.timelineId = partition.getTimelines().id();
           if (isReadable(fetch, stream, history)) {
             serve(fetch, partition, stream);
           } else {

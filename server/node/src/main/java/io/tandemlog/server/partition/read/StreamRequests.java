@@ -34,6 +34,7 @@ public final class StreamRequests {
   private final EntryWriter entries;
   private final StreamBarriers barriers;
   private final StreamHistory history;
+  private final ClaimChecker claimChecker;
 
   public StreamRequests(
       LoopContext context,
@@ -49,6 +50,7 @@ public final class StreamRequests {
     this.entries = commits.getEntries();
     this.barriers = barriers;
     this.history = history;
+    claimChecker = new ClaimChecker(context, state);
   }
 
   public void onStat(RequestResponder<StatResult> responder, Stat request) {
@@ -61,15 +63,26 @@ public final class StreamRequests {
             history.expectSnapshot();
           }
           StreamState current = stream.getState();
-          sendState(
-              responder,
-              current,
-              new StatResult(commits.getClock().getMicros(), current, stream.getEpoch()));
+          long clockMicros = commits.getClock().getMicros();
+          int epoch = stream.getEpoch();
+          long timelineId = state.getTimelines().id();
+          claimChecker.checkClaim(
+              stream,
+              request.claim(),
+              isValid ->
+                  sendState(
+                      responder,
+                      current,
+                      new StatResult(clockMicros, current, epoch, timelineId, isValid)));
         });
   }
 
   /** Serves the second phase of a snapshot. The first has confirmed leadership and waited once. */
   public void onStatAt(RequestResponder<Optional<StreamState>> responder, StatAt request) {
+    if (request.timelineId() != state.getTimelines().id()) {
+      requestNewSnapshot(responder);
+      return;
+    }
     StreamName name = request.name();
     long timestamp = request.timestamp();
     long knownNextOffset = request.knownNextOffset();

@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.Names;
 import io.tandemlog.server.messages.ArrayReader;
 import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.server.messages.operation.Dependency;
 import io.tandemlog.server.messages.operation.Finish;
 import io.tandemlog.server.messages.operation.IdempotencyKey;
 import io.tandemlog.server.messages.operation.PrepareHeader;
@@ -210,6 +211,11 @@ public final class EntryApplier {
         case Rows.DELETE -> state.deleteStream(streams.get(streamIndex++));
         case Rows.EPOCH -> state.raiseEpoch(streams.get(streamIndex++));
         case Rows.DECIDE, Rows.ABORT -> state.transactions.checkLive(input.readVarint());
+        case Rows.DEPENDENCY ->
+            state.dependencies.addDependency(
+                new Dependency(input.readVarintAsInt(), input.readVarint(), input.readVarint()));
+        case Rows.TIMELINE ->
+            state.setTimelines(Timelines.read(Unpooled.wrappedBuffer(rows.copyRemaining())));
         case Rows.KEY -> applyKey(input);
         case Rows.MARK ->
             state.transactions.applyMark(

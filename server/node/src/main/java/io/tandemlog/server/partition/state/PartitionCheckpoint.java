@@ -96,8 +96,8 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
         stream = addStoredCursors(stream, key);
       }
       stream.write(scratch.clear());
-      if (changes.getEpoch(slot) > 0) {
-        Wire.writeVarint(scratch, changes.getEpoch(slot));
+      if (changes.getHistory(slot) > 0) {
+        Wire.writeVarint(scratch, changes.getHistory(slot));
       }
       batch.put(key, ByteBufUtil.getBytes(scratch));
     }

@@ -27,6 +27,10 @@ public final class PartitionState {
   long ceiling;
   int recoveryNumber;
 
+  Timelines timelines = Timelines.FIRST;
+  final Dependencies dependencies = new Dependencies();
+  long lastEntryIndex;
+
   /** A sum over all published records, by which replicas can be compared. */
   long historyHash;
 
@@ -77,6 +81,23 @@ public final class PartitionState {
 
   public int getRecoveryNumber() {
     return recoveryNumber;
+  }
+
+  public Timelines getTimelines() {
+    return timelines;
+  }
+
+  public Dependencies getDependencies() {
+    return dependencies;
+  }
+
+  /** Returns the index of the last applied entry, not counting Raft's own and age marks. */
+  public long getLastEntryIndex() {
+    return lastEntryIndex;
+  }
+
+  public void setLastEntryIndex(long index) {
+    lastEntryIndex = index;
   }
 
   public long getPublishedCount() {
@@ -139,6 +160,9 @@ public final class PartitionState {
     historyHash += (31L * stream.hashCode() + stream.nextOffset) * (timestamp + length);
     stream.appendRecord(
         recentIndex, streams.prepareAppend(stream), position, length, checksum, timestamp);
+    if (stream.markAppend(timelines.findNumber(timestamp))) {
+      streams.markDirty(stream);
+    }
     publishedCount++;
   }
 
@@ -147,6 +171,7 @@ public final class PartitionState {
     if (newFirstOffset > stream.firstOffset) {
       observer.beforeTrim(stream);
       retentionIndex.recordTrim(stream, stream.firstOffset, newFirstOffset);
+      stream.history = HistoryBits.withTrim(stream.history, newFirstOffset - stream.firstOffset);
       stream.firstOffset = newFirstOffset;
       hasUnstoredTrims = true;
       streams.markDirty(stream);
@@ -160,8 +185,16 @@ public final class PartitionState {
     observer.onTailChanged(stream);
   }
 
+  void setTimelines(Timelines newTimelines) {
+    if (newTimelines.epoch() > timelines.epoch()) {
+      // The operator's acceptance covers the losses of other partitions too.
+      dependencies.clearDependencies();
+    }
+    timelines = newTimelines;
+  }
+
   void raiseEpoch(Stream stream) {
-    stream.epoch++;
+    stream.history = HistoryBits.withNextEpoch(stream.history);
     streams.markDirty(stream);
     observer.onTailChanged(stream);
   }

@@ -6,6 +6,7 @@ import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.messages.ArrayWriter;
 import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.server.messages.operation.Dependency;
 import io.tandemlog.server.messages.operation.Finish;
 import io.tandemlog.server.messages.operation.IdempotencyKey;
 import io.tandemlog.server.messages.operation.Prepare;
@@ -45,6 +46,8 @@ public final class Rows {
   static final int HORIZON = 23;
   static final int ARCHIVE_CLIENT = 24;
   static final int RESTORE_CLIENT = 25;
+  static final int DEPENDENCY = 26;
+  static final int TIMELINE = 27;
 
   private Rows() {}
 
@@ -140,6 +143,23 @@ public final class Rows {
     ClientHistory history =
         archived == null ? new ClientHistory() : ClientHistory.fromArchived(archived);
     writeRow(output, RESTORE_CLIENT, body -> history.write(body.writeLong(clientId)));
+  }
+
+  /** An entry of another partition, on which this entry or a later one may rely. */
+  public static void writeDependency(ArrayWriter output, Dependency dependency) {
+    int startIndex = beginRow(output, DEPENDENCY);
+    output.writeVarint(dependency.partitionId()).writeVarint(dependency.timelineId());
+    output.writeVarint(dependency.entryIndex()).endSection(startIndex);
+  }
+
+  /** Returns a whole entry that replaces the timelines of {@code state}, and keeps its header. */
+  public static ByteBuf encodeTimelineEntry(PartitionState state, Timelines timelines) {
+    ByteBuf operations = Unpooled.buffer();
+    writeHeader(operations, state.clock, state.ceiling, state.recoveryNumber);
+    ArrayWriter row = new ArrayWriter();
+    writeRow(row, TIMELINE, timelines::write);
+    row.copyTo(operations);
+    return operations;
   }
 
   /** Raises a stream's first offset. */

@@ -15,7 +15,8 @@ import java.util.List;
  * the same bytes, so the encoding also serves snapshots and the comparison of replicas.
  */
 public final class StateCodec {
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
+  private static final int VERSION_WITHOUT_TIMELINES = 3;
   private static final int ESTIMATED_TRANSACTION_BYTES = 128;
 
   private StateCodec() {}
@@ -27,6 +28,9 @@ public final class StateCodec {
     output.writeInt(state.recoveryNumber).writeLong(state.historyHash);
     Wire.writeVarint(output, state.legacyRetentionRules.size());
     state.legacyRetentionRules.forEach(rule -> rule.write(output));
+    Wire.writeVarint(output, state.lastEntryIndex);
+    state.timelines.write(output);
+    state.dependencies.write(output);
     state.clients.write(output);
     state.transactions.write(output);
     return ByteBufUtil.getBytes(output);
@@ -56,7 +60,7 @@ public final class StateCodec {
   public static void restore(PartitionState state, byte[] encoded, KeyValueReader store) {
     ByteBuf input = Unpooled.wrappedBuffer(encoded);
     int version = input.readByte();
-    if (version != FORMAT_VERSION) {
+    if (version != FORMAT_VERSION && version != VERSION_WITHOUT_TIMELINES) {
       throw new IllegalStateException(
           "partition %d has format %d, expected %d"
               .formatted(state.partitionId, version, FORMAT_VERSION));
@@ -67,6 +71,11 @@ public final class StateCodec {
     state.historyHash = input.readLong();
     for (int remaining = Wire.readLength(input); remaining > 0; remaining--) {
       state.legacyRetentionRules.add(RetentionRule.read(input));
+    }
+    if (version != VERSION_WITHOUT_TIMELINES) {
+      state.lastEntryIndex = Wire.readVarint(input);
+      state.timelines = Timelines.read(input);
+      state.dependencies.read(input);
     }
     state.clients.read(input);
     state.transactions.read(input);

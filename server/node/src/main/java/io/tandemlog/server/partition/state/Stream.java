@@ -25,7 +25,9 @@ public final class Stream extends StreamName {
   long firstOffset;
   long nextOffset;
   boolean isSealed;
-  int epoch;
+
+  /** See {@link HistoryBits}. */
+  long history;
 
   /** Immutable, so that a checkpoint can share it. Null if there is no cursor. */
   private @Nullable CursorMap cursors;
@@ -68,7 +70,24 @@ public final class Stream extends StreamName {
 
   /** Returns how often a recovery with data loss may have changed offsets that were delivered. */
   public int getEpoch() {
-    return epoch;
+    return HistoryBits.getEpoch(history);
+  }
+
+  /**
+   * Returns true if the record at {@code offset} was appended by the end of the timeline {@code
+   * timelineId}, and false if only its timestamp can tell.
+   */
+  public boolean isKnownToPrecedeEnd(long offset, long timelineId) {
+    return offset < nextOffset
+        && HistoryBits.isRecordAtOrBefore(
+            history, offset - firstOffset, Timelines.getNumber(timelineId));
+  }
+
+  /** Returns whether the record that was just appended is the stream's first of its timeline. */
+  boolean markAppend(int timelineNumber) {
+    long previous = history;
+    history = HistoryBits.withAppend(previous, timelineNumber, nextOffset - 1 - firstOffset);
+    return history != previous;
   }
 
   /** Returns whether no further transaction can be prepared. */
@@ -151,7 +170,7 @@ public final class Stream extends StreamName {
         firstOffset = state.firstOffset();
         nextOffset = state.nextOffset();
         isSealed = state.isDeleted();
-        epoch = input.isReadable() ? Wire.readVarintAsInt(input) : 0;
+        history = input.isReadable() ? Wire.readVarint(input) : 0;
       }
       if (state.cursors().isEmpty()) {
         cursors = null;

@@ -1,0 +1,38 @@
+package io.tandemlog.server.messages;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.kernel.HistoryEpochs;
+
+/**
+ * The history in which a client knows a stream's offsets below {@code endOffset}.
+ *
+ * @param historyId as in FOLLOW_OPENED, or 0 to match every history
+ * @param timelineId as in FOLLOW_OPENED, or 0 if only {@code historyId} names the timeline
+ */
+public record HistoryClaim(byte historyId, long timelineId, long endOffset) {
+  public static final HistoryClaim NONE = new HistoryClaim((byte) 0, 0, 0);
+
+  public boolean matchesHistory(int partitionEpoch, byte streamEpoch, long actualTimelineId) {
+    return historyId == 0
+        || (historyId == HistoryEpochs.getHistoryId(partitionEpoch, streamEpoch, actualTimelineId)
+            && (timelineId == 0 || timelineId == actualTimelineId));
+  }
+
+  /** Reads the optional fields at the end of a FOLLOW_OPEN frame or a message. */
+  public static HistoryClaim read(ByteBuf input, long defaultEndOffset) {
+    if (!input.isReadable()) {
+      return NONE;
+    }
+    return new HistoryClaim(
+        Wire.readByte(input),
+        input.isReadable() ? Wire.readLong(input) : 0,
+        input.isReadable() ? Wire.readVarint(input) : defaultEndOffset);
+  }
+
+  void write(ByteBuf output) {
+    if (historyId != 0) {
+      Wire.writeVarint(output.writeByte(historyId).writeLong(timelineId), endOffset);
+    }
+  }
+}

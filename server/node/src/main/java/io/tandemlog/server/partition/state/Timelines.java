@@ -1,0 +1,155 @@
+package io.tandemlog.server.partition.state;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.kernel.HistoryEpochs;
+import io.tandemlog.server.messages.HistoryClaim;
+import io.tandemlog.server.messages.operation.Dependency;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A partition's current <em>timeline</em>, and those that led to it. A new one starts after each
+ * election without proof, because a restore cannot be told from a reboot. Whoever knows more of a
+ * timeline than its recorded end has seen data that is lost. See {@code journal/timelines.md}.
+ *
+ * @param id 0 at first. Then the timeline's number, above random bits that differ between copies.
+ * @param unprovenTerm the value of {@code Replica.getUnprovenTerm} when it started
+ * @param epoch the partition's {@link HistoryEpochs epoch} when it started
+ * @param isVerified whether it needs no further comparison with the other partitions
+ * @param minCheckedId the loss of entries of a lower timeline is accepted, or no longer detected
+ * @param ancestors the latest ended timelines, oldest first
+ */
+public record Timelines(
+    long id,
+    long unprovenTerm,
+    int epoch,
+    boolean isVerified,
+    long minCheckedId,
+    List<Ancestor> ancestors) {
+  static final Timelines FIRST = new Timelines(0, 0, 0, true, 0, List.of());
+
+  private static final int MAX_ANCESTOR_COUNT = 64;
+  private static final int RANDOM_BITS = 40;
+
+  /**
+   * An ended timeline.
+   *
+   * @param ceiling no record that it has delivered has a higher timestamp, and every later
+   *     transaction has
+   */
+  public record Ancestor(long id, long lastEntryIndex, long ceiling) {}
+
+  /** Returns how many timelines precede the timeline {@code id}. */
+  static int getNumber(long id) {
+    return (int) (id >>> RANDOM_BITS);
+  }
+
+  /**
+   * Returns the number of the timeline that may first have delivered a record of {@code timestamp}.
+   */
+  int findNumber(long timestamp) {
+    long foundId = id;
+    for (int i = ancestors.size() - 1; i >= 0 && timestamp <= ancestors.get(i).ceiling; i--) {
+      foundId = ancestors.get(i).id;
+    }
+    return getNumber(foundId);
+  }
+
+  /**
+   * Ends the current timeline. A higher {@code newEpoch} means that an operator has accepted the
+   * loss of data, so the successor needs no verification.
+   */
+  public Timelines createSuccessor(
+      long newUnprovenTerm,
+      int newEpoch,
+      long lastEntryIndex,
+      long ceiling,
+      RandomGenerator random) {
+    boolean isRecovered = newEpoch > epoch;
+    // Data format 4 stored no epoch here, so the current timeline may already have had the new one.
+    int keptCount = isRecovered ? 0 : Math.min(ancestors.size(), MAX_ANCESTOR_COUNT - 1);
+    List<Ancestor> kept =
+        new ArrayList<>(ancestors.subList(ancestors.size() - keptCount, ancestors.size()));
+    kept.add(new Ancestor(id, lastEntryIndex, ceiling));
+    long newId = drawSuccessorId(newEpoch, random);
+    return new Timelines(
+        newId,
+        newUnprovenTerm,
+        newEpoch,
+        isRecovered,
+        isRecovered ? newId : Math.max(minCheckedId, kept.getFirst().id),
+        kept);
+  }
+
+  public Timelines withVerification() {
+    return new Timelines(id, unprovenTerm, epoch, true, minCheckedId, ancestors);
+  }
+
+  /** Returns whether this partition, with entries up to {@code lastEntryIndex}, has lost one. */
+  public boolean lacksEntry(Dependency dependency, long lastEntryIndex) {
+    if (dependency.timelineId() == id) {
+      return dependency.entryIndex() > lastEntryIndex;
+    }
+    return dependency.timelineId() >= minCheckedId
+        && ancestors.stream()
+            .noneMatch(
+                ancestor ->
+                    ancestor.id == dependency.timelineId()
+                        && ancestor.lastEntryIndex >= dependency.entryIndex());
+  }
+
+  public @Nullable Ancestor findAncestor(HistoryClaim claim, byte streamEpoch) {
+    return ancestors.stream()
+        .filter(ancestor -> claim.matchesHistory(epoch, streamEpoch, ancestor.id))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** A released client knows only a history id's byte, so that differs from all the known ones. */
+  private long drawSuccessorId(int newEpoch, RandomGenerator random) {
+    BitSet usedValues = new BitSet();
+    ancestors.forEach(ancestor -> usedValues.set(getHistoryValue(epoch, ancestor.id)));
+    usedValues.set(getHistoryValue(epoch, id));
+    usedValues.set(getHistoryValue(newEpoch, id));
+    long newId;
+    do {
+      newId = (getNumber(id) + 1L) << RANDOM_BITS | random.nextLong(1L << RANDOM_BITS);
+    } while (usedValues.get(getHistoryValue(newEpoch, newId)));
+    return newId;
+  }
+
+  private static int getHistoryValue(int epoch, long id) {
+    return Byte.toUnsignedInt(HistoryEpochs.getHistoryId(epoch, (byte) 0, id));
+  }
+
+  public static Timelines read(ByteBuf input) {
+    List<Ancestor> ancestors = new ArrayList<>();
+    for (int remaining = Wire.readLength(input); remaining > 0; remaining--) {
+      ancestors.add(new Ancestor(Wire.readVarint(input), Wire.readVarint(input), input.readLong()));
+    }
+    return new Timelines(
+        Wire.readVarint(input),
+        Wire.readVarint(input),
+        Wire.readVarintAsInt(input),
+        input.readBoolean(),
+        Wire.readVarint(input),
+        ancestors);
+  }
+
+  public void write(ByteBuf output) {
+    Wire.writeVarint(output, ancestors.size());
+    for (Ancestor ancestor : ancestors) {
+      Wire.writeVarint(output, ancestor.id);
+      Wire.writeVarint(output, ancestor.lastEntryIndex);
+      output.writeLong(ancestor.ceiling);
+    }
+    Wire.writeVarint(output, id);
+    Wire.writeVarint(output, unprovenTerm);
+    Wire.writeVarint(output, epoch);
+    Wire.writeVarint(output.writeBoolean(isVerified), minCheckedId);
+  }
+}

@@ -1,0 +1,313 @@
+package io.tandemlog.simulator.scenarios;
+
+import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tandemlog.client.Follow;
+import io.tandemlog.client.FollowOptions;
+import io.tandemlog.client.Position;
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.simulator.cluster.ClusterSettings;
+import io.tandemlog.simulator.cluster.SimulatedNode;
+import io.tandemlog.storage.memory.MemoryStorage;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Restores of all disks, and the reboots that no node can tell from them. */
+class RestoreTest {
+  private static final String STREAM = "inbox";
+  private static final int RELEASED_HISTORY_LENGTH = 18;
+  private static final List<String> STREAMS =
+      IntStream.range(0, 200).mapToObj(index -> "agent-" + index).toList();
+
+  private Scenario scenario;
+  private TandemClient client;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreEndsExactlyTheFollowsThatHaveSeenLostRecords(boolean hasReleasedClient) {
+    startCluster(1, 3, 3);
+    appendTexts("kept");
+    List<MemoryStorage> backup = copyDisks();
+    appendTexts("lost");
+    FollowEvents running = new FollowEvents();
+    Follow follow = openFollow(running, "kept", "lost");
+    String history = shortenHistory(follow.getHistory(), hasReleasedClient);
+
+    restoreDisks(backup);
+    appendTexts("new-1", "new-2", "new-3");
+
+    assertHistoryChanged(running);
+    assertThat(running.texts).containsExactly("kept", "lost");
+    assertHistoryChanged(resumeFollow(2, history));
+    resumeFollow(1, history).awaitTexts(scenario, List.of("new-1", "new-2", "new-3"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoRestoresOfOneBackupHaveDifferentHistories(boolean hasReleasedClient) {
+    startCluster(1, 3, 3);
+    List<MemoryStorage> backup = copyDisks();
+    restoreDisks(backup);
+    appendTexts("first");
+    String history = openFollow(new FollowEvents(), "first").getHistory();
+
+    restoreDisks(backup);
+    appendTexts("second", "third");
+
+    assertHistoryChanged(resumeFollow(1, shortenHistory(history, hasReleasedClient)));
+  }
+
+  @Test
+  void timelineIdDistinguishesHistoriesWithEqualHistoryIds() {
+    startCluster(1, 3, 3);
+    rebootNodes(scenario.cluster.getNodes());
+    appendTexts("first");
+    String history = openFollow(new FollowEvents(), "first").getHistory();
+    String otherHistory =
+        history.substring(0, history.length() - 1) + (history.endsWith("0") ? "1" : "0");
+
+    assertHistoryChanged(resumeFollow(1, otherHistory));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rebootsOfAllMachinesEndNoFollow(boolean hasReleasedClient) {
+    startCluster(1, 3, 3);
+    FollowEvents running = new FollowEvents();
+    Follow follow = openFollow(running);
+    List<String> texts = List.of("a", "b", "c");
+    List<String> histories = new ArrayList<>();
+    for (String text : texts) {
+      appendTexts(text);
+      running.awaitTexts(scenario, texts.subList(0, histories.size() + 1));
+      histories.add(shortenHistory(follow.getHistory(), hasReleasedClient));
+      // The checkpoint of a graceful stop moves the index to the store.
+      scenario.cluster.getNodes().forEach(SimulatedNode::stop);
+      scenario.runFor(30 * SECOND);
+      rebootNodes(scenario.cluster.getNodes());
+    }
+
+    assertThat(histories).doesNotHaveDuplicates();
+    assertThat(running.historyUpdateCount).isGreaterThanOrEqualTo(2);
+    for (int offset = 1; offset <= texts.size(); offset++) {
+      FollowEvents resumed = resumeFollow(offset, histories.get(offset - 1));
+      resumed.awaitTexts(scenario, texts.subList(offset, texts.size()));
+    }
+  }
+
+  @Test
+  void followThatWaitsPastTheTailSurvivesAReboot() {
+    startCluster(1, 3, 3);
+    FollowEvents waiting = FollowEvents.followStream(client, STREAM, Position.offset(2));
+    appendTexts("a");
+
+    rebootNodes(scenario.cluster.getNodes());
+    appendTexts("b", "c");
+
+    waiting.awaitTexts(scenario, List.of("c"));
+  }
+
+  /** The gateway has no replica of the partition, and keeps running. */
+  @Test
+  void openFollowLearnsOfANewTimeline() {
+    startCluster(1, 4, 1);
+    SimulatedNode gateway =
+        scenario.cluster.getNodes().stream()
+            .filter(node -> node.getReplicaStatuses().stream().noneMatch(s -> s.groupId() == 0))
+            .findFirst()
+            .orElseThrow();
+    client = scenario.connectClient(gateway);
+    appendTexts("before");
+    FollowEvents running = new FollowEvents();
+    Follow follow = openFollow(running, "before");
+
+    rebootNodes(scenario.listOtherNodes(gateway));
+    appendTexts("after");
+    running.awaitTexts(scenario, List.of("before", "after"));
+
+    appendTexts("last");
+    resumeFollow(2, follow.getHistory()).awaitTexts(scenario, List.of("last"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void positionAtTheFirstOffsetOfATrimmedStreamIsChecked(boolean isRestored) {
+    startCluster(1, 3, 3);
+    appendTexts("kept");
+    List<MemoryStorage> backup = copyDisks();
+    appendTexts("second");
+    String history = openFollow(new FollowEvents(), "kept", "second").getHistory();
+    if (isRestored) {
+      restoreDisks(backup);
+      appendTexts("other");
+    } else {
+      rebootNodes(scenario.cluster.getNodes());
+    }
+    appendTexts("new");
+    scenario.cluster.waitFor(client.trim(STREAM, 2));
+    scenario.runFor(120 * SECOND);
+    rebootNodes(scenario.cluster.getNodes());
+
+    FollowEvents resumed = resumeFollow(2, history);
+
+    if (isRestored) {
+      assertHistoryChanged(resumed);
+    } else {
+      resumed.awaitTexts(scenario, List.of("new"));
+    }
+  }
+
+  @Test
+  void disksOfDifferentTimesServeOnlyAfterTheLossIsAccepted() {
+    startCluster(1, 5, 10);
+    List<MemoryStorage> backup = new ArrayList<>();
+    for (SimulatedNode node : scenario.cluster.getNodes()) {
+      scenario.commit(client, appendToAll("before " + node, STREAMS.toArray(String[]::new)));
+      scenario.runFor(SECOND);
+      backup.add(node.getDisk().getStorage().copy());
+    }
+
+    restoreDisks(backup);
+    scenario.runFor(10 * SECOND);
+    rebootNodes(scenario.cluster.getNodes());
+    var read = client.readAll(STREAMS, Position.earliest());
+    scenario.runFor(10 * SECOND);
+
+    assertThat(read).isNotCompleted();
+    assertThat(getStatus()).contains("\"unavailable\"", "partition recover --accept-data-loss");
+
+    scenario.cluster.waitUntil(
+        "the recovery",
+        () ->
+            scenario
+                .cluster
+                .waitFor(client.admin("recover", "{\"accept_data_loss\":true}"))
+                .contains("\"done\":true"));
+    scenario.commit(client, appendToAll("after", STREAMS.toArray(String[]::new)));
+    rebootNodes(scenario.cluster.getNodes());
+    assertThat(scenario.readTexts(STREAMS.toArray(String[]::new)))
+        .filteredOn("after"::equals)
+        .hasSameSizeAs(STREAMS);
+  }
+
+  /** The snapshots are so close that they often cut through one transaction. */
+  @ParameterizedTest
+  @CsvSource({"2, 10", "3, 10", "200, 40"})
+  void snapshotsDuringCommitsServeWholeTransactionsOrRefuse(int streamCount, int partitionCount) {
+    int servingCount = 0;
+    for (int seed = 1; seed <= 20; seed++) {
+      startCluster(seed, 5, partitionCount);
+      restoreDisks(copyDisksDuringCommit(new Random(seed), streamCount));
+      scenario.runFor(10 * SECOND);
+
+      if (!getStatus().contains("--accept-data-loss")) {
+        servingCount++;
+        assertThat(scenario.readTexts(STREAMS.toArray(String[]::new)).size())
+            .as("seed %d", seed)
+            .isIn(0, streamCount);
+      }
+    }
+    assertThat(servingCount).isPositive();
+  }
+
+  @Test
+  void partitionWithAllItsReplicasServesAfterARebootWithoutAnotherNode() {
+    startCluster(1, 5, 5);
+    SimulatedNode absent = scenario.cluster.getNode(4);
+    String stream = scenario.findStream(scenario.cluster.getNode(0), "stream");
+    scenario.commit(client, appendToAll("before", stream, scenario.findStream(absent, "stream")));
+    scenario.runFor(SECOND);
+
+    absent.powerOff();
+    rebootNodes(scenario.listOtherNodes(absent));
+
+    scenario.commit(client, appendToAll("after", stream));
+    assertThat(scenario.readTexts(stream)).containsExactly("before", "after");
+  }
+
+  private List<MemoryStorage> copyDisksDuringCommit(Random random, int streamCount) {
+    List<String> streams = new ArrayList<>(STREAMS);
+    Collections.shuffle(streams, random);
+    String[] names = streams.subList(0, streamCount).toArray(String[]::new);
+    var _ = client.commit(appendToAll("text", names).build());
+    List<MemoryStorage> backup = new ArrayList<>();
+    for (SimulatedNode node : scenario.cluster.getNodes()) {
+      scenario.runFor(
+          random.nextBoolean() ? 0 : random.nextLong(MILLISECOND << random.nextInt(10)));
+      backup.add(node.getDisk().getStorage().copy());
+    }
+    return backup;
+  }
+
+  private void startCluster(long seed, int nodeCount, int partitionCount) {
+    scenario = new Scenario(seed, ClusterSettings.createDefault(nodeCount, partitionCount));
+    client = scenario.connectClient();
+  }
+
+  private void appendTexts(String... texts) {
+    for (String text : texts) {
+      scenario.commit(client, appendToAll(text, STREAM));
+    }
+  }
+
+  private List<MemoryStorage> copyDisks() {
+    return scenario.cluster.getNodes().stream()
+        .map(node -> node.getDisk().getStorage().copy())
+        .toList();
+  }
+
+  /** The machines reboot, so no continuity file shows the loss. */
+  private void restoreDisks(List<MemoryStorage> backup) {
+    List<SimulatedNode> nodes = scenario.cluster.getNodes();
+    nodes.forEach(SimulatedNode::powerOff);
+    for (int index = 0; index < nodes.size(); index++) {
+      nodes.get(index).getDisk().getStorage().restore(backup.get(index));
+      nodes.get(index).start();
+    }
+  }
+
+  private static void rebootNodes(List<SimulatedNode> nodes) {
+    nodes.forEach(SimulatedNode::powerOff);
+    nodes.forEach(SimulatedNode::start);
+  }
+
+  private Follow openFollow(FollowEvents events, String... expectedTexts) {
+    Follow follow = client.follow(STREAM, FollowOptions.from(Position.earliest()), events);
+    events.awaitTexts(scenario, List.of(expectedTexts));
+    return follow;
+  }
+
+  private FollowEvents resumeFollow(long offset, String history) {
+    FollowEvents events =
+        FollowEvents.followStream(client, STREAM, Position.offset(offset, history));
+    scenario.cluster.waitUntil(
+        "the opening", () -> events.openedOffset >= 0 || events.error != null);
+    return events;
+  }
+
+  /** A released client stores and sends no timeline id. */
+  private static String shortenHistory(String history, boolean hasReleasedClient) {
+    return hasReleasedClient ? history.substring(0, RELEASED_HISTORY_LENGTH) : history;
+  }
+
+  private void assertHistoryChanged(FollowEvents events) {
+    scenario.runFor(10 * SECOND);
+    assertThat(events.error).as("the error after %s", events.texts).isNotNull();
+    assertThat(events.error.getCode()).isEqualTo(ErrorCode.HISTORY_CHANGED);
+  }
+
+  private String getStatus() {
+    return scenario.cluster.waitFor(client.admin("status", "{}"));
+  }
+}
