@@ -176,8 +176,10 @@ class SocketSessionTest {
             Unpooled.buffer().writeInt(10).writeByte(PeerFrames.MESSAGES).writeInt(50).writeZero(5),
             Unpooled.buffer().writeInt(10).writeByte(PeerFrames.FRAGMENT).writeInt(-1).writeZero(5),
             Unpooled.buffer().writeInt(6).writeByte(PeerFrames.CREDIT).writeByte(9).writeInt(1));
+    // Each input has its own node id, because a node declines a peer that it is redialing.
+    int sourceNodeId = 9;
     for (ByteBuf input : inputs) {
-      Socket socket = sendHello(createPeerHandshake(2).toHello(CLUSTER_ID, SECRET));
+      Socket socket = sendHello(createPeerHandshake(sourceNodeId++, 2).toHello(CLUSTER_ID, SECRET));
       assertThat(readFrame(socket).readUnsignedByte()).isEqualTo((short) PeerFrames.ACCEPT);
       socket.getOutputStream().write(ByteBufUtil.getBytes(input));
       assertThat(socket.getInputStream().read()).isEqualTo(-1);
@@ -240,8 +242,12 @@ class SocketSessionTest {
    * Returns the handshake of a node 9, whose address does not parse, so that it is never dialed.
    */
   private PeerHandshake createPeerHandshake(int targetNodeId) {
+    return createPeerHandshake(9, targetNodeId);
+  }
+
+  private PeerHandshake createPeerHandshake(int sourceNodeId, int targetNodeId) {
     return new PeerHandshake(
-        9,
+        sourceNodeId,
         targetNodeId,
         1,
         1 + sockets.size(),
