@@ -147,6 +147,27 @@ class CredentialTest {
   }
 
   @Test
+  void removalOfTheNodeEndsFollowsOfTokens(@TempDir Path directory) throws Exception {
+    try (HttpCluster shrinking = new HttpCluster(directory, 4, true, 64 << 20).initialize(3)) {
+      String authorization = "Bearer " + shrinking.createToken("reader", ALL_GRANTS);
+      try (JsonSocket socket =
+          new JsonSocket(
+              shrinking.http.newWebSocketBuilder().header("Authorization", authorization),
+              shrinking.getUri("/v1/websocket"))) {
+        assertThat(socket.send("{'type':'follow','streams':['a/1']}").takeSummary())
+            .isEqualTo("opened 0");
+        String node = shrinking.send("/v1/node", null, "Authorization", authorization).body();
+        int nodeId = HttpCluster.JSON.readTree(node).path("node_id").asInt();
+
+        shrinking.client.admin("remove", "{\"node\":" + nodeId + "}").join();
+
+        assertThat(socket.closeStatus).succeedsWithin(Duration.ofSeconds(60));
+        assertThat(socket.takeSummary()).isEqualTo("closed UNAVAILABLE");
+      }
+    }
+  }
+
+  @Test
   void readinessAndThePageNeedNoCredential() throws Exception {
     assertThat(cluster.send("/ready", null).statusCode()).isEqualTo(200);
     assertThat(

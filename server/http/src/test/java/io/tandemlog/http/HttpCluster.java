@@ -112,8 +112,12 @@ final class HttpCluster implements AutoCloseable {
   }
 
   HttpCluster initialize() throws Exception {
+    return initialize(servers.size());
+  }
+
+  HttpCluster initialize(int replicaCount) throws Exception {
     waitUntil(() -> getStatus().path("nodes").size() == servers.size());
-    client.admin("init", "{\"partitions\":4,\"replicas\":" + servers.size() + "}").join();
+    client.admin("init", "{\"partitions\":4,\"replicas\":" + replicaCount + "}").join();
     waitUntil(
         () -> getStatus().path("healthy").asBoolean() && send("/ready", null).statusCode() == 200);
     return this;

@@ -36,6 +36,7 @@ public final class BridgedClient {
   private static final String NOMINAL_ADDRESS = "this-node:1";
 
   private final Server server;
+  private final ScheduledExecutorService executor;
   private final BridgeLoop loop;
   private final TandemClient client;
   private final CompletableFuture<@Nullable ErrorDetail> handshake = new CompletableFuture<>();
@@ -43,6 +44,9 @@ public final class BridgedClient {
   private final boolean isExclusive;
   private IntConsumer responseListener = _ -> {};
   private boolean isClusterInitialized;
+
+  /** Set while a refusal, or the lack of a WELCOME, closes the client. */
+  private @Nullable Future<?> welcomeTimeout;
 
   // Owned by ClientPool.
   int userCount;
@@ -56,6 +60,7 @@ public final class BridgedClient {
       boolean isExclusive) {
     this.server = server;
     this.isExclusive = isExclusive;
+    this.executor = executor;
     loop = new BridgeLoop(executor, this::connect);
     client =
         TandemClient.builder()
@@ -69,13 +74,7 @@ public final class BridgedClient {
             .eventLoop(loop)
             .handlerExecutor(Runnable::run)
             .build();
-    Future<?> timeout =
-        executor.schedule(
-            () ->
-                close(ErrorDetail.of(ErrorCode.UNAVAILABLE, "the node's gateway does not answer")),
-            SILENCE_TIMEOUT.toNanos(),
-            TimeUnit.NANOSECONDS);
-    whenAdmitted(_ -> timeout.cancel(false));
+    scheduleWelcomeTimeout();
   }
 
   public TandemClient getClient() {
@@ -107,12 +106,36 @@ public final class BridgedClient {
   }
 
   void close(ErrorDetail reason) {
+    cancelWelcomeTimeout();
     closeReason.complete(reason);
     handshake.complete(reason);
     client.close();
   }
 
+  private void scheduleWelcomeTimeout() {
+    if (welcomeTimeout == null) {
+      welcomeTimeout =
+          executor.schedule(
+              () ->
+                  close(
+                      ErrorDetail.of(ErrorCode.UNAVAILABLE, "the node's gateway does not answer")),
+              SILENCE_TIMEOUT.toNanos(),
+              TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void cancelWelcomeTimeout() {
+    if (welcomeTimeout != null) {
+      welcomeTimeout.cancel(false);
+      welcomeTimeout = null;
+    }
+  }
+
   private void connect(ConnectionHandler clientHandler) {
+    // A follow has no deadline, so a reconnect that fails must end it.
+    if (isExclusive) {
+      scheduleWelcomeTimeout();
+    }
     List<NodeLoop> loops = server.getLoops();
     NodeLoop nodeLoop = loops.get(loop.getRandom().nextInt(loops.size()));
     // A node is replaced only after its loops have stopped, so a running loop gets its own node.
@@ -145,12 +168,13 @@ public final class BridgedClient {
       body.readerIndex(bodyIndex);
       if (frameType == FrameType.WELCOME) {
         isClusterInitialized = Welcome.read(body).clusterId() != 0;
+        cancelWelcomeTimeout();
         handshake.complete(null);
       } else if (frameType == FrameType.GOAWAY && isExclusive) {
         close(ErrorDetail.of(ErrorCode.UNAVAILABLE, Wire.readString(body)));
       } else if (frameType == FrameType.CONNECTION_ERROR) {
         ErrorDetail error = ErrorDetail.read(body);
-        if (!handshake.isDone() || !error.code().isRetryable()) {
+        if (welcomeTimeout != null || !error.code().isRetryable()) {
           close(error);
         }
       }
