@@ -12,7 +12,8 @@ manifest from before a restart made all later frames count as invalid.
 ## Fix
 
 No segment is deleted or pooled until recovery has succeeded. A crash never leaves a batch in an unlisted segment, so recovery adds such segments to
-the manifest. A batch of a later generation than the manifest's ends the recovery without a change.
+the manifest. A batch of a later generation than the manifest's ends the recovery without a change. So do segments in which
+no batch has the manifest's salt, as after a copy from another node.
 
 ## Tests
 

@@ -31,4 +31,5 @@ The repair of the store also verifies the old store again after the copy, and ke
 ## Cost and limits
 
 A node with more than 64 KiB of permanently unreadable blocks in a row needs a majority without it, or an operator. A shorter range that fails
-throughout one start still counts as damage, even if it becomes readable later. A repair of the store reads its tables up to four more times.
+throughout one start still counts as damage. If its partition then waits, the next start [searches the log again](bug-rebuild-stops-at-entry-limit.md).
+A repair of the store reads its tables up to four more times.

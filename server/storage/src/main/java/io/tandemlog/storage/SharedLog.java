@@ -106,6 +106,13 @@ public interface SharedLog {
    */
   Verifier openVerifier(DamageInspector inspector);
 
+  /**
+   * Like {@link #openVerifier}, but passes each intact record to {@code visitor} too.
+   *
+   * @param fromPosition 0 or a record's position
+   */
+  Verifier openScan(long fromPosition, RecordVisitor visitor);
+
   /** Allows the segments wholly below {@code position} to be recycled. Blocks. */
   void releaseBefore(long position);
 

@@ -30,6 +30,17 @@ final class DetachedEntries {
       long position,
       int length,
       @Nullable Configuration configuration) {
+    static Entry ofRecord(EntryRecord record, long previousTerm, long position, int length) {
+      return new Entry(
+          record.getId(),
+          record.hash(),
+          record.previousHash(),
+          previousTerm,
+          position,
+          length,
+          record.readConfiguration());
+    }
+
     EntryDigest getDigest() {
       return new EntryDigest(id.term(), id.index(), hash);
     }

@@ -36,14 +36,8 @@ final class EntryLinker {
   /** Adds an entry that is stored at {@code position}, and returns the id of its predecessor. */
   static EntryId addDetachedEntry(GroupState state, long position, int length, EntryRecord entry) {
     DetachedEntries.Entry detached =
-        new DetachedEntries.Entry(
-            entry.getId(),
-            entry.hash(),
-            entry.previousHash(),
-            findPreviousTerm(state, entry, true),
-            position,
-            length,
-            entry.readConfiguration());
+        DetachedEntries.Entry.ofRecord(
+            entry, findPreviousTerm(state, entry, true), position, length);
     state.detached.addEntry(detached);
     state.detached.raiseRequiredEntry(detached.id(), entry.commitIndex());
     return detached.getPreviousId();

@@ -277,7 +277,7 @@ final class EntryRepair {
         : UNBOUNDED;
   }
 
-  private void onLogRewritten() {
+  void onLogRewritten() {
     GroupMember member = requireNonNull(group.getMember());
     member.raft.onLogRewritten(state.commitIndex, state.detached.getRequiredEntry());
     member.scheduleUpdate();

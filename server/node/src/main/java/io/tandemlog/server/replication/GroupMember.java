@@ -30,6 +30,11 @@ final class GroupMember implements RaftEnvironment {
   final ReplicaGroup group;
   final Raft raft;
   final LocalReplica replica;
+  final ExportDamage exportDamage = new ExportDamage(this::getNanos);
+
+  /** Whether a {@link BackgroundReplay} may still add entries. */
+  boolean isReplayingLog;
+
   private final HostServices host;
   private final GroupState state;
   private final Runnable updateTask = this::update;
@@ -176,6 +181,7 @@ final class GroupMember implements RaftEnvironment {
         isCaughtUp,
         raft.hasProof(),
         !state.detached.isEmpty(),
+        getRebuildState(),
         raft.getVoterState(),
         followers);
   }
@@ -276,6 +282,13 @@ final class GroupMember implements RaftEnvironment {
   @Override
   public void countEvent(String name) {
     host.counters.increment(name);
+  }
+
+  private RebuildState getRebuildState() {
+    if (isReplayingLog && !raft.getVoterState().isLogComplete()) {
+      return RebuildState.REPLAYING_LOG;
+    }
+    return exportDamage.isBlocking() ? RebuildState.EXPORT_BLOCKED : RebuildState.NONE;
   }
 
   private void update() {

@@ -119,7 +119,7 @@ final class GroupState {
     }
   }
 
-  private void recoverClusterTime(AgeMark mark) {
+  void recoverClusterTime(AgeMark mark) {
     recoveredClusterMicros = Math.max(recoveredClusterMicros, mark.clusterMicros());
   }
 

@@ -35,7 +35,11 @@ final class LostReplicaReplay {
     if (RecordType.isEntry(type)) {
       EntryRecord entry = EntryRecord.parse(record.slice());
       raiseLastKnownEntry(entry.getId());
-      isReplayed = hasCapacityForEntry && continuesLog(entry);
+      if (type == RecordType.AGE_MARK) {
+        state.recoverClusterTime(entry.readAgeMark());
+      }
+      // The first entry shows a later start that the log has the beginning of the history.
+      isReplayed = (hasCapacityForEntry || entry.index() == 1) && continuesLog(entry);
       // A repaired copy of an entry that the log already has says nothing about later entries.
       mayHaveStaleEntries &= state.raftLog.containsEntry(entry.getDigest());
     } else if (type == RecordType.SNAPSHOT) {

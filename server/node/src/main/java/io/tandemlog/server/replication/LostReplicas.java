@@ -9,12 +9,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Rebuilds, during a node's recovery, the replicas whose tables a {@link StoreSalvage} has lost, as
- * far as the node's own log allows. Their leaders send the rest.
+ * far as the node's own log and its heap allow. A {@link BackgroundReplay} or their leaders add the
+ * rest.
  */
 final class LostReplicas {
   // The values of a group's loss mark in the store.
@@ -28,14 +30,18 @@ final class LostReplicas {
   /** The heap that the location of one unapplied entry takes, with its copy in a checkpoint. */
   private static final int ENTRY_HEAP_BYTES = 40;
 
-  private static final int MIN_ENTRY_LIMIT = 100_000;
-
   private final Map<Integer, LostReplicaReplay> replays = new TreeMap<>();
   private final List<Integer> markedGroupIds = new ArrayList<>();
+
+  /** The groups that already lacked entries at their checkpoint. */
+  private final List<Integer> damagedGroupIds = new ArrayList<>();
+
+  private final long maxEntryCount;
   private long remainingEntryCount;
 
   LostReplicas(ReplicationSettings settings) {
-    remainingEntryCount = Math.max(MIN_ENTRY_LIMIT, settings.operationsBytes() / ENTRY_HEAP_BYTES);
+    maxEntryCount = Math.ceilDiv(settings.operationsBytes(), ENTRY_HEAP_BYTES);
+    remainingEntryCount = maxEntryCount;
   }
 
   /** Returns the state in {@code checkpoint}, or an empty one if the group has lost its tables. */
@@ -44,6 +50,9 @@ final class LostReplicas {
     byte mark = ReplicationTables.readLossMark(store, groupId);
     if (mark != NO_MARK) {
       markedGroupIds.add(groupId);
+    }
+    if (!checkpoint.detached().equals(DetachedEntries.Image.EMPTY)) {
+      damagedGroupIds.add(groupId);
     }
     if (mark != NEEDS_REPLAY) {
       return new GroupState(groupId, budget, checkpoint);
@@ -120,13 +129,38 @@ final class LostReplicas {
     pollRestoration(host, group, host.importPins.pinPosition(host.log.getStartPosition()));
   }
 
+  /** Goes on with those of one loop's groups for which the log may have more entries. */
+  void continueReplay(HostServices host) {
+    List<ReplicaGroup> unfinished =
+        host.groups.values().stream()
+            .filter(group -> mayHaveMoreEntries(host.log, group.state))
+            .toList();
+    new BackgroundReplay(host, unfinished, Math.ceilDiv(maxEntryCount, host.node.getLoopCount()))
+        .startPass();
+  }
+
+  /** Returns the value for the group that has written {@code record}, if any. */
+  static <T> @Nullable T findByGroup(Map<Integer, T> valuesByGroup, ByteBuf record) {
+    ByteBuf header = record.slice();
+    return header.readUnsignedByte() < RecordType.FIRST_FOREIGN
+        ? valuesByGroup.get(Wire.readVarintAsInt(header))
+        : null;
+  }
+
+  private boolean mayHaveMoreEntries(SharedLog log, GroupState state) {
+    if (state.isRemoved) {
+      return false;
+    } else if (replays.containsKey(state.groupId)) {
+      return remainingEntryCount <= 0;
+    }
+    return damagedGroupIds.contains(state.groupId)
+        || (markedGroupIds.contains(state.groupId)
+            && (state.raftLog.getLastIndex() > 0 || !log.hasReleasedRecords()));
+  }
+
   /** Returns whether the record belongs to a lost replica. */
   private boolean replayRecord(long position, ByteBuf record) {
-    ByteBuf header = record.slice();
-    LostReplicaReplay replay =
-        header.readUnsignedByte() < RecordType.FIRST_FOREIGN
-            ? replays.get(Wire.readVarintAsInt(header))
-            : null;
+    LostReplicaReplay replay = findByGroup(replays, record);
     if (replay != null && replay.replayRecord(position, record, remainingEntryCount > 0)) {
       remainingEntryCount--;
     }

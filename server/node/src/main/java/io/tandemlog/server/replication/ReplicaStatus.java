@@ -30,6 +30,7 @@ public record ReplicaStatus(
     boolean isCaughtUp,
     boolean hasProof,
     boolean lacksEntries,
+    RebuildState rebuildState,
     VoterState voterState,
     List<Follower> followers) {
 

@@ -114,6 +114,7 @@ public final class ReplicationHost {
 
   /** Restarts the group from this replica alone, in {@code term}, which must be a new term. */
   public ChangeResult restartAsOnlyVoter(int groupId, long term) {
+    acceptDamage(groupId);
     return requestChange(
         groupId, raft -> raft.restartAsOnlyVoter(term) ? ChangeResult.STARTED : ChangeResult.BUSY);
   }
@@ -147,6 +148,14 @@ public final class ReplicationHost {
         && member.raft.getTerm() == term) {
       member.raft.selectOwnBranch(member.getNextHistoryTerm());
       member.scheduleUpdate();
+    }
+  }
+
+  /** See {@link ExportDamage#acceptDamage}. */
+  public void acceptDamage(int groupId) {
+    GroupMember member = findMember(groupId);
+    if (member != null) {
+      member.exportDamage.acceptDamage();
     }
   }
 

@@ -152,6 +152,7 @@ public final class ReplicationNode {
         new ReplicationHost(services, rounds, slot.budget, slot.recovered.values());
     lostGroupIds.forEach(
         id -> lostReplicas.awaitRestoration(services, requireNonNull(services.groups.get(id))));
+    lostReplicas.continueReplay(services);
     slot.recovered.clear();
     slot.services = services;
     if (context.loop().getIndex() == 0) {

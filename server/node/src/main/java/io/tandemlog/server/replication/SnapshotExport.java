@@ -21,6 +21,7 @@ final class SnapshotExport {
 
   private final HostServices host;
   private final int groupId;
+  private final boolean allowsDamage;
   private final StateMachine.Factory factory;
   private final Runnable unpin;
   private final KeyValueStore.Snapshot view;
@@ -41,13 +42,15 @@ final class SnapshotExport {
     boolean isLast;
     boolean isFilled;
     @Nullable Failure failure;
+    String failureCause = "";
 
-    private PendingPart(int targetBytes) {
-      content = new SnapshotPart(targetBytes);
+    private PendingPart(int targetBytes, boolean allowsDamage) {
+      content = new SnapshotPart(targetBytes, allowsDamage);
     }
   }
 
-  SnapshotExport(HostServices host, int groupId) {
+  SnapshotExport(HostServices host, int groupId, boolean allowsDamage) {
+    this.allowsDamage = allowsDamage;
     this.host = host;
     this.groupId = groupId;
     this.factory = host.factories.apply(groupId);
@@ -59,7 +62,7 @@ final class SnapshotExport {
 
   /** Returns the next part, without its deferred reads. Blocks; calls must not overlap. */
   PendingPart layOutPart() {
-    PendingPart part = new PendingPart(host.settings.chunkBytes());
+    PendingPart part = new PendingPart(host.settings.chunkBytes(), allowsDamage);
     runStep(part, () -> part.isLast = !openExporter().exportPart(part.content));
     return part;
   }
@@ -115,6 +118,7 @@ final class SnapshotExport {
     } catch (RuntimeException e) {
       LOGGER.warn("The snapshot of group {} cannot be exported: {}", groupId, e.toString());
       part.failure = Failure.DAMAGED;
+      part.failureCause = e.toString();
     }
   }
 }

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.replication.SnapshotChunk.Fragment;
+import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.SharedLog;
 import java.util.ArrayList;
@@ -17,6 +18,9 @@ public final class SnapshotPart {
   /** A part usually exceeds {@code targetBytes} a little, and should still be one fragment. */
   private static final int MAX_FRAGMENT_FACTOR = 2;
 
+  /** Set in the length of the values if the log data has placeholders for damaged records. */
+  private static final int DAMAGE_FLAG = Integer.MIN_VALUE;
+
   final List<Runnable> deferredReads = new ArrayList<>();
   private final int targetBytes;
 
@@ -25,7 +29,11 @@ public final class SnapshotPart {
 
   private final ByteBuf logData;
 
-  SnapshotPart(int targetBytes) {
+  private final boolean allowsDamage;
+  private boolean hasDamage;
+
+  SnapshotPart(int targetBytes, boolean allowsDamage) {
+    this.allowsDamage = allowsDamage;
     this.targetBytes = targetBytes;
     this.logData = Unpooled.buffer(targetBytes, SharedLog.MAX_RECORD_BYTES - Long.BYTES);
   }
@@ -50,13 +58,27 @@ public final class SnapshotPart {
     deferredReads.add(task);
   }
 
+  /**
+   * Reports a damaged record, for which the caller then writes a placeholder that fails its
+   * checksum.
+   *
+   * @throws CorruptionException with {@code description}, unless an operator has accepted the loss
+   */
+  public void reportDamage(String description) {
+    if (!allowsDamage) {
+      throw new CorruptionException(description);
+    }
+    hasDamage = true;
+  }
+
   public boolean isFull() {
     return values.writerIndex() + logData.writerIndex() >= targetBytes;
   }
 
   ByteBuf encode() {
     return Unpooled.wrappedUnmodifiableBuffer(
-        values.setInt(0, values.writerIndex() - Integer.BYTES), logData);
+        values.setInt(0, (values.writerIndex() - Integer.BYTES) | (hasDamage ? DAMAGE_FLAG : 0)),
+        logData);
   }
 
   List<Fragment> splitIntoFragments(boolean isLastPart) {
@@ -69,9 +91,17 @@ public final class SnapshotPart {
     return fragments;
   }
 
+  static boolean hasDamage(ByteBuf encoded) {
+    return (encoded.getInt(0) & DAMAGE_FLAG) != 0;
+  }
+
+  static void clearDamageFlag(ByteBuf encoded) {
+    encoded.setInt(0, encoded.getInt(0) & ~DAMAGE_FLAG);
+  }
+
   static ByteBuf sliceLogData(ByteBuf encoded) {
     ByteBuf input = encoded.slice();
-    return input.skipBytes(input.readInt()).slice();
+    return input.skipBytes(input.readInt() & ~DAMAGE_FLAG).slice();
   }
 
   static void storeValues(ByteBuf encoded, KeyValueStore.Batch batch) {

@@ -100,6 +100,8 @@ final class SnapshotReceiver {
         host.counters.increment("replication.snapshot_installed");
         SnapshotReply.ofEnd(getTransferId()).send(host, leaderId, groupId);
       }
+    } else if (!parts.isEmpty() && SnapshotPart.hasDamage(parts.getFirst().encoded)) {
+      restoreRecords(parts.getFirst().encoded);
     } else if (!parts.isEmpty() && group.writer.hasDiskSpace()) {
       importParts();
     }
@@ -114,10 +116,31 @@ final class SnapshotReceiver {
     return !group.state.raftLog.getLastEntry().equals(oldLastEntry);
   }
 
+  /** The old replica may have the last copies. Its checkpoint puts their index into the store. */
+  private void restoreRecords(ByteBuf encoded) {
+    isBusy = true;
+    host.checkpointer.checkpointGroup(
+        group,
+        () ->
+            HostServices.runMaintenance(
+                host.loop,
+                () ->
+                    importer.restoreRecords(
+                        SnapshotPart.sliceLogData(encoded), host.store, host.log),
+                () -> {
+                  SnapshotPart.clearDamageFlag(encoded);
+                  isBusy = false;
+                  advanceImport();
+                }));
+  }
+
   /** Imports all queued parts in one job, because each job may wait for a checkpoint or a flush. */
   private void importParts() {
     List<LoggedPart> logged = new ArrayList<>();
     for (Part part : parts) {
+      if (SnapshotPart.hasDamage(part.encoded)) {
+        break;
+      }
       ByteBuf data = SnapshotPart.sliceLogData(part.encoded);
       ByteBuf header = host.headerBuffer.clear();
       RaftCodec.writeFields(header, RecordType.SNAPSHOT_DATA, groupId);

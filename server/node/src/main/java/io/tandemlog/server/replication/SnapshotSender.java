@@ -22,7 +22,7 @@ final class SnapshotSender {
   private static final int MAX_EXPORTS_PER_LOOP = 2;
 
   /** Bounds the chunks that are being read or are unacknowledged. */
-  private static final int WINDOW_CHUNK_COUNT = 16;
+  static final int WINDOW_CHUNK_COUNT = 16;
 
   private static final long TICK_NANOS = 100_000_000;
   private static final int RESEND_TICK_COUNT = 10;
@@ -116,6 +116,7 @@ final class SnapshotSender {
     for (; acknowledgedCount < reply.importedCount(); acknowledgedCount++) {
       unacknowledged.removeFirst();
     }
+    member.exportDamage.recordProgress(acknowledgedCount);
     sentCount = Math.max(sentCount, acknowledgedCount);
     if (repeatedSequence != NO_SEQUENCE && acknowledgedCount == repeatedSequence + 1) {
       // If the receiver lacked the repeated chunk, it discarded all later ones as out of order.
@@ -171,7 +172,7 @@ final class SnapshotSender {
         () -> {
           if (finishStep()) {
             host.counters.increment("replication.snapshot_started");
-            export = new SnapshotExport(host, groupId);
+            export = new SnapshotExport(host, groupId, member.exportDamage.isAccepted());
             nextEntryPosition = findNextEntryPosition();
             canLayOut = true;
           }
@@ -218,6 +219,8 @@ final class SnapshotSender {
       endTransfer();
     } else if (part.failure == SnapshotExport.Failure.DAMAGED) {
       host.counters.increment("replication.snapshot_damaged");
+      member.exportDamage.recordFailure(
+          part.failureCause, acknowledgedCount + unacknowledged.size());
       close();
       member.raft.transferLeadership(Raft.NO_MEMBER);
       host.loop.schedule(DAMAGE_RETRY_TICK_COUNT * TICK_NANOS, this::endTransfer);
@@ -238,6 +241,7 @@ final class SnapshotSender {
     if (isClosed) {
       return;
     }
+    member.exportDamage.recordActivity();
     boolean isPeerAlive = host.cluster.isPeerAlive(follower.getMemberId());
     silentTickCount = unacknowledged.isEmpty() && isPeerAlive ? 0 : silentTickCount + 1;
     if (silentTickCount >= ABANDON_TICK_COUNT || (!isPeerAlive && !hasSlot)) {

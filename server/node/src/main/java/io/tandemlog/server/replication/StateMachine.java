@@ -73,5 +73,11 @@ public interface StateMachine {
   interface SnapshotImporter {
     /** Stores the index entries for {@code data}, which is in the log at {@code position}. */
     void importLogData(ByteBuf data, long position, KeyValueStore.Batch batch);
+
+    /**
+     * Overwrites the placeholders of {@link SnapshotPart#reportDamage} in {@code data} with the
+     * records that the old replica has intact. Blocks.
+     */
+    default void restoreRecords(ByteBuf data, KeyValueReader store, SharedLog log) {}
   }
 }

@@ -87,11 +87,15 @@ record FrameFormat(long salt, int blockBytes) {
   /** Decodes the trailer that starts at {@code index}, or returns null if there is none. */
   @Nullable Trailer decodeTrailer(long batchEnd, ByteBuffer bytes, int index) {
     long mark = bytes.getLong(index);
-    if (mark <= 0 || mark >= batchEnd || mark != alignDown(mark)) {
+    if (!isPossibleMark(batchEnd, mark)) {
       return null;
     }
     Trailer trailer = new Trailer(mark, bytes.getInt(index + 8), bytes.getInt(index + 12));
     return bytes.getInt(index + 16) == computeChecksum(batchEnd, trailer) ? trailer : null;
+  }
+
+  boolean isPossibleMark(long batchEnd, long mark) {
+    return mark > 0 && mark < batchEnd && mark == alignDown(mark);
   }
 
   private int computeChecksum(long batchEnd, Trailer trailer) {

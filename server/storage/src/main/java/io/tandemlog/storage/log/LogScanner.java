@@ -120,7 +120,7 @@ final class LogScanner {
   }
 
   /** Verifies each record, even of a verified batch: one larger than the window is read twice. */
-  private void visitBatch(long start, long end, SharedLog.RecordVisitor visitor) {
+  void visitBatch(long start, long end, SharedLog.RecordVisitor visitor) {
     visitBatch(start, end, this::findIntactRecord, visitor);
   }
 

@@ -111,30 +111,16 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
             acceptsReadErrors ? Set.of() : completeSegments,
             files.getManifest().segmentBytes(),
             format.blockBytes());
+    ManifestCheck manifestCheck =
+        new ManifestCheck(files.getManifest(), completeSegments, reader, format);
+    manifestCheck.checkSalt();
     reader.setReadErrorListener(readErrors::addUnreadableBlock);
     try {
-      adoptWrittenSegments(completeSegments);
+      files.adoptSegments(manifestCheck.findEndSegment());
       reader.closeCachedFiles(); // The file of an unlisted segment is replaced later.
       replaySegments(fromPosition, knownSyncedPosition, visitor, readErrors);
     } finally {
       reader.setReadErrorListener(_ -> {});
-    }
-  }
-
-  /**
-   * A crash leaves no batch in an unlisted segment. If one has a batch, the manifest is an older
-   * copy, and the segment is a part of the log.
-   */
-  private void adoptWrittenSegments(NavigableSet<Long> completeSegments) {
-    Manifest manifest = files.getManifest();
-    for (long segment : completeSegments.tailSet(manifest.endSegment(), true).descendingSet()) {
-      long start = segment * manifest.segmentBytes();
-      if (reader.findBatchBoundary(start + format.blockBytes(), start + manifest.segmentBytes())
-          > 0) {
-        // The next segment was allocated ahead of the writer.
-        files.adoptSegments(segment + (completeSegments.contains(segment + 1) ? 2 : 1));
-        return;
-      }
     }
   }
 
@@ -355,6 +341,12 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
   public Verifier openVerifier(DamageInspector inspector) {
     files.repairManifest();
     return new LogVerifier(files, reader, format, syncedPosition, inspector);
+  }
+
+  @Override
+  public Verifier openScan(long fromPosition, RecordVisitor visitor) {
+    return new RecordScan(
+        reader, format, files.getManifest(), fromPosition, syncedPosition, visitor);
   }
 
   @Override

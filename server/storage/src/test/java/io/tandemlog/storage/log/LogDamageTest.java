@@ -287,6 +287,19 @@ class LogDamageTest {
   }
 
   @Test
+  void manifestOfAnotherLogIsRefusedWithoutAChange() {
+    for (int count = 0; count < 10; count++) {
+      fixture.appendSynced(10_000);
+    }
+    ByteBuffer currentManifest = readManifest();
+    SegmentedLog.create(fixture.directory, LogFixture.SETTINGS, 1);
+
+    assertThatThrownBy(fixture::restart).hasMessageContaining("belongs to another log");
+    writeManifest(currentManifest);
+    assertThat(fixture.restart()).isEqualTo(fixture.records.getAll());
+  }
+
+  @Test
   void readErrorThatDoesNotRepeatEndsTheRecoveryWithoutAChange() {
     fixture.directory.makeUnreadable(FIRST_SEGMENT, fixture.appendSynced(100));
     SegmentedLog log = LogFixture.openLog(fixture.directory);

@@ -5,7 +5,9 @@ import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tandemlog.client.Position;
 import io.tandemlog.client.TandemClient;
+import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.simulator.cluster.LogContents;
 import io.tandemlog.simulator.cluster.LogContents.LogRecord;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
@@ -58,6 +60,19 @@ class ReplayDamageTest {
     }
     scenario.runFor(60 * SECOND);
     cluster.getNodes().forEach(node -> node.getDisk().getStorage().clearLogReadErrors());
+
+    assertRepairedAfterStart();
+  }
+
+  @Test
+  void entryThatAnEarlierStartCouldNotReadReturnsAfterARestart() {
+    appendRecords(10);
+    killAllNodes();
+    for (SimulatedNode node : cluster.getNodes()) {
+      damageText(node, 6, true);
+      checkpointAlone(node);
+      node.getDisk().getStorage().clearLogReadErrors();
+    }
 
     assertRepairedAfterStart();
   }
@@ -276,6 +291,35 @@ class ReplayDamageTest {
     assertRepairedAfterStart();
     assertThat(scenario.getCount("replication.entry_repaired")).isEqualTo(1);
     assertThat(scenario.getCount("replication.snapshot_installed")).isZero();
+  }
+
+  @Test
+  void damagedRecordWithoutACopyStopsOnlyItsOwnOffsetAfterTheAdvisedCommand() {
+    appendRecords(3);
+    scenario.runFor(SECOND);
+    third.kill();
+    appendRecords(7);
+    killAllNodes();
+    checkpointAlone(leader);
+    damageText(leader, 6, false);
+    leader.start();
+    third.start();
+    scenario.runFor(30 * SECOND);
+    assertThat(cluster.waitFor(client.admin("status", "{}")))
+        .contains("no leader because damaged records on node", "trust-disk");
+
+    damageText(leader, 1, false); // Only the receiver of the snapshot has this record now.
+    cluster.waitFor(client.admin("trust-disk", "{\"all\":true,\"accept_data_loss\":true}"));
+    appendRecords(1);
+
+    assertThat(
+            Scenario.getTexts(cluster.waitFor(client.readAll(List.of(STREAM), Position.offset(7)))))
+        .isEqualTo(texts.subList(7, 11));
+    assertThat(scenario.awaitError(client.readAll(List.of(STREAM), Position.offset(6))).getCode())
+        .isEqualTo(ErrorCode.TIMEOUT);
+    checkpointAlone(second);
+    damageText(second, 1, false);
+    assertRepairedAfterStart();
   }
 
   @Test

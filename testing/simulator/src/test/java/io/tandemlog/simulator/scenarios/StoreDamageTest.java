@@ -10,6 +10,8 @@ import io.tandemlog.protocol.Names;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.partition.index.PartitionKeys;
+import io.tandemlog.server.replication.ReplicationSettings;
+import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.storage.memory.MemoryStorage;
@@ -254,6 +256,32 @@ class StoreDamageTest {
 
     assertThat(cluster.findLeader(0)).isNull();
     assertThat(getLogStart(nodes.getFirst())).isLessThanOrEqualTo(recordPosition);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void historyThatExceedsTheHeapIsRebuiltInParts(boolean isInterrupted) {
+    ClusterSettings settings = ClusterSettings.createDefault(3, 1);
+    Scenario small = new Scenario(1, settings.withReplication(ReplicationSettings.createTiny()));
+    TandemClient writer = small.connectClient();
+    List<String> expected = IntStream.range(0, 1500).mapToObj(Integer::toString).toList();
+    expected.forEach(text -> small.commit(writer, appendToAll(text, "stream")));
+    small.runFor(10 * SECOND);
+    for (SimulatedNode node : small.cluster.getNodes()) {
+      node.kill();
+      damageTable(node, 0, PartitionKeys.STATE_TABLE);
+    }
+    small.cluster.getNodes().forEach(SimulatedNode::start);
+
+    small.cluster.waitUntil(
+        "several parts", () -> small.getCount("replication.replay_continued") > 6);
+    if (isInterrupted) {
+      small.cluster.getNodes().forEach(SimulatedNode::powerOff);
+      small.cluster.getNodes().forEach(SimulatedNode::start);
+    }
+    small.cluster.waitFor(writer.admin("trust-disk", "{\"all\":true,\"accept_data_loss\":true}"));
+
+    assertThat(small.readTexts("stream")).isEqualTo(expected);
   }
 
   private static byte[] createCheckpointKey(int groupId) {

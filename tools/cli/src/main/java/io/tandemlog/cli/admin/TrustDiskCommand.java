@@ -19,8 +19,9 @@ import tools.jackson.databind.JsonNode;
       "Vouch for a rebooted node's disk, so that its partitions stop waiting for a node that is down.",
       "If the disk is an earlier copy, acknowledged records can be lost. Starting the awaited node is always safe.",
       "It also gives up damaged entries that no replica can supply, with all later records of their partitions.",
+      "If damaged records keep a replica from catching up, it copies all others, and those offsets stay unreadable.",
       "If status reports a forked log, NODE names the side to keep; --all keeps the most recent log. The other side is given up.",
-      "Follows of the affected partitions end with HISTORY_CHANGED."
+      "Except after damaged records alone, follows of the affected partitions end with HISTORY_CHANGED."
     })
 final class TrustDiskCommand implements Callable<Integer> {
   private final Console console;

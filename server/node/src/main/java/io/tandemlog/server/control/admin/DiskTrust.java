@@ -46,7 +46,8 @@ public final class DiskTrust {
   private enum StepType {
     GRANT_PROOF,
     ACCEPT_LOSS,
-    SELECT_BRANCH
+    SELECT_BRANCH,
+    ACCEPT_DAMAGE
   }
 
   /** What one replica does, which has reported {@code term}. */
@@ -115,6 +116,9 @@ public final class DiskTrust {
     }
     if (!requests.isEmpty()) {
       return reply -> sendRequests(requests, arguments, reply);
+    } else if (status.getMetadata().placements().stream()
+        .anyMatch(placement -> status.isReplayingLog(placement.groupId()))) {
+      throw CommandException.ofUnavailable("a replica is still being rebuilt from its own log");
     } else if (!oldIds.isEmpty()) {
       throw CommandException.ofInvalid(
           "the disk of "
@@ -190,8 +194,10 @@ public final class DiskTrust {
 
   private static @Nullable StepType chooseStepType(ClusterStatus status, int groupId, int nodeId) {
     ReplicaReport replica = status.getReplica(groupId, nodeId);
-    if (replica == null) {
+    if (replica == null || status.isReplayingLog(groupId)) {
       return null;
+    } else if (status.findBlockedExporters(groupId).contains(nodeId)) {
+      return StepType.ACCEPT_DAMAGE;
     }
     boolean lacksEntries = status.findNodesLackingEntries(groupId).contains(nodeId);
     if (lacksEntries && hasEveryMemberReported(status, groupId)) {
@@ -215,6 +221,7 @@ public final class DiskTrust {
         switch (step.type) {
           case GRANT_PROOF -> replicas.trustDisk(step.groupId);
           case ACCEPT_LOSS -> replicas.acceptLoss(step.groupId);
+          case ACCEPT_DAMAGE -> replicas.acceptDamage(step.groupId);
           case SELECT_BRANCH -> replicas.selectBranch(step.groupId, step.term);
         }
       }

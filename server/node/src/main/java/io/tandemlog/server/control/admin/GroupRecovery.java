@@ -106,13 +106,18 @@ public final class GroupRecovery {
     List<Integer> electingIds = new ArrayList<>();
     for (Placement placement : metadata.placements()) {
       int groupId = placement.groupId();
+      if (status.isReplayingLog(groupId)) {
+        electingIds.add(groupId);
+        continue;
+      }
       LostGroup best = findBestReplica(status, groupId, isLost);
       if (best != null && best.survivor().configuration().hasQuorum(isLost.negate())) {
         if (status.getLeader(groupId) != ClusterView.NO_NODE) {
           continue;
         }
         checkNodesAnswer(status, placement.streamHosts(), isLost);
-        if (Electability.canElectLeader(status.getReplicas(groupId))
+        if ((Electability.canElectLeader(status.getReplicas(groupId))
+                && status.findBlockedExporters(groupId).isEmpty())
             || isOpeningReplica(status, placement, best.survivor(), isLost)) {
           electingIds.add(groupId);
           continue;

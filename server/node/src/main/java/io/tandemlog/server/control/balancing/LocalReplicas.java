@@ -124,6 +124,13 @@ public final class LocalReplicas {
         () -> {});
   }
 
+  public void acceptDamage(int groupId) {
+    visitManager(
+        MessageTargets.getLoopIndex(groupId, managers.length),
+        (manager, _) -> manager.acceptDamage(groupId),
+        () -> {});
+  }
+
   public void trustDisk(int groupId) {
     visitManager(
         MessageTargets.getLoopIndex(groupId, managers.length),

@@ -165,6 +165,10 @@ public final class ReplicaManager {
     host.acceptLoss(groupId);
   }
 
+  void acceptDamage(int groupId) {
+    host.acceptDamage(groupId);
+  }
+
   void trustDisk(int groupId) {
     host.trustDisk(groupId);
   }

@@ -4,6 +4,7 @@ import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.ScrubStatus;
 import io.tandemlog.server.kernel.TimelineStatus;
+import io.tandemlog.server.replication.RebuildState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -79,6 +80,28 @@ public final class ClusterStatus {
     return getLeader(groupId) == ClusterView.NO_NODE
         ? Electability.findNodesLackingEntries(getReplicas(groupId))
         : List.of();
+  }
+
+  /**
+   * Returns whether the group has no leader, and a replica may find more entries in its own log.
+   */
+  public boolean isReplayingLog(int groupId) {
+    return getLeader(groupId) == ClusterView.NO_NODE
+        && getReplicas(groupId).values().stream()
+            .anyMatch(replica -> replica.rebuildState() == RebuildState.REPLAYING_LOG);
+  }
+
+  /** Returns the nodes whose damaged records keep another replica of the group from catching up. */
+  public List<Integer> findBlockedExporters(int groupId) {
+    ReplicaReport leader = getReplica(groupId, getLeader(groupId));
+    if (leader != null
+        && (leader.isCaughtUp() || leader.rebuildState() != RebuildState.EXPORT_BLOCKED)) {
+      return List.of();
+    }
+    return getReplicas(groupId).entrySet().stream()
+        .filter(entry -> entry.getValue().rebuildState() == RebuildState.EXPORT_BLOCKED)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** Returns the number of partitions that each node leads, indexed by node id. */

@@ -98,6 +98,19 @@ final class HealthCheck {
           "start or reconnect "
               + nodes
               + ", or see \"tandem node trust-disk --help\" if that is impossible");
+    } else if (status.isReplayingLog(groupId)) {
+      return Problem.ofUnavailable(
+          "no leader while a replica is rebuilt from its own log", "wait for the rebuild");
+    } else if (!status.findBlockedExporters(groupId).isEmpty()) {
+      String cause =
+          "damaged records on "
+              + ProblemList.formatIds("node", status.findBlockedExporters(groupId))
+              + " keep another replica from catching up";
+      String step =
+          "start or reconnect every replica; if none has the records, run \"tandem node trust-disk --all --accept-data-loss\"";
+      return leader == null
+          ? Problem.ofUnavailable("no leader because " + cause, step)
+          : Problem.ofDegraded(cause, step);
     } else if (!status.findNodesLackingEntries(groupId).isEmpty()) {
       return Problem.ofUnavailable(
           "no leader until a replica can supply damaged entries",

@@ -7,9 +7,11 @@ import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.VoterState;
 import io.tandemlog.server.control.metadata.NodeIds;
 import io.tandemlog.server.replication.RaftCodec;
+import io.tandemlog.server.replication.RebuildState;
 import io.tandemlog.server.replication.ReplicaStatus;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
 
 /**
  * One replica's part of a status report.
@@ -25,6 +27,7 @@ public record ReplicaReport(
     boolean isCaughtUp,
     boolean hasProof,
     boolean lacksEntries,
+    RebuildState rebuildState,
     long term,
     Configuration configuration,
     long lag,
@@ -33,6 +36,9 @@ public record ReplicaReport(
     long publishedCount,
     VoterState voterState,
     long clockMicros) {
+
+  /** In the order of their values on the wire. */
+  private static final List<RebuildState> REBUILD_STATES = List.of(RebuildState.values());
 
   public static ReplicaReport fromStatus(
       ReplicaStatus status, int inDoubtCount, long publishedCount, long clockMicros) {
@@ -50,6 +56,7 @@ public record ReplicaReport(
         isCaughtUp && laggingIds.isEmpty(),
         status.hasProof(),
         status.lacksEntries(),
+        status.rebuildState(),
         status.term(),
         status.configuration(),
         status.computeLag(),
@@ -71,6 +78,7 @@ public record ReplicaReport(
         input.readBoolean(),
         input.readBoolean(),
         input.readBoolean(),
+        REBUILD_STATES.get(input.readUnsignedByte()),
         Wire.readVarint(input),
         RaftCodec.readConfiguration(input),
         Wire.readVarint(input),
@@ -91,7 +99,7 @@ public record ReplicaReport(
   void write(ByteBuf output) {
     Wire.writeVarint(output, groupId);
     output.writeBoolean(isLeader).writeBoolean(isCaughtUp).writeBoolean(hasProof);
-    output.writeBoolean(lacksEntries);
+    output.writeBoolean(lacksEntries).writeByte(REBUILD_STATES.indexOf(rebuildState));
     Wire.writeVarint(output, term);
     RaftCodec.writeConfiguration(output, configuration);
     Wire.writeVarint(output, lag);

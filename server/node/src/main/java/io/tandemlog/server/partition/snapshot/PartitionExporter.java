@@ -12,7 +12,6 @@ import io.tandemlog.server.partition.index.RecordLocation;
 import io.tandemlog.server.replication.LogReleasedException;
 import io.tandemlog.server.replication.SnapshotPart;
 import io.tandemlog.server.replication.StateMachine;
-import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.SharedLog;
 import java.util.ArrayDeque;
@@ -54,7 +53,7 @@ public final class PartitionExporter implements StateMachine.SnapshotExporter {
   public boolean exportPart(SnapshotPart part) {
     store.scan(nextKey, endKey, (key, value) -> exportEntry(key, value, part));
     while (!part.isFull() && !payloads.isEmpty()) {
-      exportPayload(payloads.remove(), part.getLogData());
+      exportPayload(payloads.remove(), part);
     }
     if (part.isFull()) {
       return true;
@@ -100,19 +99,24 @@ public final class PartitionExporter implements StateMachine.SnapshotExporter {
       int recordIndex = output.writerIndex();
       output.ensureWritable(length).writerIndex(recordIndex + length);
       part.deferRead(
-          () -> readRecord(name, chunk, recordOffset, output.slice(recordIndex, length).clear()));
+          () ->
+              readRecord(
+                  name, chunk, recordOffset, output.slice(recordIndex, length).clear(), part));
     } while (++offset < chunk.getEndOffset() && !part.isFull());
     output.setInt(countIndex, (int) (offset - startOffset));
     resumeOffset = offset < chunk.getEndOffset() ? offset : 0;
     return offset == chunk.getEndOffset();
   }
 
-  private void readRecord(StreamName name, IndexChunk chunk, long offset, ByteBuf output) {
+  private void readRecord(
+      StreamName name, IndexChunk chunk, long offset, ByteBuf output, SnapshotPart part) {
     RecordLocation location = chunk.getLocation(offset);
     if (!location.readRecord(log, output)) {
       checkNotReleased(location.position());
       damageListener.onDamagedRecord(partitionId, name, location);
-      throw new CorruptionException("offset " + offset + " of stream \"" + name + "\" is damaged");
+      part.reportDamage("offset " + offset + " of stream \"" + name + "\" is damaged");
+      // The receiver's index takes this checksum, so a copy that turns up later can repair it.
+      output.setZero(0, location.length()).setInt(0, location.checksum());
     }
   }
 
@@ -122,13 +126,15 @@ public final class PartitionExporter implements StateMachine.SnapshotExporter {
     }
   }
 
-  private void exportPayload(PayloadLocation payload, ByteBuf output) {
+  private void exportPayload(PayloadLocation payload, SnapshotPart part) {
+    ByteBuf output = part.getLogData();
     Wire.writeVarint(output.writeByte(PAYLOAD_ITEM), payload.ordinal());
     Wire.writeVarint(output, payload.length());
+    int payloadIndex = output.writerIndex();
     if (!payload.readPayload(log, output, /* isUncached= */ false)) {
       checkNotReleased(payload.position());
-      throw new CorruptionException(
-          "the payload at position " + payload.position() + " is damaged");
+      part.reportDamage("the payload at position " + payload.position() + " is damaged");
+      output.writerIndex(payloadIndex).writeZero(payload.length());
     }
   }
 }

@@ -6,6 +6,7 @@ import io.tandemlog.raft.Configuration;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.EntryLoss;
 import io.tandemlog.raft.VoterState;
+import io.tandemlog.server.replication.RebuildState;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.Map;
@@ -85,7 +86,20 @@ class ElectabilityTest {
 
   private static ReplicaReport createReport(Configuration configuration, VoterState voter) {
     return new ReplicaReport(
-        0, false, false, true, false, 3, configuration, 0, IntList.of(), 0, 0, voter, 0);
+        0,
+        false,
+        false,
+        true,
+        false,
+        RebuildState.NONE,
+        3,
+        configuration,
+        0,
+        IntList.of(),
+        0,
+        0,
+        voter,
+        0);
   }
 
   private static VoterState createVoter(

@@ -8,6 +8,7 @@ import io.tandemlog.raft.Configuration;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.EntryLoss;
 import io.tandemlog.raft.VoterState;
+import io.tandemlog.server.replication.RebuildState;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +30,20 @@ class ReplicaReportTest {
             List.of(2, 5));
     ReplicaReport report =
         new ReplicaReport(
-            7, false, true, false, true, 3, configuration, 4, IntList.of(2), 5, 6, voter, 8);
+            7,
+            false,
+            true,
+            false,
+            true,
+            RebuildState.EXPORT_BLOCKED,
+            3,
+            configuration,
+            4,
+            IntList.of(2),
+            5,
+            6,
+            voter,
+            8);
     ByteBuf encoded = Unpooled.buffer();
 
     report.write(encoded);

@@ -1,0 +1,223 @@
+package io.tandemlog.server.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.raft.Raft;
+import io.tandemlog.raft.RaftLog;
+import io.tandemlog.server.kernel.HistoryEpochs;
+import io.tandemlog.server.kernel.Priority;
+import io.tandemlog.storage.SharedLog;
+import io.tandemlog.storage.Verifier;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Searches the node's own log for the entries that one loop's replicas still lack after the start:
+ * those of {@link LostReplicas} that did not fit into the heap, and those that an earlier start
+ * could not read. It adds them in parts, and has each part applied and checkpointed. A replica that
+ * has a leader gets its entries from there instead. See {@code
+ * journal/bug-rebuild-stops-at-entry-limit.md}.
+ */
+final class BackgroundReplay {
+  private static final long LEADER_POLL_NANOS = 1_000_000_000;
+  private static final long APPLY_POLL_NANOS = 10_000_000;
+
+  private final HostServices host;
+  private final List<GroupMember> members = new ArrayList<>();
+  private final long maxEntryCount;
+
+  /** The entries that were added since the last checkpoints. The start has added the maximum. */
+  private long entryCount;
+
+  /** The start of the first damage that a scan has met. */
+  private long damagePosition = Long.MAX_VALUE;
+
+  /** One replica's part of a pass. It belongs to a worker while that reads the log. */
+  private static final class Target {
+    final GroupMember member;
+    final GroupState state;
+    final long checkpointIndex;
+    final List<FoundEntry> entries = new ArrayList<>();
+
+    /** The lowest index of each history epoch, which replaces even committed entries. */
+    final NavigableMap<Integer, Long> firstIndexes = new TreeMap<>();
+
+    /** The position of the last record that has emptied the replica. */
+    long resetPosition;
+
+    boolean hasSkippedEntries;
+
+    Target(GroupMember member) {
+      this.member = member;
+      state = member.group.state;
+      checkpointIndex = state.checkpointIndex;
+    }
+
+    void inspectRecord(long position, ByteBuf record) {
+      int type = record.getUnsignedByte(record.readerIndex());
+      if (type == RecordType.RESET || type == RecordType.REMOVAL) {
+        resetPosition = position;
+        firstIndexes.clear();
+      } else if (RecordType.isEntry(type)) {
+        EntryRecord entry = EntryRecord.parse(record);
+        firstIndexes.merge(HistoryEpochs.getEpoch(entry.term()), entry.index(), Math::min);
+        // An uncommitted start of an epoch can be overwritten too.
+        firstIndexes
+            .tailMap(HistoryEpochs.getEpoch(entry.term()), false)
+            .values()
+            .removeIf(index -> index <= entry.index());
+      }
+    }
+
+    void collectEntry(long position, ByteBuf record) {
+      if (position > resetPosition
+          && RecordType.isEntry(record.getUnsignedByte(record.readerIndex()))) {
+        EntryRecord entry = EntryRecord.parse(record);
+        if (firstIndexes.tailMap(HistoryEpochs.getEpoch(entry.term()), false).values().stream()
+            .allMatch(index -> entry.index() < index)) {
+          entries.add(
+              new FoundEntry(
+                  DetachedEntries.Entry.ofRecord(
+                      entry, entry.readPreviousTerm(), position, record.readableBytes()),
+                  entry.commitIndex()));
+        }
+      }
+    }
+  }
+
+  private record FoundEntry(DetachedEntries.Entry entry, long commitIndex) {}
+
+  private interface RecordHandler {
+    void handleRecord(Target target, long position, ByteBuf record);
+  }
+
+  BackgroundReplay(HostServices host, List<ReplicaGroup> groups, long maxEntryCount) {
+    this.host = host;
+    this.maxEntryCount = maxEntryCount;
+    entryCount = maxEntryCount;
+    groups.forEach(group -> members.add(requireNonNull(group.getMember())));
+    members.forEach(member -> member.isReplayingLog = true);
+  }
+
+  /** Reads the log twice: for the entries that later records have replaced, and for the others. */
+  void startPass() {
+    members.forEach(member -> member.isReplayingLog &= isIncomplete(member));
+    members.removeIf(member -> !member.isReplayingLog);
+    Map<Integer, Target> targets = new TreeMap<>();
+    members.stream()
+        .filter(BackgroundReplay::acceptsEntries)
+        .forEach(member -> targets.put(member.group.state.groupId, new Target(member)));
+    if (!targets.isEmpty()) {
+      host.loop.runBlocking(
+          Priority.COMMIT,
+          () -> targets.values().stream().mapToLong(this::findStartPosition).min().orElseThrow(),
+          start ->
+              scanLog(
+                  targets,
+                  start,
+                  Target::inspectRecord,
+                  () -> scanLog(targets, start, Target::collectEntry, () -> finishPass(targets))));
+    } else if (!members.isEmpty()) {
+      host.loop.schedule(LEADER_POLL_NANOS, this::startPass);
+    }
+  }
+
+  /** Returns the position of the last checkpointed entry, or 0 if that is unknown. Blocks. */
+  private long findStartPosition(Target target) {
+    long index = target.checkpointIndex;
+    EntryLocations stored =
+        ReplicationTables.readLocations(host.store, target.state.groupId, index);
+    return index < stored.getEndIndex() ? stored.getPosition(index) : 0;
+  }
+
+  private void finishPass(Map<Integer, Target> targets) {
+    targets.values().forEach(target -> target.member.isReplayingLog = target.hasSkippedEntries);
+    startPass();
+  }
+
+  private void scanLog(
+      Map<Integer, Target> targets, long startPosition, RecordHandler handler, Runnable onDone) {
+    SharedLog.RecordVisitor visitor =
+        new SharedLog.RecordVisitor() {
+          @Override
+          public void visitRecord(long position, ByteBuf record) {
+            Target target = LostReplicas.findByGroup(targets, record);
+            if (target != null) {
+              handler.handleRecord(target, position, record);
+            }
+          }
+
+          @Override
+          public void visitDamage(long start, long end) {
+            damagePosition = Math.min(damagePosition, start);
+          }
+        };
+    scanNextPart(List.copyOf(targets.values()), host.log.openScan(startPosition, visitor), onDone);
+  }
+
+  private void scanNextPart(List<Target> targets, Verifier scan, Runnable onDone) {
+    targets.forEach(this::addEntries);
+    List<Target> active = targets.stream().filter(target -> !target.hasSkippedEntries).toList();
+    Runnable next = () -> scanNextPart(targets, scan, onDone);
+    if (active.isEmpty() || scan.getRemainingBytes() == 0) {
+      onDone.run();
+    } else if (entryCount < maxEntryCount) {
+      host.loop.runBlocking(Priority.COMMIT, scan::verifyNextPart, _ -> next.run());
+    } else if (active.stream().anyMatch(each -> each.state.appliedIndex < each.state.commitIndex)) {
+      host.loop.schedule(APPLY_POLL_NANOS, next);
+    } else {
+      entryCount = 0;
+      host.counters.increment("replication.replay_continued");
+      active.forEach(target -> host.checkpointer.checkpointGroup(target.member.group, () -> {}));
+      host.checkpointer.submit(
+          onJobDone -> {
+            onJobDone.run();
+            next.run();
+          });
+    }
+  }
+
+  private void addEntries(Target target) {
+    GroupState state = target.state;
+    RaftLog log = state.raftLog;
+    target.hasSkippedEntries |= !acceptsEntries(target.member);
+    long earlierCount = entryCount;
+    for (FoundEntry found : target.entries) {
+      DetachedEntries.Entry entry = found.entry;
+      long index = entry.id().index();
+      if (!target.hasSkippedEntries
+          && index > state.commitIndex
+          && !log.containsEntry(entry.getDigest())
+          && continuesLog(log, entry)) {
+        log.putEntry(entry.getDigest(), entry.configuration());
+        state.entries.putEntry(index, entry.position(), entry.length(), null);
+        state.commitIndex = Math.max(state.commitIndex, found.commitIndex);
+        entryCount++;
+      }
+    }
+    target.entries.clear();
+    if (entryCount > earlierCount) {
+      target.member.group.repair.onLogRewritten();
+    }
+  }
+
+  /** Release 0.1.0 stored no previous term, so the order of an undamaged log has to show it. */
+  private boolean continuesLog(RaftLog log, DetachedEntries.Entry entry) {
+    return entry.previousTerm() == EntryRecord.NO_TERM
+        ? entry.id().index() == 1
+            || (entry.position() < damagePosition && entry.id().index() <= log.getLastIndex() + 1)
+        : log.containsEntry(entry.getPreviousDigest());
+  }
+
+  private static boolean isIncomplete(GroupMember member) {
+    return !member.isClosed() && !member.raft.getVoterState().isLogComplete();
+  }
+
+  private static boolean acceptsEntries(GroupMember member) {
+    return isIncomplete(member) && member.raft.getLeaderId() == Raft.NO_MEMBER;
+  }
+}
