@@ -3,16 +3,19 @@ others.
 
 A TCP proxy runs before each of three nodes, and closes the connections between nodes 2 and 3. The
 script asks whether node 1 is safe to stop, stops it if so, and commits. --control cuts no link.
+--no-relay adds a fourth node with that setting, which has both links but cannot replace node 1.
 """
 
 import asyncio
 import re
+import sys
 import threading
 import time
 
 from rig import BASE_PORT, IS_CONTROL, Servers, log_step, run_scenario
 
-NODES = [0, 1, 2]
+NO_RELAY_NODES = [3] if "--no-relay" in sys.argv else []
+NODES = [0, 1, 2, *NO_RELAY_NODES]
 PROXY_PORT = BASE_PORT + 10
 STREAMS = [f"agent-{index}" for index in range(100)]
 
@@ -72,6 +75,7 @@ def check_safe_to_stop():
     servers, proxies = Servers(), Proxies()
     servers.ports = {node: PROXY_PORT + node for node in NODES}
     servers.get_listen_address = lambda node: f"127.0.0.1:{BASE_PORT + node}"
+    servers.start_nodes(NO_RELAY_NODES, options=["--no-relay"])
     servers.form_cluster(NODES)
     if not IS_CONTROL:
         proxies.set_cut_link({1, 2})

@@ -487,7 +487,8 @@ public final class ControlPlane {
                     LinkReport.create(
                         metadata.getMetadata().nodes().keySet(),
                         probes::isUp,
-                        sessions::isRelayed))));
+                        sessions::isRelayed,
+                        sessions.isRelayEnabled()))));
   }
 
   private final class SessionEvents implements Messenger.Listener, LinkListener {

@@ -100,6 +100,10 @@ public final class SessionLayer {
     return links.isRelayed(nodeId);
   }
 
+  public boolean isRelayEnabled() {
+    return settings.isRelayEnabled();
+  }
+
   /** Returns when a frame last arrived from the node, or {@code Long.MIN_VALUE}. On loop 0. */
   public long getLastHeardNanos(int nodeId) {
     return links.getLastHeardNanos(nodeId);

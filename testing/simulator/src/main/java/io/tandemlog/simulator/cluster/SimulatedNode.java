@@ -315,6 +315,11 @@ public final class SimulatedNode {
     replaceSettings(zone, nodeSettings.sessions(), nodeSettings.control());
   }
 
+  /** Sets the session settings of the next start. */
+  public void setSessionSettings(SessionSettings sessions) {
+    replaceSettings(getZone(), sessions, nodeSettings.control());
+  }
+
   private void replaceSettings(String zone, SessionSettings sessions, ControlSettings control) {
     NodeSettings old = nodeSettings;
     nodeSettings =

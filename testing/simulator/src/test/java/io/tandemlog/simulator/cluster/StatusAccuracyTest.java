@@ -4,6 +4,7 @@ import static io.tandemlog.simulator.cluster.ControlFixture.startCluster;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tandemlog.server.session.SessionSettings;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,34 @@ class StatusAccuracyTest {
     assertThat(getStopRisks(fixture, 0)).isEmpty();
     fixture.cluster.getNode(0).kill();
     fixture.commitRecords();
+  }
+
+  @Test
+  void nodeWithoutRelayDoesNotCountAsARelay() {
+    ControlFixture fixture = startClusterWithCutLink(4);
+    assertThat(getStopRisks(fixture, 0)).isEmpty();
+    SessionSettings sessions = fixture.cluster.getSettings().sessions();
+    SimulatedNode node = fixture.cluster.getNode(3);
+    node.setSessionSettings(
+        new SessionSettings(
+            sessions.handshakeTimeout(),
+            sessions.keepaliveInterval(),
+            sessions.silenceTimeout(),
+            sessions.maxHold(),
+            sessions.packetsPerSecond(),
+            sessions.laneWindowBytes(),
+            sessions.softLimitBytes(),
+            sessions.hardLimitBytes(),
+            sessions.maxConnectionCount(),
+            /* isRelayEnabled= */ false));
+    node.kill();
+    node.start();
+    fixture.runFor(10 * SECOND);
+    fixture.waitUntilHealthy();
+
+    assertThat(getStopRisks(fixture, 0))
+        .containsExactly("a link is down, and no relay would remain: nodes 2, 3");
+    assertThat(getStopRisks(fixture, 3)).isEmpty();
   }
 
   @Test

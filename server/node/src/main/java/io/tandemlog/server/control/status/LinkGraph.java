@@ -14,6 +14,7 @@ import java.util.TreeSet;
  */
 final class LinkGraph {
   private final Map<Integer, Links> linksByNode = new TreeMap<>();
+  private final BitSet relayEnabledIds = new BitSet();
 
   /** The three sets partition the other nodes of the graph. */
   private record Links(BitSet directIds, BitSet relayedIds, BitSet unreachableIds) {}
@@ -30,6 +31,7 @@ final class LinkGraph {
       links.directIds.andNot(links.relayedIds);
       links.directIds.andNot(links.unreachableIds);
       linksByNode.put(nodeId, links);
+      relayEnabledIds.set(nodeId, report.isRelayEnabled());
     }
   }
 
@@ -69,8 +71,9 @@ final class LinkGraph {
     return List.copyOf(nodeIds);
   }
 
-  private static boolean hasOtherRelay(Links first, Links second, int excludedId) {
-    return first.directIds.stream().anyMatch(id -> id != excludedId && second.directIds.get(id));
+  private boolean hasOtherRelay(Links first, Links second, int excludedId) {
+    return first.directIds.stream()
+        .anyMatch(id -> id != excludedId && relayEnabledIds.get(id) && second.directIds.get(id));
   }
 
   private Links getLinks(int nodeId) {

@@ -12,11 +12,15 @@ import java.util.function.IntPredicate;
  *
  * @param relayedIds those that it reaches through a third node
  * @param unreachableIds those that do not answer its probes
+ * @param isRelayEnabled whether it relays the sessions of other nodes
  */
-public record LinkReport(IntList relayedIds, IntList unreachableIds) {
+public record LinkReport(IntList relayedIds, IntList unreachableIds, boolean isRelayEnabled) {
   public static LinkReport create(
-      Collection<Integer> nodeIds, IntPredicate isUp, IntPredicate isRelayed) {
-    LinkReport report = new LinkReport(new IntArrayList(), new IntArrayList());
+      Collection<Integer> nodeIds,
+      IntPredicate isUp,
+      IntPredicate isRelayed,
+      boolean isRelayEnabled) {
+    LinkReport report = new LinkReport(new IntArrayList(), new IntArrayList(), isRelayEnabled);
     for (int nodeId : nodeIds) {
       if (!isUp.test(nodeId)) {
         report.unreachableIds.add(nodeId);
@@ -28,11 +32,12 @@ public record LinkReport(IntList relayedIds, IntList unreachableIds) {
   }
 
   static LinkReport read(ByteBuf input) {
-    return new LinkReport(NodeIds.read(input), NodeIds.read(input));
+    return new LinkReport(NodeIds.read(input), NodeIds.read(input), input.readBoolean());
   }
 
   void write(ByteBuf output) {
     NodeIds.write(output, relayedIds);
     NodeIds.write(output, unreachableIds);
+    output.writeBoolean(isRelayEnabled);
   }
 }
