@@ -1,6 +1,6 @@
 # The cleaner discarded a record after a transient read error
 
-**Found by** an independent tester (a model), as a lead from reading. The simulator confirmed it.
+**Found by** an independent tester (a model), as a lead from reading. The simulator confirmed it, and another tester (a model) showed it on real nodes.
 
 **Symptom.** With one replica, a block was unreadable while the cleaner ran. The record in it was still lost after the block had become readable again.
 
@@ -12,4 +12,4 @@ from a missing file that the operator is about to restore.
 
 **Cost.** A record that no replica has keeps the node from freeing later log space, until the operator trims it. `status` is degraded meanwhile, and the node's log names the stream and offset.
 
-**Tests.** `RecordIntegrityTest.cleanerKeepsARecordDuringATransientReadError` fails without the fix. `trimOfAnIrreparableRecordLetsTheCleanerContinue` covers the way out. There is no script.
+**Tests.** `RecordIntegrityTest.cleanerKeepsARecordDuringATransientReadError` fails without the fix. `trimOfAnIrreparableRecordLetsTheCleanerContinue` covers the way out. The script is `testing/faults/answers/transient_read_errors.py --case cleaner`.

@@ -32,7 +32,9 @@ was intact would miss later damage.
 ## Cost
 
 - 4 bytes per record in the store and in the recent index (36 instead of 32), and 8 in the log and between replicas, because `PUBLISH` repeats the write.
-- A cold read of an old record also reads its frame.
+- A cold read of an old record also reads its frame, in windows of 64 KiB. One node of 1 GB served 150,000 records of 2 KB in format 4, from up to 3,000 streams of uneven length, and every record was checked.
+  The earlier build read 1.0 to 1.7 GiB for that, and this one 9.1 to 9.2 GiB. On a shared machine they took 4.7, 4.8 and 5.0 s against 47.3 and 47.1 s, and under more load 19.8, 40.8 and 38.5 s against 56.5 and 62.0 s.
+  The third run of this build hit the script's time limit in both series. Records with a checksum in the index need no additional read.
 - Damage to an old frame makes all its records unverifiable, where it used to cost only those that it hit. They are fetched from another replica. Without one they are refused,
   because a flipped bit in a neighbour cannot be told from a misdirected block.
 
@@ -41,5 +43,7 @@ was intact would miss later damage.
 An old record that an earlier build has already replaced, by moving or importing a foreign record or by reusing its position, lies in a valid frame. No node has a checksum to compare it with.
 
 ## Mistakes
+
+The first verifier took bytes that the caller had read, and read their blocks again to compare. It read 16.4 GiB in the measurement above, and took 60 to 69 s.
 
 The first version searched for stored trims at every start, also on a new node. Its extra jobs shifted the simulator's random numbers, and two scenario tests that depend on them failed.
