@@ -11,7 +11,7 @@ public final class Terms {
   }
 
   /** Returns whether a leader of {@code term} may lack committed entries of {@code entryTerm}. */
-  static boolean isInLaterHistory(long term, long entryTerm) {
+  public static boolean isInLaterHistory(long term, long entryTerm) {
     return getHistoryEpoch(term) > getHistoryEpoch(entryTerm);
   }
 }

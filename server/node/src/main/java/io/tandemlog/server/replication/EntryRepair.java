@@ -124,6 +124,9 @@ final class EntryRepair {
   }
 
   void onReply(int nodeId, RepairReply reply) {
+    if (DetachedEntryTransfer.appendEntries(host, group, reply.entries())) {
+      onLogRewritten();
+    }
     if (!updateMissingEntry() || !reply.missingEntry().equals(missingEntry)) {
       return;
     }
@@ -140,6 +143,7 @@ final class EntryRepair {
       logEnds.remove(nodeId);
     } else {
       logEnds.put(nodeId, new LogEnd(reply.lastKnownEntry(), reply.proof()));
+      DetachedEntryTransfer.sendEntries(host, group, nodeId, reply.lastKnownEntry());
     }
     if (hasMissingEntry && storeEntries(reply.entries())) {
       requestMissingEntry();

@@ -173,6 +173,12 @@ public final class MemoryStorage implements NodeStorage {
     isLogCreated = backup.isLogCreated;
   }
 
+  /** Kills the process and replaces only the store by that of {@code backup}. */
+  public void restoreStore(MemoryStorage backup) {
+    crashProcess();
+    store = backup.store.copy();
+  }
+
   /** Kills the process and empties the disk. */
   public void wipe() {
     restore(new MemoryStorage(settings, 0));

@@ -28,11 +28,13 @@ import java.util.stream.Stream;
  */
 final class RecoveryCounters {
   /**
-   * The paths that need a part which the simulator replaces, or a loss that no seed allows, with
-   * the test that runs each.
+   * The paths that need a part which the simulator replaces, a loss that no seed allows, or a
+   * coincidence that few have, with the test that runs each.
    */
   static final Map<String, String> TESTS_OUTSIDE_SIMULATOR =
       Map.of(
+          "replication.detached_entry_received",
+          "ReplayDamageTest.entriesBehindDamageSurviveAfterThePeersHaveReleasedTheDamagedEntry",
           "security.tls_failed",
           "TlsClusterTest.invalidAndUnfinishedHandshakesEndOnlyTheirConnections",
           "raft.fork_detected",

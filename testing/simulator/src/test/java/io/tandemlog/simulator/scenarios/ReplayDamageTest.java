@@ -101,6 +101,46 @@ class ReplayDamageTest {
     assertRepairedAfterStart();
   }
 
+  /** If {@code isAcknowledged}, the second replica had the leader's last entries and loses them. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void entriesBehindDamageSurviveAfterThePeersHaveReleasedTheDamagedEntry(boolean isAcknowledged) {
+    MemoryStorage backup = leader.getDisk().getStorage().copy();
+    appendRecords(80);
+    scenario.runFor(SECOND);
+    for (int count = 0; count < 200; count++) {
+      scenario.commit(client, appendToAll(".".repeat(10_000), "filler"));
+    }
+    cluster.waitFor(client.delete("filler"));
+    scenario.runFor(SECOND);
+    for (SimulatedNode follower : List.of(second, third)) {
+      long position = findText(follower, 3).end();
+      checkpointAlone(follower);
+      follower.start();
+      cluster.waitUntilReplicated();
+      cluster.waitUntil(
+          "the release",
+          () -> follower.getDisk().getStorage().getLog().getStartPosition() > position);
+    }
+    if (isAcknowledged) {
+      third.kill();
+      long lastSharedIndex =
+          listRecords(leader, ReplayDamageTest::isPartitionEntry).getLast().getIndex();
+      appendRecords(2);
+      killAllNodes();
+      damageEntriesFrom(second, lastSharedIndex + 1);
+    } else {
+      appendUncommittedEntries(2);
+    }
+    damageText(leader, 3, false);
+    cluster.getNodes().forEach(SimulatedNode::powerOff);
+    // As if the leader had flushed no checkpoint meanwhile.
+    leader.getDisk().getStorage().restoreStore(backup);
+
+    assertRepairedAfterStart();
+    assertThat(scenario.getCount("replication.detached_entry_received")).isPositive();
+  }
+
   @Test
   void detachedEntriesSurviveCheckpointsAndRestarts() {
     appendRecords(10);
