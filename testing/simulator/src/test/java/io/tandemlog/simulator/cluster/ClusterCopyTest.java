@@ -177,6 +177,46 @@ class ClusterCopyTest {
   }
 
   @Test
+  void copyAtAnAddressThatTheOriginalHasLeftStaysSeparate() {
+    ControlFixture original = startClusterWithRecords(1, 3);
+    ControlFixture backup = stopAndCopy(original, "backup");
+    original.cluster.getNodes().subList(1, 3).forEach(SimulatedNode::start);
+    SimulatedNode moved = startCopy(original, original.cluster.getNode(0), "new", "host1:7400");
+    original.pollCommand(moved, "status", "{}", "healthy");
+    moved.kill();
+
+    List<SimulatedNode> copies = new ArrayList<>();
+    for (SimulatedNode source : backup.cluster.getNodes()) {
+      SimulatedHost host =
+          copies.isEmpty() ? original.cluster.getNode(0).getHost() : source.getHost();
+      copies.add(startCopy(backup, source, host, "host0:7400,backuphost1:7400,backuphost2:7400"));
+    }
+    original.runFor(10 * SECOND);
+
+    assertThat(original.cluster.getNode(1).getNode().countSessions(false)).isEqualTo(1);
+    copies.forEach(node -> backup.pollCommand(node, "status", "{}", "healthy"));
+    moved.start();
+    original.pollCommand(moved, "status", "{}", "healthy");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void nodesRestartWithAnUnusedAddressInTheirJoinLists(int restartedCount) {
+    ControlFixture fixture = startClusterWithRecords(1, 3);
+    List<SimulatedNode> nodes = new ArrayList<>(fixture.cluster.getNodes());
+    nodes.subList(0, restartedCount).forEach(SimulatedNode::kill);
+
+    nodes
+        .subList(0, restartedCount)
+        .replaceAll(
+            node ->
+                startCopy(
+                    fixture, node, node.getHost(), "host0:7400,host1:7400,host2:7400,host2:7401"));
+
+    nodes.forEach(node -> fixture.pollCommand(node, "status", "{}", "healthy"));
+  }
+
+  @Test
   void emptyNodeOfTheOriginalIsRefusedByACopyAtARemovedAddress() {
     ControlFixture original = startClusterWithRecords(1, 4);
     original.pollCommand(

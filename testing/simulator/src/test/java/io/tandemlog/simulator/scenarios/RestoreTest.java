@@ -221,6 +221,27 @@ class RestoreTest {
     assertThat(servingCount).isPositive();
   }
 
+  /** One participant has published, the coordinator has only prepared, and the others lack it. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 60})
+  void conflictBetweenParticipantsIsFound(int partitionCount) {
+    scenario = Scenario.startUnreplicated(3, partitionCount);
+    client = scenario.connectClient();
+    SimulatedNode coordinator = scenario.cluster.getNode(0);
+    List<String> names = new ArrayList<>(STREAMS);
+    names.removeIf(name -> coordinator.equals(scenario.findLeader(name)));
+    names.addFirst(scenario.findStream(coordinator, "sender"));
+    MemoryStorage withoutPrepare = copyDisks().get(1);
+    scenario.commit(client, appendToAll("text", names.toArray(String[]::new)));
+    MemoryStorage withoutPublication = copyDisks().getFirst();
+    scenario.runFor(Scenario.STEP_NANOS);
+
+    restoreDisks(List.of(withoutPublication, withoutPrepare, copyDisks().get(2)));
+    scenario.runFor(10 * SECOND);
+
+    assertThat(getStatus()).contains("disks from different times");
+  }
+
   @Test
   void partitionWithAllItsReplicasServesAfterARebootWithoutAnotherNode() {
     startCluster(1, 5, 5);

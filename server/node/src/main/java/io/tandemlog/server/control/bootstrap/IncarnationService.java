@@ -19,8 +19,9 @@ import java.util.TreeMap;
 
 /**
  * Stores this node's incarnation, and the address histories of its own disk and of its peers. A
- * node that starts at a new address may be a copy, so it <em>waits</em>, without sessions or
- * replicas, until {@link MemberSearch} has chosen its incarnation.
+ * node that starts at a new address, or with an unknown one in its join list, may be a copy, so it
+ * <em>waits</em>, without sessions or replicas, until {@link MemberSearch} has chosen its
+ * incarnation.
  */
 public final class IncarnationService implements LinkListener {
   /** Bounds an announcement. Every node reports the lowest node ids, so the reports overlap. */
@@ -34,6 +35,8 @@ public final class IncarnationService implements LinkListener {
 
   /** Includes the address change of this start, which is stored when the wait ends. */
   private final AddressHistory ownHistory;
+
+  private final boolean hasMoved;
 
   /** By node id, the starts whose reported histories may not be durable yet. */
   private final Map<Integer, Long> unsavedStartIds = new TreeMap<>();
@@ -63,16 +66,21 @@ public final class IncarnationService implements LinkListener {
     NodeRecord record = membership.metadata().getNode(context.nodeId());
     String address = services.self().address();
     AddressHistory history = durable.getHistory(context.nodeId());
-    if (record == null
-        || address.equals(durable.address().isEmpty() ? record.getAddress() : durable.address())) {
+    hasMoved =
+        record != null
+            && !address.equals(
+                durable.address().isEmpty() ? record.getAddress() : durable.address());
+    if (hasMoved) {
+      // The continuity file may have been cloned with the disk, while the original keeps running.
+      membership.continuity().withdrawAllProofs();
+    }
+    if (record == null || !(hasMoved || hasUnknownJoinAddress())) {
       ownHistory = history;
       admission.setIncarnationId(durable.id());
       // The record cannot stand for this disk for long, because a copy of the node can change it.
       latest = stored.withAddresses(address, joinAddresses);
       saveLatest();
     } else {
-      // The continuity file may have been cloned with the disk, while the original keeps running.
-      membership.continuity().withdrawAllProofs();
       ownHistory =
           history.withChange(
               membership.identity().lastStart().startCount() + 1, services.startId());
@@ -134,6 +142,17 @@ public final class IncarnationService implements LinkListener {
     }
   }
 
+  /**
+   * A copy's node can have its old address, but its join list then names the copy's other nodes.
+   */
+  private boolean hasUnknownJoinAddress() {
+    return services.joinAddresses().stream()
+        .filter(address -> !address.equals(services.self().address()))
+        .anyMatch(
+            address ->
+                isNewJoinAddress(address) && metadata.getMetadata().findNodeAt(address) == null);
+  }
+
   /** See {@link Announcement#isTargetNew}. */
   boolean isNewJoinAddress(String address) {
     return !requireNonNull(latest.joinAddresses()).contains(address);
@@ -173,7 +192,7 @@ public final class IncarnationService implements LinkListener {
   private KnownDisk getKnownDisk(int nodeId) {
     AddressHistory history = latest.getHistory(nodeId);
     long startCount = witness.getStamp(nodeId).startCount();
-    boolean isInherited = isWaiting() || latest.unseenIds().contains(nodeId);
+    boolean isInherited = (hasMoved && isWaiting()) || latest.unseenIds().contains(nodeId);
     return new KnownDisk(
         isInherited ? Math.min(startCount, history.changeIds().lastKey()) : startCount, history);
   }

@@ -94,7 +94,9 @@ public final class MemberSearch {
 
   public void start() {
     if (incarnation.isWaiting()) {
-      LOGGER.info("This node's address has changed; searching for members at {}", joinAddresses);
+      LOGGER.info(
+          "This node's address or join list has changed; searching for members at {}",
+          joinAddresses);
       runRound();
     } else {
       scheduleRound();
@@ -109,7 +111,7 @@ public final class MemberSearch {
       return obstacle;
     } else if (incarnation.isWaiting()) {
       return Problem.ofUnavailable(
-          "node %d has a new address, and its join list %s leads to no running member yet"
+          "node %d has a new address or join list, and its list %s leads to no running member yet"
               .formatted(context.nodeId(), services.joinAddresses()),
           "start most of the nodes, with their current addresses in --join");
     }
