@@ -202,6 +202,22 @@ class RevocationTest {
         .contains("\"summary\"");
   }
 
+  @Test
+  void tokenDeclaresNoNodeLostAtAMovedNodeThatWaits() {
+    startCluster(2);
+    staleNode.powerOff();
+    runCommand("token.revoke", REVOKE);
+    scenario.listOtherNodes(staleNode).forEach(SimulatedNode::kill);
+    SimulatedNode movedNode = cluster.addNode();
+    movedNode.getDisk().getStorage().restore(staleNode.getDisk().getStorage());
+    movedNode.start();
+    scenario.runFor(5 * SECOND);
+    TandemClient holder = scenario.addPinnedClient(movedNode, token);
+
+    assertThat(scenario.awaitError(holder.admin("recover", "{\"lost\":[\"1\",\"2\"]}")))
+        .hasMessageContaining("use --secret-file");
+  }
+
   private void startCluster(int staleNodeIndex) {
     startCluster(staleNodeIndex, ClusterSettings.createDefault(3, 6));
   }

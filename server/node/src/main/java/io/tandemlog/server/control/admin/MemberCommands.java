@@ -103,9 +103,8 @@ public final class MemberCommands implements CommandHandler {
                 : arguments.getStrings("lost").stream().map(nodes::resolveNode).toList();
         boolean acceptsDataLoss = arguments.getBoolean("accept_data_loss");
         if (joinCommands.incarnation().isWaiting()) {
-          if (acceptsDataLoss) {
-            requireSecret(reply);
-          }
+          // lostIds can create an incarnation, also without acceptsDataLoss.
+          requireSecret(reply);
           joinCommands.search().setLostNodes(lostIds);
           throw CommandException.ofUnavailable(
               requireNonNull(joinCommands.search().findProblem()).cause());

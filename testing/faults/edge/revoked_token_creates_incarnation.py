@@ -1,0 +1,41 @@
+"""Checks that a revoked token cannot make a moved node create an incarnation.
+
+Node 3 of 3 is stopped, and an admin token is revoked. The node restarts at a new address while the
+others are paused, and the token runs `partition recover --lost` there, without --accept-data-loss.
+--control omits that command.
+"""
+
+import signal
+
+from rig import IS_CONTROL, Cluster, run_scenario, wait_until
+
+MOVED_NODE = 3
+
+
+def check_report():
+    cluster = Cluster(3)
+    cluster.enable_secret()
+    cluster.form_cluster("--partitions", "4")
+    token = cluster.create_token("operator", "--allow", "admin")
+    cluster.send_signal(2, signal.SIGTERM)
+    assert cluster.run_cli("token", "revoke", "operator", nodes=[0]).returncode == 0
+    for node in (0, 1):
+        cluster.send_signal(node, signal.SIGSTOP)
+    (cluster.root / "data-2").rename(cluster.root / f"data-{MOVED_NODE}")
+    cluster.start_nodes(MOVED_NODE)
+    assert wait_until(
+        lambda: cluster.run_cli("status", nodes=[MOVED_NODE], token=token).returncode == 0, 30
+    )
+    if not IS_CONTROL:
+        result = cluster.run_cli(
+            *("partition", "recover", "--lost", cluster.get_addresses([0, 1])),
+            nodes=[MOVED_NODE],
+            token=token,
+            timeout_seconds=20,
+        )
+        print(result.returncode, result.stdout, result.stderr)
+    has_created = wait_until(lambda: "creating incarnation" in cluster.read_log(MOVED_NODE), 8)
+    return has_created, f"the moved node created an incarnation: {has_created}"
+
+
+run_scenario(check_report)
