@@ -34,8 +34,7 @@ delivered a record. It then fails with `OFFSET_TRIMMED`.
 A follow's start is never resolved again, because that would be a silent skip after `FOLLOW_OPENED`. A follow from `earliest`, `last`
 or a cursor gets trimmed records in the same way, until it first reaches the tail or uses up its credit.
 
-A trim has no `seen_timestamp`. It is ordered exactly with the transactions on its own stream, but only by
-cluster time with other ones.
+A trim first had no `seen_timestamp`, and cluster time was expected to order it with other streams. [That was wrong](bug-snapshot-shows-later-trim.md).
 
 ## Measured
 

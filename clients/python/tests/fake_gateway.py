@@ -87,6 +87,7 @@ class FakeCluster:
         self.cursors: dict[str, dict[str, int]] = defaultdict(dict)
         # The gateway and request id of each TRIM, DELETE and LIST_STREAMS, which a test answers.
         self.requests: asyncio.Queue[tuple[FakeGateway, int]] = asyncio.Queue()
+        self.last_request_body = b""
         self.cluster_id = 77
         self.history_id = b""
         self.credential = ""
@@ -217,6 +218,7 @@ class FakeGateway(asyncio.Protocol):
                 self._credit_bytes += reader.read_varint()
             case wire.TRIM | wire.DELETE | wire.LIST_STREAMS:
                 cluster.requests.put_nowait((self, reader.read_varint()))
+                cluster.last_request_body = reader.data[reader.index :]
             case wire.STAT:
                 request_id, is_snapshot = reader.read_varint(), reader.read_byte()
                 states = [cluster.get_state(stream) for stream in reader.read_strings()]

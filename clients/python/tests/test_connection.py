@@ -115,6 +115,16 @@ async def test_closes_when_its_token_is_revoked(cluster, client):
     await assert_error(anext(follow), ErrorCode.UNAUTHENTICATED)
 
 
+@pytest.mark.parametrize("is_delete", [False, True])
+async def test_writes_carry_the_timestamp_that_preceded_an_answer(cluster, client, is_delete):
+    cluster.gateway.send_frame(wire.TIMESTAMP, wire.INT64.pack(9000))
+    await client.stat("a")
+    call = asyncio.create_task(client.delete("a") if is_delete else client.trim("a", 1))
+    await cluster.requests.get()
+    call.cancel()
+    assert cluster.last_request_body.endswith(wire.INT64.pack(9000))
+
+
 async def test_reports_an_unanswered_trim_as_unknown(create_client):
     client = await create_client(request_timeout=0.2)
     await assert_error(client.trim("a", 1), ErrorCode.TIMEOUT, False)

@@ -3,8 +3,7 @@
 Each case first observes a transaction on a stream of one partition, and then appends to a stream of
 another partition.
 
-http-commit  One HTTP caller commits twice, the second time after the first answer and at another
-node.
+  http-commit  One HTTP caller commits twice, at two nodes, and passes the first timestamp on.
   http-read    One HTTP caller reads a record, and then commits at the same node.
   condition    One Python client learns of the transaction from CONDITION_FAILED, and then commits.
   listing      One Python client learns of it from a listing, and then commits.
@@ -37,9 +36,12 @@ async def run_test():
     writer, observer, operator = (tandemlog.Client(cluster.get_addresses()) for _ in range(3))
     pair_counts, inversion_counts, max_inversion_micros = Counter(), Counter(), 0
 
-    async def append_over_http(node, stream):
+    async def append_over_http(node, stream, seen_timestamp=0):
         status, result = await asyncio.to_thread(
-            cluster.post_commit, node, {"appends": [{"stream": stream, "data": "x"}]}
+            cluster.post_commit,
+            node,
+            {"appends": [{"stream": stream, "data": "x"}]},
+            seen_timestamp=seen_timestamp,
         )
         assert status == 200, result
         return int(result["timestamp"])
@@ -47,7 +49,8 @@ async def run_test():
     async def commit_pair(case, cause, effect):
         """Returns the timestamps of the observed transaction and of the later one."""
         if case == "http-commit":
-            return await append_over_http(0, cause), await append_over_http(1, effect)
+            timestamp = await append_over_http(0, cause)
+            return timestamp, await append_over_http(1, effect, timestamp)
         first = await writer.commit(Transaction().append(cause, "x"))
         if case == "http-read":
             record = json.loads(
@@ -64,9 +67,7 @@ async def run_test():
             except tandemlog.TandemError as error:
                 next_offset = error.actual_value
         elif case == "listing":
-            next_offset = next(
-                summary.next_offset async for summary in observer.list_streams(cause)
-            )
+            next_offset = (await anext(observer.list_streams(cause))).next_offset
         else:
             next_offset = (await observer.stat(cause)).next_offset
         assert next_offset == first.offsets[0] + 1

@@ -162,15 +162,16 @@ class Cluster:
         finally:
             connection.close()
 
-    def post_commit(self, node, transaction, timeout_millis=30_000):
+    def post_commit(self, node, transaction, timeout_millis=30_000, seen_timestamp=0):
         """Returns the HTTP status and the decoded result of one POST /v1/commit."""
         connection = http.client.HTTPConnection(
             "127.0.0.1", FIRST_PORT + HTTP_PORT_OFFSET + node, timeout=timeout_millis / 1000 + 10
         )
+        path = f"/v1/commit?timeout_ms={timeout_millis}"
+        if seen_timestamp:
+            path += f"&seen_timestamp={seen_timestamp}"
         try:
-            connection.request(
-                "POST", f"/v1/commit?timeout_ms={timeout_millis}", json.dumps(transaction)
-            )
+            connection.request("POST", path, json.dumps(transaction))
             response = connection.getresponse()
             return response.status, json.loads(response.read())
         finally:

@@ -27,6 +27,7 @@ _CLOSE_TIMEOUT_SECONDS = 1
 _FAILURES_WITHOUT_BACKOFF = 2
 _ACCEPTS_MOVE_FEATURE = 1
 _SURVIVES_FAILURE_FEATURE = 2
+_ACCEPTS_TIMESTAMP_FEATURE = 4
 # A client that cannot reach the advertised addresses would lose a second with every move.
 _FAILED_MOVE_DELAY_SECONDS = 600
 _MAX_BATCH_BYTES = 256 << 10
@@ -205,7 +206,7 @@ class GatewayConnection:
     def on_opened(self) -> None:
         self.clock.on_hello_sent()
         features = 0 if self._settings.pin_gateway else _ACCEPTS_MOVE_FEATURE
-        features |= _SURVIVES_FAILURE_FEATURE
+        features |= _SURVIVES_FAILURE_FEATURE | _ACCEPTS_TIMESTAMP_FEATURE
         credential = self._settings.credential
         hello = wire.encode_hello(self.cluster_id, credential, self._identity, features)
         self.send_frame(wire.HELLO, hello)
@@ -213,7 +214,7 @@ class GatewayConnection:
     def on_data(self, attempt: _Attempt, data: bytes) -> None:
         try:
             for frame_type, body in attempt.splitter.split_chunk(data):
-                if frame_type > wire.MOVE and self.is_ready:
+                if frame_type > wire.TIMESTAMP and self.is_ready:
                     self._listener.on_frame(frame_type, Reader(body))
                 else:
                     self._on_connection_frame(attempt, frame_type, Reader(body))
@@ -245,6 +246,8 @@ class GatewayConnection:
             self._on_welcome(attempt, reader)
         elif frame_type == wire.MOVE and self.is_ready:
             self._on_move(reader.read_string())
+        elif frame_type == wire.TIMESTAMP and self.is_ready:
+            self.seen_timestamp = max(self.seen_timestamp, reader.read_int64())
         elif frame_type == wire.PONG and self.is_ready:
             self.clock.on_report(reader.read_int64())
         else:

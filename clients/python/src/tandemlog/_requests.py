@@ -93,7 +93,10 @@ class RequestTable:
                 request_id = next(self._request_ids)
                 self._in_flight[request_id] = request
                 fields = wire.encode_varint(request_id)
-                self._gateway.send_frame(request.frame_type, fields, request.body)
+                body = request.body
+                if request.frame_type in (wire.TRIM, wire.DELETE):
+                    body += wire.INT64.pack(self._gateway.seen_timestamp)
+                self._gateway.send_frame(request.frame_type, fields, body)
 
     def close(self, reason: TandemError) -> None:
         self._close_reason = reason

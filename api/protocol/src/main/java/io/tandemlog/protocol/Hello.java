@@ -29,6 +29,9 @@ public record Hello(
   /** The feature bit of a client whose transactions survive a predecessor's final failure. */
   public static final long SURVIVES_FAILURE = 2;
 
+  /** The feature bit of a client that takes TIMESTAMP frames. */
+  public static final long ACCEPTS_TIMESTAMP = 4;
+
   public static final int ROLE_CLIENT = 0;
   public static final int ROLE_PEER = 1;
 

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ public final class ClientBuilder {
   private @Nullable TlsContexts tls;
   @Nullable EventLoop eventLoop;
   @Nullable Executor handlerExecutor;
+  @Nullable AtomicLong sharedTimestamp;
 
   ClientBuilder() {}
 
@@ -148,6 +150,15 @@ public final class ClientBuilder {
    */
   public ClientBuilder handlerExecutor(Executor executor) {
     handlerExecutor = executor;
+    return this;
+  }
+
+  /**
+   * Keeps the client's highest seen timestamp in {@code timestamp}, which must never decrease. The
+   * clients of one cluster that share it order their writes after all that any of them has seen.
+   */
+  public ClientBuilder sharedTimestamp(AtomicLong timestamp) {
+    sharedTimestamp = timestamp;
     return this;
   }
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** What a client's components share: the loop, the way onto it, and the way off it. */
@@ -22,8 +23,8 @@ final class ClientContext {
   final HandlerDispatcher dispatcher;
   final ClientStatistics statistics = new ClientStatistics();
 
-  /** The highest commit timestamp seen. Owned by the loop. */
-  long seenTimestamp;
+  /** At or above the timestamp of every change that an answer has revealed. */
+  private final AtomicLong seenTimestamp;
 
   /**
    * The loop's generator is secure and takes a lock, which thousands of retries would queue for.
@@ -33,7 +34,9 @@ final class ClientContext {
   private List<Runnable> inbox = new ArrayList<>();
   private volatile @Nullable ErrorDetail closeReason;
 
-  ClientContext(EventLoop loop, @Nullable Executor handlerExecutor) {
+  ClientContext(
+      EventLoop loop, @Nullable Executor handlerExecutor, @Nullable AtomicLong sharedTimestamp) {
+    seenTimestamp = sharedTimestamp != null ? sharedTimestamp : new AtomicLong();
     this.loop = loop;
     this.jitter = new SplittableRandom(loop.getRandom().nextLong());
     this.dispatcher = new HandlerDispatcher(loop, handlerExecutor);
@@ -71,7 +74,13 @@ final class ClientContext {
   }
 
   void observeTimestamp(long timestamp) {
-    seenTimestamp = Math.max(seenTimestamp, timestamp);
+    if (timestamp > seenTimestamp.get()) {
+      seenTimestamp.accumulateAndGet(timestamp, Math::max);
+    }
+  }
+
+  long getSeenTimestamp() {
+    return seenTimestamp.get();
   }
 
   <T> void complete(CompletableFuture<T> future, T value) {

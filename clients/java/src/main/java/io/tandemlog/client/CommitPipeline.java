@@ -378,7 +378,7 @@ final class CommitPipeline {
     long previousSequence = commit.getPreviousSequence();
     Wire.writeVarint(output, previousSequence == 0 ? 0 : sequence - previousSequence);
     Wire.writeVarint(output, sequence - sequences.getWatermark());
-    output.writeLong(commit.submitMicros).writeLong(context.seenTimestamp);
+    output.writeLong(commit.submitMicros).writeLong(context.getSeenTimestamp());
     output.writeBytes(commit.content.body);
     if (commit.callTime != null) {
       Wire.writeVarint(output, commit.pendingMillis);

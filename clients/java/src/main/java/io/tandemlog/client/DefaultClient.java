@@ -50,7 +50,7 @@ final class DefaultClient implements TandemClient {
     byte[] identity = new byte[ClientIds.IDENTITY_BYTES];
     (loop instanceof NettyEventLoop ? new SecureRandom() : loop.getRandom()).nextBytes(identity);
     clientId = ClientIds.deriveClientId(identity);
-    context = new ClientContext(loop, settings.handlerExecutor);
+    context = new ClientContext(loop, settings.handlerExecutor, settings.sharedTimestamp);
     buffer = new SubmissionBuffer(context, settings.submissionBufferBytes);
     core = new ClientCore(context, settings, identity, buffer, this::releaseLoop);
     commits = new CommitSubmitter(clientId, context, buffer, core.commits);

@@ -313,7 +313,10 @@ final class GatewayConnection {
       silentTickCount = 0;
       clock.onHelloSent();
       Hello.ofClient(clusterId, secret, identity)
-          .withFeatures(Hello.SURVIVES_FAILURE | (addresses.isPinned() ? 0 : Hello.ACCEPTS_MOVE))
+          .withFeatures(
+              Hello.SURVIVES_FAILURE
+                  | Hello.ACCEPTS_TIMESTAMP
+                  | (addresses.isPinned() ? 0 : Hello.ACCEPTS_MOVE))
           .writeFrame(getOutput());
     }
 
@@ -338,6 +341,8 @@ final class GatewayConnection {
         onWelcome(Welcome.read(body));
       } else if (frameType == FrameType.MOVE) {
         onMove(Wire.readString(body));
+      } else if (frameType == FrameType.TIMESTAMP) {
+        context.observeTimestamp(Wire.readLong(body));
       } else if (frameType == FrameType.PONG) {
         clock.onReport(Wire.readLong(body));
         if (isReady) {

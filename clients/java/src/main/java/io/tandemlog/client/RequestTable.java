@@ -45,9 +45,12 @@ final class RequestTable {
       return frameType == FrameType.ADMIN;
     }
 
+    private boolean changesStream() {
+      return frameType == FrameType.TRIM || frameType == FrameType.DELETE;
+    }
+
     private boolean mayHaveTakenEffect() {
-      return unresolvedSendCount > 0
-          && (isAdmin() || frameType == FrameType.TRIM || frameType == FrameType.DELETE);
+      return unresolvedSendCount > 0 && (isAdmin() || changesStream());
     }
   }
 
@@ -176,6 +179,9 @@ final class RequestTable {
       int startIndex = Wire.beginFrame(output, request.frameType);
       Wire.writeVarint(output, nextRequestId++);
       output.writeBytes(request.body);
+      if (request.changesStream()) {
+        output.writeLong(context.getSeenTimestamp());
+      }
       Wire.endFrame(output, startIndex);
     }
   }

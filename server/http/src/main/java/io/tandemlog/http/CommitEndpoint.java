@@ -70,12 +70,14 @@ final class CommitEndpoint {
   private record Line(int number, int startIndex, int endIndex) {}
 
   private CommitEndpoint(HttpCall call) {
+    Parameters query = call.getQuery().checkNames("timeout_ms", SeenTimestamp.PARAMETER);
     timeout =
         Duration.ofMillis(
-            call.getQuery()
-                .checkNames("timeout_ms")
-                .getLong("timeout_ms", DEFAULT_TIMEOUT_MILLIS, 1, MAX_TIMEOUT_MILLIS));
+            query.getLong("timeout_ms", DEFAULT_TIMEOUT_MILLIS, 1, MAX_TIMEOUT_MILLIS));
     client = call.getClient();
+    call.services
+        .seenTimestamp()
+        .raiseTo(query.getLong(SeenTimestamp.PARAMETER, 0, 0, Long.MAX_VALUE));
     body = call.getBody();
     keyRequirement = call.findKeyRequirement();
     mayPrecedePause = call.services.pauses().mayPrecedePause(call.startNanos);

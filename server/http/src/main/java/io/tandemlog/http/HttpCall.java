@@ -99,6 +99,7 @@ final class HttpCall {
     String foreignOrigin = RequestChecks.checkOrigin(headers, services.settings());
     if (foreignOrigin != null) {
       responseHeaders.set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, foreignOrigin);
+      responseHeaders.add(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, SeenTimestamp.HEADER);
     }
     route = Route.find(path);
     if (!route.methods().contains(request.method())) {
@@ -435,6 +436,9 @@ final class HttpCall {
             .set(HttpHeaderNames.CONTENT_TYPE, contentType)
             .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
             .set("x-content-type-options", "nosniff");
+    if (client != null && isAdmitted) {
+      headers.set(SeenTimestamp.HEADER, services.seenTimestamp().micros.get());
+    }
     if (contentType.startsWith("text/html")) {
       headers.set(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY);
     }

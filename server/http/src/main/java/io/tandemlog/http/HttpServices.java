@@ -12,6 +12,7 @@ record HttpServices(
     HttpSettings settings,
     NodeSampler sampler,
     RunningCommits runningCommits,
+    SeenTimestamp seenTimestamp,
     PauseDetector pauses,
     Quota connections,
     Quota clients,
@@ -25,6 +26,7 @@ record HttpServices(
         settings,
         new NodeSampler(server),
         new RunningCommits(),
+        new SeenTimestamp(server),
         new PauseDetector(),
         new Quota(
             "connections",

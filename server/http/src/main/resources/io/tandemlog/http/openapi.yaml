@@ -22,6 +22,10 @@ paths:
           in: header
           description: On any request, keeps the connection open. Every transaction on it then needs an idempotency key. So does every transaction from wget, OkHttp, HttpURLConnection, a browser or a proxy.
           schema: { type: boolean, default: false }
+        - name: seen_timestamp
+          in: query
+          description: Orders the transactions after a record's timestamp, or after the Tandem-Timestamp header of a response from another node.
+          schema: { type: integer, format: int64, minimum: 0 }
         - name: timeout_ms
           in: query
           schema: { type: integer, minimum: 1, maximum: 600000, default: 30000 }

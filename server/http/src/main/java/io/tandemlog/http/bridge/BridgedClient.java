@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,7 @@ public final class BridgedClient {
       Server server,
       ScheduledExecutorService executor,
       String credential,
+      AtomicLong seenTimestamp,
       long submissionBufferBytes,
       boolean isExclusive) {
     this.server = server;
@@ -68,6 +70,7 @@ public final class BridgedClient {
             .allowPlaintextCredential(true)
             .pinGateway(true)
             .token(credential)
+            .sharedTimestamp(seenTimestamp)
             .silenceTimeout(SILENCE_TIMEOUT)
             .deliveryBudgetBytes(DELIVERY_BUDGET_BYTES)
             .submissionBufferBytes(submissionBufferBytes)

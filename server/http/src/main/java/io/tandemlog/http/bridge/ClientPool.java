@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,16 +25,22 @@ public final class ClientPool {
   private final Server server;
   private final ScheduledExecutorService executor;
   private final Quota quota;
+  private final AtomicLong seenTimestamp;
   private final long submissionBufferBytes;
   private final Map<String, BridgedClient> sharedClients = new HashMap<>();
   private final Set<BridgedClient> openClients = new HashSet<>();
   private boolean isIdleCheckScheduled;
 
   public ClientPool(
-      Server server, ScheduledExecutorService executor, Quota quota, long submissionBufferBytes) {
+      Server server,
+      ScheduledExecutorService executor,
+      Quota quota,
+      AtomicLong seenTimestamp,
+      long submissionBufferBytes) {
     this.server = server;
     this.executor = executor;
     this.quota = quota;
+    this.seenTimestamp = seenTimestamp;
     this.submissionBufferBytes = submissionBufferBytes;
   }
 
@@ -71,7 +78,8 @@ public final class ClientPool {
 
   private BridgedClient createClient(String credential, boolean isExclusive) {
     BridgedClient client =
-        new BridgedClient(server, executor, credential, submissionBufferBytes, isExclusive);
+        new BridgedClient(
+            server, executor, credential, seenTimestamp, submissionBufferBytes, isExclusive);
     openClients.add(client);
     if (!isExclusive) {
       sharedClients.put(credential, client);

@@ -54,6 +54,10 @@ public final class ClusterTime {
     return requireNonNull(base.get()).computeMicros(nowNanos / 1000);
   }
 
+  public long readMicros() {
+    return getMicros(monotonicClock.getAsLong());
+  }
+
   /** Steps forward to {@code micros}, unless the time is higher already. */
   public void raiseTo(long micros) {
     base.updateAndGet(

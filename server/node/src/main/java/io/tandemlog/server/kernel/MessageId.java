@@ -47,12 +47,14 @@ public enum MessageId {
   VOTE(65, Scope.EVERY_LOOP),
   RESULT(69, Scope.EVERY_LOOP),
   FINISH(70, Scope.EVERY_LOOP),
+  DISK_FULL(68, Scope.EVERY_LOOP),
 
   // Follows and requests to partitions.
   UNSUBSCRIBE(71, Scope.EVERY_LOOP),
   LIVE_RECORD(72, Scope.EVERY_LOOP),
   TAIL(73, Scope.EVERY_LOOP),
   RESPONSE(74, Scope.EVERY_LOOP),
+  CONFIRM_SNAPSHOT(79, Scope.EVERY_LOOP),
   SUBSCRIBE(80, Scope.EVERY_LOOP),
   STAT(81, Scope.EVERY_LOOP),
   STAT_AT(82, Scope.EVERY_LOOP),

@@ -57,19 +57,23 @@ public final class FollowMessages {
     }
   }
 
-  /** Tells gateways that a stream has changed without a live record. */
-  public record TailChange(int partitionId, StreamName name, Tail tail) {
+  /**
+   * Tells gateways that a stream has changed without a live record, at or before {@code
+   * clockMicros}.
+   */
+  public record TailChange(int partitionId, StreamName name, long clockMicros, Tail tail) {
     public static final MessageType<TailChange> TYPE =
         MessageType.of(MessageId.TAIL, Lane.DELIVERY, TailChange::read, TailChange::write);
 
     private static TailChange read(ByteBuf input) {
-      return new TailChange(Wire.readVarintAsInt(input), StreamName.read(input), Tail.read(input));
+      return new TailChange(
+          Wire.readVarintAsInt(input), StreamName.read(input), input.readLong(), Tail.read(input));
     }
 
     private void write(ByteBuf output) {
       Wire.writeVarint(output, partitionId);
       name.writeName(output);
-      tail.write(output);
+      tail.write(output.writeLong(clockMicros));
     }
   }
 

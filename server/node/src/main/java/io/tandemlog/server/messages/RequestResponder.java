@@ -7,16 +7,18 @@ import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.Messenger;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Answers one request from a gateway. */
+/** Answers one request from a gateway. {@code clock} supplies the response's timestamp. */
 public record RequestResponder<R>(
     Messenger messenger,
     RequestType<?, R> type,
     int partitionId,
     int nodeId,
     int loopIndex,
-    long token) {
+    long token,
+    LongSupplier clock) {
   /** Starts the response, and returns the buffer for the result. The caller ends the message. */
   public ByteBuf beginResult(Lane lane) {
     return beginResponse(lane, null);
@@ -51,7 +53,8 @@ public record RequestResponder<R>(
   private ByteBuf beginResponse(Lane lane, @Nullable ErrorDetail error) {
     ByteBuf output =
         messenger.begin(nodeId, lane, Response.TYPE.getId(), MessageTargets.ofLoop(loopIndex));
-    Response.TYPE.encode(new Response(partitionId, token, error, Unpooled.EMPTY_BUFFER), output);
+    Response.TYPE.encode(
+        new Response(partitionId, token, clock.getAsLong(), error, Unpooled.EMPTY_BUFFER), output);
     return output;
   }
 }

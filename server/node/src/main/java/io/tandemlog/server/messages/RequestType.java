@@ -8,6 +8,7 @@ import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Messenger;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 
 /**
  * The definition of a request to a partition, with a body of type {@code B}, and of its result. The
@@ -46,8 +47,12 @@ public record RequestType<B, R>(
   }
 
   public RequestResponder<R> createResponder(
-      Messenger messenger, int sourceNodeId, int partitionId, Request<B> request) {
+      Messenger messenger,
+      int sourceNodeId,
+      int partitionId,
+      Request<B> request,
+      LongSupplier clock) {
     return new RequestResponder<>(
-        messenger, this, partitionId, sourceNodeId, request.replyLoopIndex, request.token);
+        messenger, this, partitionId, sourceNodeId, request.replyLoopIndex, request.token, clock);
   }
 }

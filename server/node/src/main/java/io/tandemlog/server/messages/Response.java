@@ -12,9 +12,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The answer to a request.
  *
+ * @param clockMicros at or above the timestamp of every change that the response reveals, except
+ *     for records, which have their own
  * @param result empty after an error. Only the request's {@link RequestType} can decode it.
  */
-record Response(int partitionId, long token, @Nullable ErrorDetail error, ByteBuf result) {
+record Response(
+    int partitionId, long token, long clockMicros, @Nullable ErrorDetail error, ByteBuf result) {
   static final MessageType<Response> TYPE =
       MessageType.ofView(MessageId.RESPONSE, Lane.DELIVERY, () -> Response::read, Response::write);
 
@@ -22,6 +25,7 @@ record Response(int partitionId, long token, @Nullable ErrorDetail error, ByteBu
     Response response =
         new Response(
             Wire.readVarintAsInt(input),
+            input.readLong(),
             input.readLong(),
             input.readBoolean() ? ErrorDetail.read(input) : null,
             input);
@@ -33,7 +37,7 @@ record Response(int partitionId, long token, @Nullable ErrorDetail error, ByteBu
 
   private void write(ByteBuf output) {
     Wire.writeVarint(output, partitionId);
-    output.writeLong(token).writeBoolean(error != null);
+    output.writeLong(token).writeLong(clockMicros).writeBoolean(error != null);
     if (error != null) {
       error.write(output);
     } else if (result.isReadable()) {

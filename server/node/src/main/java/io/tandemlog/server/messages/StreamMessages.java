@@ -76,13 +76,12 @@ public final class StreamMessages {
    * left the timeline of the {@link Stat}.
    */
   public record StatAt(StreamName name, long timestamp, long knownNextOffset, long timelineId) {
-    public static final RequestType<StatAt, Optional<StreamState>> TYPE =
+    public static final RequestType<StatAt, Optional<PastState>> TYPE =
         RequestType.of(
             MessageId.STAT_AT,
             StatAt::read,
             StatAt::write,
-            input ->
-                input.isReadable() ? Optional.of(StreamState.readCompact(input)) : Optional.empty(),
+            input -> input.isReadable() ? Optional.of(PastState.read(input)) : Optional.empty(),
             (result, output) -> result.ifPresent(state -> state.write(output)));
 
     private static StatAt read(ByteBuf input) {
@@ -97,36 +96,79 @@ public final class StreamMessages {
     }
   }
 
-  /** Deletes a stream, for a client that the tokens of {@code tokenVersion} authorize. */
-  public record Delete(StreamName name, long tokenVersion) {
+  /**
+   * A stream's state at a snapshot's timestamp.
+   *
+   * @param unconfirmedTerm the leader's term, or 0 if a committed ceiling covers the timestamp
+   */
+  public record PastState(long unconfirmedTerm, StreamState state) {
+    private static PastState read(ByteBuf input) {
+      return new PastState(Wire.readVarint(input), StreamState.readCompact(input));
+    }
+
+    private void write(ByteBuf output) {
+      Wire.writeVarint(output, unconfirmedTerm);
+      state.write(output);
+    }
+  }
+
+  /**
+   * Asks whether the leader of {@code term}, which proposes above {@code timestamp}, still leads.
+   */
+  public record ConfirmSnapshot(long timestamp, long term) {
+    public static final RequestType<ConfirmSnapshot, Boolean> TYPE =
+        RequestType.of(
+            MessageId.CONFIRM_SNAPSHOT,
+            ConfirmSnapshot::read,
+            ConfirmSnapshot::write,
+            ByteBuf::readBoolean,
+            (isConfirmed, output) -> output.writeBoolean(isConfirmed));
+
+    private static ConfirmSnapshot read(ByteBuf input) {
+      return new ConfirmSnapshot(input.readLong(), Wire.readVarint(input));
+    }
+
+    private void write(ByteBuf output) {
+      Wire.writeVarint(output.writeLong(timestamp), term);
+    }
+  }
+
+  /**
+   * Deletes a stream above {@code seenTimestamp}, for a client that the tokens of {@code
+   * tokenVersion} authorize.
+   */
+  public record Delete(StreamName name, long tokenVersion, long seenTimestamp) {
     public static final RequestType<Delete, StreamState> TYPE =
         RequestType.of(
             MessageId.DELETE, Delete::read, Delete::write, StreamState::read, StreamState::write);
 
     private static Delete read(ByteBuf input) {
-      return new Delete(StreamName.read(input), Wire.readVarint(input));
+      return new Delete(StreamName.read(input), Wire.readVarint(input), input.readLong());
     }
 
     private void write(ByteBuf output) {
       name.writeName(output);
       Wire.writeVarint(output, tokenVersion);
+      output.writeLong(seenTimestamp);
     }
   }
 
-  /** Trims the records below {@code offset}. {@code tokenVersion} is as in {@link Delete}. */
-  public record Trim(StreamName name, long offset, long tokenVersion) {
+  /** Trims the records below {@code offset}. The other fields are as in {@link Delete}. */
+  public record Trim(StreamName name, long offset, long tokenVersion, long seenTimestamp) {
     public static final RequestType<Trim, StreamState> TYPE =
         RequestType.of(
             MessageId.TRIM, Trim::read, Trim::write, StreamState::read, StreamState::write);
 
     private static Trim read(ByteBuf input) {
-      return new Trim(StreamName.read(input), Wire.readVarint(input), Wire.readVarint(input));
+      return new Trim(
+          StreamName.read(input), Wire.readVarint(input), Wire.readVarint(input), input.readLong());
     }
 
     private void write(ByteBuf output) {
       name.writeName(output);
       Wire.writeVarint(output, offset);
       Wire.writeVarint(output, tokenVersion);
+      output.writeLong(seenTimestamp);
     }
   }
 

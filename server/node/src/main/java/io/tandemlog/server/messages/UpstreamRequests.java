@@ -26,6 +26,7 @@ public final class UpstreamRequests {
   private final Int2ObjectOpenHashMap<Route> routes = new Int2ObjectOpenHashMap<>();
   private final ArrayDeque<Route> readyRoutes = new ArrayDeque<>();
   private long nextToken;
+  private long seenTimestamp;
   private boolean isSendScheduled;
 
   private static final class Route {
@@ -62,6 +63,18 @@ public final class UpstreamRequests {
             });
   }
 
+  /**
+   * Returns a timestamp at or above that of every change that a result has revealed to this loop.
+   */
+  public long getSeenTimestamp() {
+    return seenTimestamp;
+  }
+
+  /** {@code timestamp} must come from a partition, never from a client. */
+  public void observeTimestamp(long timestamp) {
+    seenTimestamp = Math.max(seenTimestamp, timestamp);
+  }
+
   public void submit(UpstreamRequest<?, ?> request) {
     request.token = nextToken++;
     Route route = routes.computeIfAbsent(request.partitionId, Route::new);
@@ -88,6 +101,7 @@ public final class UpstreamRequests {
   }
 
   private void onResponse(Response response) {
+    observeTimestamp(response.clockMicros());
     int partitionId = response.partitionId();
     long token = response.token();
     ErrorDetail error = response.error();

@@ -46,7 +46,12 @@ final class LeaderRouter {
           PartitionLeader leader = findLeader(sourceNodeId, partitionId);
           if (leader != null) {
             RequestResponder<R> responder =
-                type.createResponder(messenger, sourceNodeId, partitionId, request);
+                type.createResponder(
+                    messenger,
+                    sourceNodeId,
+                    partitionId,
+                    request,
+                    leader.getCommits().getClock()::getMicros);
             if (!leader.refuseIfLoadsAreFull(responder)) {
               handlerSelector.apply(leader).accept(responder, request.body());
             }

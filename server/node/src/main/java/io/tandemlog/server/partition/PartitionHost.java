@@ -263,7 +263,8 @@ public final class PartitionHost
       int sourceNodeId, int partitionId, RequestType.Request<FetchRequest> request) {
     PartitionMachine machine = machines.get(partitionId);
     RequestResponder<FetchResult> responder =
-        FetchRequest.TYPE.createResponder(context.messenger(), sourceNodeId, partitionId, request);
+        FetchRequest.TYPE.createResponder(
+            context.messenger(), sourceNodeId, partitionId, request, machine.state::getClock);
     if (machine != null) {
       StreamHistory history = machine.leader == null ? null : machine.leader.getHistory();
       if (!LoadAdmission.refuseIfFull(context, machine.state.getStreams(), responder)) {

@@ -6,6 +6,7 @@ import io.tandemlog.server.messages.FollowMessages;
 import io.tandemlog.server.messages.FollowMessages.Unsubscribe;
 import io.tandemlog.server.messages.RequestResponder;
 import io.tandemlog.server.messages.StreamMessages;
+import io.tandemlog.server.messages.StreamMessages.ConfirmSnapshot;
 import io.tandemlog.server.messages.StreamMessages.Delete;
 import io.tandemlog.server.messages.StreamMessages.ExplainResult;
 import io.tandemlog.server.messages.StreamMessages.ListEntry;
@@ -117,6 +118,7 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
     router.registerRequest(FollowMessages.SUBSCRIBE, leader -> leader.publisher::onSubscribe);
     router.registerRequest(Stat.TYPE, leader -> leader.requests::onStat);
     router.registerRequest(StatAt.TYPE, leader -> leader.requests::onStatAt);
+    router.registerRequest(ConfirmSnapshot.TYPE, leader -> leader.requests::onConfirmSnapshot);
     router.registerRequest(Trim.TYPE, leader -> leader.requests::onTrim);
     router.registerRequest(Delete.TYPE, leader -> leader.requests::onDelete);
     router.registerRequest(ListRange.TYPE, leader -> leader::onList);
@@ -153,7 +155,12 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
 
   @Override
   public void beforeTrim(Stream stream) {
-    history.recordTrim(stream, commits.getClock().getMicros());
+    history.recordTrim(stream, state.getClock());
+  }
+
+  @Override
+  public void beforeDelete(Stream stream) {
+    history.recordDelete(stream, state.getClock());
   }
 
   @Override

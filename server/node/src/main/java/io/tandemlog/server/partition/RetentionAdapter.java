@@ -25,7 +25,7 @@ record RetentionAdapter(
 
   @Override
   public void appendTrim(StreamName name, long firstOffset) {
-    Rows.writeTrim(entries.addRow(), name, firstOffset);
+    Rows.writeTrim(entries.addRemovalRow(/* seenTimestamp= */ 0), name, firstOffset);
   }
 
   @Override

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tandemlog.client.Position;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.protocol.CommitStatus;
-import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.Names;
 import io.tandemlog.simulator.cluster.ReplicaStatuses;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
@@ -23,9 +22,6 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class CeilingTest {
   private static final long LEAD_MICROS = 95_000;
-
-  /** The index of {@code seen_timestamp} in a COMMIT body whose sequence is below 128. */
-  private static final int SEEN_TIMESTAMP_INDEX = 3 + Long.BYTES;
 
   private final Scenario scenario = Scenario.startCluster(7, 7);
   private final SimulatedCluster cluster = scenario.cluster;
@@ -46,14 +42,14 @@ class CeilingTest {
     FollowEvents events = FollowEvents.followStream(client, inbox, Position.earliest());
     scenario.runFor(3 * SECOND);
 
-    raiseClock(clockClient, 1);
+    clockClient.commitAhead(1, sender, LEAD_MICROS);
     if (coordinatorDelayMillis > 0) {
       scenario.holdMessages(gateway, coordinator);
     }
     var delivered = client.commit(appendToAll("delivered", sender, inbox).build());
     if (coordinatorDelayMillis > 0) {
       scenario.runFor(coordinatorDelayMillis * MILLISECOND);
-      raiseClock(clockClient, 2);
+      clockClient.commitAhead(2, sender, LEAD_MICROS);
       scenario.network.heal();
     }
     assertThat(cluster.getScheduler().runUntil(() -> !events.texts.isEmpty(), SECOND)).isTrue();
@@ -81,19 +77,5 @@ class CeilingTest {
     assertThat(laterClient.awaitOutcome(later)).isEqualTo(RawClient.Result.ofCommitted(1L));
     assertThat(cluster.waitFor(delivered).getOffset(1)).isZero();
     events.awaitTexts(scenario, List.of("delivered", "later"));
-  }
-
-  /** Moves the coordinator's clock ahead of cluster time. */
-  private void raiseClock(RawClient client, long sequence) {
-    RawClient.Commit commit = RawClient.Commit.of(sequence, "", sender);
-    long nowMicros = coordinator.getNode().getClusterView(0).getClusterMicros();
-    client.sendFrame(
-        FrameType.COMMIT,
-        output -> {
-          int startIndex = output.writerIndex();
-          commit.writeBody(output, nowMicros);
-          output.setLong(startIndex + SEEN_TIMESTAMP_INDEX, nowMicros + LEAD_MICROS);
-        });
-    assertThat(client.awaitResult(commit).status()).isEqualTo(CommitStatus.COMMITTED);
   }
 }

@@ -63,7 +63,7 @@ class MalformedMessageTest {
     StreamName name = new StreamName("stream".getBytes(UTF_8));
     StreamMessages.Trim.TYPE
         .messageType()
-        .encode(new RequestType.Request<>(0, 1, new StreamMessages.Trim(name, 1, 0)), body);
+        .encode(new RequestType.Request<>(0, 1, new StreamMessages.Trim(name, 1, 0, 0)), body);
     String trim = ByteBufUtil.hexDump(body);
 
     sendBodies(sender, MessageId.TRIM, trim + "00", trim);

@@ -55,7 +55,8 @@ class MalformedResultTest {
             messenger,
             1,
             0,
-            CommitProtocol.CHECK_DISKS.messageType().createDecoder().decode(messenger.lastBody));
+            CommitProtocol.CHECK_DISKS.messageType().createDecoder().decode(messenger.lastBody),
+            () -> 0);
 
     responder.beginResult(Lane.DELIVERY);
     assertThatThrownBy(messenger.delivery::run).isInstanceOf(MalformedMessageException.class);

@@ -35,6 +35,7 @@ record MessageSample(MessageId id, boolean isResult, String hex, String fields) 
           FetchRequest.TYPE,
           StreamMessages.Stat.TYPE,
           StreamMessages.StatAt.TYPE,
+          StreamMessages.ConfirmSnapshot.TYPE,
           StreamMessages.Trim.TYPE,
           StreamMessages.Delete.TYPE,
           StreamMessages.ListRange.TYPE,

@@ -1,5 +1,7 @@
 package io.tandemlog.simulator.scenarios;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.ClientIds;
@@ -23,6 +25,9 @@ import java.util.function.Consumer;
 
 /** A client that sends exactly the frames that a test gives it, and never retries. */
 final class RawClient {
+  /** The index of {@code seen_timestamp} in a COMMIT body whose sequence is below 128. */
+  private static final int SEEN_TIMESTAMP_INDEX = 3 + Long.BYTES;
+
   private final Scenario scenario;
   private final SimulatedProcess process;
   private final byte[] identity;
@@ -117,6 +122,24 @@ final class RawClient {
   void sendCommit(Commit commit) {
     results.remove(commit.sequence);
     sendFrame(FrameType.COMMIT, output -> commit.writeBody(output, submitMicros));
+  }
+
+  /**
+   * Moves the clock of the stream's leader ahead of cluster time, and returns the commit's
+   * timestamp.
+   */
+  long commitAhead(long sequence, String stream, long leadMicros) {
+    Commit commit = Commit.of(sequence, "", stream);
+    long nowMicros = scenario.findLeader(stream).getNode().getClusterView(0).getClusterMicros();
+    sendFrame(
+        FrameType.COMMIT,
+        output -> {
+          int startIndex = output.writerIndex();
+          commit.writeBody(output, nowMicros);
+          output.setLong(startIndex + SEEN_TIMESTAMP_INDEX, nowMicros + leadMicros);
+        });
+    assertThat(awaitResult(commit).status()).isEqualTo(CommitStatus.COMMITTED);
+    return nowMicros + leadMicros + 1;
   }
 
   /** Promises that no sequence below {@code bound} is sent again. */

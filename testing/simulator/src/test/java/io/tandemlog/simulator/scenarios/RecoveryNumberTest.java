@@ -72,6 +72,7 @@ class RecoveryNumberTest extends TwoPartitionFixture {
             recoveryNumber,
             0,
             0,
+            0,
             Vote.ofAbort(recoveryNumber, AbortReason.UNKNOWN),
             List.of());
     Messenger messenger = thirdLeader.getNode().getSessionLayer().getMessenger(0);

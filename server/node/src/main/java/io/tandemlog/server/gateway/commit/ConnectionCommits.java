@@ -16,6 +16,7 @@ import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.security.Access;
+import io.tandemlog.server.messages.UpstreamRequests;
 import io.tandemlog.server.messages.operation.CommitProtocol;
 import io.tandemlog.server.messages.operation.Finish;
 import io.tandemlog.server.messages.operation.PrepareHeader;
@@ -122,8 +123,11 @@ public final class ConnectionCommits {
     }
   }
 
-  /** Relays a coordinator's result, whose {@code body} starts at the sequence. */
-  public void onResult(ByteBuf body) {
+  /**
+   * Relays a coordinator's result, whose {@code body} starts at the sequence, and reports its
+   * timestamp to {@code upstream}.
+   */
+  public void onResult(ByteBuf body, UpstreamRequests upstream) {
     long sequence = Wire.readVarint(body);
     InFlight transaction = inFlight.get(sequence);
     // An earlier connection with this client id may have sent other content under the sequence.
@@ -135,9 +139,14 @@ public final class ConnectionCommits {
       if (status == CommitStatus.ABORTED) {
         ErrorDetail reason = ErrorDetail.read(body.skipBytes(1));
         fullPartitions.onAbort(reason);
+        upstream.observeTimestamp(body.readLong());
+        output.sendTimestamp();
         access.hideUnreadableValues(reason).write(beginResult(sequence).writeByte(status));
         output.endFrame();
         return;
+      }
+      if (status != CommitStatus.EXPIRED) {
+        upstream.observeTimestamp(body.getLong(body.readerIndex() + 1));
       }
       if (status == CommitStatus.COMMITTED) {
         budget.recordCommit(

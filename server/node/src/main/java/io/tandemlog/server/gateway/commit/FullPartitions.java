@@ -25,6 +25,7 @@ public final class FullPartitions {
   public FullPartitions(LoopContext context, UpstreamRequests upstream) {
     this.context = context;
     this.upstream = upstream;
+    context.messenger().register(CommitProtocol.DISK_FULL, (_, _, error) -> onAbort(error));
   }
 
   @Nullable ErrorDetail findRefusal(int partitionId) {
@@ -33,7 +34,9 @@ public final class FullPartitions {
 
   void onAbort(ErrorDetail error) {
     int partitionId = (int) error.actualValue();
-    if (error.code() == ErrorCode.DISK_FULL && refusals.putIfAbsent(partitionId, error) == null) {
+    if (error.code() == ErrorCode.DISK_FULL
+        && Integer.compareUnsigned(partitionId, context.cluster().getPartitionCount()) < 0
+        && refusals.putIfAbsent(partitionId, error) == null) {
       poll(partitionId);
     }
   }

@@ -82,7 +82,7 @@ public final class Gateway {
             new RequestServices(context, upstream, new ExplainRequests(context)),
             new FullPartitions(context, upstream),
             new CommitFrame(context.cluster().getPartitionCount(), keyParser));
-    context.messenger().register(CommitProtocol.RESULT, (_, _, body) -> onResult(body));
+    context.messenger().register(CommitProtocol.RESULT, (_, _, body) -> onResult(body, upstream));
     context
         .cluster()
         .addListener(
@@ -121,6 +121,9 @@ public final class Gateway {
 
   public void acceptClient(Connection connection, Hello hello, Access access) {
     ClientConnection client = new ClientConnection(this, connection, hello, access);
+    if (services != null && hello.hasFeature(Hello.ACCEPTS_TIMESTAMP)) {
+      client.output.setTimestampSource(services.requests().upstream()::getSeenTimestamp);
+    }
     ClientConnection replaced = clients.get(client.clientId);
     if (replaced != null) {
       replaced.closeWithError(
@@ -191,10 +194,10 @@ public final class Gateway {
     return services == null ? List.of() : services.context().cluster().getGatewayAddresses();
   }
 
-  private void onResult(ByteBuf body) {
+  private void onResult(ByteBuf body, UpstreamRequests upstream) {
     ClientConnection client = clients.get(body.readLong());
     if (client != null && client.commits != null) {
-      client.commits.onResult(body);
+      client.commits.onResult(body, upstream);
     }
   }
 

@@ -166,6 +166,7 @@ public final class FollowService {
   }
 
   private void onTail(int sourceNodeId, TailChange change) {
+    upstream.observeTimestamp(change.clockMicros());
     Subscription subscription =
         findOrUnsubscribe(sourceNodeId, change.partitionId(), change.name());
     if (subscription != null

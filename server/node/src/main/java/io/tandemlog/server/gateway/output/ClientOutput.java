@@ -12,6 +12,7 @@ import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.security.Access;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,8 @@ public final class ClientOutput {
   final TransferProgress progress = new TransferProgress();
   private final Runnable endHoldTask = this::endHold;
   private Runnable capacityListener = () -> {};
+  private LongSupplier timestampSource = () -> 0;
+  private long sentTimestamp;
   private @Nullable ByteBuf buffer;
   private int frameStartIndex;
   private int sizeHint;
@@ -94,6 +97,21 @@ public final class ClientOutput {
     this.capacityListener = capacityListener;
   }
 
+  /** Enables TIMESTAMP frames, whose value {@code source} supplies. */
+  public void setTimestampSource(LongSupplier source) {
+    timestampSource = source;
+  }
+
+  /** Orders the client's later writes after whatever the next frame reveals. */
+  public void sendTimestamp() {
+    long timestamp = timestampSource.getAsLong();
+    if (timestamp > sentTimestamp) {
+      sentTimestamp = timestamp;
+      beginFrame(FrameType.TIMESTAMP).writeLong(timestamp);
+      endFrame();
+    }
+  }
+
   /** Returns whether records may be added. Other frames are small or bounded, and always may. */
   public boolean hasCapacity() {
     return (buffer == null || buffer.readableBytes() < MAX_BATCH_BYTES) && !isFull();
@@ -132,6 +150,11 @@ public final class ClientOutput {
   }
 
   public ByteBuf beginFrame(int frameType) {
+    if (frameType == FrameType.RESPONSE
+        || frameType == FrameType.FOLLOW_OPENED
+        || frameType == FrameType.FOLLOW_ENDED) {
+      sendTimestamp();
+    }
     ByteBuf output = getBuffer();
     frameStartIndex = Wire.beginFrame(output, frameType);
     return output;

@@ -186,10 +186,13 @@ public final class ConnectionRequests {
       case FrameType.LIST_STREAMS -> new ListRequest(request, services, body, access).start();
       case FrameType.EXPLAIN ->
           services.explains().explain(request, readStreamName(body, access, Right.READ));
-      case FrameType.DELETE -> deleteStream(request, readStreamName(body, access, Right.MANAGE));
+      case FrameType.DELETE ->
+          deleteStream(
+              request, readStreamName(body, access, Right.MANAGE), readSeenTimestamp(body));
       case FrameType.TRIM -> {
         StreamName name = readStreamName(body, access, Right.MANAGE);
         long offset = Wire.readVarint(body);
+        long seenTimestamp = readSeenTimestamp(body);
         if (offset < 0) {
           throw new InvalidRequestException("the offset to trim to is negative: " + offset);
         }
@@ -197,18 +200,24 @@ public final class ConnectionRequests {
         request.sendPartitionRequest(
             services.getPartition(name),
             Trim.TYPE,
-            () -> new Trim(name, offset, access.getTokenVersion()),
+            () -> new Trim(name, offset, access.getTokenVersion(), seenTimestamp),
             result -> relayState(request, name, result));
       }
       default -> throw new MalformedFrameException("unknown frame type " + frameType);
     }
   }
 
+  /** Earlier clients omit the field. The loop has seen the results that it relayed to them. */
+  private long readSeenTimestamp(ByteBuf body) {
+    return body.isReadable() ? Wire.readLong(body) : getServices().upstream().getSeenTimestamp();
+  }
+
   /**
    * The gateway checks that the stream exists, which it then does for ever. If the leader checked,
    * a delayed copy of a refused DELETE could delete a stream that was created after the refusal.
    */
-  private void deleteStream(ClientRequest request, StreamName name) throws InvalidRequestException {
+  private void deleteStream(ClientRequest request, StreamName name, long seenTimestamp)
+      throws InvalidRequestException {
     InvalidRequestException.throwIfRefusingWrites(getServices().context().cluster());
     int partitionId = getServices().getPartition(name);
     request.sendPartitionRequest(
@@ -223,7 +232,7 @@ public final class ConnectionRequests {
             request.sendPartitionRequest(
                 partitionId,
                 Delete.TYPE,
-                () -> new Delete(name, access.getTokenVersion()),
+                () -> new Delete(name, access.getTokenVersion(), seenTimestamp),
                 result -> relayState(request, name, result));
           }
         });

@@ -11,10 +11,14 @@ import io.tandemlog.server.gateway.output.InvalidRequestException;
 import io.tandemlog.server.kernel.HistoryEpochs;
 import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.kernel.security.Right;
+import io.tandemlog.server.messages.StreamMessages.ConfirmSnapshot;
+import io.tandemlog.server.messages.StreamMessages.PastState;
 import io.tandemlog.server.messages.StreamMessages.Stat;
 import io.tandemlog.server.messages.StreamMessages.StatAt;
 import io.tandemlog.server.messages.StreamName;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A snapshot needs two phases. The first waits for each stream's unpublished transactions and
  * reads its partition's clock. The second has every partition pass the highest of those clocks, and
  * wait for the proposals at or below it. With either wait alone a read can see half a transaction.
+ * A partition that has no disk space to log that timestamp confirms its leader in a third phase.
  */
 final class StatRequest {
   private static final int MAX_RESULT_BYTES = Limits.MAX_FRAME_BYTES - 1024;
@@ -33,6 +38,7 @@ final class StatRequest {
   private final StreamName[] names;
   private final byte[][] encodedStates;
   private final byte[] historyIds;
+  private final Map<Integer, Long> unconfirmedTermsByPartition = new TreeMap<>();
   private final long[] timelineIds;
   private long timestamp;
   private long resultBytes;
@@ -93,19 +99,52 @@ final class StatRequest {
   private void startSecondPhase() {
     startPhase();
     isTimestampTooOld = false;
+    unconfirmedTermsByPartition.clear();
     for (int i = 0; i < names.length; i++) {
       int index = i;
       long knownNextOffset =
           StreamState.read(Unpooled.wrappedBuffer(encodedStates[i])).nextOffset();
+      int partitionId = services.getPartition(names[i]);
       request.sendPartitionRequest(
-          services.getPartition(names[i]),
+          partitionId,
           StatAt.TYPE,
           () -> new StatAt(names[index], timestamp, knownNextOffset, timelineIds[index]),
           result -> {
             isTimestampTooOld |= result.isEmpty();
-            collectState(
-                index, result.orElse(null), isTimestampTooOld ? this::start : this::sendResult);
+            result
+                .map(PastState::unconfirmedTerm)
+                .filter(term -> term != 0)
+                .ifPresent(term -> unconfirmedTermsByPartition.merge(partitionId, term, Math::min));
+            collectState(index, result.map(PastState::state).orElse(null), this::confirmTerms);
           });
+    }
+  }
+
+  private void confirmTerms() {
+    remainingCount = unconfirmedTermsByPartition.size();
+    if (isTimestampTooOld || remainingCount == 0) {
+      finishSnapshot();
+      return;
+    }
+    unconfirmedTermsByPartition.forEach(
+        (partitionId, term) ->
+            request.sendPartitionRequest(
+                partitionId,
+                ConfirmSnapshot.TYPE,
+                () -> new ConfirmSnapshot(timestamp, term),
+                isConfirmed -> {
+                  isTimestampTooOld |= !isConfirmed;
+                  if (--remainingCount == 0) {
+                    finishSnapshot();
+                  }
+                }));
+  }
+
+  private void finishSnapshot() {
+    if (isTimestampTooOld) {
+      start();
+    } else {
+      sendResult();
     }
   }
 

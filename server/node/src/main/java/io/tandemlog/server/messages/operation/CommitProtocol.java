@@ -35,13 +35,17 @@ public final class CommitProtocol {
 
   /**
    * To a gateway: {@code client_id:i64 sequence content_digest:i32}, then the rest of a
-   * COMMIT_RESULT frame.
+   * COMMIT_RESULT frame. ABORTED ends with the coordinator's {@code clock:i64}.
    */
   public static final MessageType<ByteBuf> RESULT =
       defineMessage(MessageId.RESULT, CommitProtocol::skipResult);
 
   public static final MessageType<Finish> FINISH =
       MessageType.of(MessageId.FINISH, Lane.COMMIT, Finish::read, Finish::write);
+
+  /** Tells a gateway of a refusal, which the result omits if the abort has another reason too. */
+  public static final MessageType<ErrorDetail> DISK_FULL =
+      MessageType.of(MessageId.DISK_FULL, Lane.COMMIT, ErrorDetail::read, ErrorDetail::write);
 
   /** Asks a partition whether a replica's disk is nearly full. */
   public static final RequestType<MessageType.Empty, Boolean> CHECK_DISKS =
@@ -140,7 +144,10 @@ public final class CommitProtocol {
           Wire.readVarint(input);
         }
       }
-      case CommitStatus.ABORTED -> ErrorDetail.read(input);
+      case CommitStatus.ABORTED -> {
+        ErrorDetail.read(input);
+        input.skipBytes(Long.BYTES);
+      }
       case CommitStatus.EXPIRED -> {}
       default -> throw new MalformedMessageException("unknown commit status " + status);
     }

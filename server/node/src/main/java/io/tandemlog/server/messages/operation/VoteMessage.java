@@ -12,6 +12,8 @@ import java.util.List;
  * @param watermark every transaction of the source with a proposal at or below it is durable, and
  *     no other can get such a proposal
  * @param submitMicros the transaction's submit time; only in a query or a no vote
+ * @param clockMicros the source's clock, which covers what an abort's reason reveals; only in a no
+ *     vote
  * @param dependencies the entries that the vote relies on: the source's last applied one, and those
  *     with the votes that it has combined but not logged
  */
@@ -22,6 +24,7 @@ public record VoteMessage(
     int recoveryNumber,
     long watermark,
     long submitMicros,
+    long clockMicros,
     Vote vote,
     List<Dependency> dependencies) {
   /** Asks for the receiver's vote. A receiver that lacks the id fences it. */
@@ -38,6 +41,7 @@ public record VoteMessage(
     long watermark = input.readLong();
     Vote vote = Vote.read(input);
     long submitMicros = hasSubmitTime(flags, vote) ? input.readLong() : 0;
+    long clockMicros = vote.value() == Vote.ABORT ? input.readLong() : 0;
     return new VoteMessage(
         flags,
         id,
@@ -45,6 +49,7 @@ public record VoteMessage(
         recoveryNumber,
         watermark,
         submitMicros,
+        clockMicros,
         vote,
         Decoder.readRemaining(input, Dependency::read));
   }
@@ -57,6 +62,9 @@ public record VoteMessage(
     vote.write(output);
     if (hasSubmitTime(flags, vote)) {
       output.writeLong(submitMicros);
+    }
+    if (vote.value() == Vote.ABORT) {
+      output.writeLong(clockMicros);
     }
     for (int i = 0; i < dependencies.size(); i++) {
       dependencies.get(i).write(output);

@@ -6,11 +6,12 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Limits;
-import io.tandemlog.server.kernel.ClusterTime;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.DeferredTask;
 import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.messages.operation.AbortReason;
+import io.tandemlog.server.messages.operation.CommitProtocol;
 import io.tandemlog.server.messages.operation.IdempotencyKey;
 import io.tandemlog.server.messages.operation.Prepare;
 import io.tandemlog.server.messages.operation.TransactionId;
@@ -118,6 +119,10 @@ final class Admission {
     ErrorDetail refusal = findRefusal(seenTimestamp, tokenVersion);
     if (refusal != null) {
       overlay.countEvent("commit.refused_by_leader." + refusal.code());
+      if (refusal.code() == ErrorCode.DISK_FULL) {
+        int target = MessageTargets.ofLoop(attempt.gatewayLoopIndex);
+        context.messenger().send(attempt.gatewayNodeId, target, CommitProtocol.DISK_FULL, refusal);
+      }
       driver.logFence(attempt, new AbortReason.Refusal(refusal));
     } else if (!linkPredecessor(candidate)) {
       driver.logFence(attempt, PREDECESSOR_ABORTED);
@@ -185,12 +190,8 @@ final class Admission {
     if (isAnyDiskFull()) {
       return createRefusal(ErrorCode.DISK_FULL, "a replica's disk is nearly full");
     }
-    if (seenTimestamp > overlay.clock.getMicros()
-        && seenTimestamp > cluster.getClusterMicros() + ClusterTime.MAX_TIMESTAMP_LEAD_MICROS) {
-      String problem = "the client's timestamp " + seenTimestamp + " is far ahead of cluster time";
-      return createRefusal(ErrorCode.UNAVAILABLE, problem);
-    }
-    return null;
+    String problem = overlay.clock.checkSeenTimestamp(seenTimestamp);
+    return problem == null ? null : createRefusal(ErrorCode.UNAVAILABLE, problem);
   }
 
   private ErrorDetail createRefusal(ErrorCode code, String problem) {

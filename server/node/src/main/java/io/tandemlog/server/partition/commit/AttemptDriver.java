@@ -25,10 +25,9 @@ final class AttemptDriver {
   private final KeyChecker keys;
   private final CommitMessages messages;
   private final WritePublisher publisher;
-  private final List<Runnable> takeoverCallbacks = new ArrayList<>();
+  private final ResolutionBarriers barriers = new ResolutionBarriers();
 
   private long firstUncommittedOrdinal;
-  private int unresolvedInheritedCount;
 
   AttemptDriver(
       Overlay overlay, KeyChecker keys, CommitMessages messages, PublicationListener listener) {
@@ -47,7 +46,6 @@ final class AttemptDriver {
         .state
         .getTransactions()
         .forEach((logged, ordinal) -> attempts.add(inheritTransaction(logged, ordinal)));
-    unresolvedInheritedCount = attempts.size();
     attempts.sort(Comparator.comparingLong(attempt -> attempt.proposal));
     attempts.forEach(overlay.watermarks::addOlderAttempt);
     // Only now does each stream have all the writes that could sort first.
@@ -185,6 +183,7 @@ final class AttemptDriver {
   private void addPrepared(Attempt attempt, long ordinal, long proposal) {
     attempt.stage = Attempt.Stage.PREPARED;
     attempt.ordinal = ordinal;
+    barriers.countPrepared();
     attempt.proposal = proposal;
     attempt.nextQueryNanos = attempt.startNanos + Timeouts.getRecoveryNanos(attempt.getPrepare());
     attempt.isKept = ordinal < overlay.recentAttempts.getMark();
@@ -255,21 +254,14 @@ final class AttemptDriver {
       attempt.releaseWrites();
     }
     sendReports(attempt);
-    if (attempt.isInherited && --unresolvedInheritedCount == 0) {
-      takeoverCallbacks.forEach(Runnable::run);
-      takeoverCallbacks.clear();
+    if (attempt.stage != Attempt.Stage.FENCED) {
+      barriers.countResolved(attempt.ordinal);
     }
   }
 
-  /**
-   * Runs {@code callback} once all that an earlier leader may have published is published again.
-   */
-  void whenTakeoverFinished(Runnable callback) {
-    if (unresolvedInheritedCount == 0) {
-      callback.run();
-    } else {
-      takeoverCallbacks.add(callback);
-    }
+  /** Runs {@code callback} once the attempts that are prepared now are published or aborted. */
+  void whenPreparedResolved(Runnable callback) {
+    barriers.addBarrier(overlay.recentAttempts.getNextOrdinal(), callback);
   }
 
   private void sendReports(Attempt attempt) {

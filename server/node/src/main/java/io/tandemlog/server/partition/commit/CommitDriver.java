@@ -169,6 +169,7 @@ public final class CommitDriver {
   }
 
   public void onVote(VoteMessage message) {
+    overlay.clock.raiseTo(message.clockMicros());
     raiseRecoveryNumber(message.recoveryNumber());
     peerWatermarks.recordMessage(message);
     overlay.dependencies.addDependencies(message);
@@ -183,7 +184,8 @@ public final class CommitDriver {
   }
 
   public void onFinish(Finish finish) {
-    if (clients.hasClient(finish.clientId())) {
+    // The row must not use the disk reserve. Without it, the horizon makes the ids obsolete.
+    if (clients.hasClient(finish.clientId()) && !isAnyDiskFull()) {
       Rows.writeFinish(entries.addRow(), finish);
     }
   }
@@ -198,9 +200,12 @@ public final class CommitDriver {
         name, (_, count) -> count > 1 ? count - 1 : null);
   }
 
-  /** Runs {@code callback} once the applied rows have all that any leader has published so far. */
+  /**
+   * Runs {@code callback} once the applied rows have every transaction that any partition may have
+   * published so far.
+   */
   public void whenPublicationsApplied(Runnable callback) {
-    driver.whenTakeoverFinished(() -> entries.commitRows(callback));
+    driver.whenPreparedResolved(() -> entries.commitRows(callback));
   }
 
   /** Returns the partitions whose vote the transaction of a pending write still needs. */

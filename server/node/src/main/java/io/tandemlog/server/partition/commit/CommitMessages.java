@@ -156,11 +156,11 @@ final class CommitMessages {
           reason instanceof AbortReason.UsedKey key
               && key.hasSameContent()
               && key.offsets().length == 0;
-      (isOriginalLost ? PARTLY_LOST : reason).write(output);
+      writeAbort(output, isOriginalLost ? PARTLY_LOST : reason);
     } else if (offsets.length > 0) {
       Wire.writeVarints(output.writeByte(CommitStatus.COMMITTED).writeLong(outcome), offsets);
     } else if (mayHaveLostData()) {
-      PARTLY_LOST.write(output);
+      writeAbort(output, PARTLY_LOST);
     } else {
       output.writeByte(CommitStatus.EXPIRED);
     }
@@ -170,6 +170,13 @@ final class CommitMessages {
   void sendExpired(int nodeId, int loopIndex, TransactionId id, int contentDigest) {
     beginResult(nodeId, loopIndex, id, contentDigest).writeByte(CommitStatus.EXPIRED);
     messenger.end();
+  }
+
+  private void writeAbort(ByteBuf output, AbortReason reason) {
+    reason.write(output);
+    if (reason instanceof AbortReason.Refusal) {
+      output.writeLong(overlay.clock.getMicros());
+    }
   }
 
   private boolean mayHaveLostData() {
@@ -200,6 +207,7 @@ final class CommitMessages {
               overlay.entries.getRecoveryNumber(),
               overlay.watermarks.getLocalWatermark(),
               submitMicros,
+              overlay.clock.getMicros(),
               vote,
               overlay.dependencies.listDependencies(
                   overlay.state, id instanceof Attempt attempt ? attempt.votes : PeerVotes.NONE));

@@ -46,6 +46,7 @@ public final class EntryWriter {
   private final ArrayWriter rows = new ArrayWriter();
   private @Nullable ByteBuf payload;
   private boolean isOpen;
+  private boolean hasRows;
 
   // The buffers of the last proposed entry, which the next reuses. The flush timeout releases them.
   private @Nullable ByteBuf spareOperations;
@@ -54,6 +55,7 @@ public final class EntryWriter {
   private int recoveryNumber;
   private long lastNumber;
   private long appliedNumber;
+  private long lastRemovalNumber;
   private long unproposedBytes;
   private int payloadSizeHint;
   private long lastSealPeriod;
@@ -96,13 +98,35 @@ public final class EntryWriter {
   /** Returns the output for one row. The row is logged with the next entry, or after a timeout. */
   public ArrayWriter addRow() {
     openEntry(0);
+    hasRows = true;
     return rows;
+  }
+
+  /**
+   * Like {@link #addRow()}, for a trim or a delete. Its timestamp is the entry's clock, which is
+   * above {@code seenTimestamp} and above every snapshot that this leader has answered.
+   */
+  public ArrayWriter addRemovalRow(long seenTimestamp) {
+    ArrayWriter output = addRow();
+    clock.takeProposal(seenTimestamp);
+    lastRemovalNumber = lastNumber;
+    return output;
+  }
+
+  /** Runs {@code callback} once the trims and deletes so far are applied. */
+  public void commitRemovals(Runnable callback) {
+    if (isApplied(lastRemovalNumber)) {
+      callback.run();
+    } else {
+      commitRows(callback);
+    }
   }
 
   /** Like {@link #addRow()}, for a row whose records are the readable bytes of {@code records}. */
   ArrayWriter addRow(ByteBuf records) {
     int length = records.readableBytes();
     openEntry(length);
+    hasRows = true;
     if (payload == null) {
       payload = reuseBuffer(sparePayload, Math.max(length, payloadSizeHint));
       sparePayload = null;
@@ -293,7 +317,11 @@ public final class EntryWriter {
     dependencies.writeRows(rows);
     ByteBuf operations = reuseBuffer(spareOperations, Rows.HEADER_BYTES + rows.getSize());
     spareOperations = null;
-    long ceiling = clock.takeCeiling();
+    // If a snapshot's empty entry raised the clock, the next snapshot would need an entry again.
+    if (hasRows) {
+      clock.raiseToClusterTime();
+    }
+    long ceiling = clock.computeCeiling();
     Rows.writeHeader(operations, clock.getMicros(), ceiling, recoveryNumber);
     rows.copyTo(operations);
     SealedEntry entry =
@@ -308,6 +336,7 @@ public final class EntryWriter {
     rows.clear();
     payload = null;
     isOpen = false;
+    hasRows = false;
     isSealPostponed = false;
   }
 }

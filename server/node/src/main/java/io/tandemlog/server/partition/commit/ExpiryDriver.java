@@ -52,6 +52,7 @@ final class ExpiryDriver {
     // No mark exceeds the clock, so an idle partition would keep such a client for ever.
     if (clients.hasLastSubmitBetween(
         overlay.state.getClock(), context.cluster().getClusterMicros())) {
+      overlay.clock.raiseToClusterTime();
       overlay.entries.commitEntry(() -> {});
     }
     context.loop().schedule(horizonIntervalNanos, this::advanceHorizon);

@@ -2,6 +2,7 @@ package io.tandemlog.server.partition.commit;
 
 import io.tandemlog.server.kernel.ClusterTime;
 import io.tandemlog.server.kernel.ClusterView;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's hybrid logical clock: at or above every proposal and commit timestamp that it knows.
@@ -26,15 +27,24 @@ public final class LeaderClock {
     micros = Math.max(micros, timestamp);
   }
 
+  /** Returns why a client's {@code seenTimestamp} must not raise this clock yet, or null. */
+  public @Nullable String checkSeenTimestamp(long seenTimestamp) {
+    return seenTimestamp > micros && seenTimestamp > computeCeiling()
+        ? "the client's timestamp " + seenTimestamp + " is far ahead of cluster time"
+        : null;
+  }
+
   long takeProposal(long seenTimestamp) {
     micros = Math.max(Math.max(micros, seenTimestamp), cluster.getClusterMicros()) + 1;
     return micros;
   }
 
-  /** Raises the clock to cluster time, and returns the ceiling for an entry that is sealed now. */
-  long takeCeiling() {
-    long nowMicros = cluster.getClusterMicros();
-    raiseTo(nowMicros);
-    return Math.max(micros, nowMicros + ClusterTime.MAX_TIMESTAMP_LEAD_MICROS);
+  void raiseToClusterTime() {
+    raiseTo(cluster.getClusterMicros());
+  }
+
+  /** Returns the ceiling for an entry that is sealed now. */
+  long computeCeiling() {
+    return Math.max(micros, cluster.getClusterMicros() + ClusterTime.MAX_TIMESTAMP_LEAD_MICROS);
   }
 }

@@ -40,6 +40,7 @@ public final class LivePublisher {
   private final int partitionId;
   private final long timelineId;
   private final long budgetBytes;
+  private final PartitionState state;
   private final StreamCache streams;
   private final Int2IntOpenHashMap streamCountByNode = new Int2IntOpenHashMap();
   private final Int2ObjectOpenHashMap<ObjectLinkedOpenHashSet<Stream>> staleStreamsByNode =
@@ -52,6 +53,7 @@ public final class LivePublisher {
     this.context = context;
     this.messenger = context.messenger();
     this.partitionId = state.getPartitionId();
+    this.state = state;
     this.timelineId = state.getTimelines().id();
     this.streams = state.getStreams();
   }
@@ -182,7 +184,7 @@ public final class LivePublisher {
         nodeId,
         MessageTargets.ofLoopMask(stream.findLoopMask(nodeId)),
         TailChange.TYPE,
-        new TailChange(partitionId, stream, getTail(stream)));
+        new TailChange(partitionId, stream, state.getClock(), getTail(stream)));
   }
 
   private Tail getTail(Stream stream) {

@@ -12,8 +12,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A leader's recent trims and cursor changes, by which a read sees a stream as it was at the read's
- * timestamp. See {@code journal/snapshot-reads.md}.
+ * A leader's recent trims, deletes and cursor changes, by which a read sees a stream as it was at
+ * the read's timestamp. See {@code journal/snapshot-reads.md}.
  */
 public final class StreamHistory {
   /** A gateway ends a request after this long without progress. */
@@ -24,6 +24,7 @@ public final class StreamHistory {
 
   private final NodeLoop loop;
   private final UndoLog<Long> firstOffsets;
+  private final UndoLog<Boolean> deletedFlags;
   private final UndoLog<List<CursorValue>> cursors;
 
   /** Commits pay for the history of cursors only until this time. */
@@ -35,6 +36,7 @@ public final class StreamHistory {
   public StreamHistory(NodeLoop loop, UndoQueue queue, long startTimestamp) {
     this.loop = loop;
     firstOffsets = new UndoLog<>(queue, startTimestamp);
+    deletedFlags = new UndoLog<>(queue, startTimestamp);
     cursors = new UndoLog<>(queue, startTimestamp);
     recordingEndNanos = loop.getNanos();
   }
@@ -47,6 +49,11 @@ public final class StreamHistory {
   /** Called before the first offset of {@code stream} rises. */
   public void recordTrim(Stream stream, long timestamp) {
     firstOffsets.addChange(stream, timestamp, stream.getFirstOffset(), 2 * Long.BYTES);
+  }
+
+  /** Called before {@code stream} is deleted. */
+  public void recordDelete(Stream stream, long timestamp) {
+    deletedFlags.addChange(stream, timestamp, false, 0);
   }
 
   /** Called before {@code changes} apply to {@code stream}. */
@@ -74,7 +81,9 @@ public final class StreamHistory {
    * or null if this history does not reach back that far. The other fields are current.
    */
   @Nullable StreamState undoChangesAfter(Stream stream, long timestamp) {
-    if (!firstOffsets.hasAllChangesAfter(timestamp) || !cursors.hasAllChangesAfter(timestamp)) {
+    if (!firstOffsets.hasAllChangesAfter(timestamp)
+        || !deletedFlags.hasAllChangesAfter(timestamp)
+        || !cursors.hasAllChangesAfter(timestamp)) {
       return null;
     }
     StreamState current = stream.getState();
@@ -89,7 +98,12 @@ public final class StreamHistory {
     for (; change != null && change.timestamp > timestamp; change = change.older) {
       change.previousValue.forEach(cursor -> values.compute(cursor.name, (_, _) -> cursor.value));
     }
-    return new StreamState(firstOffset, current.nextOffset(), current.isDeleted(), values);
+    var deletion = deletedFlags.findNewestChange(stream);
+    boolean isDeleted =
+        (deletion != null && deletion.timestamp > timestamp)
+            ? deletion.previousValue
+            : current.isDeleted();
+    return new StreamState(firstOffset, current.nextOffset(), isDeleted, values);
   }
 
   /** Returns whether the trim that passed {@code trimmedOffset} is in this history. */

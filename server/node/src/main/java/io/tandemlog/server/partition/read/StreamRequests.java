@@ -2,11 +2,14 @@ package io.tandemlog.server.partition.read;
 
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.StreamState;
+import io.tandemlog.server.kernel.ClusterTime;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.messages.RequestResponder;
+import io.tandemlog.server.messages.StreamMessages.ConfirmSnapshot;
 import io.tandemlog.server.messages.StreamMessages.Delete;
+import io.tandemlog.server.messages.StreamMessages.PastState;
 import io.tandemlog.server.messages.StreamMessages.Stat;
 import io.tandemlog.server.messages.StreamMessages.StatAt;
 import io.tandemlog.server.messages.StreamMessages.StatResult;
@@ -78,7 +81,7 @@ public final class StreamRequests {
   }
 
   /** Serves the second phase of a snapshot. The first has confirmed leadership and waited once. */
-  public void onStatAt(RequestResponder<Optional<StreamState>> responder, StatAt request) {
+  public void onStatAt(RequestResponder<Optional<PastState>> responder, StatAt request) {
     if (request.timelineId() != state.getTimelines().id()) {
       requestNewSnapshot(responder);
       return;
@@ -94,10 +97,29 @@ public final class StreamRequests {
                 stream -> sendStateAt(responder, stream, timestamp, knownNextOffset));
     // This leader then proposes above the timestamp, and by the ceiling so does every later one.
     commits.getClock().raiseTo(timestamp);
-    if (state.getCeiling() >= timestamp) {
-      awaitEarlierProposals.run();
+    // An entry must not use the disk reserve, so the gateway then confirms the term instead.
+    if (state.getCeiling() >= timestamp || commits.isAnyDiskFull()) {
+      entries.commitRemovals(awaitEarlierProposals);
     } else {
       entries.commitEntry(awaitEarlierProposals);
+    }
+  }
+
+  /**
+   * Replaces the ceiling of a snapshot whose states are all collected. If the term has lasted until
+   * now, no other leader has prepared a transaction that any of those states includes.
+   */
+  public void onConfirmSnapshot(RequestResponder<Boolean> responder, ConfirmSnapshot request) {
+    // The confirmation carries cluster time to a majority, and their votes carry it to the next
+    // leader, which then proposes above the timestamp. Each session loses at most half the lead.
+    if (context.cluster().getClusterMicros() - ClusterTime.MAX_TIMESTAMP_LEAD_MICROS
+        < request.timestamp()) {
+      responder.sendError(
+          ErrorCode.UNAVAILABLE,
+          "cluster time is too close to the snapshot's timestamp " + request.timestamp());
+    } else {
+      replica.confirmLeadership(
+          () -> responder.sendResult(Lane.DELIVERY, replica.getTerm() == request.term()));
     }
   }
 
@@ -116,10 +138,14 @@ public final class StreamRequests {
                     name, offset, stream.getNextOffset()));
             return;
           }
-          if (refuseIfWriteForbidden(responder, request.tokenVersion())) {
+          if (refuseIfWriteForbidden(responder, request.tokenVersion(), request.seenTimestamp())) {
             return;
           }
-          Rows.writeTrim(entries.addRow(), name, offset);
+          if (offset <= stream.getFirstOffset()) {
+            sendState(responder, stream);
+            return;
+          }
+          Rows.writeTrim(entries.addRemovalRow(request.seenTimestamp()), name, offset);
           entries.commitRows(
               () -> barriers.whenLoaded(name, trimmed -> sendState(responder, trimmed)));
         });
@@ -131,12 +157,14 @@ public final class StreamRequests {
     commits.startDeletion(name);
     barriers.awaitPending(
         name,
-        _ -> {
-          if (refuseIfWriteForbidden(responder, request.tokenVersion())) {
+        stream -> {
+          if (refuseIfWriteForbidden(responder, request.tokenVersion(), request.seenTimestamp())) {
             commits.finishDeletion(name);
             return;
           }
-          Rows.writeDelete(entries.addRow(), name);
+          if (!stream.isDeleted()) {
+            Rows.writeDelete(entries.addRemovalRow(request.seenTimestamp()), name);
+          }
           entries.commitRows(
               () -> {
                 commits.finishDeletion(name);
@@ -145,8 +173,10 @@ public final class StreamRequests {
         });
   }
 
-  private boolean refuseIfWriteForbidden(RequestResponder<?> responder, long tokenVersion) {
+  private boolean refuseIfWriteForbidden(
+      RequestResponder<?> responder, long tokenVersion, long seenTimestamp) {
     String refusal = context.cluster().findWriteRefusal(tokenVersion);
+    refusal = refusal != null ? refusal : commits.getClock().checkSeenTimestamp(seenTimestamp);
     if (refusal != null) {
       responder.sendError(ErrorCode.UNAVAILABLE, refusal);
     }
@@ -164,7 +194,7 @@ public final class StreamRequests {
 
   /** Records below {@code knownNextOffset} are at or below {@code timestamp}; later ones may be. */
   private void sendStateAt(
-      RequestResponder<Optional<StreamState>> responder,
+      RequestResponder<Optional<PastState>> responder,
       Stream stream,
       long timestamp,
       long knownNextOffset) {
@@ -174,10 +204,11 @@ public final class StreamRequests {
       requestNewSnapshot(responder);
       return;
     }
+    long unconfirmedTerm = state.getCeiling() >= timestamp ? 0 : replica.getTerm();
     IndexChunk recent = state.findRecent(stream, knownNextOffset, current.nextOffset());
     long endOffset = findEndOffset(recent, timestamp);
     if (endOffset > recent.getFirstOffset() || recent.getFirstOffset() <= knownNextOffset) {
-      sendPastState(responder, truncateState(current, past, endOffset));
+      sendPastState(responder, unconfirmedTerm, truncateState(current, past, endOffset));
       return;
     }
     context.counters().increment("read.snapshot_end_from_store");
@@ -190,12 +221,13 @@ public final class StreamRequests {
               if (storedEndOffset == UNKNOWN_OFFSET) {
                 requestNewSnapshot(responder);
               } else {
-                sendPastState(responder, truncateState(current, past, storedEndOffset));
+                sendPastState(
+                    responder, unconfirmedTerm, truncateState(current, past, storedEndOffset));
               }
             });
   }
 
-  private void requestNewSnapshot(RequestResponder<Optional<StreamState>> responder) {
+  private void requestNewSnapshot(RequestResponder<Optional<PastState>> responder) {
     context.counters().increment("read.snapshot_too_old");
     responder.sendResult(Lane.DELIVERY, Optional.empty());
   }
@@ -250,8 +282,8 @@ public final class StreamRequests {
   }
 
   private static void sendPastState(
-      RequestResponder<Optional<StreamState>> responder, StreamState state) {
-    sendState(responder, state, Optional.of(state));
+      RequestResponder<Optional<PastState>> responder, long unconfirmedTerm, StreamState past) {
+    sendState(responder, past, Optional.of(new PastState(unconfirmedTerm, past)));
   }
 
   private static <R> void sendState(RequestResponder<R> responder, StreamState state, R result) {

@@ -8,6 +8,9 @@ public interface PartitionObserver {
   /** The stream's first offset is about to rise. */
   default void beforeTrim(Stream stream) {}
 
+  /** The stream is about to be deleted. */
+  default void beforeDelete(Stream stream) {}
+
   /** The stream was deleted, or its epoch has risen. */
   default void onTailChanged(Stream stream) {}
 }

@@ -179,6 +179,9 @@ public final class PartitionState {
   }
 
   void deleteStream(Stream stream) {
+    if (!stream.isSealed) {
+      observer.beforeDelete(stream);
+    }
     stream.isSealed = true;
     streams.markDirty(stream);
     trimStream(stream, stream.nextOffset);
