@@ -10,5 +10,6 @@ up to their end offset.
 **Tests.** `RestoreTest`, with a reboot of all machines, with two restores of one backup, and with the short history of a released client. The script is
 `testing/faults/operator/restore_follow.py`.
 
-**Cost.** One field of a stream in memory grows by 4 bytes, which the cache's estimate omits, and there are up to 7 per live record. After a reboot of all machines each follow needs one linearizable read, and its history has a
+**Cost.** A stream in memory has one more reference, which the cache's estimate omits, and 24 to 80 more bytes once it is written after a reboot of all machines.
+There are up to 7 more bytes per live record. After a reboot of all machines each follow needs one linearizable read, and its history has a
 new value, of 34 digits.

@@ -27,9 +27,9 @@ The simulator's power losses found two kinds of follows that ended although noth
 | Case | Seeds of 2,000 that still failed | Change |
 |---|---|---|
 | A follow waits past the tail, which looks like a lost record | 19 | The gateway says so at the opening, and the client then claims no record. A released client's follow still ends. |
-| The stream gets a record after the reboot, and is then trimmed exactly to the follow's offset | 8 | A stream counts its untrimmed records from before its latest timeline. |
+| The stream gets a record after the reboot, and is then trimmed exactly to the follow's offset | 8 | A stream stores its first offset in each of its latest 8 timelines. |
 
-I had taken the second case for too rare to matter. What remains of it needs two reboots before the position is used, and gives a needless `HISTORY_CHANGED`.
+I had taken the second case for too rare to matter. My first fix covered one reboot, in spare bits, and seed 6869 then had two. After more than 8, such a position gets a needless `HISTORY_CHANGED`.
 
 The check compares the number of records at the end of the timeline. In a snapshot of a running cluster, a transaction in doubt may have aborted in the lost
 history and commit in the restored one. A position that lies among the records of those last milliseconds can then be accepted wrongly.

@@ -155,6 +155,8 @@ class RestoreTest {
       rebootNodes(scenario.cluster.getNodes());
     }
     appendTexts("new");
+    rebootNodes(scenario.cluster.getNodes());
+    appendTexts("newest");
     scenario.cluster.waitFor(client.trim(STREAM, 2));
     scenario.runFor(120 * SECOND);
     rebootNodes(scenario.cluster.getNodes());
@@ -164,7 +166,7 @@ class RestoreTest {
     if (isRestored) {
       assertHistoryChanged(resumed);
     } else {
-      resumed.awaitTexts(scenario, List.of("new"));
+      resumed.awaitTexts(scenario, List.of("new", "newest"));
     }
   }
 

@@ -17,7 +17,9 @@ public final class PartitionKeys {
   /** One value: where the payloads of the unpublished transactions are in the log. */
   public static final int PAYLOAD_TABLE = STATE_TABLE + 1;
 
-  /** Stream name to {@code StreamState}, followed by the {@code HistoryBits} unless they are 0. */
+  /**
+   * Stream name to {@code StreamState}, followed by its epoch and timeline starts, if it has any.
+   */
   public static final int STREAM_TABLE = STATE_TABLE + 2;
 
   /** Stream name, a zero byte and end offset to {@link IndexChunk}. It sorts like the names. */

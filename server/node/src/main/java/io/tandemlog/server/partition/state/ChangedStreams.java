@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class ChangedStreams {
   private static final int FIRST_OFFSET = 0;
   private static final int START_OFFSET = 1;
-  private static final int HISTORY_AND_SEAL = 2;
+  private static final int EPOCH_AND_SEAL = 2;
   private static final int FIELD_COUNT = 3;
 
   /** A stream's elements in the lists, with their spare capacity. */
@@ -31,6 +31,7 @@ final class ChangedStreams {
 
   private final List<Stream> streams = new ArrayList<>();
   private final List<@Nullable CursorMap> cursors = new ArrayList<>();
+  private final List<long[]> timelineStarts = new ArrayList<>();
   private final LongArrayList fields = new LongArrayList();
 
   /** The first streams of the list. Only listings extend it, so commits do not pay for it. */
@@ -69,30 +70,37 @@ final class ChangedStreams {
           SLOT_BYTES
               + Stream.OVERHEAD_BYTES
               + stream.getBytes().length
+              + TimelineStarts.getHeapBytes(stream.timelineStarts)
               + getCheckpointBytes(stream.getCursorMap());
       cursors.add(stream.getCursorMap());
+      timelineStarts.add(stream.timelineStarts);
       fields.add(stream.firstOffset);
       fields.add(stream.nextOffset);
-      fields.add(packHistoryAndSeal(stream));
+      fields.add(packEpochAndSeal(stream));
     }
     return (int) (stream.changeNumber - firstNumber);
   }
 
-  /** Records a change of the stream's first offset, seal, history or cursors. */
+  /** Records a change of the stream's first offset, seal, epoch, timeline starts or cursors. */
   void updateStream(Stream stream) {
     int slot = addStream(stream);
     CursorMap previous = cursors.set(slot, stream.getCursorMap());
     heapBytes += getCheckpointBytes(stream.getCursorMap()) - getCheckpointBytes(previous);
+    timelineStarts.set(slot, stream.timelineStarts);
     fields.set(FIELD_COUNT * slot + FIRST_OFFSET, stream.firstOffset);
-    fields.set(FIELD_COUNT * slot + HISTORY_AND_SEAL, packHistoryAndSeal(stream));
+    fields.set(FIELD_COUNT * slot + EPOCH_AND_SEAL, packEpochAndSeal(stream));
   }
 
-  long getHistory(int slot) {
-    return fields.getLong(FIELD_COUNT * slot + HISTORY_AND_SEAL) >> 1;
+  long[] getTimelineStarts(int slot) {
+    return timelineStarts.get(slot);
   }
 
-  private static long packHistoryAndSeal(Stream stream) {
-    return 2L * stream.history + (stream.isSealed ? 1 : 0);
+  long getEpoch(int slot) {
+    return fields.getLong(FIELD_COUNT * slot + EPOCH_AND_SEAL) >> 1;
+  }
+
+  private static long packEpochAndSeal(Stream stream) {
+    return 2L * stream.epoch + (stream.isSealed ? 1 : 0);
   }
 
   /**
@@ -104,7 +112,7 @@ final class ChangedStreams {
     return new StreamState(
         fields.getLong(FIELD_COUNT * slot + FIRST_OFFSET),
         fields.getLong(FIELD_COUNT * slot + START_OFFSET) + recordCount,
-        (fields.getLong(FIELD_COUNT * slot + HISTORY_AND_SEAL) & 1) != 0,
+        (fields.getLong(FIELD_COUNT * slot + EPOCH_AND_SEAL) & 1) != 0,
         slotCursors == null ? Map.of() : slotCursors);
   }
 

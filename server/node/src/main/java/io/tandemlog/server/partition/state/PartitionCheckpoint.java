@@ -96,8 +96,9 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
         stream = addStoredCursors(stream, key);
       }
       stream.write(scratch.clear());
-      if (changes.getHistory(slot) > 0) {
-        Wire.writeVarint(scratch, changes.getHistory(slot));
+      if (changes.getEpoch(slot) > 0 || changes.getTimelineStarts(slot).length > 0) {
+        Wire.writeVarint(scratch, changes.getEpoch(slot));
+        Wire.writeVarints(scratch, changes.getTimelineStarts(slot));
       }
       batch.put(key, ByteBufUtil.getBytes(scratch));
     }

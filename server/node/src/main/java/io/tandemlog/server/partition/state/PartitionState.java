@@ -160,8 +160,9 @@ public final class PartitionState {
     historyHash += (31L * stream.hashCode() + stream.nextOffset) * (timestamp + length);
     stream.appendRecord(
         recentIndex, streams.prepareAppend(stream), position, length, checksum, timestamp);
-    if (stream.markAppend(timelines.findNumber(timestamp))) {
-      streams.markDirty(stream);
+    int timelineNumber = timelines.findNumber(timestamp);
+    if (TimelineStarts.needsStart(stream.timelineStarts, timelineNumber)) {
+      streams.addTimelineStart(stream, timelineNumber);
     }
     publishedCount++;
   }
@@ -171,7 +172,6 @@ public final class PartitionState {
     if (newFirstOffset > stream.firstOffset) {
       observer.beforeTrim(stream);
       retentionIndex.recordTrim(stream, stream.firstOffset, newFirstOffset);
-      stream.history = HistoryBits.withTrim(stream.history, newFirstOffset - stream.firstOffset);
       stream.firstOffset = newFirstOffset;
       hasUnstoredTrims = true;
       streams.markDirty(stream);
@@ -197,7 +197,7 @@ public final class PartitionState {
   }
 
   void raiseEpoch(Stream stream) {
-    stream.history = HistoryBits.withNextEpoch(stream.history);
+    stream.epoch++;
     streams.markDirty(stream);
     observer.onTailChanged(stream);
   }

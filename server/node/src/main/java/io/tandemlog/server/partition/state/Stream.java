@@ -25,9 +25,10 @@ public final class Stream extends StreamName {
   long firstOffset;
   long nextOffset;
   boolean isSealed;
+  int epoch;
 
-  /** See {@link HistoryBits}. */
-  long history;
+  /** See {@link TimelineStarts}. */
+  long[] timelineStarts = TimelineStarts.NONE;
 
   /** Immutable, so that a checkpoint can share it. Null if there is no cursor. */
   private @Nullable CursorMap cursors;
@@ -70,7 +71,7 @@ public final class Stream extends StreamName {
 
   /** Returns how often a recovery with data loss may have changed offsets that were delivered. */
   public int getEpoch() {
-    return HistoryBits.getEpoch(history);
+    return epoch;
   }
 
   /**
@@ -79,15 +80,8 @@ public final class Stream extends StreamName {
    */
   public boolean isKnownToPrecedeEnd(long offset, long timelineId) {
     return offset < nextOffset
-        && HistoryBits.isRecordAtOrBefore(
-            history, offset - firstOffset, Timelines.getNumber(timelineId));
-  }
-
-  /** Returns whether the record that was just appended is the stream's first of its timeline. */
-  boolean markAppend(int timelineNumber) {
-    long previous = history;
-    history = HistoryBits.withAppend(previous, timelineNumber, nextOffset - 1 - firstOffset);
-    return history != previous;
+        && TimelineStarts.isRecordAtOrBefore(
+            timelineStarts, offset, Timelines.getNumber(timelineId));
   }
 
   /** Returns whether no further transaction can be prepared. */
@@ -146,7 +140,10 @@ public final class Stream extends StreamName {
 
   /** Returns an estimate of the heap that evicting this stream releases. */
   int getHeapBytes() {
-    return OVERHEAD_BYTES + getBytes().length + getCursorBytes();
+    return OVERHEAD_BYTES
+        + getBytes().length
+        + getCursorBytes()
+        + TimelineStarts.getHeapBytes(timelineStarts);
   }
 
   void setCursors(List<CursorChange> changes) {
@@ -170,7 +167,8 @@ public final class Stream extends StreamName {
         firstOffset = state.firstOffset();
         nextOffset = state.nextOffset();
         isSealed = state.isDeleted();
-        history = input.isReadable() ? Wire.readVarint(input) : 0;
+        epoch = input.isReadable() ? Wire.readVarintAsInt(input) : 0;
+        timelineStarts = input.isReadable() ? Wire.readVarints(input) : TimelineStarts.NONE;
       }
       if (state.cursors().isEmpty()) {
         cursors = null;

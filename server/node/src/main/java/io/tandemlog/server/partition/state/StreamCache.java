@@ -314,6 +314,15 @@ public final class StreamCache {
     changes.updateStream(stream);
   }
 
+  /** Records that a cached stream's last record is its first one of the timeline. */
+  void addTimelineStart(Stream stream, int timelineNumber) {
+    cachedBytes -= stream.getHeapBytes();
+    stream.timelineStarts =
+        TimelineStarts.withStart(stream.timelineStarts, timelineNumber, stream.nextOffset - 1);
+    cachedBytes += stream.getHeapBytes();
+    markDirty(stream);
+  }
+
   /** Changes the cursors of a cached stream. */
   void setCursors(Stream stream, List<CursorChange> cursorChanges) {
     cachedBytes -= stream.getCursorBytes();
@@ -364,12 +373,12 @@ public final class StreamCache {
   }
 
   private void loadStream(Stream stream, boolean needsCursors, byte @Nullable [] stored) {
-    int previousBytes = stream.getCursorBytes();
+    int previousBytes = stream.getHeapBytes();
     int maxEagerBytes =
         (int) Math.min(MAX_EAGER_STATE_BYTES, capacityBytes.getAsLong() / MAX_LOAD_BATCH);
     stream.load(stored, needsCursors ? Integer.MAX_VALUE : maxEagerBytes);
     if (stream.isCached) {
-      int addedBytes = stream.getCursorBytes() - previousBytes;
+      int addedBytes = stream.getHeapBytes() - previousBytes;
       cachedBytes += addedBytes;
       extraEvictionSteps += 2 * addedBytes / Stream.OVERHEAD_BYTES;
     }
