@@ -105,6 +105,20 @@ class ClusterCopyTest {
     }
   }
 
+  @Test
+  void nodeThatRestartsDuringTheChangeKeepsItsIncarnation() {
+    ControlFixture moved = stopAndCopy(startClusterWithRecords(1, 6), "new");
+    List<SimulatedNode> earlyNodes = moved.cluster.getNodes().subList(2, 6);
+    earlyNodes.forEach(SimulatedNode::start);
+    moved.cluster.waitUntil(
+        "the incarnation", () -> earlyNodes.stream().allMatch(SimulatedNode::isServing));
+
+    earlyNodes.getFirst().powerOff();
+    moved.cluster.getNodes().forEach(SimulatedNode::start);
+
+    assertHealthyAtOwnAddresses(moved);
+  }
+
   /** Each word is one node's only join address: a star, a chain and a cycle. */
   @ParameterizedTest
   @ValueSource(strings = {"6 6 6 6 6 6 6", "1 2 3 4 5 6 6", "1 2 3 4 5 6 0"})

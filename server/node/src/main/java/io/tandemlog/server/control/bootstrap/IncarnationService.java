@@ -146,6 +146,11 @@ public final class IncarnationService implements LinkListener {
    * A copy's node can have its old address, but its join list then names the copy's other nodes.
    */
   private boolean hasUnknownJoinAddress() {
+    if (latest.id() != PeerRules.FIRST_INCARNATION
+        && requireNonNull(latest.joinAddresses()).isEmpty()) {
+      // It has already chosen an incarnation, whose join list is not confirmed yet.
+      return false;
+    }
     return services.joinAddresses().stream()
         .filter(address -> !address.equals(services.self().address()))
         .anyMatch(
