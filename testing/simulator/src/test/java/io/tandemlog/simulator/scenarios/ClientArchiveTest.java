@@ -4,18 +4,21 @@ import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tandemlog.client.TandemClient;
 import io.tandemlog.protocol.CommitStatus;
 import io.tandemlog.server.partition.DataSettings;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Clients that leave without a FINISHED frame, on one partition with room for none of them. */
+/** Clients that send no FINISHED frame, on one partition with room for no idle client. */
 class ClientArchiveTest {
   private static final int CLIENT_COUNT = 20;
+  private static final int RESULT_COUNT = 1000;
 
   private final Scenario scenario = new Scenario(1, createSettings());
   private final SimulatedCluster cluster = scenario.cluster;
@@ -52,6 +55,43 @@ class ClientArchiveTest {
     assertThat(scenario.getCount("commit.client_restored")).isEqualTo(CLIENT_COUNT);
     assertThat(scenario.readTexts("inbox")).hasSize(2 * CLIENT_COUNT);
     cluster.waitUntilQuiescent();
+  }
+
+  @Test
+  void activeClientWithFixedWatermarkGetsItsResultsFromTheStore() {
+    RawClient client = new RawClient(scenario, cluster.getNode(0));
+    for (int i = 0; i < RESULT_COUNT; i++) {
+      client.commit(RawClient.Commit.of(2 + i, "record", "inbox"));
+    }
+    scenario.runFor(60 * SECOND);
+    cluster.getNodes().forEach(scenario::restartNode);
+    cluster.waitUntilReplicated();
+    client.connectTo(cluster.getNode(1));
+
+    for (long i = 0; i < RESULT_COUNT; i++) {
+      assertThat(client.commit(RawClient.Commit.of(2 + i, "record", "inbox")))
+          .isEqualTo(RawClient.Result.ofCommitted(i));
+    }
+    assertThat(client.commit(RawClient.Commit.of(1, "delayed", "inbox")))
+        .isEqualTo(RawClient.Result.ofCommitted((long) RESULT_COUNT));
+
+    assertThat(scenario.getCount("commit.archived_result_read")).isGreaterThan(RESULT_COUNT / 2);
+    assertThat(scenario.readTexts("inbox")).hasSize(RESULT_COUNT + 1);
+    cluster.waitUntilQuiescent();
+  }
+
+  @Test
+  void failedTransactionReleasesTheResultsBelowItsWatermark() {
+    TandemClient owner = scenario.connectClient();
+    scenario.commit(owner, appendToAll("record", "inbox"));
+    cluster.waitFor(owner.delete("inbox"));
+    RawClient client = new RawClient(scenario, cluster.getNode(0));
+
+    assertThat(client.commit(finished)).isEqualTo(RawClient.Result.ABORTED);
+    assertThat(client.commit(last)).isEqualTo(RawClient.Result.ABORTED);
+
+    assertThat(client.commit(finished).status()).isEqualTo(CommitStatus.EXPIRED);
+    assertThat(client.commit(last)).isEqualTo(RawClient.Result.ABORTED);
   }
 
   private static ClusterSettings createSettings() {

@@ -96,7 +96,8 @@ final class AttemptDriver {
     Rows.writeResult(
         entries.addRow(),
         attempt.getClientId(),
-        new TransactionResult(attempt.getSequence(), attempt.submitMicros, vote, Vote.NO_OFFSETS));
+        new TransactionResult(attempt.getSequence(), attempt.submitMicros, vote, Vote.NO_OFFSETS),
+        attempt.prepare == null ? 0 : attempt.prepare.watermark);
     entries.commitRows(
         () -> {
           attempt.isEffective = true;

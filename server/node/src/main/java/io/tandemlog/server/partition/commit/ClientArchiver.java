@@ -2,11 +2,14 @@ package io.tandemlog.server.partition.commit;
 
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.server.kernel.Priority;
+import io.tandemlog.server.messages.operation.TransactionId;
 import io.tandemlog.server.partition.keys.KeyResult;
 import io.tandemlog.server.partition.keys.KeyTable;
 import io.tandemlog.server.partition.keys.StoredKeys;
+import io.tandemlog.server.partition.state.ClientArchiveCodec;
 import io.tandemlog.server.partition.state.ClientTable;
 import io.tandemlog.server.partition.state.Rows;
+import io.tandemlog.server.partition.state.TransactionResult;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -14,11 +17,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the memory for idle clients, by moving their histories to the store and back. Both moves
- * are rows, so followers read nothing. See {@code journal/departed-clients.md}.
+ * are rows, so followers read nothing. It also reads the results that are in the archive. See
+ * {@code journal/departed-clients.md}.
  */
 final class ClientArchiver {
   private static final long IDLE_MICROS = TimeUnit.SECONDS.toMicros(3);
@@ -34,6 +39,11 @@ final class ClientArchiver {
   private long waitingBytes;
   private long nextScanNanos;
 
+  /** The read whose message is being handled. */
+  private @Nullable ResultRead currentRead;
+
+  private record ResultRead(TransactionId id, @Nullable KeyResult value) {}
+
   private record WaitingMessage(int bytes, Runnable handler) {}
 
   ClientArchiver(Overlay overlay) {
@@ -42,32 +52,62 @@ final class ClientArchiver {
     nextScanNanos = overlay.getNanos() + SCAN_INTERVAL_NANOS;
   }
 
-  /** Returns whether memory has all that the partition knows of the client. */
-  boolean isHistoryInMemory(long clientId) {
+  /** Returns whether memory has all that the partition knows of {@code id} and its client. */
+  boolean isInMemory(TransactionId id) {
+    if (!isHistoryInMemory(id.getClientId())) {
+      return false;
+    }
+    // An attempt starts only for an id without a result, and only that attempt can add one.
+    if (!clients.mayHaveArchivedResult(id) || overlay.findAttempt(id) != null) {
+      return true;
+    }
+    byte[] key = ClientArchiveCodec.encodeKey(id.getClientId(), id.getSequence());
+    long hash = KeyTable.hashKey(key);
+    return findCurrentRead(id) != null
+        || !clients.getArchive().getStored().mayContain(hash)
+        || clients.getArchive().findRecent(key, hash) != null;
+  }
+
+  /** Returns the result of {@code id}. Null proves that it has none only if {@link #isInMemory}. */
+  @Nullable TransactionResult findResult(TransactionId id) {
+    ResultRead read = findCurrentRead(id);
+    return clients.findResult(id, read == null ? null : read.value);
+  }
+
+  private @Nullable ResultRead findCurrentRead(TransactionId id) {
+    return currentRead != null && currentRead.id.equals(id) ? currentRead : null;
+  }
+
+  private boolean isHistoryInMemory(long clientId) {
     if (!movingClients.isEmpty() && movingClients.containsKey(clientId)) {
       return false;
     }
     if (clients.hasClient(clientId)) {
       return true;
     }
-    byte[] key = ClientTable.getArchiveKey(clientId);
+    byte[] key = ClientArchiveCodec.encodeKey(clientId);
     long hash = KeyTable.hashKey(key);
     return !clients.getArchive().getStored().mayContain(hash)
         && clients.getArchive().findRecent(key, hash) == null;
   }
 
   /**
-   * Runs {@code handler} once the client's history has moved. Above the leader's budget it drops
-   * the message, which a timeout then repeats.
+   * Runs {@code handler} once the client's history has moved, or else the result of {@code id} has
+   * been read. Above the leader's budget it drops the message, which a timeout then repeats.
    */
-  void deferMessage(long clientId, int messageBytes, Runnable handler) {
+  void deferMessage(TransactionId id, int messageBytes, Runnable handler) {
     if (waitingBytes > overlay.settings.maxQueuedBytes()) {
       return;
     }
-    boolean isMoving = movingClients.containsKey(clientId);
     WaitingMessage message =
         new WaitingMessage(messageBytes + Limits.COMMIT_OVERHEAD_BYTES, handler);
     waitingBytes += message.bytes;
+    long clientId = id.getClientId();
+    if (isHistoryInMemory(clientId)) {
+      readResult(id, message);
+      return;
+    }
+    boolean isMoving = movingClients.containsKey(clientId);
     movingClients.computeIfAbsent(clientId, _ -> new ArrayList<>()).add(message);
     if (!isMoving) {
       readHistory(clientId);
@@ -105,13 +145,35 @@ final class ClientArchiver {
   }
 
   private void readHistory(long clientId) {
-    byte[] key = ClientTable.getArchiveKey(clientId);
+    byte[] key = ClientArchiveCodec.encodeKey(clientId);
     long hash = KeyTable.hashKey(key);
     KeyResult recent = clients.getArchive().findRecent(key, hash);
     if (recent != null) {
       logRestore(clientId, recent);
       return;
     }
+    readStoredValue(key, archived -> logRestore(clientId, archived));
+  }
+
+  private void readResult(TransactionId id, WaitingMessage message) {
+    overlay.countEvent("commit.archived_result_read");
+    byte[] key = ClientArchiveCodec.encodeKey(id.getClientId(), id.getSequence());
+    long storeVersion = clients.getArchive().getStoreVersion();
+    readStoredValue(
+        key,
+        value -> {
+          if (!overlay.isClosed()) {
+            // A checkpoint may have stored the result since the read. The handler then reads again.
+            boolean isCurrent = storeVersion == clients.getArchive().getStoreVersion();
+            currentRead = isCurrent ? new ResultRead(id, value) : null;
+            handleMessage(message);
+            currentRead = null;
+          }
+        });
+  }
+
+  private void readStoredValue(byte[] key, Consumer<@Nullable KeyResult> callback) {
+    long hash = KeyTable.hashKey(key);
     StoredKeys stored = clients.getArchive().getStored();
     overlay
         .context
@@ -119,7 +181,7 @@ final class ClientArchiver {
         .runBlocking(
             Priority.COMMIT,
             () -> Optional.ofNullable(stored.readResult(overlay.context.store(), key, hash)),
-            archived -> logRestore(clientId, archived.orElse(null)));
+            value -> callback.accept(value.orElse(null)));
   }
 
   private void logRestore(long clientId, @Nullable KeyResult archived) {
@@ -131,9 +193,11 @@ final class ClientArchiver {
   }
 
   private void finishMove(long clientId) {
-    for (WaitingMessage message : movingClients.remove(clientId)) {
-      waitingBytes -= message.bytes;
-      message.handler.run();
-    }
+    movingClients.remove(clientId).forEach(this::handleMessage);
+  }
+
+  private void handleMessage(WaitingMessage message) {
+    waitingBytes -= message.bytes;
+    message.handler.run();
   }
 }

@@ -137,17 +137,17 @@ public final class CommitDriver {
       long seenTimestamp,
       long tokenVersion,
       ByteBuf payload) {
-    if (!archiver.isHistoryInMemory(prepare.clientId)) {
+    TransactionId id = new TransactionId(prepare.clientId, prepare.sequence);
+    if (!archiver.isInMemory(id)) {
       ByteBuf copy = Unpooled.copiedBuffer(payload);
       archiver.deferMessage(
-          prepare.clientId,
+          id,
           prepare.getEncoded().length + prepare.payloadBytes,
           () ->
               onPrepare(
                   gatewayNodeId, gatewayLoopIndex, prepare, seenTimestamp, tokenVersion, copy));
       return;
     }
-    TransactionId id = new TransactionId(prepare.clientId, prepare.sequence);
     Attempt attempt = overlay.findAttempt(id);
     if (attempt != null && attempt.stage != Attempt.Stage.AWAITING_PREPARE) {
       onRepeatedPrepare(attempt, gatewayNodeId, gatewayLoopIndex, prepare);
@@ -267,7 +267,7 @@ public final class CommitDriver {
   /** Answers for an id that has a result or is obsolete, and returns whether it is either. */
   private boolean answerFinishedPrepare(
       TransactionId id, int gatewayNodeId, int gatewayLoopIndex, Prepare prepare) {
-    TransactionResult result = clients.findResult(id);
+    TransactionResult result = archiver.findResult(id);
     if (result == null && !clients.isObsolete(id, prepare.submitMicros)) {
       return false;
     }
@@ -310,11 +310,11 @@ public final class CommitDriver {
 
   private void onVoteWithoutPrepare(@Nullable Attempt placeholder, VoteMessage message) {
     TransactionId id = message.id();
-    if (!archiver.isHistoryInMemory(id.getClientId())) {
-      archiver.deferMessage(id.getClientId(), 0, () -> onVote(message));
+    if (!archiver.isInMemory(id)) {
+      archiver.deferMessage(id, 0, () -> onVote(message));
       return;
     }
-    TransactionResult result = clients.findResult(id);
+    TransactionResult result = archiver.findResult(id);
     if (result != null
         || clients.isObsolete(id, message.isQuery() ? message.submitMicros() : Long.MAX_VALUE)) {
       boolean isPeerWaiting =

@@ -154,7 +154,8 @@ final class Forgetter {
             attempt.getSequence(),
             attempt.submitMicros,
             attempt.createVote(),
-            attempt.getResultOffsets()));
+            attempt.getResultOffsets()),
+        /* watermark= */ 0);
     // Until the row is applied, only the attempt shows that the id is known.
     overlay.entries.whenApplied(() -> overlay.removeAttempt(attempt));
   }

@@ -26,18 +26,23 @@ public final class KeyTable {
   private long storeVersion;
 
   public KeyTable(int partitionId, BlockPool pool) {
-    this(pool, new StoredKeys(partitionId, 0));
+    this(pool, pool, new StoredKeys(partitionId, 0));
   }
 
-  private KeyTable(BlockPool pool, StoredKeys stored) {
+  private KeyTable(BlockPool initialPool, BlockPool pool, StoredKeys stored) {
     this.pool = pool;
     this.stored = stored;
-    recent = new RecentKeys(pool);
+    recent = new RecentKeys(initialPool);
   }
 
-  /** Creates the partition's second, independent table, whose keys are client ids. */
+  /**
+   * Creates the partition's second, independent table, for clients and their results. The worker
+   * that loads a checkpoint adds to it, so it uses the loop's {@code pool} only after its own first
+   * checkpoint.
+   */
   public static KeyTable createClientArchive(int partitionId, BlockPool pool) {
-    return new KeyTable(pool, new StoredKeys(partitionId, FIRST_ARCHIVE_GENERATION_ID));
+    return new KeyTable(
+        new BlockPool(), pool, new StoredKeys(partitionId, FIRST_ARCHIVE_GENERATION_ID));
   }
 
   public static long hashKey(byte[] scopedName) {

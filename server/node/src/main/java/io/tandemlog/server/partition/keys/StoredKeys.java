@@ -83,6 +83,13 @@ public final class StoredKeys {
         .anyMatch(generation -> policy.isExpired(generation.lastTimestamp()));
   }
 
+  /** Returns whether a generation's last timestamp is in {@code [startMicros, endMicros)}. */
+  public boolean hasGenerationEndingBetween(long startMicros, long endMicros) {
+    return generations.stream()
+        .mapToLong(KeyGeneration::lastTimestamp)
+        .anyMatch(timestamp -> timestamp >= startMicros && timestamp < endMicros);
+  }
+
   /** Returns whether a filter is missing, or smaller than the policy allows. */
   public boolean needsFilter(KeyPolicy policy) {
     return findMissingFilter(generations, policy) >= 0;

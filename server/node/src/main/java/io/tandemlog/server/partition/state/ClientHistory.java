@@ -1,18 +1,25 @@
 package io.tandemlog.server.partition.state;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.messages.operation.Finish;
 import io.tandemlog.server.messages.operation.Vote;
 import io.tandemlog.server.partition.keys.KeyResult;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What a partition knows of one client: its promises, and its results that are not obsolete. */
 final class ClientHistory {
   private static final int OVERHEAD_BYTES = 96;
+  private static final long NO_SEQUENCE = Long.MIN_VALUE;
+
+  /** An impossible result count, which precedes {@link #highestArchivedSequence} if that is set. */
+  private static final int ARCHIVED_SEQUENCE_TAG = Integer.MAX_VALUE;
+
+  /** The limit for the results in a RESTORE_CLIENT row. */
+  private static final int MAX_RESTORED_BYTES = 4 << 20;
 
   private long watermark;
   private long finishedBound;
@@ -21,51 +28,93 @@ final class ClientHistory {
   /** By sequence. A busy client has none: its ids are obsolete before they stop being live. */
   private @Nullable Long2ObjectAVLTreeMap<TransactionResult> results;
 
+  /** A result up to this sequence may be in the archive instead of {@link #results}. */
+  private long highestArchivedSequence = NO_SEQUENCE;
+
   private long resultBytes;
   long lastSubmitMicros = Long.MIN_VALUE;
 
   /** The partition's clock at the client's last row. */
   long lastActiveMicros;
 
-  static ClientHistory read(ByteBuf input) {
-    ClientHistory client = new ClientHistory();
-    client.watermark = Wire.readVarint(input);
-    client.finishedBound = Wire.readVarint(input);
-    client.lastSubmitMicros = input.readLong();
-    client.lastActiveMicros = input.readLong();
-    client.exceptions = Wire.readVarints(input);
-    for (int remaining = Wire.readLength(input); remaining > 0; remaining--) {
-      client.addResult(TransactionResult.read(input));
+  /** Reads all fields but the results, and returns the number of results that follow. */
+  int readHeader(ByteBuf input) {
+    watermark = Wire.readVarint(input);
+    finishedBound = Wire.readVarint(input);
+    lastSubmitMicros = input.readLong();
+    lastActiveMicros = input.readLong();
+    exceptions = Wire.readVarints(input);
+    int resultCount = Wire.readVarintAsInt(input);
+    if (resultCount != ARCHIVED_SEQUENCE_TAG) {
+      return resultCount;
     }
-    return client;
+    highestArchivedSequence = input.readLong();
+    return Wire.readLength(input);
   }
 
-  void write(ByteBuf output) {
+  private void writeHeader(ByteBuf output, int resultCount) {
     Wire.writeVarint(output, watermark);
     Wire.writeVarint(output, finishedBound);
     Wire.writeVarints(output.writeLong(lastSubmitMicros).writeLong(lastActiveMicros), exceptions);
-    Wire.writeVarint(output, results == null ? 0 : results.size());
+    if (highestArchivedSequence != NO_SEQUENCE) {
+      Wire.writeVarint(output, ARCHIVED_SEQUENCE_TAG);
+      output.writeLong(highestArchivedSequence);
+    }
+    Wire.writeVarint(output, resultCount);
+  }
+
+  void write(ByteBuf output) {
+    writeHeader(output, results == null ? 0 : results.size());
     if (results != null) {
       results.values().forEach(result -> result.write(output));
     }
   }
 
-  static ClientHistory fromArchived(KeyResult archived) {
-    return read(Unpooled.copyLong(archived.offsets()));
-  }
-
-  /** Returns the encoding as a value of a key table, which expires by {@code lastSubmitMicros}. */
-  KeyResult toArchived() {
-    ByteBuf encoded = Unpooled.buffer();
-    write(encoded);
-    long[] words = new long[Math.ceilDiv(encoded.readableBytes(), Long.BYTES)];
-    encoded.writeZero(Long.BYTES);
-    Arrays.setAll(words, index -> encoded.getLong(index * Long.BYTES));
-    return new KeyResult(lastSubmitMicros, 0, words);
+  /**
+   * Writes an archived history like {@link #write}. One of data format 4 includes any number of
+   * results: the lowest sequences beyond {@link #MAX_RESTORED_BYTES} become obsolete.
+   */
+  static void writeArchived(KeyResult archived, ByteBuf output) {
+    ByteBuf input = ClientArchiveCodec.decodeValue(archived);
+    ClientHistory client = new ClientHistory();
+    int resultCount = client.readHeader(input);
+    for (; input.readableBytes() > MAX_RESTORED_BYTES; resultCount--) {
+      client.raiseWatermark(TransactionResult.read(input).sequence() + 1);
+    }
+    client.writeHeader(output, resultCount);
+    for (; resultCount > 0; resultCount--) {
+      TransactionResult.read(input).write(output);
+    }
   }
 
   long getHeapBytes() {
     return OVERHEAD_BYTES + (long) Long.BYTES * exceptions.length + resultBytes;
+  }
+
+  long getResultBytes() {
+    return resultBytes;
+  }
+
+  /** Returns whether only the archive can tell if {@code sequence} has a result. */
+  boolean mayHaveArchivedResult(long sequence) {
+    return sequence <= highestArchivedSequence
+        && !hasFinished(sequence)
+        && findResult(sequence) == null;
+  }
+
+  /** Moves all results to {@code archive}. */
+  void archiveResults(Consumer<TransactionResult> archive) {
+    if (results != null) {
+      highestArchivedSequence = Math.max(highestArchivedSequence, results.lastLongKey());
+      results.values().forEach(archive);
+      results = null;
+      resultBytes = 0;
+    }
+  }
+
+  /** Makes the sequences obsolete whose results may be in the archive. */
+  void expireArchivedResults() {
+    raiseWatermark(highestArchivedSequence + 1);
   }
 
   /** Returns whether the client has promised not to send {@code sequence} again. */

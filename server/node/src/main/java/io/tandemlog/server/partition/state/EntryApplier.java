@@ -3,6 +3,7 @@ package io.tandemlog.server.partition.state;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.Names;
+import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.messages.ArrayReader;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.operation.Dependency;
@@ -281,13 +282,18 @@ public final class EntryApplier {
   private void applyClientRow(int type, ByteBuf body) {
     ClientTable clients = state.clients;
     switch (type) {
-      case Rows.RESULT ->
-          clients.addResult(body.readLong(), TransactionResult.read(body), state.clock);
+      case Rows.RESULT -> {
+        long clientId = body.readLong();
+        TransactionResult result = TransactionResult.read(body);
+        // A row of data format 4 has no watermark.
+        clients.raiseWatermark(clientId, body.isReadable() ? Wire.readVarint(body) : 0);
+        clients.addResult(clientId, result, state.clock);
+      }
       case Rows.FINISH -> clients.applyFinish(Finish.read(body));
       case Rows.HORIZON -> clients.advanceHorizon(body.readLong());
-      case Rows.ARCHIVE_CLIENT -> clients.archiveClient(body.readLong());
-      case Rows.RESTORE_CLIENT ->
-          clients.restoreClient(body.readLong(), ClientHistory.read(body), state.clock);
+      case Rows.ARCHIVE_CLIENT ->
+          clients.archiveClient(body.readLong(), body.isReadable() && body.readBoolean());
+      case Rows.RESTORE_CLIENT -> clients.restoreClient(body.readLong(), body, state.clock);
       default -> throw new IllegalStateException("unknown row type " + type);
     }
   }

@@ -118,9 +118,20 @@ public final class Rows {
         .endSection(startIndex);
   }
 
-  /** The answer to repeats of an id that is not live. For an id without a PREPARE it is a fence. */
-  public static void writeResult(ArrayWriter output, long clientId, TransactionResult result) {
-    writeRow(output, RESULT, body -> result.write(body.writeLong(clientId)));
+  /**
+   * The answer to repeats of an id that is not live. For an id without a PREPARE it is a fence.
+   *
+   * @param watermark the client's, or 0 if it is unknown or a PREPARE row has it
+   */
+  public static void writeResult(
+      ArrayWriter output, long clientId, TransactionResult result, long watermark) {
+    writeRow(
+        output,
+        RESULT,
+        body -> {
+          result.write(body.writeLong(clientId));
+          Wire.writeVarint(body, watermark);
+        });
   }
 
   public static void writeFinish(ArrayWriter output, Finish finish) {
@@ -132,17 +143,25 @@ public final class Rows {
     writeRow(output, HORIZON, body -> body.writeLong(horizonMicros));
   }
 
-  /** Moves a client's history from memory to the store. */
+  /** Moves a client's history from memory to the store, with each result under its own key. */
   public static void writeArchiveClient(ArrayWriter output, long clientId) {
-    writeRow(output, ARCHIVE_CLIENT, body -> body.writeLong(clientId));
+    writeRow(output, ARCHIVE_CLIENT, body -> body.writeLong(clientId).writeBoolean(true));
   }
 
   /** Returns a client's history to memory. With a null {@code archived} the history is empty. */
   public static void writeRestoreClient(
       ArrayWriter output, long clientId, @Nullable KeyResult archived) {
-    ClientHistory history =
-        archived == null ? new ClientHistory() : ClientHistory.fromArchived(archived);
-    writeRow(output, RESTORE_CLIENT, body -> history.write(body.writeLong(clientId)));
+    writeRow(
+        output,
+        RESTORE_CLIENT,
+        body -> {
+          body.writeLong(clientId);
+          if (archived == null) {
+            new ClientHistory().write(body);
+          } else {
+            ClientHistory.writeArchived(archived, body);
+          }
+        });
   }
 
   /** An entry of another partition, on which this entry or a later one may rely. */

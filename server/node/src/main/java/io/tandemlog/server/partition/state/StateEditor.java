@@ -107,10 +107,10 @@ public final class StateEditor {
 
   /** Adds a client with its two promises. */
   public void addClient(Finish finish, long watermark) {
-    ClientHistory client = new ClientHistory();
+    ClientHistory client = state.clients.addClient(finish.clientId());
     client.applyFinish(finish, state.clients.getHorizonMicros());
     client.raiseWatermark(watermark);
-    state.clients.restoreClient(finish.clientId(), client, state.clock);
+    client.lastActiveMicros = state.clock;
   }
 
   public void addResult(long clientId, TransactionResult result) {
