@@ -1,8 +1,7 @@
 package io.tandemlog.server.replication;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.tandemlog.server.kernel.Priority;
+import io.tandemlog.server.replication.TransferReader.Batch;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +15,7 @@ final class CatchUpReader {
 
   private final HostServices host;
   private final GroupState state;
+  private final int nodeId;
   private final Runnable onBatchRead;
   private final ArrayDeque<Batch> batches = new ArrayDeque<>();
   private long nextIndex;
@@ -23,19 +23,10 @@ final class CatchUpReader {
   private @Nullable EntryLocations storedLocations;
   private boolean isLookingUp;
   private boolean isLocationMissing;
-  private volatile boolean isClosed;
 
-  /** A range of entries, and those of them that could be read, as {@link EntryReader} returns. */
-  static final class Batch {
-    final EntryLocations locations;
-    @Nullable ByteBuf entries;
-
-    private Batch(EntryLocations locations) {
-      this.locations = locations;
-    }
-  }
-
-  CatchUpReader(HostServices host, GroupState state, long firstIndex, Runnable onBatchRead) {
+  CatchUpReader(
+      HostServices host, GroupState state, int nodeId, long firstIndex, Runnable onBatchRead) {
+    this.nodeId = nodeId;
     this.host = host;
     this.state = state;
     this.nextIndex = firstIndex;
@@ -47,13 +38,17 @@ final class CatchUpReader {
     return batches.isEmpty() ? nextIndex : batches.getFirst().locations.getFirstIndex();
   }
 
+  boolean hasBatches() {
+    return !batches.isEmpty();
+  }
+
+  /** Returns whether the store has no location for {@link #getFirstPendingIndex}. */
+  boolean isNextLocationMissing() {
+    return batches.isEmpty() && isLocationMissing;
+  }
+
   /** Returns the next batch if it has been read. One without entries means that they are gone. */
   @Nullable Batch pollBatch() {
-    if (batches.isEmpty() && isLocationMissing) {
-      Batch missing = new Batch(new EntryLocations(nextIndex));
-      missing.entries = Unpooled.EMPTY_BUFFER;
-      return missing;
-    }
     if (batches.isEmpty() || batches.getFirst().entries == null) {
       return null;
     }
@@ -62,11 +57,14 @@ final class CatchUpReader {
     return batch;
   }
 
-  void readAhead(boolean isNeededForQuorum) {
+  /** Starts reads as long as the earlier ones leave a part of {@code freeWindowBytes}. */
+  void readAhead(boolean isNeededForQuorum, long freeWindowBytes) {
     Priority priority = BulkScheduler.getPriority(isNeededForQuorum);
     int chunkBytes = host.settings.chunkBytes();
-    while (batches.size() < READ_AHEAD_CHUNK_COUNT
-        && pendingBytes < (long) READ_AHEAD_CHUNK_COUNT * chunkBytes
+    // One batch waits at a time. A later one could otherwise take the memory that it waits for.
+    while ((batches.isEmpty() || batches.getLast().isStarted())
+        && batches.size() < READ_AHEAD_CHUNK_COUNT
+        && pendingBytes < Math.min(freeWindowBytes, (long) READ_AHEAD_CHUNK_COUNT * chunkBytes)
         && nextIndex <= state.raftLog.getLastIndex()) {
       EntryLocations known =
           nextIndex >= state.entries.locations.getFirstIndex()
@@ -76,27 +74,18 @@ final class CatchUpReader {
         lookUpLocations(priority);
         return;
       }
-      Batch batch =
-          new Batch(known.copyRange(nextIndex, known.findBatchEnd(nextIndex, chunkBytes)));
-      batches.add(batch);
-      nextIndex = batch.locations.getEndIndex();
-      pendingBytes += batch.locations.sumLengths();
-      host.bulkScheduler.submit(
-          priority,
-          () ->
-              isClosed
-                  ? Unpooled.EMPTY_BUFFER
-                  : EntryReader.readEntries(host.log, state.groupId, batch.locations),
-          entries -> {
-            batch.entries = entries;
-            onBatchRead.run();
-          });
+      EntryLocations locations =
+          known.copyRange(nextIndex, known.findBatchEnd(nextIndex, chunkBytes));
+      batches.add(
+          host.transferReader.readBatch(
+              nodeId, state.groupId, locations, priority, _ -> onBatchRead.run()));
+      nextIndex = locations.getEndIndex();
+      pendingBytes += locations.sumLengths();
     }
   }
 
-  /** Skips the reads that have not started. */
   void close() {
-    isClosed = true;
+    batches.forEach(Batch::cancelRead);
   }
 
   private void lookUpLocations(Priority priority) {

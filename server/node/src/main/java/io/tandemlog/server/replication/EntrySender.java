@@ -68,6 +68,10 @@ final class EntrySender {
     while (isProgressing && canSend()) {
       isProgressing = sendNextBatch();
     }
+    // Other groups need the memory of batches that would wait for this group's acknowledgements.
+    if (reader != null && reader.hasBatches() && (!canSend() || isNextEntryRecent())) {
+      closeReader();
+    }
     if (follower.getMode() == Mode.SNAPSHOT && epoch == follower.getEpoch()) {
       if (snapshotSender == null) {
         snapshotSender = new SnapshotSender(host, member, follower);
@@ -205,15 +209,23 @@ final class EntrySender {
       closeReader();
     }
     if (reader == null) {
-      reader = new CatchUpReader(host, state, follower.getNextIndex(), member::scheduleUpdate);
+      reader =
+          new CatchUpReader(
+              host, state, follower.getMemberId(), follower.getNextIndex(), member::scheduleUpdate);
     }
-    CatchUpReader.Batch batch = reader.pollBatch();
+    if (reader.isNextLocationMissing()) {
+      onEntryUnreadable(new EntryLocations(follower.getNextIndex()));
+      return false;
+    }
+    TransferReader.Batch batch = reader.pollBatch();
     if (batch == null) {
-      reader.readAhead(member.isNeededForQuorum(follower));
+      reader.readAhead(
+          member.isNeededForQuorum(follower), host.settings.followerWindowBytes() - inFlightBytes);
       return false;
     }
     ByteBuf entries = requireNonNull(batch.entries);
     if (!entries.isReadable()) {
+      batch.cancelRead();
       onEntryUnreadable(batch.locations);
       return false;
     }
@@ -223,7 +235,7 @@ final class EntrySender {
     int byteCount = entries.readableBytes();
     beginAppend().writeBytes(entries);
     endAppend(entryCount, byteCount, position);
-
+    batch.markSent();
     return true;
   }
 

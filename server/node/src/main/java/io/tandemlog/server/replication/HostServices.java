@@ -28,6 +28,7 @@ final class HostServices {
   final ReplicationListener listener;
   final LogSync logSync;
   final BulkScheduler bulkScheduler;
+  final TransferReader transferReader;
   final ReplicationNode node;
   final Continuity continuity;
 
@@ -67,6 +68,7 @@ final class HostServices {
     this.bulkScheduler =
         new BulkScheduler(loop, settings.catchUpBytesPerSecond() / node.getLoopCount());
     this.checkpointer = new Checkpointer(context, settings, groups.values(), node.rounds);
+    this.transferReader = new TransferReader(this);
   }
 
   /** An age mark alone starts no checkpoint, or an idle node would never stop writing them. */

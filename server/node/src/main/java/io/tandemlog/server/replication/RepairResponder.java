@@ -32,11 +32,22 @@ final class RepairResponder {
     Supplier<EntryLocations> locations = locateEntries(request);
     host.loop.runBlocking(
         Priority.COMMIT,
-        () -> EntryReader.readEntries(host.log, state.groupId, locations.get()),
-        entries -> {
-          pendingNodeIds.remove(nodeId);
-          sendReply(nodeId, request.missingEntry(), entries);
-        });
+        locations,
+        located ->
+            host.transferReader.readBatch(
+                nodeId,
+                state.groupId,
+                located,
+                Priority.COMMIT,
+                batch -> replyIfRead(nodeId, request, batch)));
+  }
+
+  private void replyIfRead(int nodeId, RepairRequest request, TransferReader.Batch batch) {
+    if (batch.entries != null) {
+      pendingNodeIds.remove(nodeId);
+      sendReply(nodeId, request.missingEntry(), batch.entries);
+      batch.markSent();
+    }
   }
 
   /** See {@link ReplicationHost#readCommittedHash}. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.raft.EntryId;
+import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.storage.CorruptionException;
@@ -28,6 +29,11 @@ public final class ReplicationNode {
 
   final ReplicationSettings settings;
   final CheckpointRounds rounds;
+  final TransferBudget transferBudget;
+
+  /** The received parts of snapshots that are not imported yet. */
+  final Budget importBudget;
+
   private final List<LoopSlot> slots = new ArrayList<>();
   private final SharedLog log;
   private final LostReplicas lostReplicas;
@@ -54,6 +60,8 @@ public final class ReplicationNode {
       int loopCount,
       ReplicationSettings settings) {
     this.settings = settings;
+    this.transferBudget = new TransferBudget(settings.getTransferBytes(), settings.chunkBytes());
+    this.importBudget = Budget.createSharedRoot(settings.getTransferBytes(), 0);
     this.log = log;
     this.lostReplicas = new LostReplicas(settings);
     for (int i = 0; i < loopCount; i++) {

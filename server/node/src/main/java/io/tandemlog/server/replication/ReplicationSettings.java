@@ -38,6 +38,11 @@ public record ReplicationSettings(
         1024);
   }
 
+  /** Returns the budget for each of: entries read for peers, snapshots to send, and to import. */
+  long getTransferBytes() {
+    return Math.max(operationsBytes, 16L * chunkBytes);
+  }
+
   /** Returns limits so low that a few kilobytes of traffic reach them all, for simulations. */
   public static ReplicationSettings createTiny() {
     return new ReplicationSettings(

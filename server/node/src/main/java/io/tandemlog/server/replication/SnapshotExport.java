@@ -39,6 +39,7 @@ final class SnapshotExport {
   /** One part. It belongs to a worker during each of its two jobs, and otherwise to the loop. */
   static final class PendingPart {
     final SnapshotPart content;
+    long heapBytes;
     boolean isLast;
     boolean isFilled;
     @Nullable Failure failure;

@@ -75,6 +75,10 @@ public final class SnapshotPart {
     return values.writerIndex() + logData.writerIndex() >= targetBytes;
   }
 
+  long getHeapBytes() {
+    return (long) values.capacity() + logData.capacity();
+  }
+
   ByteBuf encode() {
     return Unpooled.wrappedUnmodifiableBuffer(
         values.setInt(0, (values.writerIndex() - Integer.BYTES) | (hasDamage ? DAMAGE_FLAG : 0)),

@@ -2,7 +2,9 @@ package io.tandemlog.server.replication;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.Limits;
 import io.tandemlog.raft.EntryId;
+import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.SharedLog;
 import java.util.ArrayDeque;
@@ -21,6 +23,9 @@ final class SnapshotReceiver {
    */
   private static final int ABANDON_TICK_COUNT = 10;
 
+  /** An incomplete part holds its memory for this long without a new chunk. */
+  private static final int INCOMPLETE_PART_TICK_COUNT = 60;
+
   private final HostServices host;
   private final ReplicaGroup group;
   private final GroupMember member;
@@ -36,9 +41,15 @@ final class SnapshotReceiver {
   /** The fragments of the part that is not complete yet. */
   private final List<ByteBuf> fragments = new ArrayList<>();
 
-  /** The complete parts that are not imported yet. The sender's window bounds them. */
+  /** The complete parts that are not imported yet. {@link #budget} bounds them. */
   private final ArrayDeque<Part> parts = new ArrayDeque<>();
 
+  private final Budget budget;
+
+  /** The charge for {@link #fragments}, whose final size is unknown. */
+  private long estimatedPartBytes;
+
+  private int incompletePartTickCount;
   private SnapshotChunk latestChunk;
   private int receivedCount;
   private int stalledTickCount;
@@ -47,7 +58,7 @@ final class SnapshotReceiver {
   private boolean isDurable;
   private boolean isClosed;
 
-  private record Part(ByteBuf encoded, int lastSequence, boolean isLast) {}
+  private record Part(ByteBuf encoded, int byteCount, int lastSequence, boolean isLast) {}
 
   private record LoggedPart(Part part, long dataPosition) {}
 
@@ -58,6 +69,7 @@ final class SnapshotReceiver {
     this.groupId = group.state.groupId;
     this.leaderId = leaderId;
     this.latestChunk = firstChunk;
+    this.budget = host.node.importBudget.createChild(0);
     this.importer = host.factories.apply(groupId).openImporter(groupId);
     this.startPosition = host.log.getEndPosition();
     this.unpin = host.importPins.pinPosition(startPosition);
@@ -75,12 +87,28 @@ final class SnapshotReceiver {
       sendProgress();
       return;
     }
+    if (fragments.isEmpty() && budget.getFreeBytes() <= 0) {
+      // The sender repeats the part after a timeout. A started part is always completed.
+      host.counters.increment("replication.snapshot_part_refused");
+      sendProgress();
+      return;
+    }
+    if (fragments.isEmpty() && !chunk.fragment().endsPart()) {
+      estimatedPartBytes =
+          Math.min(Limits.MAX_RECORD_DATA_BYTES, host.node.importBudget.getLimitBytes() / 2);
+      budget.chargeBytes(estimatedPartBytes);
+    }
+    incompletePartTickCount = 0;
     receivedCount++;
     fragments.add(chunk.fragment().data());
     if (chunk.fragment().endsPart()) {
       ByteBuf encoded = Unpooled.wrappedBuffer(fragments.toArray(ByteBuf[]::new));
       fragments.clear();
-      parts.add(new Part(encoded, chunk.sequence(), chunk.fragment().endsSnapshot()));
+      budget.chargeBytes(encoded.readableBytes() - estimatedPartBytes);
+      estimatedPartBytes = 0;
+      parts.add(
+          new Part(
+              encoded, encoded.readableBytes(), chunk.sequence(), chunk.fragment().endsSnapshot()));
       advanceImport();
     } else {
       sendProgress();
@@ -110,6 +138,7 @@ final class SnapshotReceiver {
   void close() {
     isClosed = true;
     unpin.run();
+    budget.releaseBytes(budget.getUsedBytes());
   }
 
   private boolean isObsolete() {
@@ -190,13 +219,20 @@ final class SnapshotReceiver {
       return;
     }
     isBusy = false;
-    logged.forEach(_ -> parts.removeFirst());
+    logged.forEach(_ -> budget.releaseBytes(parts.removeFirst().byteCount));
     sendProgress();
     advanceImport();
   }
 
   private void onTick() {
     if (isClosed) {
+      return;
+    }
+    if (parts.isEmpty()
+        && !fragments.isEmpty()
+        && ++incompletePartTickCount >= INCOMPLETE_PART_TICK_COUNT) {
+      // A sender that ends its transfer does not report that.
+      group.abandonImport();
       return;
     }
     boolean hasLostSender =

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.raft.Progress;
 import io.tandemlog.raft.Raft;
+import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.Priority;
 import java.util.ArrayDeque;
@@ -43,6 +44,12 @@ final class SnapshotSender {
   /** The parts that are laid out but not yet in {@link #unacknowledged}, in order. */
   private final ArrayDeque<SnapshotExport.PendingPart> reading = new ArrayDeque<>();
 
+  /** The parts that have a chunk in {@link #unacknowledged}, in order. */
+  private final ArrayDeque<FilledPart> filledParts = new ArrayDeque<>();
+
+  /** The export slot's share of the node's budget. It always admits one part. */
+  private final Budget budget;
+
   private @Nullable SnapshotExport export;
   private long nextEntryPosition = NO_POSITION;
   private int acknowledgedCount;
@@ -61,6 +68,8 @@ final class SnapshotSender {
   private boolean isSuspended;
   private boolean isClosed;
 
+  private record FilledPart(int endSequence, long heapBytes) {}
+
   SnapshotSender(HostServices host, GroupMember member, Progress follower) {
     this.host = host;
     this.member = member;
@@ -68,6 +77,9 @@ final class SnapshotSender {
     this.groupId = member.group.state.groupId;
     this.term = member.raft.getTerm();
     this.transferId = host.loop.getRandom().nextLong();
+    this.budget =
+        Budget.createRoot(
+            host.settings.getTransferBytes() / MAX_EXPORTS_PER_LOOP / host.node.getLoopCount(), 0);
     host.loop.schedule(TICK_NANOS, this::onTick);
   }
 
@@ -95,6 +107,7 @@ final class SnapshotSender {
     SnapshotExport source = export;
     if (canLayOut
         && source != null
+        && budget.getFreeBytes() > 0
         && reading.size() + unacknowledged.size() < WINDOW_CHUNK_COUNT) {
       canLayOut = false;
       runningJobCount++;
@@ -117,6 +130,9 @@ final class SnapshotSender {
       unacknowledged.removeFirst();
     }
     member.exportDamage.recordProgress(acknowledgedCount);
+    while (!filledParts.isEmpty() && filledParts.getFirst().endSequence <= acknowledgedCount) {
+      budget.releaseBytes(filledParts.removeFirst().heapBytes);
+    }
     sentCount = Math.max(sentCount, acknowledgedCount);
     if (repeatedSequence != NO_SEQUENCE && acknowledgedCount == repeatedSequence + 1) {
       // If the receiver lacked the repeated chunk, it discarded all later ones as out of order.
@@ -193,6 +209,8 @@ final class SnapshotSender {
     }
     canLayOut = !part.isLast;
     reading.add(part);
+    part.heapBytes = part.content.getHeapBytes();
+    budget.chargeBytes(part.heapBytes);
     runningJobCount++;
     host.bulkScheduler.submit(getPriority(), () -> source.fillPart(part), _ -> onPartFilled(part));
   }
@@ -209,6 +227,7 @@ final class SnapshotSender {
     while (!reading.isEmpty() && reading.getFirst().isFilled) {
       SnapshotExport.PendingPart next = reading.removeFirst();
       unacknowledged.addAll(next.content.splitIntoFragments(next.isLast));
+      filledParts.add(new FilledPart(acknowledgedCount + unacknowledged.size(), next.heapBytes));
     }
   }
 

@@ -154,8 +154,9 @@ final class ListMachine implements StateMachine {
     }
   }
 
-  private static ByteBuf createPayload(long value) {
-    byte[] payload = new byte[(int) (value % 41 == 0 ? 20_000 : value % 600)];
+  private ByteBuf createPayload(long value) {
+    byte[] payload =
+        new byte[(int) (cluster.hasOnlyLargePayloads || value % 41 == 0 ? 20_000 : value % 600)];
     new Random(value).nextBytes(payload);
     return Unpooled.wrappedBuffer(payload);
   }

@@ -68,7 +68,8 @@ record ListMachineFactory(TestCluster cluster, TestNode node, LoopContext contex
       for (int i = 0; i < VALUES_PER_CHUNK && values.hasNext(); i++) {
         part.getLogData().writeLong(values.next());
       }
-      if (!values.hasNext() && largeValue != null) {
+      node.exportedPartCount++;
+      if ((!values.hasNext() || cluster.repeatsLargeValue) && largeValue != null) {
         part.addValue(getLargeValueKey(groupId), largeValue);
       }
       return values.hasNext();

@@ -33,6 +33,11 @@ final class TestCluster {
   final List<TestNode> damagedExporters = new ArrayList<>();
   final TestNetwork network;
   long syncDelayNanos = MILLISECOND;
+
+  /** Whether every part of a snapshot has the large value, and not only the last. */
+  boolean repeatsLargeValue;
+
+  boolean hasOnlyLargePayloads;
   private final List<GroupHistory> histories = new ArrayList<>();
   private final List<int[]> initialVoters = new ArrayList<>();
   private final long[][] lastHeardNanos;

@@ -50,6 +50,12 @@ final class TestNetwork {
     getLink(source, destination).isCut = source != destination;
   }
 
+  /** Delivers nothing on the bulk lane for {@code durationNanos}. */
+  void stallBulkLane(TestNode source, TestNode destination, long durationNanos) {
+    getLink(source, destination).lastArrivalNanos[LANES.indexOf(Lane.BULK)] =
+        scheduler.getNanos() + durationNanos;
+  }
+
   void isolateNode(TestNode node) {
     for (TestNode other : nodes) {
       cutOneWay(node, other);

@@ -46,6 +46,8 @@ final class TestNode {
   long damagedPosition;
 
   int replayedRecordCount;
+  long readRecordBytes;
+  int exportedPartCount;
 
   /** Runs whenever replication reads the node's id, in the middle of a loop's task. */
   Runnable nodeIdReadListener = () -> {};
@@ -205,6 +207,9 @@ final class TestNode {
             (_, method, arguments) -> {
               if (method.getName().equals("readRecord") && (long) arguments[0] < damagedPosition) {
                 throw new CorruptionException("injected damage at position " + arguments[0]);
+              }
+              if (method.getName().equals("readRecord")) {
+                readRecordBytes += (int) arguments[1];
               }
               if (method.getName().equals("recover")) {
                 SharedLog.RecordVisitor visitor = (SharedLog.RecordVisitor) arguments[2];

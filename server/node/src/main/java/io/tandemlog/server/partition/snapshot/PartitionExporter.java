@@ -97,7 +97,7 @@ public final class PartitionExporter implements StateMachine.SnapshotExporter {
       Wire.writeVarint(output.writeLong(chunk.getTimestamp(offset)), length);
       long recordOffset = offset;
       int recordIndex = output.writerIndex();
-      output.ensureWritable(length).writerIndex(recordIndex + length);
+      Wire.reserveBytes(output, length).ensureWritable(length).writerIndex(recordIndex + length);
       part.deferRead(
           () ->
               readRecord(

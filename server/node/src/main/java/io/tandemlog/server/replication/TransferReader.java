@@ -1,0 +1,138 @@
+package io.tandemlog.server.replication;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.Messenger;
+import io.tandemlog.server.kernel.Priority;
+import io.tandemlog.server.replication.TransferBudget.Reservation;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one loop's entries for other nodes, within the node's {@link TransferBudget}. */
+final class TransferReader implements Messenger.Listener {
+  private final HostServices host;
+
+  /** By node id, the reservations of the entries that wait in a congested bulk lane. */
+  private final Map<Integer, List<Reservation>> unsentReservations = new HashMap<>();
+
+  /** A range of entries for one node. Its owner calls {@link #markSent} or {@link #cancelRead}. */
+  final class Batch {
+    final EntryLocations locations;
+
+    /** Those that could be read, as {@link EntryReader} returns them, or null until then. */
+    @Nullable ByteBuf entries;
+
+    private final int nodeId;
+    private final int groupId;
+    private final Priority priority;
+    private final Consumer<Batch> onProgress;
+    private final Reservation reservation;
+    private boolean isStarted;
+    private volatile boolean isCancelled;
+
+    private Batch(
+        int nodeId,
+        int groupId,
+        EntryLocations locations,
+        Priority priority,
+        Consumer<Batch> onProgress) {
+      this.nodeId = nodeId;
+      this.groupId = groupId;
+      this.locations = locations;
+      this.priority = priority;
+      this.onProgress = onProgress;
+      reservation =
+          host.node.transferBudget.reserveBytes(
+              nodeId,
+              locations.sumLengths(),
+              priority == Priority.COMMIT,
+              () -> host.loop.execute(this::startRead));
+    }
+
+    /** Returns whether its memory has been granted. */
+    boolean isStarted() {
+      return isStarted;
+    }
+
+    /** Releases the memory, once the bulk lane that now has the entries is not congested. */
+    void markSent() {
+      if (host.messenger.isCongested(nodeId, Lane.BULK)) {
+        unsentReservations.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(reservation);
+      } else {
+        reservation.releaseBytes();
+      }
+      entries = Unpooled.EMPTY_BUFFER;
+    }
+
+    /** Releases the memory, once no worker uses it. */
+    void cancelRead() {
+      isCancelled = true;
+      if (!isStarted || entries != null) {
+        reservation.releaseBytes();
+      }
+    }
+
+    private void startRead() {
+      if (isCancelled) {
+        return;
+      }
+      isStarted = true;
+      host.bulkScheduler.submit(
+          priority,
+          () ->
+              isCancelled
+                  ? Unpooled.EMPTY_BUFFER
+                  : EntryReader.readEntries(host.log, groupId, locations),
+          this::finishRead);
+      onProgress.accept(this);
+    }
+
+    private void finishRead(ByteBuf readEntries) {
+      if (isCancelled) {
+        reservation.releaseBytes();
+      } else {
+        entries = readEntries;
+        onProgress.accept(this);
+      }
+    }
+  }
+
+  TransferReader(HostServices host) {
+    this.host = host;
+    host.messenger.addListener(this);
+  }
+
+  /** Queues a read for {@code nodeId}. {@code onProgress} runs when it starts and when it ends. */
+  Batch readBatch(
+      int nodeId,
+      int groupId,
+      EntryLocations locations,
+      Priority priority,
+      Consumer<Batch> onProgress) {
+    return new Batch(nodeId, groupId, locations, priority, onProgress);
+  }
+
+  @Override
+  public void onDrained(int nodeId, Lane lane) {
+    if (lane == Lane.BULK) {
+      releaseUnsent(nodeId);
+    }
+  }
+
+  @Override
+  public void onPeerReset(int nodeId) {
+    releaseUnsent(nodeId);
+  }
+
+  private void releaseUnsent(int nodeId) {
+    List<Reservation> reservations = unsentReservations.remove(nodeId);
+    if (reservations != null) {
+      reservations.forEach(Reservation::releaseBytes);
+    }
+  }
+}
