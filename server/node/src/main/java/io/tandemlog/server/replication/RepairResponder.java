@@ -8,6 +8,7 @@ import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.Priority;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
@@ -29,25 +30,14 @@ final class RepairResponder {
     if (host.messenger.isCongested(nodeId, Lane.BULK) || !pendingNodeIds.add(nodeId)) {
       return;
     }
-    Supplier<EntryLocations> locations = locateEntries(request);
-    host.loop.runBlocking(
+    readEntries(
+        nodeId,
+        request,
         Priority.COMMIT,
-        locations,
-        located ->
-            host.transferReader.readBatch(
-                nodeId,
-                state.groupId,
-                located,
-                Priority.COMMIT,
-                batch -> replyIfRead(nodeId, request, batch)));
-  }
-
-  private void replyIfRead(int nodeId, RepairRequest request, TransferReader.Batch batch) {
-    if (batch.entries != null) {
-      pendingNodeIds.remove(nodeId);
-      sendReply(nodeId, request.missingEntry(), batch.entries);
-      batch.markSent();
-    }
+        entries -> {
+          pendingNodeIds.remove(nodeId);
+          sendReply(nodeId, request.missingEntry(), entries);
+        });
   }
 
   /** See {@link ReplicationHost#readCommittedHash}. */
@@ -56,16 +46,32 @@ final class RepairResponder {
       consumer.accept(EntryDigest.UNKNOWN_HASH);
       return;
     }
-    Supplier<EntryLocations> locations =
-        locateEntries(new RepairRequest(new EntryId(state.raftLog.getTerm(index), index), index));
-    host.loop.runBlocking(
+    readEntries(
+        host.cluster.getLocalNodeId(),
+        new RepairRequest(new EntryId(state.raftLog.getTerm(index), index), index),
         Priority.CATCH_UP,
-        () -> EntryReader.readEntries(host.log, state.groupId, locations.get()),
         entries ->
             consumer.accept(
                 entries.isReadable()
                     ? RaftEnvelope.readEntry(entries).hash()
                     : EntryDigest.UNKNOWN_HASH));
+  }
+
+  /** Reads within the share of {@code nodeId} in the {@link TransferBudget}. */
+  private void readEntries(
+      int nodeId, RepairRequest request, Priority priority, Consumer<ByteBuf> consumer) {
+    Consumer<TransferReader.Batch> onProgress =
+        batch -> {
+          if (batch.entries != null) {
+            consumer.accept(batch.entries);
+            batch.markSent();
+          }
+        };
+    host.loop.runBlocking(
+        priority,
+        locateEntries(request),
+        locations ->
+            host.transferReader.readBatch(nodeId, state.groupId, locations, priority, onProgress));
   }
 
   /** The result may block. It lists the locations from the highest index down. */

@@ -1,5 +1,6 @@
 package io.tandemlog.simulator.replication;
 
+import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -53,7 +54,11 @@ class TransferMemoryTest {
     cluster.network.stallBulkLane(follower, responder, 2 * SECOND);
 
     follower.start();
-    cluster.scheduler.runFor(3 * SECOND);
+    cluster.scheduler.runFor(1900 * MILLISECOND);
+    responder.process.pause();
+    cluster.scheduler.runFor(200 * MILLISECOND);
+    responder.process.resume();
+    cluster.scheduler.runFor(SECOND);
 
     assertThat(responder.readRecordBytes).isBetween(1L, (long) MAX_READ_BYTES);
     cluster.awaitConvergence();
