@@ -27,5 +27,7 @@ That table already has filters, snapshots, and generations that expire whole, he
 The leader consults the filter for a client that is not in memory. If it passes, the leader holds the client's messages, reads the history on a worker, and logs it in
 `RESTORE_CLIENT`, so followers read nothing. A returning client pays one more replication round.
 
+[Results have their own keys](client-results-in-the-store.md) in that table, so the row has a bounded size.
+
 A client with a live transaction is never archived, even if this leader has forgotten that transaction. The next leader would log a result for it, and so start a
 second history that hides the archived one.

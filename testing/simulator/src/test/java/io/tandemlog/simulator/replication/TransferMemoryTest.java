@@ -51,11 +51,9 @@ class TransferMemoryTest {
     responder.readRecordBytes = 0;
     cluster.network.stallBulkLane(responder, follower, STALL_NANOS);
     // The requests arrive together.
-    cluster.network.stallBulkLane(follower, responder, 2 * SECOND);
+    responder.process.pause();
 
     follower.start();
-    cluster.scheduler.runFor(1900 * MILLISECOND);
-    responder.process.pause();
     cluster.scheduler.runFor(200 * MILLISECOND);
     responder.process.resume();
     cluster.scheduler.runFor(SECOND);
