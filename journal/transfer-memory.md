@@ -1,0 +1,34 @@
+# The memory of catch-up, repair and snapshots
+
+## Problem
+
+Each partition had its own read-ahead, and snapshots counted parts. A node of 200 MB has a heap of 50 MB, and read 4 MiB for each partition that it led
+when [a follower returned](bug-catch-up-fills-heap.md). An entry can exceed any budget that suits such a node, and a peer can stop reading at any time.
+
+## Options
+
+Only the last option was built and measured.
+
+1. **A smaller read-ahead.** It cannot be smaller than one entry, so the sum still grows with the partitions.
+2. **One queue for the node.** One large entry for a stalled peer would stop all other transfers.
+3. **One budget with a share per peer, for entries and snapshots.** A snapshot keeps its parts until they are imported. A receiver without disk space would then
+   block the entries that carry its trims.
+4. **Separate budgets** for entries, exports and imports, each an eighth of the heap.
+
+## Decision
+
+Option 4. `TransferBudget` grants memory before an entry is read, and gets it back once the bulk lane is no longer congested. A peer is admitted below a
+quarter of the budget, and a read counts as at most half of it. So any entry can pass, and one peer always leaves room for another's entry of any size.
+
+A granted batch waits only for the disk, the rate limit and its peer's lane. A group reads no more than its window allows, drops batches that it cannot send,
+and requests one batch at a time, so that a later batch cannot hold the memory that an earlier one needs.
+
+A loop has two export slots, so each gets a fixed share and never waits for another. A part's size is known only after its layout, so it can exceed the share.
+A receiver cannot wait without keeping the bytes. Above its budget it drops the first chunk of a part, and the sender's timeout repeats it.
+
+## Cost
+
+- A small node sends large entries to a peer one at a time. The effect on the duration of a catch-up was not measured.
+- Two stalled peers with large entries can delay reads of over 256 KiB for the others, until one drains or its session is reset.
+- A dropped part delays its snapshot by about a second.
+- Each export can hold one part beyond its share. The default of one loop per 96 MiB of heap keeps that sum small.
