@@ -10,4 +10,4 @@
 
 **Tests.** `TransferMemoryTest.snapshotsWithOversizedPartsAreExportedAndImportedOnePartAtATime` fails without the fix. `testing/faults/storage/snapshot_large_records.py` passes.
 
-**Cost.** A small node sends and imports fewer large parts at once. No format changes.
+**Cost.** A small node sends and imports fewer large parts at once. One message between nodes has another field.

@@ -26,7 +26,10 @@ of the archive. A client that is never idle would otherwise keep all of them.
 
 ## Data of format 4
 
-A checkpoint is decoded one result at a time, under the same limit. Replicas start from different checkpoints, so they can have archived different results.
+A checkpoint is decoded one result at a time, under the same limit, and the loading worker stores the archived results as it goes. A first version left that to
+the next checkpoint, whose one write exhausted the heap of nodes of 200 MB that had crashed after about 240,000 duplicates.
+
+Replicas start from different checkpoints, so they can have archived different results.
 That is harmless while each reads its own archive, but `RESTORE_CLIENT` gives all of them the leader's history. A replica that applied an old `ARCHIVE_CLIENT` row
 before its upgrade has no separate results, and would take the leader's archived ids for new ones. A replica that replays such a row therefore makes its archived ids obsolete.
 So does the restore of an old history, for the oldest results beyond 4 MiB.

@@ -24,11 +24,19 @@ A granted batch waits only for the disk, the rate limit and its peer's lane. A g
 and requests one batch at a time, so that a later batch cannot hold the memory that an earlier one needs.
 
 A loop has two export slots, so each gets a fixed share and never waits for another. A part's size is known only after its layout, so it can exceed the share.
-A receiver cannot wait without keeping the bytes. Above its budget it drops the first chunk of a part, and the sender's timeout repeats it.
+A receiver cannot wait without keeping the bytes. Above its budget it drops the first chunk of a part, and asks for it again once it has room.
+
+## What failed
+
+- With the smaller window, a simulated snapshot on a slow link took about 300 s instead of under 90 s. After a second of silence the sender repeated a chunk, and then its whole window.
+  Only a congested lane had suppressed that before. The sender now sends an empty chunk, and the receiver's reply says whether it has discarded any.
+- In `RebuildDiskUseTest`, over eight seeds, a peer's log peaked at 1.45 to 1.57 times its normal size, instead of 1.29 to 1.37. A larger burst of the rate limit did not help,
+  nor did a preference for entries or for snapshots. The cause was the export's window. With a minimum of 16 chunks the peak is 1.33 to 1.44.
 
 ## Cost
 
-- A small node sends large entries to a peer one at a time. The effect on the duration of a catch-up was not measured.
+- A small node sends large entries to a peer one at a time. That test's rebuild, at a very low `catch-up-rate`, takes 59 to 66 s instead of 53 to 57 s, and 99 s with one seed.
+  Real nodes were not timed.
 - Two stalled peers with large entries can delay reads of over 256 KiB for the others, until one drains or its session is reset.
-- A dropped part delays its snapshot by about a second.
-- Each export can hold one part beyond its share. The default of one loop per 96 MiB of heap keeps that sum small.
+- A dropped part delays its snapshot by about a second. `SNAPSHOT_REPLY` has one more field.
+- Each export can hold 4 MiB and one more part, however many loops there are. The default of one loop per 96 MiB of heap keeps that sum small.

@@ -183,7 +183,7 @@ public final class PartitionHost
             () -> getShare(settings.memory().streamCacheBytes()));
     PartitionState state = new PartitionState(groupId, streams, blocks);
     streams.inspectStore(store);
-    PartitionUpgrade upgrade = PartitionUpgrade.restoreState(state, store);
+    PartitionUpgrade upgrade = PartitionUpgrade.restoreState(state, context.store());
     return replica -> {
       PartitionMachine machine = new PartitionMachine(this, replica, state, upgrade);
       machines.put(groupId, machine);

@@ -26,7 +26,9 @@ record SnapshotChunk(
       MessageType.of(
           MessageId.SNAPSHOT_CHUNK, Lane.BULK, SnapshotChunk::read, SnapshotChunk::write);
 
-  /** A bounded range of the bytes of one {@link SnapshotPart}. */
+  /**
+   * A bounded range of the bytes of one {@link SnapshotPart}. An empty one only requests a reply.
+   */
   record Fragment(boolean endsPart, boolean endsSnapshot, ByteBuf data) {}
 
   /** Reads a chunk, with a copy of its data. */

@@ -83,12 +83,19 @@ final class SnapshotReceiver {
 
   void onChunk(SnapshotChunk chunk) {
     latestChunk = chunk;
+    if (!chunk.fragment().data().isReadable()) {
+      // The lane is ordered, so every chunk before this one has arrived or was discarded.
+      sendProgress(
+          chunk.sequence() > receivedCount && canAcceptChunk()
+              ? receivedCount
+              : SnapshotReply.NO_SEQUENCE);
+      return;
+    }
     if (chunk.sequence() != receivedCount) {
       sendProgress();
       return;
     }
-    if (fragments.isEmpty() && budget.getFreeBytes() <= 0) {
-      // The sender repeats the part after a timeout. A started part is always completed.
+    if (!canAcceptChunk()) {
       host.counters.increment("replication.snapshot_part_refused");
       sendProgress();
       return;
@@ -253,9 +260,19 @@ final class SnapshotReceiver {
     }
   }
 
-  /** Withholds the last chunk of a part until the part is imported, which limits the sender. */
+  /** A started part is always completed. */
+  private boolean canAcceptChunk() {
+    return !fragments.isEmpty() || budget.getFreeBytes() > 0;
+  }
+
   private void sendProgress() {
+    sendProgress(SnapshotReply.NO_SEQUENCE);
+  }
+
+  /** Withholds the last chunk of a part until the part is imported, which limits the sender. */
+  private void sendProgress(int resendSequence) {
     int acceptedCount = parts.isEmpty() ? receivedCount : parts.getFirst().lastSequence;
-    new SnapshotReply(getTransferId(), acceptedCount, false).send(host, leaderId, groupId);
+    new SnapshotReply(getTransferId(), acceptedCount, false, resendSequence)
+        .send(host, leaderId, groupId);
   }
 }

@@ -10,18 +10,23 @@ import io.tandemlog.server.kernel.MessageType;
  *
  * @param isEnd whether the receiver needs no more of this transfer: it has the snapshot's state, or
  *     has lost the earlier chunks. The leader's next probe shows which.
+ * @param resendSequence the first chunk that the receiver has discarded and now has room for, or
+ *     {@link #NO_SEQUENCE}
  */
-record SnapshotReply(long transferId, int importedCount, boolean isEnd) {
+record SnapshotReply(long transferId, int importedCount, boolean isEnd, int resendSequence) {
+  static final int NO_SEQUENCE = -1;
+
   static final MessageType<SnapshotReply> TYPE =
       MessageType.of(
           MessageId.SNAPSHOT_REPLY, Lane.COMMIT, SnapshotReply::read, SnapshotReply::write);
 
   static SnapshotReply ofEnd(long transferId) {
-    return new SnapshotReply(transferId, 0, true);
+    return new SnapshotReply(transferId, 0, true, NO_SEQUENCE);
   }
 
   private static SnapshotReply read(ByteBuf input) {
-    return new SnapshotReply(input.readLong(), input.readInt(), input.readBoolean());
+    return new SnapshotReply(
+        input.readLong(), input.readInt(), input.readBoolean(), input.readInt());
   }
 
   void send(HostServices host, int nodeId, int groupId) {
@@ -29,6 +34,10 @@ record SnapshotReply(long transferId, int importedCount, boolean isEnd) {
   }
 
   private void write(ByteBuf output) {
-    output.writeLong(transferId).writeInt(importedCount).writeBoolean(isEnd);
+    output
+        .writeLong(transferId)
+        .writeInt(importedCount)
+        .writeBoolean(isEnd)
+        .writeInt(resendSequence);
   }
 }

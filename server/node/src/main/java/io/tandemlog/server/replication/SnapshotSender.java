@@ -2,6 +2,7 @@ package io.tandemlog.server.replication;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.buffer.Unpooled;
 import io.tandemlog.raft.Progress;
 import io.tandemlog.raft.Raft;
 import io.tandemlog.server.kernel.Budget;
@@ -19,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotSender {
   static final long NO_POSITION = -1;
 
-  private static final int NO_SEQUENCE = -1;
   private static final int MAX_EXPORTS_PER_LOOP = 2;
 
   /** Bounds the chunks that are being read or are unacknowledged. */
@@ -57,9 +57,6 @@ final class SnapshotSender {
   private int silentTickCount;
   private boolean hasSlot;
 
-  /** The chunk that was repeated after a timeout, or {@link #NO_SEQUENCE}. */
-  private int repeatedSequence = NO_SEQUENCE;
-
   /** The checkpoint or the export's jobs that are running. The export stays open until they end. */
   private int runningJobCount;
 
@@ -77,9 +74,11 @@ final class SnapshotSender {
     this.groupId = member.group.state.groupId;
     this.term = member.raft.getTerm();
     this.transferId = host.loop.getRandom().nextLong();
-    this.budget =
-        Budget.createRoot(
-            host.settings.getTransferBytes() / MAX_EXPORTS_PER_LOOP / host.node.getLoopCount(), 0);
+    long shareBytes =
+        host.settings.getTransferBytes() / MAX_EXPORTS_PER_LOOP / host.node.getLoopCount();
+    // A smaller window prolongs the export, which pins the log.
+    long minWindowBytes = (long) WINDOW_CHUNK_COUNT * host.settings.chunkBytes();
+    this.budget = Budget.createRoot(Math.max(shareBytes, minWindowBytes), 0);
     host.loop.schedule(TICK_NANOS, this::onTick);
   }
 
@@ -102,7 +101,8 @@ final class SnapshotSender {
     while (!isSuspended
         && sentCount < acknowledgedCount + Math.min(unacknowledged.size(), WINDOW_CHUNK_COUNT)
         && !host.messenger.isCongested(follower.getMemberId(), Lane.BULK)) {
-      sendChunk(sentCount++);
+      sendChunk(unacknowledged.get(sentCount - acknowledgedCount));
+      sentCount++;
     }
     SnapshotExport source = export;
     if (canLayOut
@@ -133,12 +133,10 @@ final class SnapshotSender {
     while (!filledParts.isEmpty() && filledParts.getFirst().endSequence <= acknowledgedCount) {
       budget.releaseBytes(filledParts.removeFirst().heapBytes);
     }
-    sentCount = Math.max(sentCount, acknowledgedCount);
-    if (repeatedSequence != NO_SEQUENCE && acknowledgedCount == repeatedSequence + 1) {
-      // If the receiver lacked the repeated chunk, it discarded all later ones as out of order.
-      sentCount = acknowledgedCount;
-      repeatedSequence = NO_SEQUENCE;
+    if (reply.resendSequence() != SnapshotReply.NO_SEQUENCE) {
+      sentCount = Math.min(sentCount, reply.resendSequence());
     }
+    sentCount = Math.max(sentCount, acknowledgedCount);
   }
 
   /** Resends at the next tick, because a message to an unreachable node causes another reset. */
@@ -160,14 +158,14 @@ final class SnapshotSender {
     }
   }
 
-  private void sendChunk(int sequence) {
+  private void sendChunk(SnapshotChunk.Fragment fragment) {
     new SnapshotChunk(
             term,
             transferId,
-            sequence,
+            sentCount,
             member.isNeededForQuorum(follower),
             requireNonNull(export).getHeader(),
-            unacknowledged.get(sequence - acknowledgedCount))
+            fragment)
         .send(host, follower.getMemberId(), groupId);
   }
 
@@ -270,11 +268,10 @@ final class SnapshotSender {
     }
     isSuspended = false;
     if (silentTickCount % RESEND_TICK_COUNT == RESEND_TICK_COUNT - 1) {
-      // A reply may have been lost. One repeated chunk fetches another.
+      // An empty chunk asks what has arrived. A repeated one would delay a slow link further.
       if (sentCount > acknowledgedCount
           && !host.messenger.isCongested(follower.getMemberId(), Lane.BULK)) {
-        repeatedSequence = acknowledgedCount;
-        sendChunk(repeatedSequence);
+        sendChunk(new SnapshotChunk.Fragment(false, false, Unpooled.EMPTY_BUFFER));
       }
     }
     member.scheduleUpdate();

@@ -30,6 +30,12 @@ class SnapshotInstallationTest {
   void abandonedLaterTransferKeepsTheTablesThatAreBeingInstalled() {
     awaitCount("replication.snapshot_installed", 1);
     receiver.process.setWorkDelayNanos(20 * SECOND);
+    // Until then the export pins the log, and the receiver would need no second snapshot.
+    cluster.waitUntil(
+        "the leader has ended the transfer",
+        () ->
+            cluster.getNode(1).getStatus(GROUP).followers().stream()
+                .allMatch(follower -> follower.matchIndex() > 2500));
     cluster.network.isolateNode(receiver);
     commitAndReleaseLogs();
     cluster.network.heal();

@@ -84,6 +84,15 @@ public final class KeyTable {
     return batch -> stored.write(keys, policy, batch);
   }
 
+  /** Stores the keys that are in memory, without a filter. Only for the worker that loads. */
+  public void storeKeys(KeyValueStore store, long nowMicros) {
+    if (recent.getKeyCount() > 0) {
+      KeyPolicy policy = new KeyPolicy(nowMicros, Long.MIN_VALUE, Long.MAX_VALUE, 0);
+      store.write(batch -> stored.write(recent, policy, batch));
+      recent = new RecentKeys(new BlockPool());
+    }
+  }
+
   /** Drops the keys of the checkpoint, whose write is visible now. */
   public void finishCheckpoint() {
     RecentKeys keys = requireNonNull(storing);

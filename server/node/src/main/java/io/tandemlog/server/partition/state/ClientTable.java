@@ -186,7 +186,7 @@ public final class ClientTable {
   void restoreClient(long clientId, ByteBuf history, long clock) {
     // After a false positive of the archive's filter, rows that were in flight can have added it.
     if (!clients.containsKey(clientId)) {
-      readClient(clientId, history).lastActiveMicros = clock;
+      readClient(clientId, history, () -> {}).lastActiveMicros = clock;
     }
   }
 
@@ -204,20 +204,22 @@ public final class ClientTable {
         .fastForEach(entry -> entry.getValue().write(output.writeLong(entry.getLongKey())));
   }
 
-  void read(ByteBuf input) {
+  /** Reads a checkpoint, and runs {@code storeArchive} after each result. */
+  void read(ByteBuf input, Runnable storeArchive) {
     horizonMicros = input.readLong();
     for (int remaining = Wire.readLength(input); remaining > 0; remaining--) {
-      readClient(input.readLong(), input);
+      readClient(input.readLong(), input, storeArchive);
     }
   }
 
   /** Decodes one result at a time, because a history of data format 4 may not fit into the heap. */
-  private ClientHistory readClient(long clientId, ByteBuf input) {
+  private ClientHistory readClient(long clientId, ByteBuf input, Runnable onResultStored) {
     ClientHistory client = addClient(clientId);
     for (int remaining = client.readHeader(input); remaining > 0; remaining--) {
       TransactionResult result = TransactionResult.read(input);
       if (result.submitMicros() >= horizonMicros) {
         storeResult(client, result);
+        onResultStored.run();
       }
     }
     return client;

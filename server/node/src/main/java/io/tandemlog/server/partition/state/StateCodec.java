@@ -7,6 +7,7 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.RetentionRule;
 import io.tandemlog.server.partition.index.PayloadLocation;
 import io.tandemlog.storage.KeyValueReader;
+import io.tandemlog.storage.KeyValueStore;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -57,7 +58,7 @@ public final class StateCodec {
   }
 
   /** Fills the new {@code state} from the checkpoint whose value is {@code encoded}. Blocks. */
-  public static void restore(PartitionState state, byte[] encoded, KeyValueReader store) {
+  public static void restore(PartitionState state, byte[] encoded, KeyValueStore store) {
     ByteBuf input = Unpooled.wrappedBuffer(encoded);
     int version = input.readByte();
     if (version != FORMAT_VERSION && version != VERSION_WITHOUT_TIMELINES) {
@@ -77,9 +78,10 @@ public final class StateCodec {
       state.timelines = Timelines.read(input);
       state.dependencies.read(input);
     }
-    state.clients.read(input);
-    state.transactions.read(input);
     restoreKeyTables(state, store, state.clock);
+    // The results of a checkpoint of data format 4 may not fit into one write of the store.
+    state.clients.read(input, () -> state.clients.getArchive().storeKeys(store, state.clock));
+    state.transactions.read(input);
     for (PayloadLocation location : PayloadLocation.load(store, state.partitionId)) {
       state.transactions.setPayloadPosition(location.ordinal(), location.position());
     }

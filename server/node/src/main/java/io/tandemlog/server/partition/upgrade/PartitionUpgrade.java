@@ -10,7 +10,7 @@ import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.StateCodec;
 import io.tandemlog.server.partition.state.StateEditor;
 import io.tandemlog.server.partition.state.TransactionResult;
-import io.tandemlog.storage.KeyValueReader;
+import io.tandemlog.storage.KeyValueStore;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +33,7 @@ public final class PartitionUpgrade {
   }
 
   /** Fills the new {@code state} from its checkpoint of any format, if there is one. Blocks. */
-  public static PartitionUpgrade restoreState(PartitionState state, KeyValueReader store) {
+  public static PartitionUpgrade restoreState(PartitionState state, KeyValueStore store) {
     PartitionUpgrade upgrade = new PartitionUpgrade(state);
     byte[] encoded =
         store.get(StoreKeys.getTableStart(state.getPartitionId(), PartitionKeys.STATE_TABLE));

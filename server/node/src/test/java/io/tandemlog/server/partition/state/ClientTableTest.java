@@ -15,6 +15,9 @@ import io.tandemlog.server.messages.operation.Vote;
 import io.tandemlog.server.partition.index.BlockPool;
 import io.tandemlog.server.partition.keys.KeyResult;
 import io.tandemlog.server.partition.keys.KeyTable;
+import io.tandemlog.storage.KeyValueStore;
+import io.tandemlog.storage.StorageSettings;
+import io.tandemlog.storage.memory.MemoryStorage;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -51,14 +54,21 @@ class ClientTableTest {
   }
 
   @Test
-  void oversizedCheckpointOfFormat4KeepsItsResultsInTheArchive() {
+  void oversizedCheckpointOfFormat4KeepsItsResultsInTheStore() {
     ByteBuf checkpoint = Unpooled.buffer().writeLong(0).writeByte(1).writeLong(CLIENT_ID);
     writeFormat4History(checkpoint, RESULT_COUNT);
 
-    table.read(checkpoint);
+    KeyValueStore store = new MemoryStorage(StorageSettings.forSimulation(), 1).getStore();
+    table.read(checkpoint, () -> table.getArchive().storeKeys(store, 0));
 
     assertThat(getEncodedBytes(table)).isLessThan(MAX_ENCODED_BYTES);
-    assertAllResultsFound();
+    assertThat(table.getArchive().getHeapBytes()).isZero();
+    for (long sequence = 1; sequence <= RESULT_COUNT; sequence++) {
+      byte[] key = ClientArchiveCodec.encodeKey(CLIENT_ID, sequence);
+      KeyResult value =
+          table.getArchive().getStored().readResult(store, key, KeyTable.hashKey(key));
+      assertThat(table.findResult(new TransactionId(CLIENT_ID, sequence), value)).isNotNull();
+    }
   }
 
   @Test
