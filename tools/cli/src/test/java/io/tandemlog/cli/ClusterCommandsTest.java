@@ -63,7 +63,11 @@ class ClusterCommandsTest {
     assertThat(runAuthenticated(3, "status", "--json").parseJson().get("nodes"))
         .extracting(node -> node.get("address").asString())
         .containsExactlyInAnyOrder(nodes.getAddress(1), nodes.getAddress(2), nodes.getAddress(3));
+    Path settingsFile = directory.resolve("cluster.json");
+    Path previousFile = Files.createLink(directory.resolve("previous.json"), settingsFile);
     assertThat(startCluster(4).assertExitCode(0).error()).contains("starting 0 of 4 nodes");
+    // A power loss can leave a file empty that was overwritten in place.
+    assertThat(Files.isSameFile(settingsFile, previousFile)).isFalse();
 
     CommandResult.runCommand("cluster", "stop", "--dir", directory.toString()).assertExitCode(0);
     assertThat(IntStream.range(0, 4).filter(nodes::isRunning)).isEmpty();

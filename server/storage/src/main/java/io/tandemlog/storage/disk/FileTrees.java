@@ -17,7 +17,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /** Durable operations on directories. */
-final class FileTrees {
+public final class FileTrees {
   static final Set<PosixFilePermission> OWNER_ONLY =
       Set.copyOf(PosixFilePermissions.fromString("rwx------"));
 
@@ -66,7 +66,7 @@ final class FileTrees {
    * Replaces the content of {@code path}, atomically and durably. A crash or a failure may leave
    * {@code temporaryPath}, a sibling of {@code path}, behind.
    */
-  static void replaceFile(Path path, Path temporaryPath, byte[] content) throws IOException {
+  public static void replaceFile(Path path, Path temporaryPath, byte[] content) throws IOException {
     syncPath(Files.write(temporaryPath, content));
     renameDurably(temporaryPath, path.getFileName().toString());
   }

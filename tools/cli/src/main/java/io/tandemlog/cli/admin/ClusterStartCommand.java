@@ -1,5 +1,7 @@
 package io.tandemlog.cli.admin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tandemlog.cli.io.BadInputException;
 import io.tandemlog.cli.io.Console;
 import io.tandemlog.cli.io.SecretOption;
@@ -7,6 +9,7 @@ import io.tandemlog.cli.tls.LocalCertificateIssuer;
 import io.tandemlog.localcluster.CpuList;
 import io.tandemlog.localcluster.LocalCluster;
 import io.tandemlog.localcluster.LocalClusterOptions;
+import io.tandemlog.storage.disk.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -98,7 +101,10 @@ final class ClusterStartCommand implements Callable<Integer> {
     LocalCluster cluster =
         new LocalCluster(BadInputException.checkInput(() -> createOptions(settings)));
     cluster.start();
-    Files.writeString(settingsFile, JsonMapper.shared().writeValueAsString(settings) + "\n");
+    FileTrees.replaceFile(
+        settingsFile,
+        directory.toAbsolutePath().resolve("cluster.json.tmp"),
+        (JsonMapper.shared().writeValueAsString(settings) + "\n").getBytes(UTF_8));
     console.printNotice("the cluster accepts writes");
     console.printResult(String.join(",", cluster.getAddresses()));
     return ExitCode.OK;

@@ -1,14 +1,16 @@
 package io.tandemlog.cli.tls;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.util.NetUtil;
 import io.tandemlog.protocol.transport.netty.PemFiles;
 import io.tandemlog.protocol.transport.netty.TlsFiles;
+import io.tandemlog.storage.disk.FileTrees;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
@@ -188,9 +190,8 @@ public final class CertificateAuthority {
     // Only its owner can read a temporary file, from its creation on.
     Path temporaryFile = Files.createTempFile(directory, ".new-", ".pem");
     try {
-      Files.writeString(temporaryFile, text.toString());
       Files.setPosixFilePermissions(temporaryFile, PosixFilePermissions.fromString(permissions));
-      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+      FileTrees.replaceFile(file, temporaryFile.toAbsolutePath(), text.toString().getBytes(UTF_8));
     } finally {
       Files.deleteIfExists(temporaryFile);
     }
