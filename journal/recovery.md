@@ -60,7 +60,7 @@ The recovered partition R has lost a suffix of its log, and Q is intact.
 | R is undecided, Q has not settled | Q repeats its vote. Nothing new was needed. |
 | R is undecided, Q has settled and forgotten | It aborts at R. Q may also have aborted and forgotten, so committing could show a record that its client has since retried. |
 | Q coordinates and has published, R lacks the PREPARE | Q got a no vote after its commit, and would have **acknowledged with offset 0** for the missing record. It now settles without offsets, which is reported as `HISTORY_CHANGED`. |
-| Q participates and has published, R coordinates and lacks the PREPARE | A client that resends restores the missing half. Otherwise Q waited for ever, so after 10 s R confirms its leadership and releases Q. |
+| Q participates and has published, R coordinates and lacks the PREPARE | A resend [gets `EXPIRED`](bug-pending-commit-over-recovery.md); at first it restored the missing half. Without one Q waited for ever, so after 10 s R confirms its leadership and releases Q. |
 
 The last rule first failed in 5 of 12 seeds: it skipped ids with an attempt in memory, and Q's own repeated vote
 creates one.

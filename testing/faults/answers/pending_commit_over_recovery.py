@@ -66,6 +66,8 @@ async def run_test():
     cluster.kill_nodes(survivor)
     await asyncio.sleep(3)
     await client.stat_many(pairs[0])
+    # After an idle period, a client sends no commit until its PING is answered.
+    await client.commit(Transaction().append("warm-up", "record"))
     proxy.drops_results = True
     exchanges = []
     for index, pair in enumerate(pairs):

@@ -7,6 +7,7 @@ nodes instead of recovering.
 """
 
 import asyncio
+import shutil
 
 from rig import IS_CONTROL, Cluster, run_scenario, wait_until
 
@@ -46,6 +47,9 @@ async def run_test():
         assert wait_until(lambda: cluster.run_command(*arguments, nodes=[0]).returncode == 0, 90), (
             "the recovery failed"
         )
+        # The survivor accepts writes only with a second replica.
+        shutil.rmtree(cluster.root / "data-1")
+        cluster.start_nodes(1)
     assert wait_until(
         lambda: (
             cluster.run_command(

@@ -202,7 +202,9 @@ class CommitPipeline:
 
     def _on_expired(self, commit: PendingCommit) -> None:
         self._sequences.reset_submit_time_if_far_ahead()
-        message = f"submit_micros {commit.submit_micros} is older than the retry window"
+        message = (
+            f"submit_micros {commit.submit_micros} is older than the retry window or a recovery"
+        )
         if commit.is_retransmitted:
             error = TandemError(ErrorCode.EXPIRED, message, is_outcome_known=False)
             self._finish_with_answer(commit, error)

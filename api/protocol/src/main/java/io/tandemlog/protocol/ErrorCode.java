@@ -24,7 +24,7 @@ public enum ErrorCode {
   KEY_MISMATCH(15, false),
   STREAM_DELETED(16, false),
   OFFSET_TRIMMED(17, false),
-  /** The transaction is older than the retry window, so its outcome is unknown. */
+  /** The transaction is older than the retry window or a recovery, so its outcome is unknown. */
   EXPIRED(18, false),
   /** The caller's deadline passed. */
   TIMEOUT(19, true),

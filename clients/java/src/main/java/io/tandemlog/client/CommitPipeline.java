@@ -227,7 +227,8 @@ final class CommitPipeline {
   private void onExpired(SenderChain chain, PendingCommit commit) {
     sequences.resetSubmitTimeIfFarAhead();
     if (commit.isRetransmitted) {
-      String message = "the transaction is older than the retry window, so its outcome is unknown";
+      String message =
+          "the transaction is older than the retry window or a recovery with data loss, so its outcome is unknown";
       finishWithAnswer(commit, TandemException.ofUnknownOutcome(ErrorCode.EXPIRED, message));
       return;
     }

@@ -112,6 +112,7 @@ public record Configuration(
     IntPredicate mayHaveLostEntry =
         id ->
             losses.get(id) == EntryLoss.DAMAGE
+                || losses.get(id) == EntryLoss.OLD_CONFIGURATION
                 || (isDiskOld.test(id) && !isGroupRestored)
                 || (losses.get(id) == EntryLoss.EMPTY_LOG && isVoter(id))
                 || (isDamageReported && !hasProof(id, proofs));

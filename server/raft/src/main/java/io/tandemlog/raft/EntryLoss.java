@@ -10,6 +10,9 @@ public enum EntryLoss {
   OLD_DISK,
   /** The same, but its own machine, which has not rebooted since, remembers the later state. */
   LOST_WRITES,
+
+  /** Its disk is old, and its log makes it the only voter of a group that has other replicas. */
+  OLD_CONFIGURATION,
   /**
    * Damage has taken entries beyond the candidate's log, or every record of where its log ended.
    */

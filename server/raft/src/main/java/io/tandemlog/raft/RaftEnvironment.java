@@ -44,8 +44,8 @@ public interface RaftEnvironment {
   boolean hasLostEntries();
 
   /**
-   * Returns {@link EntryLoss#OLD_DISK} or {@link EntryLoss#LOST_WRITES} if the disk has lost synced
-   * data.
+   * Returns {@link EntryLoss#OLD_DISK}, {@link EntryLoss#LOST_WRITES} or {@link
+   * EntryLoss#OLD_CONFIGURATION} if the disk has lost synced data.
    */
   EntryLoss getDiskLoss();
 

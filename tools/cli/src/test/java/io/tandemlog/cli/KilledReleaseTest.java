@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -97,12 +98,7 @@ class KilledReleaseTest {
     List<Submission> submissions = readSubmissions();
     List<String> streams =
         submissions.stream().flatMap(one -> one.listLiveStreams().stream()).distinct().toList();
-    for (int index = 0; index < NODE_COUNT; index++) {
-      addresses.add(LoopbackAddresses.findFreeAddress());
-    }
-    for (int index = 0; index < NODE_COUNT; index++) {
-      startServer(index);
-    }
+    startServers(NODE_COUNT);
     try (TandemClient client = TandemClient.builder().servers(addresses).build()) {
       List<Copy> copies = readCopies(client, streams);
       Map<Integer, List<Copy>> copiesByIndex =
@@ -125,6 +121,29 @@ class KilledReleaseTest {
         startServer(index);
       }
       checkKeys(client, submissions, copiesByIndex);
+    }
+  }
+
+  /** {@code trust-disk} raises the recovery number, as a recovery by release 0.1.0 has done. */
+  @Test
+  void convertedTransactionsEndNoFollowUnderAHigherRecoveryNumber() throws IOException {
+    DataArchives.extractArchive(Path.of("src/test/resources/release-0.1.0-killed.zip"), directory);
+    List<String> streams =
+        readSubmissions().stream()
+            .flatMap(one -> one.listLiveStreams().stream())
+            .distinct()
+            .toList();
+    startServers(NODE_COUNT - 1);
+    try (TandemClient client = TandemClient.builder().servers(addresses).build()) {
+      var read = client.readAll(streams, Position.earliest());
+      while (!read.isDone()) {
+        client.admin("trust-disk", "{\"all\":true,\"accept_data_loss\":true}").join();
+      }
+
+      assertThat(read.join()).isNotEmpty();
+      assertThat(client.admin("status", "{\"counters\":true}").join())
+          .contains("commit.mixed_outcome")
+          .doesNotContain("commit.stream_epoch_raised");
     }
   }
 
@@ -223,6 +242,15 @@ class KilledReleaseTest {
     return Files.readAllLines(directory.resolve("transactions.jsonl")).stream()
         .map(line -> mapper.readValue(line, Submission.class))
         .toList();
+  }
+
+  private void startServers(int serverCount) throws IOException {
+    for (int index = 0; index < NODE_COUNT; index++) {
+      addresses.add(LoopbackAddresses.findFreeAddress());
+    }
+    for (int index = 0; index < serverCount; index++) {
+      startServer(index);
+    }
   }
 
   private void startServer(int index) throws IOException {

@@ -15,6 +15,7 @@ import io.tandemlog.server.control.balancing.ReplicaManager;
 import io.tandemlog.server.control.bootstrap.IncarnationService;
 import io.tandemlog.server.control.bootstrap.MemberSearch;
 import io.tandemlog.server.control.bootstrap.PeerAdmission;
+import io.tandemlog.server.control.bootstrap.StartBarrier;
 import io.tandemlog.server.control.bootstrap.StoredIncarnation;
 import io.tandemlog.server.control.clock.ClusterClock;
 import io.tandemlog.server.control.command.CommandHandler;
@@ -72,11 +73,6 @@ import org.slf4j.LoggerFactory;
 public final class ControlPlane {
   private static final Logger LOGGER = LoggerFactory.getLogger(ControlPlane.class);
   private static final int MAX_GATEWAY_ADDRESSES = 32;
-
-  /** How long the start waits for a witness that neither answers nor refuses the connection. */
-  private static final long WITNESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-  private static final long WITNESS_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   private static final long REACHABILITY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -152,7 +148,8 @@ public final class ControlPlane {
         new IncarnationService(
             context, services, membership, storedIncarnation, metadata, witness, admission);
     sessions.addLinkListener(incarnation);
-    search = new MemberSearch(context, services, sessions, metadata, admission, incarnation);
+    search =
+        new MemberSearch(context, services, sessions, metadata, admission, incarnation, membership);
     routes =
         new RouteTable(
             membership.metadata().getPartitionCount(),
@@ -220,7 +217,9 @@ public final class ControlPlane {
           probes.getProbeStates().stream()
               .filter(this::isWitness)
               .forEach(probes::probeWithoutDialLimit);
-          awaitWitnesses(context.getNanos() + WITNESS_TIMEOUT_NANOS, onDiskChecked);
+          search.pollJoinList();
+          new StartBarrier(context, search, this::areWitnessesResolved)
+              .runWhenPassed(() -> witness.countStart(onDiskChecked));
         });
     search.start();
   }
@@ -282,16 +281,9 @@ public final class ControlPlane {
     replicas.handOverLeaderships(onDone);
   }
 
-  private void awaitWitnesses(long deadlineNanos, Runnable onDiskChecked) {
-    if (probes.getProbeStates().stream()
-            .allMatch(probeState -> probeState.isResolved() || !isWitness(probeState))
-        || context.getNanos() - deadlineNanos >= 0) {
-      witness.countStart(onDiskChecked);
-    } else {
-      context
-          .loop()
-          .schedule(WITNESS_POLL_NANOS, () -> awaitWitnesses(deadlineNanos, onDiskChecked));
-    }
+  private boolean areWitnessesResolved() {
+    return probes.getProbeStates().stream()
+        .allMatch(probeState -> probeState.isResolved() || !isWitness(probeState));
   }
 
   private boolean isWitness(ProbeState probeState) {

@@ -62,6 +62,16 @@ public interface ClusterView {
     return false;
   }
 
+  /** Returns whether the group's placement names another node, even a retired one. */
+  default boolean hasOtherHosts(int groupId) {
+    return false;
+  }
+
+  /** Returns how many voters the partition needs to accept writes. */
+  default int getRequiredVoterCount(int partitionId) {
+    return 1;
+  }
+
   /** Returns false while this node is cut off from most of the cluster, or is stopping. */
   boolean isAcceptingWrites();
 
@@ -73,9 +83,11 @@ public interface ClusterView {
   }
 
   /** Returns why a leader on this node must refuse a client's write, or null. */
-  default @Nullable String findWriteRefusal(long tokenVersion) {
+  default @Nullable String findWriteRefusal(int partitionId, int voterCount, long tokenVersion) {
     if (!isAcceptingWrites()) {
       return "its leader is cut off or stopping";
+    } else if (voterCount < getRequiredVoterCount(partitionId)) {
+      return "it has too few replicas since its recovery; see \"tandem status\"";
     }
     return isTokenVersionOutdated(tokenVersion)
         ? "the gateway checked the token before it had the latest revocation"

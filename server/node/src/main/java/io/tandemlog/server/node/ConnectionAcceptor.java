@@ -18,6 +18,7 @@ import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.kernel.security.Authenticator;
 import io.tandemlog.server.session.PeerFrames;
 import io.tandemlog.server.session.PeerHandshake;
+import io.tandemlog.server.session.PeerRefusal;
 import io.tandemlog.server.session.SessionLayer;
 import io.tandemlog.server.session.SessionSettings;
 import java.time.Duration;
@@ -254,15 +255,18 @@ public final class ConnectionAcceptor {
           loops.getFirst().execute(() -> memberListener.accept(handshake.advertisedAddress()));
         }
         refuse(ErrorCode.NOT_INITIALIZED, "the node does not accept peers yet");
-      } else if (handshake.targetNodeId() != layer.getIdentity().nodeId()) {
+      } else if (handshake.targetNodeId() == layer.getIdentity().nodeId()) {
+        layer.acceptPeer(takeConnection(), handshake);
+      } else if (layer.isFormerMember(handshake)) {
+        // Only this refusal makes the caller fetch the metadata that has retired it.
+        PeerFrames.refuse(takeConnection(), loop.getAllocator(), PeerRefusal.NOT_MEMBER);
+      } else {
         refuse(
             ErrorCode.INVALID_REQUEST,
             "this address belongs to node "
                 + layer.getIdentity().nodeId()
                 + ", not to node "
                 + handshake.targetNodeId());
-      } else {
-        layer.acceptPeer(takeConnection(), handshake);
       }
     }
 

@@ -59,7 +59,10 @@ public final class Continuity {
 
   private static final int COMMIT_HASH = 7;
 
-  private static final int SLOT_LENGTH = 8;
+  /** 1 if the group has had other members since this replica last led it alone. */
+  private static final int HAS_PEERS = 8;
+
+  private static final int SLOT_LENGTH = 9;
 
   private final LongBuffer memory;
   private final AtomicReferenceArray<ProofClaim> claims;
@@ -150,6 +153,11 @@ public final class Continuity {
     return openSlots.stream().allMatch(slot -> claims.get(slot).hasProof());
   }
 
+  /** Returns whether any replica, open or not, has proof. */
+  public boolean hasAnyProof() {
+    return IntStream.range(0, claims.length()).anyMatch(slot -> claims.get(slot).hasProof());
+  }
+
   /** Adds a listener that runs, on any thread, after {@link #withdrawAllProofs}. */
   void addWithdrawalListener(Runnable listener) {
     withdrawalListeners.add(listener);
@@ -184,6 +192,15 @@ public final class Continuity {
     return isInLog && hash != EntryDigest.NO_HASH && log.getDigest(index).hash() == hash
         ? index
         : 0;
+  }
+
+  /** Stores a value that outlasts a rollback of the disk. */
+  void setHasPeers(int groupId, boolean hasPeers) {
+    storeValue(getIndex(getSlot(groupId), HAS_PEERS), hasPeers ? 1 : 0);
+  }
+
+  boolean hasPeers(int groupId) {
+    return memory.get(getIndex(getSlot(groupId), HAS_PEERS)) == 1;
   }
 
   ProofClaim getClaim(int groupId) {

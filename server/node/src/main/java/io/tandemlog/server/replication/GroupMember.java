@@ -257,7 +257,18 @@ final class GroupMember implements RaftEnvironment {
 
   @Override
   public EntryLoss getDiskLoss() {
-    return host.continuity.getDiskLoss();
+    // An only voter elects itself, so no other replica would compare logs with it.
+    boolean isConfigurationOld =
+        host.continuity.isDiskOld()
+            && state
+                .raftLog
+                .getConfiguration()
+                .voters()
+                .equals(List.of(host.cluster.getLocalNodeId()))
+            && (host.continuity.hasPeers(state.groupId)
+                || host.cluster.hasOtherHosts(state.groupId))
+            && !isRestartedByOperator();
+    return isConfigurationOld ? EntryLoss.OLD_CONFIGURATION : host.continuity.getDiskLoss();
   }
 
   @Override
@@ -291,6 +302,12 @@ final class GroupMember implements RaftEnvironment {
     return exportDamage.isBlocking() ? RebuildState.EXPORT_BLOCKED : RebuildState.NONE;
   }
 
+  /** Returns whether the log ends with the entry by which a command has started a new history. */
+  private boolean isRestartedByOperator() {
+    long term = state.raftLog.getLastEntry().term();
+    return term == HistoryEpochs.getFirstTerm(HistoryEpochs.getEpoch(term));
+  }
+
   private void update() {
     isUpdateScheduled = false;
     if (isClosed) {
@@ -299,11 +316,20 @@ final class GroupMember implements RaftEnvironment {
     raft.flush();
     state.commitIndex = raft.getCommitIndex();
     host.continuity.recordCommit(state.groupId, state.raftLog.getDigest(state.commitIndex));
+    recordPeers();
     updateSenders();
     reportConfiguration();
     scheduleTimer();
     // This comes last, because the state machine can close this member.
     replica.update();
+  }
+
+  private void recordPeers() {
+    Configuration configuration = state.raftLog.getConfiguration();
+    boolean hasPeers = configuration.voters().size() + configuration.learners().size() > 1;
+    if (hasPeers || replica.isActiveLeader()) {
+      host.continuity.setHasPeers(state.groupId, hasPeers);
+    }
   }
 
   private void updateSenders() {

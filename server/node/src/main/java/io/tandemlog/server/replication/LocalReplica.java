@@ -181,6 +181,12 @@ final class LocalReplica implements Replica {
   }
 
   @Override
+  public @Nullable String findWriteRefusal(long tokenVersion) {
+    int voterCount = state.raftLog.getConfiguration().voters().size();
+    return host.cluster.findWriteRefusal(state.groupId, voterCount, tokenVersion);
+  }
+
+  @Override
   public int[] getPeerVoters() {
     int localId = host.cluster.getLocalNodeId();
     return state.raftLog.getConfiguration().voters().stream()

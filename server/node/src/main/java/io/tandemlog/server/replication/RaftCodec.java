@@ -62,7 +62,8 @@ public final class RaftCodec {
           EntryLoss.DAMAGE,
           EntryLoss.EMPTY_LOG,
           EntryLoss.OLD_DISK,
-          EntryLoss.LOST_WRITES);
+          EntryLoss.LOST_WRITES,
+          EntryLoss.OLD_CONFIGURATION);
 
   private RaftCodec() {}
 

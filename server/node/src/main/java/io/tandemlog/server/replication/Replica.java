@@ -2,6 +2,7 @@ package io.tandemlog.server.replication;
 
 import io.netty.buffer.ByteBuf;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One Raft group's member on this node, as its {@link StateMachine} sees it.
@@ -65,4 +66,7 @@ public interface Replica {
 
   /** Returns the node ids of the group's other voters. */
   int[] getPeerVoters();
+
+  /** See {@link io.tandemlog.server.kernel.ClusterView#findWriteRefusal}. */
+  @Nullable String findWriteRefusal(long tokenVersion);
 }

@@ -102,4 +102,11 @@ public final class PeerFrames {
     send(connection, allocator, FrameType.CONNECTION_ERROR, error::write);
     connection.close();
   }
+
+  /** Sends a {@link #REFUSE} frame, and closes the connection. */
+  public static void refuse(
+      Connection connection, ByteBufAllocator allocator, PeerRefusal refusal) {
+    send(connection, allocator, REFUSE, refusal::write);
+    connection.close();
+  }
 }

@@ -175,6 +175,11 @@ public final class SessionLayer {
     connection.moveTo(owner.loop, new InboundHandshakeHandler(owner, handshake));
   }
 
+  /** Returns whether the sender's disk is no longer a member. May be called on any loop. */
+  public boolean isFormerMember(PeerHandshake handshake) {
+    return getRules().findRefusal(handshake) == PeerRefusal.NOT_MEMBER;
+  }
+
   SessionShard getOwningShard(int nodeId) {
     return shards.get(MessageTargets.getLoopIndex(getSessionTarget(nodeId), shards.size()));
   }

@@ -90,8 +90,7 @@ final class SessionShard {
 
   void refusePeer(Connection connection, PeerRefusal refusal) {
     counters.increment("session.peer_refused");
-    PeerFrames.send(connection, loop.getAllocator(), PeerFrames.REFUSE, refusal::write);
-    connection.close();
+    PeerFrames.refuse(connection, loop.getAllocator(), refusal);
   }
 
   /** Tells loop 0 that the node has refused a dial. */

@@ -106,6 +106,23 @@ public record ClusterSettings(
     return withStateMachines(newReplication, data);
   }
 
+  public ClusterSettings withReplicaCount(int newReplicaCount) {
+    return new ClusterSettings(
+        nodeCount,
+        newReplicaCount,
+        partitionCount,
+        loopCount,
+        zoneCount,
+        syncDelayNanos,
+        wakeDelayNanos,
+        network,
+        storage,
+        sessions,
+        replication,
+        data,
+        control);
+  }
+
   public ClusterSettings withNetwork(NetworkSettings newNetwork) {
     return new ClusterSettings(
         nodeCount,

@@ -37,7 +37,7 @@ public final class ReplicaStatuses {
       int voterCount =
           groupId == MessageTargets.CONTROLLER_GROUP
               ? Math.min(3, settings.nodeCount())
-              : settings.replicaCount();
+              : Math.min(settings.replicaCount(), settings.nodeCount());
       Member leader = findLeaderMember(groupId);
       if (leader == null
           || !leader.status.isConfigurationCommitted()

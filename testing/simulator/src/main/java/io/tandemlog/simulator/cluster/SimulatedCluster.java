@@ -216,10 +216,15 @@ public final class SimulatedCluster {
    * intact partition, that also needs a mixed outcome of an inherited transaction.
    */
   public boolean isHistoryChangeAllowed(String stream) {
-    return changedHistoryGroupIds.contains(
-            Names.getPartition(stream.getBytes(UTF_8), settings.partitionCount()))
+    return hasNewHistory(stream)
         || (!changedHistoryGroupIds.isEmpty()
             && getCounts().containsKey("commit.stream_epoch_raised"));
+  }
+
+  /** Returns whether an operator has started a new history of the partition of {@code stream}. */
+  public boolean hasNewHistory(String stream) {
+    return changedHistoryGroupIds.contains(
+        Names.getPartition(stream.getBytes(UTF_8), settings.partitionCount()));
   }
 
   /** Returns the sum of every node's counters, over all its restarts. */

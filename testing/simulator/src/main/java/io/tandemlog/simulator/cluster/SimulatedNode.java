@@ -320,12 +320,23 @@ public final class SimulatedNode {
     replaceSettings(getZone(), sessions, nodeSettings.control());
   }
 
+  /** Sets the join list of the next start. */
+  public void setJoinNodes(List<SimulatedNode> nodes) {
+    List<String> addresses = nodes.stream().map(SimulatedNode::getAddress).toList();
+    replaceSettings(addresses, getZone(), nodeSettings.sessions(), nodeSettings.control());
+  }
+
   private void replaceSettings(String zone, SessionSettings sessions, ControlSettings control) {
+    replaceSettings(nodeSettings.joinAddresses(), zone, sessions, control);
+  }
+
+  private void replaceSettings(
+      List<String> joinAddresses, String zone, SessionSettings sessions, ControlSettings control) {
     NodeSettings old = nodeSettings;
     nodeSettings =
         new NodeSettings(
             old.advertisedAddress(),
-            old.joinAddresses(),
+            joinAddresses,
             zone,
             old.authenticator(),
             sessions,

@@ -7,6 +7,8 @@ import io.tandemlog.client.CommitResult;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.Names;
+import io.tandemlog.server.kernel.HistoryEpochs;
+import io.tandemlog.server.replication.ReplicaStatus;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.simulator.runtime.Scheduler;
@@ -36,6 +38,8 @@ public final class ExpiryWorkload {
   private final int partitionId;
   private final List<Commit> commits = new ArrayList<>();
   private long firstOffset;
+  private int historyEpoch;
+  private long recoveryNanos;
   private boolean isStopped;
   private boolean isFinished;
 
@@ -120,11 +124,23 @@ public final class ExpiryWorkload {
   private void checkHorizons() {
     for (SimulatedNode node : cluster.getNodes()) {
       if (node.isServing()) {
+        recordRecovery(node);
         long horizonMicros = node.getDataPlane(partitionId).getHorizonMicros(partitionId);
         checkAge(
             "id",
             cluster.getSettings().data().retryWindow(),
-            commit -> commit.timestamp < horizonMicros);
+            commit -> commit.timestamp < horizonMicros && commit.callNanos > recoveryNanos);
+      }
+    }
+  }
+
+  /** A new history epoch expires the ids of all earlier commits. */
+  private void recordRecovery(SimulatedNode node) {
+    for (ReplicaStatus status : node.getReplicaStatuses()) {
+      int epoch = HistoryEpochs.getEpoch(status.term());
+      if (status.groupId() == partitionId && epoch > historyEpoch) {
+        historyEpoch = epoch;
+        recoveryNanos = scheduler.getNanos();
       }
     }
   }

@@ -235,16 +235,20 @@ public final class RecordingClient {
     counts.merge("client.error." + error.getCode(), 1L, Long::sum);
     if (!error.isRetryable()
         && !EXPECTED_ERRORS.contains(error.getCode())
-        && !isAllowedHistoryChange(error)) {
+        && !isAllowedHistoryChange(call, error)) {
       failRun(new IllegalStateException("unexpected error for " + call + ": " + error, error));
     }
   }
 
-  /** Only a read or a follow names a stream. For a commit, this error means lost records. */
-  private boolean isAllowedHistoryChange(TandemException error) {
-    return error.getCode() == ErrorCode.HISTORY_CHANGED
-        && !error.getStream().isEmpty()
-        && cluster.isHistoryChangeAllowed(error.getStream());
+  /** Only a read or a follow names a stream. A commit must have a recovered partition. */
+  private boolean isAllowedHistoryChange(Object call, TandemException error) {
+    if (error.getCode() != ErrorCode.HISTORY_CHANGED) {
+      return false;
+    } else if (call instanceof Content content) {
+      return !error.isOutcomeKnown()
+          && content.getStreams().stream().anyMatch(cluster::hasNewHistory);
+    }
+    return !error.getStream().isEmpty() && cluster.isHistoryChangeAllowed(error.getStream());
   }
 
   /** Throws outside the client, which would swallow an exception of a handler or a future. */
@@ -374,7 +378,7 @@ public final class RecordingClient {
 
     @Override
     public void onError(String stream, TandemException error) {
-      if (isAllowedHistoryChange(error)) {
+      if (isAllowedHistoryChange(stream, error)) {
         log.markClosed();
         onInterrupted.run();
       } else if (error.getCode() != ErrorCode.CLIENT_CLOSED) {

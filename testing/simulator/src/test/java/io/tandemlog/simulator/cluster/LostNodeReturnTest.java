@@ -5,7 +5,11 @@ import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Nodes that return with their disks after a recovery, and with metadata that it has discarded. */
@@ -46,9 +50,37 @@ class LostNodeReturnTest {
     added.start();
     fixture.runFor(10 * SECOND);
 
-    assertSameMetadata(expected);
     assertThat(survivor.getNode().countSessions(false)).isZero();
+    assertSameMetadata(expected);
     assertThat(getStatus(added).path("summary").asString()).contains("declared lost");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostNodesNeverAcceptWritesAfterTheSurvivorWasReplaced(boolean isAddressReused) {
+    stopSurvivor();
+    recoverWithout(lostNodes);
+    List<SimulatedNode> added = Stream.generate(fixture.cluster::addNode).limit(3).toList();
+    added.forEach(SimulatedNode::start);
+    fixture.runFor(10 * SECOND);
+    survivor.wipe();
+    if (isAddressReused) {
+      survivor.start();
+    } else {
+      lostNodes.forEach(node -> node.setJoinNodes(added));
+    }
+    fixture.runFor(10 * SECOND);
+
+    lostNodes.forEach(SimulatedNode::start);
+
+    BooleanSupplier isAcceptingWrites =
+        () ->
+            lostNodes.stream()
+                .anyMatch(
+                    node -> node.isServing() && ControlFixture.getView(node).isAcceptingWrites());
+    assertThat(fixture.cluster.getScheduler().runUntil(isAcceptingWrites, 10 * SECOND)).isFalse();
+    assertThat(lostNodes)
+        .allSatisfy(node -> assertThat(getStatus(node).toString()).contains("was removed"));
   }
 
   private void stopSurvivor() {
@@ -68,6 +100,9 @@ class LostNodeReturnTest {
   private void assertSameMetadata(JsonNode expected) {
     assertThat(getStatus(survivor).path("metadata_version"))
         .isEqualTo(expected.path("metadata_version"));
+    SimulatedNode replacement = fixture.cluster.addNode();
+    replacement.setJoinNodes(List.of(survivor));
+    replacement.start();
     fixture.commitRecords();
     fixture.assertAllRecordsRemain();
   }

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An intact partition delivers a record on a vote that a recovery with data loss then revokes. */
@@ -152,6 +153,49 @@ class MixedOutcomeTest {
     assertThat(blocked).isCompletedExceptionally();
     assertThat(TandemException.unwrap(blocked.exceptionNow()).getCode())
         .isEqualTo(ErrorCode.HISTORY_CHANGED);
+  }
+
+  /** After {@code delayMillis} of 3000, the intact partition has only a stored result. */
+  @ParameterizedTest
+  @CsvSource({"false, 100", "false, 3000", "true, 100", "true, 3000"})
+  void partlyLostCommitIsNeitherRepeatedNorAcknowledged(boolean isSenderLost, int delayMillis) {
+    SimulatedNode stale = cluster.getNode(0);
+    SimulatedNode gateway = cluster.getNode(4);
+    String lost = findStream("lost", findPartitionOn(cluster.getNodes().subList(0, 3)));
+    String intact = findStream("intact", findPartitionOn(cluster.getNodes().subList(3, 5)));
+    stale.kill();
+    fixture.runFor(3 * SECOND);
+    SimulatedClient writer = connectClient(gateway);
+    cluster.waitFor(writer.client().stat(lost));
+    cluster.getNetwork().cutOneWay(gateway.getHost(), writer.process().getHost());
+    var pending =
+        writer
+            .client()
+            .commit(
+                Transaction.builder()
+                    .append(isSenderLost ? lost : intact, "pending")
+                    .append(isSenderLost ? intact : lost, "pending")
+                    .build());
+    fixture.runFor(SECOND / 10);
+    writer.process().pause();
+    fixture.runFor(delayMillis * SECOND / 1000);
+    cluster.getNodes().subList(1, 3).forEach(SimulatedNode::powerOff);
+    cluster.getNetwork().resetConnections(writer.process().getHost(), gateway.getHost());
+    cluster.getNetwork().heal();
+    stale.start();
+    fixture.pollCommand(
+        gateway, "recover", "{\"lost\":[\"2\",\"3\"],\"accept_data_loss\":true}", "done");
+    writer.process().resume();
+    cluster.waitUntil("the pending commit", pending::isDone);
+
+    assertThat(pending).isCompletedExceptionally();
+    TandemException error = TandemException.unwrap(pending.exceptionNow());
+    assertThat(error.getCode())
+        .isEqualTo(isSenderLost ? ErrorCode.EXPIRED : ErrorCode.HISTORY_CHANGED);
+    assertThat(error.isOutcomeKnown()).isFalse();
+    assertThat(cluster.waitFor(writer.client().readAll(List.of(lost, intact), Position.earliest())))
+        .extracting(StreamRecord::getStream)
+        .containsExactly(intact);
   }
 
   private int findPartitionOn(List<SimulatedNode> voters) {

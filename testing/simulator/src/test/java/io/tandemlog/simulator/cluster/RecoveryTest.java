@@ -117,6 +117,7 @@ class RecoveryTest {
     assertThat(fixture.getCount("cluster.group_restarted")).isZero();
 
     fixture.pollCommand(survivor, "recover", arguments, "done");
+    cluster.addNode().start();
     TandemClient newWriter = connectClient(cluster, survivor);
     appendText(cluster, newWriter, "new-1");
     appendText(cluster, newWriter, "new-2");
@@ -143,6 +144,38 @@ class RecoveryTest {
     assertThat(fresh.error).isNull();
     assertThat(fresh.texts).containsExactly("kept", "new-1", "new-2", "new-3");
     assertThat(readTexts(cluster, List.of("inbox"))).isEqualTo(fresh.texts);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlySurvivorRefusesWritesUntilASecondReplicaVotes(boolean isAddressReused) {
+    ControlFixture fixture = startCluster(1, 3, 3);
+    SimulatedCluster cluster = fixture.cluster;
+    SimulatedNode survivor = cluster.getNode(0);
+    List<SimulatedNode> lostNodes = cluster.getNodes().subList(1, 3);
+    String arguments = createArguments(lostNodes, true);
+    fixture.commitRecords();
+    TandemClient client = connectClient(cluster, survivor);
+    cluster.waitFor(client.commit(Transaction.builder().append("obsolete", "old").build()));
+    fixture.runFor(SECOND);
+    lostNodes.forEach(SimulatedNode::wipe);
+    fixture.pollCommand(survivor, "recover", arguments, "done");
+
+    var commit = client.commit(Transaction.builder().append("inbox", "new").build());
+    var deletion = client.delete("obsolete");
+    fixture.runFor(5 * SECOND);
+
+    assertThat(commit).isNotDone();
+    assertThat(deletion).isNotDone();
+    fixture.assertAllRecordsRemain();
+    assertThat(fixture.getStatus().path("summary").asString())
+        .contains("too few replicas to accept writes", "start 1 more node");
+    SimulatedNode added = isAddressReused ? lostNodes.getFirst() : cluster.addNode();
+    added.setZone(survivor.getZone());
+    added.start();
+    cluster.waitFor(commit);
+    cluster.waitFor(deletion);
+    assertThat(readTexts(cluster, List.of("inbox"))).containsExactly("new");
   }
 
   @Test
@@ -293,16 +326,14 @@ class RecoveryTest {
       CompletableFuture<CommitResult> result = requireNonNull(results.get(text));
       if (result.isCompletedExceptionally()) {
         TandemException error = TandemException.unwrap(result.exceptionNow());
-        assertThat(error.getCode()).isEqualTo(ErrorCode.HISTORY_CHANGED);
+        assertThat(error.getCode()).isIn(ErrorCode.HISTORY_CHANGED, ErrorCode.EXPIRED);
         assertThat(error.isOutcomeKnown()).isFalse();
       } else {
         safeTexts.add(text);
       }
     }
     assertThat(safeTexts)
-        .allSatisfy(
-            text ->
-                assertThat(Collections.frequency(texts, text)).as(text).isGreaterThanOrEqualTo(2));
+        .allSatisfy(text -> assertThat(Collections.frequency(texts, text)).as(text).isEqualTo(2));
     assertThat(followers.values()).anyMatch(follower -> follower.error != null);
     followers.forEach(
         (stream, follower) -> {
@@ -349,6 +380,7 @@ class RecoveryTest {
     survivor.start();
     fixture.runFor(30 * SECOND);
     fixture.pollCommand(survivor, "recover", arguments, "done");
+    cluster.addNode().start();
     appendText(cluster, connectClient(cluster, survivor), "new");
 
     cluster.waitUntil("the end of the read", read::isDone);

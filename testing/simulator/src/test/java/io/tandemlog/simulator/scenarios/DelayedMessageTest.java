@@ -58,7 +58,9 @@ class DelayedMessageTest {
     scenario.holdMessages(participant, coordinator);
     rawClient.sendCommit(first);
     scenario.runFor(STEP_NANOS);
-    assertThat(scenario.readTexts(receiver)).containsExactly("first");
+    // The coordinator's node gets no answer from the participant, so it must not be the gateway.
+    var records = cluster.waitFor(otherClient.readAll(List.of(receiver), Position.earliest()));
+    assertThat(Scenario.getTexts(records)).containsExactly("first");
 
     rawClient.commit(Commit.of(2, "second", receiver).withEarlierSequencesFinished());
     rawClient.sendFinished(3);

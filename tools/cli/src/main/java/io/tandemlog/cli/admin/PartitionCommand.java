@@ -75,7 +75,8 @@ public final class PartitionCommand {
                   .formatted(result.path("groups").size(), result.path("electing_groups")));
           return ExitCode.SOFTWARE;
         }
-        console.printNotice("every group with a surviving replica has a leader");
+        console.printNotice(
+            "every group with a surviving replica has a leader; a restarted partition accepts writes once enough replicas are rebuilt, see \"tandem status\"");
         return result.path("unrecoverable_partitions").isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
       }
     }

@@ -41,12 +41,15 @@ public record JoinCommands(
   }
 
   private JsonObject describeSelf() {
-    return JoinProtocol.encodeNode(self).put(JoinProtocol.IS_MEMBER, true);
+    return JoinProtocol.encodeNode(self)
+        .put(JoinProtocol.IS_MEMBER, true)
+        .put(JoinProtocol.CLUSTER_ID, metadata.getMetadata().clusterId())
+        .put(JoinProtocol.INCARNATION_ID, incarnation.getStoredId())
+        .put(JoinProtocol.METADATA_VERSION, metadata.getMetadata().version());
   }
 
   private JsonObject describeCluster() {
-    return JoinProtocol.putMetadata(describeSelf(), metadata.getMetadata())
-        .put(JoinProtocol.INCARNATION_ID, incarnation.getStoredId());
+    return JoinProtocol.putMetadata(describeSelf(), metadata.getMetadata());
   }
 
   private JsonObject registerNode(JsonObject arguments) {

@@ -14,7 +14,7 @@ public final class JoinProtocol {
   /** A node without an id announces itself. The answer is its id, or where to ask next. */
   public static final String REGISTER = "join.register";
 
-  /** Asks which disk answers at an address, and whether it is a member. */
+  /** Asks which disk answers at an address, whether it is a member, and with which metadata. */
   public static final String IDENTIFY = "join.identify";
 
   /** An {@code init} that was forwarded to the node that decides it. */
@@ -30,6 +30,8 @@ public final class JoinProtocol {
   public static final String GET_METADATA = "join.metadata";
 
   public static final String INCARNATION_ID = "incarnation_id";
+  public static final String CLUSTER_ID = "cluster_id";
+  public static final String METADATA_VERSION = "metadata_version";
   public static final String IS_MEMBER = "member";
   public static final String NODE_ID = "node_id";
   public static final String JOIN_ADDRESSES = "join";

@@ -5,7 +5,9 @@ import io.tandemlog.server.control.command.JsonObject;
 import io.tandemlog.server.control.command.Problem;
 import io.tandemlog.server.control.context.ControlContext;
 import io.tandemlog.server.control.context.NodeServices;
+import io.tandemlog.server.control.disk.StoredMembership;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
+import io.tandemlog.server.control.metadata.MemberCount;
 import io.tandemlog.server.control.metadata.MetadataService;
 import io.tandemlog.server.control.metadata.NodeRecord;
 import io.tandemlog.server.session.SessionLayer;
@@ -49,7 +51,9 @@ public final class MemberSearch {
   private final MetadataService metadata;
   private final PeerAdmission admission;
   private final IncarnationService incarnation;
+  private final StoredMembership membership;
   private final SearchCalls calls;
+  private final JoinListPoller poller;
   private final Set<String> joinAddresses;
 
   /** The last call of each member that had no session with this node, and no conflict. */
@@ -62,6 +66,9 @@ public final class MemberSearch {
 
   private @Nullable Problem obstacle;
 
+  /** Not null while {@link #requireNewAddresses} blocks the start. */
+  private @Nullable Problem startProblem;
+
   /** The answers of one round. */
   private static final class Answers {
     final List<Announcement> accepted = new ArrayList<>();
@@ -71,6 +78,9 @@ public final class MemberSearch {
 
     /** Another process that waits with this node's id, as this one does. */
     @Nullable Announcement waitingCopy;
+
+    /** Whether a join address that had not answered before the round may lead to later members. */
+    boolean mayLackMembers;
   }
 
   public MemberSearch(
@@ -79,7 +89,9 @@ public final class MemberSearch {
       SessionLayer sessions,
       MetadataService metadata,
       PeerAdmission admission,
-      IncarnationService incarnation) {
+      IncarnationService incarnation,
+      StoredMembership membership) {
+    this.membership = membership;
     this.context = context;
     this.services = services;
     this.metadata = metadata;
@@ -87,6 +99,7 @@ public final class MemberSearch {
     this.incarnation = incarnation;
     joinAddresses = new LinkedHashSet<>(services.joinAddresses());
     calls = new SearchCalls(context, services, sessions);
+    poller = new JoinListPoller(services, metadata, admission);
     context
         .messenger()
         .register(SearchMessage.TYPE, (sourceId, _, message) -> onMessage(sourceId, message));
@@ -107,6 +120,8 @@ public final class MemberSearch {
   public @Nullable Problem findProblem() {
     if (admission.getExclusion() != null) {
       return admission.getExclusion();
+    } else if (startProblem != null) {
+      return startProblem;
     } else if (obstacle != null && isSearching()) {
       return obstacle;
     } else if (incarnation.isWaiting()) {
@@ -116,6 +131,52 @@ public final class MemberSearch {
           "start most of the nodes, with their current addresses in --join");
     }
     return null;
+  }
+
+  boolean isOnlyMemberWithoutProof() {
+    return membership.identity().lastStart().startCount() > 0
+        && MemberCount.countMembers(metadata.getMetadata(), id -> id != context.nodeId())
+                .sideCount()
+            == 0
+        && !membership.continuity().hasAnyProof();
+  }
+
+  /** See {@link JoinListPoller}. Every later round repeats it. */
+  public void pollJoinList() {
+    poller.pollAddresses();
+  }
+
+  /** Returns whether a call or a write that is in progress may change the published metadata. */
+  boolean isUpdatingMetadata() {
+    return poller.hasPendingCalls()
+        || admission.isFetchingMetadata()
+        || metadata.getLatestVersion() != metadata.getMetadata().version();
+  }
+
+  /**
+   * Sets whether the start needs an answer from each join address that this disk has never known,
+   * and returns whether one is missing.
+   */
+  boolean requireNewAddresses(boolean isRequired) {
+    List<String> addresses =
+        isRequired
+            ? poller.listUnansweredAddresses().stream()
+                .filter(incarnation::isNewJoinAddress)
+                .toList()
+            : List.of();
+    if (addresses.isEmpty()) {
+      startProblem = null;
+      return false;
+    }
+    Problem problem =
+        Problem.ofUnavailable(
+            "this disk may predate the nodes at %s, which do not answer".formatted(addresses),
+            "start them, or remove them from --join if the cluster has only this node");
+    if (startProblem == null) {
+      LOGGER.warn("Not serving yet, because {}; {}", problem.cause(), problem.nextStep());
+    }
+    startProblem = problem;
+    return true;
   }
 
   /** Lets the survivors create an incarnation without the nodes that {@code recover} names. */
@@ -182,9 +243,14 @@ public final class MemberSearch {
   }
 
   private void runRound() {
+    if (isMember()) {
+      pollJoinList();
+    }
     if (!isSearching()) {
       obstacle = null;
-      incarnation.confirmJoinAddresses();
+      if (startProblem == null) {
+        incarnation.confirmJoinAddresses();
+      }
       scheduleRound();
       return;
     }
@@ -194,6 +260,8 @@ public final class MemberSearch {
     }
     awaited.remove(services.self().address());
     Answers answers = new Answers();
+    answers.mayLackMembers =
+        incarnation.isWaiting() && requireNewAddresses(isOnlyMemberWithoutProof());
     if (awaited.isEmpty()) {
       finishRound(answers);
     }
@@ -277,7 +345,7 @@ public final class MemberSearch {
     } else if (!members.isEmpty()) {
       followMembers(members);
       return null;
-    } else if (incarnation.isWaiting()) {
+    } else if (incarnation.isWaiting() && !answers.mayLackMembers) {
       createIncarnationIfMajority();
     }
     Announcement refused = conflicting.isEmpty() ? answers.unrelated : conflicting.getFirst();

@@ -143,8 +143,19 @@ public final class PeerAdmission implements LinkListener {
     }
   }
 
+  /** Returns whether the member that sent {@code answer} is ahead, in this node's incarnation. */
+  boolean hasNewerMetadata(JsonObject answer) {
+    return answer.getLong(JoinProtocol.CLUSTER_ID) == metadata.getMetadata().clusterId()
+        && answer.getLong(JoinProtocol.INCARNATION_ID) == incarnationId
+        && answer.getLong(JoinProtocol.METADATA_VERSION) > metadata.getLatestVersion();
+  }
+
+  boolean isFetchingMetadata() {
+    return isFetchingMetadata;
+  }
+
   /** A node that is no longer a member has no session over which it could learn that. */
-  private void fetchMetadata(String address) {
+  void fetchMetadata(String address) {
     if (isFetchingMetadata) {
       return;
     }
@@ -156,11 +167,8 @@ public final class PeerAdmission implements LinkListener {
         new JsonObject(),
         answer -> {
           isFetchingMetadata = false;
-          ClusterMetadata fetched = JoinProtocol.decodeMetadata(answer);
-          if (fetched.clusterId() == metadata.getMetadata().clusterId()
-              && answer.getLong(JoinProtocol.INCARNATION_ID) == incarnationId
-              && fetched.version() > metadata.getLatestVersion()) {
-            onMetadataFetched(fetched);
+          if (hasNewerMetadata(answer)) {
+            onMetadataFetched(JoinProtocol.decodeMetadata(answer));
           }
         },
         _ -> isFetchingMetadata = false);

@@ -42,7 +42,20 @@ public record Placement(
    * replica count, so 2 of 3 may remain, or 4 of 5.
    */
   public int getMinVoterCount() {
-    return Math.max(1, target.size() - target.size() % 2);
+    return computeMinVoterCount(target.size());
+  }
+
+  /**
+   * Returns the fewest voters with which a partition accepts writes. The replicas by which it grows
+   * count only once their move has finished.
+   */
+  public int getRequiredVoterCount() {
+    int growth = Math.max(0, addingReplicas.size() - removingReplicas.size());
+    return computeMinVoterCount(target.size() - growth);
+  }
+
+  private static int computeMinVoterCount(int replicaCount) {
+    return Math.max(1, replicaCount - replicaCount % 2);
   }
 
   Placement withTarget(long newVersion, IntList newTarget) {

@@ -125,6 +125,16 @@ public final class LoopView implements ClusterView {
   }
 
   @Override
+  public boolean hasOtherHosts(int groupId) {
+    return metadata.getPlacement(groupId).streamHosts().anyMatch(id -> id != getLocalNodeId());
+  }
+
+  @Override
+  public int getRequiredVoterCount(int partitionId) {
+    return metadata.getPlacement(partitionId).getRequiredVoterCount();
+  }
+
+  @Override
   public boolean isRetired(int nodeId) {
     return retiredIds.get(nodeId);
   }

@@ -2,6 +2,7 @@ package io.tandemlog.server.control.status;
 
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.ScrubStatus;
 import io.tandemlog.server.kernel.TimelineStatus;
 import io.tandemlog.server.replication.RebuildState;
@@ -102,6 +103,15 @@ public final class ClusterStatus {
         .filter(entry -> entry.getValue().rebuildState() == RebuildState.EXPORT_BLOCKED)
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  /** Returns whether the group is a partition whose leader refuses writes until it is rebuilt. */
+  public boolean hasTooFewVoters(int groupId) {
+    ReplicaReport leader = getReplica(groupId, getLeader(groupId));
+    return groupId != MessageTargets.CONTROLLER_GROUP
+        && leader != null
+        && leader.configuration().voters().size()
+            < metadata.getPlacement(groupId).getRequiredVoterCount();
   }
 
   /** Returns the number of partitions that each node leads, indexed by node id. */

@@ -125,6 +125,9 @@ final class HealthCheck {
       return Problem.ofUnavailable(
           "no comparison with all other partitions yet, which follows a reboot or a restore",
           "wait until every partition has a leader");
+    } else if (status.hasTooFewVoters(groupId)) {
+      return Problem.ofUnavailable(
+          "too few replicas to accept writes", describeRebuildStep(placement));
     } else if (answerCount < placement.target().size()) {
       int nodeId =
           placement.target().intStream().filter(id -> !hasAnswered(id)).findFirst().orElseThrow();
@@ -205,6 +208,17 @@ final class HealthCheck {
           "leaders not known yet", "if this lasts, check the network between the nodes");
     }
     return null;
+  }
+
+  private String describeRebuildStep(Placement placement) {
+    long usableCount =
+        metadata.nodes().values().stream()
+            .filter(node -> node.state().acceptsReplicas() && hasAnswered(node.id()))
+            .count();
+    long missingCount = placement.getRequiredVoterCount() - usableCount;
+    return missingCount > 0
+        ? "start %d more node%s, in any zone".formatted(missingCount, missingCount == 1 ? "" : "s")
+        : "wait for the rebuild, and start any node that is down";
   }
 
   private String describeRestartStep() {

@@ -6,7 +6,6 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Limits;
-import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.DeferredTask;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MessageTargets;
@@ -179,8 +178,7 @@ final class Admission {
   }
 
   private @Nullable ErrorDetail findRefusal(long seenTimestamp, long tokenVersion) {
-    ClusterView cluster = context.cluster();
-    String refusal = cluster.findWriteRefusal(tokenVersion);
+    String refusal = overlay.replica.findWriteRefusal(tokenVersion);
     if (refusal != null) {
       return createRefusal(ErrorCode.UNAVAILABLE, refusal);
     }

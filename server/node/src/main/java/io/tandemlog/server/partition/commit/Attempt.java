@@ -50,6 +50,8 @@ final class Attempt extends TransactionId {
   /** The number under which the PREPARE was logged, or {@link Vote#MIXED}. */
   int recoveryNumber;
 
+  private int completionNumber = Integer.MAX_VALUE;
+
   /** Whether an earlier leader logged the PREPARE. */
   boolean isInherited;
 
@@ -167,11 +169,18 @@ final class Attempt extends TransactionId {
    * Discards what the peers sent before a recovery with data loss. Their offsets may name lost
    * records, so those stay only in a result that is complete already.
    */
-  void discardVotes() {
+  void discardVotes(int previousRecoveryNumber) {
     if (!isComplete()) {
       votes.discardOffsets();
+    } else {
+      completionNumber = getCompletionNumber(previousRecoveryNumber);
     }
     votes.discardVotes();
+  }
+
+  /** Returns the recovery number under which a complete attempt has received its offsets. */
+  int getCompletionNumber(int currentRecoveryNumber) {
+    return Math.min(completionNumber, currentRecoveryNumber);
   }
 
   /** Returns the offsets of a complete commit, or none if a peer has lost or forgotten its own. */

@@ -3,6 +3,8 @@ package io.tandemlog.server.partition.commit;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.server.messages.operation.AbortReason;
 import io.tandemlog.server.messages.operation.IdempotencyKey;
 import io.tandemlog.server.messages.operation.Prepare;
@@ -20,6 +22,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes attempts from their first row to their outcome, and reports each step that is safe. */
 final class AttemptDriver {
+  private static final AbortReason PARTLY_ABORTED =
+      new AbortReason.Refusal(
+          ErrorDetail.of(
+              ErrorCode.HISTORY_CHANGED,
+              "the transaction was in doubt during a recovery with data loss, so some of its records may exist"));
+
   private final Overlay overlay;
   private final EntryWriter entries;
   private final KeyChecker keys;
@@ -29,12 +37,16 @@ final class AttemptDriver {
 
   private long firstUncommittedOrdinal;
 
+  /** Release 0.1.0 delivered only logged outcomes, so its transactions in doubt are undelivered. */
+  private final boolean isFirstSinceConversion;
+
   AttemptDriver(
       Overlay overlay, KeyChecker keys, CommitMessages messages, PublicationListener listener) {
     this.overlay = overlay;
     this.keys = keys;
     this.messages = messages;
     entries = overlay.entries;
+    isFirstSinceConversion = overlay.state.isUnchangedSinceConversion();
     publisher = new WritePublisher(overlay, listener, this::onResolved);
     firstUncommittedOrdinal = overlay.state.getTransactions().getNextOrdinal();
   }
@@ -220,7 +232,9 @@ final class AttemptDriver {
       markMixed(attempt);
     }
     if (abortReason != null) {
-      logAbort(attempt, abortReason);
+      // Another participant may have published it, so the client must not repeat it by itself.
+      boolean isPartial = isMixed && mayBeDelivered(attempt) && votes.getCount() > 1;
+      logAbort(attempt, isPartial ? PARTLY_ABORTED : abortReason);
       return;
     }
     attempt.outcome = Math.max(attempt.proposal, votes.getHighestVote());
@@ -242,10 +256,14 @@ final class AttemptDriver {
   private void markMixed(Attempt attempt) {
     overlay.countEvent("commit.mixed_outcome");
     attempt.recoveryNumber = Vote.MIXED;
-    for (int i = 0; attempt.isInherited && i < attempt.writes.length; i++) {
+    for (int i = 0; mayBeDelivered(attempt) && i < attempt.writes.length; i++) {
       Rows.writeEpoch(entries.addRow(), attempt.writes[i].stream);
       overlay.countEvent("commit.stream_epoch_raised");
     }
+  }
+
+  private boolean mayBeDelivered(Attempt attempt) {
+    return attempt.isInherited && !isFirstSinceConversion;
   }
 
   private void onResolved(Attempt attempt) {

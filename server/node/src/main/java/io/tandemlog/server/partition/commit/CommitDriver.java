@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.HistoryEpochs;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.messages.StreamName;
@@ -44,6 +45,12 @@ public final class CommitDriver {
   private final InDoubtResolver resolver;
   private final ClientArchiver archiver;
 
+  /**
+   * The horizon that the first leader after a recovery logs, which holds before its row is applied.
+   * The lost entries may have had a yes vote for any earlier id, so none is prepared again.
+   */
+  private long recoveryHorizonMicros;
+
   public CommitDriver(
       LoopContext context,
       Replica replica,
@@ -64,10 +71,17 @@ public final class CommitDriver {
 
   /** Takes over the transactions of earlier leaders. An entry of this term must be committed. */
   public void start() {
+    boolean isRecovered =
+        HistoryEpochs.getEpoch(overlay.replica.getTerm()) > entries.getRecoveryNumber()
+            && !overlay.state.isUnchangedSinceConversion();
     raiseRecoveryNumber(
         Math.max(
             HistoryEpochs.getEpoch(overlay.replica.getTerm()),
             overlay.context.cluster().getHighestHistoryEpoch()));
+    if (isRecovered) {
+      recoveryHorizonMicros = overlay.context.cluster().getClusterMicros();
+      Rows.writeHorizon(entries.addRow(), recoveryHorizonMicros);
+    }
     driver.inheritTransactions();
     overlay.watermarks.updateLocalWatermark();
     resolver.scheduleTick();
@@ -235,6 +249,13 @@ public final class CommitDriver {
       return;
     }
     overlay.countEvent("commit.prepare_repeated");
+    if (prepare.isCoordinator()
+        && attempt.isComplete()
+        && isPeerRecoveredSince(
+            prepare, attempt.getCompletionNumber(entries.getRecoveryNumber()))) {
+      messages.sendPartlyLost(gatewayNodeId, gatewayLoopIndex, attempt, prepare.contentDigest);
+      return;
+    }
     if (attempt.stage == Attempt.Stage.FENCED && attempt.prepare == null) {
       overlay.setPrepare(attempt, prepare);
     }
@@ -268,7 +289,9 @@ public final class CommitDriver {
   private boolean answerFinishedPrepare(
       TransactionId id, int gatewayNodeId, int gatewayLoopIndex, Prepare prepare) {
     TransactionResult result = archiver.findResult(id);
-    if (result == null && !clients.isObsolete(id, prepare.submitMicros)) {
+    if (result == null
+        && prepare.submitMicros >= recoveryHorizonMicros
+        && !clients.isObsolete(id, prepare.submitMicros)) {
       return false;
     }
     if (result != null
@@ -279,7 +302,9 @@ public final class CommitDriver {
     for (int peer : prepare.findPeers(overlay.context.cluster().getPartitionCount())) {
       sendFinalVote(peer, id, result);
     }
-    if (prepare.isCoordinator() && result != null) {
+    if (prepare.isCoordinator() && result != null && mayBePartlyLost(prepare, result)) {
+      messages.sendPartlyLost(gatewayNodeId, gatewayLoopIndex, id, prepare.contentDigest);
+    } else if (prepare.isCoordinator() && result != null) {
       Vote vote = result.vote();
       messages.sendResult(
           gatewayNodeId,
@@ -294,6 +319,19 @@ public final class CommitDriver {
     }
     overlay.countEvent(result == null ? "commit.obsolete_id" : "commit.answer_repeated");
     return true;
+  }
+
+  /** A result of release 0.1.0 has neither a digest nor a recovery number. */
+  private boolean mayBePartlyLost(Prepare prepare, TransactionResult result) {
+    return result.offsets().length > 0
+        && result.vote().contentDigest() != 0
+        && isPeerRecoveredSince(prepare, Math.max(0, result.vote().recoveryNumber()));
+  }
+
+  private boolean isPeerRecoveredSince(Prepare prepare, int recoveryNumber) {
+    ClusterView cluster = overlay.context.cluster();
+    return IntStream.of(prepare.findPeers(cluster.getPartitionCount()))
+        .anyMatch(peer -> cluster.getHistoryEpoch(peer) > recoveryNumber);
   }
 
   /**
@@ -316,6 +354,7 @@ public final class CommitDriver {
     }
     TransactionResult result = archiver.findResult(id);
     if (result != null
+        || (message.isQuery() && message.submitMicros() < recoveryHorizonMicros)
         || clients.isObsolete(id, message.isQuery() ? message.submitMicros() : Long.MAX_VALUE)) {
       boolean isPeerWaiting =
           result != null
@@ -400,8 +439,8 @@ public final class CommitDriver {
   private void raiseRecoveryNumber(int number) {
     if (number > entries.getRecoveryNumber()) {
       overlay.countEvent("commit.recovery_number_raised");
+      overlay.listAttempts().forEach(each -> each.discardVotes(entries.getRecoveryNumber()));
       entries.setRecoveryNumber(number);
-      overlay.listAttempts().forEach(Attempt::discardVotes);
       entries.commitEntry(() -> overlay.listAttempts().forEach(resolver::requestQuery));
     }
   }

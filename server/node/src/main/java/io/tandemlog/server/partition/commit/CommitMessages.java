@@ -179,6 +179,11 @@ final class CommitMessages {
     }
   }
 
+  void sendPartlyLost(int nodeId, int loopIndex, TransactionId id, int contentDigest) {
+    writeAbort(beginResult(nodeId, loopIndex, id, contentDigest), PARTLY_LOST);
+    messenger.end();
+  }
+
   private boolean mayHaveLostData() {
     return overlay.entries.getRecoveryNumber() > 0;
   }

@@ -147,6 +147,10 @@ final class Forgetter {
   }
 
   private void logResult(Attempt attempt) {
+    if (attempt.isCoordinator() && !attempt.isAborted()) {
+      // No peer needs the PREPARE's number any more. A later recovery may void the offsets.
+      attempt.recoveryNumber = attempt.getCompletionNumber(overlay.entries.getRecoveryNumber());
+    }
     Rows.writeResult(
         overlay.entries.addRow(),
         attempt.getClientId(),

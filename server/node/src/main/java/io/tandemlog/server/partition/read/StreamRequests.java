@@ -175,7 +175,7 @@ public final class StreamRequests {
 
   private boolean refuseIfWriteForbidden(
       RequestResponder<?> responder, long tokenVersion, long seenTimestamp) {
-    String refusal = context.cluster().findWriteRefusal(tokenVersion);
+    String refusal = replica.findWriteRefusal(tokenVersion);
     refusal = refusal != null ? refusal : commits.getClock().checkSeenTimestamp(seenTimestamp);
     if (refusal != null) {
       responder.sendError(ErrorCode.UNAVAILABLE, refusal);

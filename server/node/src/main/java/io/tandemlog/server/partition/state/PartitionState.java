@@ -25,6 +25,10 @@ public final class PartitionState {
   // The highest values in the headers of the applied entries.
   long clock;
   long ceiling;
+
+  /** The ceiling at which this process has converted the state of release 0.1.0. Not stored. */
+  long conversionCeiling = -1;
+
   int recoveryNumber;
 
   Timelines timelines = Timelines.FIRST;
@@ -51,6 +55,11 @@ public final class PartitionState {
     retentionIndex = new RetentionIndex(partitionId);
     keys = new KeyTable(partitionId, blocks);
     clients = new ClientTable(KeyTable.createClientArchive(partitionId, blocks));
+  }
+
+  /** Returns whether no leader has served since the state of release 0.1.0 was converted. */
+  public boolean isUnchangedSinceConversion() {
+    return ceiling == conversionCeiling;
   }
 
   public int getPartitionId() {

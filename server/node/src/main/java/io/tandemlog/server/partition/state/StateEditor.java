@@ -100,6 +100,7 @@ public final class StateEditor {
   public void startConversion(long clock, long horizonMicros, Collection<RetentionRule> rules) {
     state.clock = clock;
     state.ceiling = clock;
+    state.conversionCeiling = clock;
     state.historyHash = 0;
     state.clients.advanceHorizon(horizonMicros);
     state.legacyRetentionRules.addAll(rules);

@@ -1,0 +1,24 @@
+# Commits that were pending during a recovery got wrong answers
+
+**Found by** an independent tester (a model). The results of 20 exchanges were dropped, and one of their two partitions was recovered without them. The client's resends then failed with a known outcome although a record existed,
+gave one id two timestamps, or succeeded with the offset of another record.
+
+**Cause.** The recovered partition had forgotten its vote, and executed the `PREPARE` again. An intact coordinator repeated a complete result, whatever had happened to its participants since.
+
+**Fix.** The first leader of a new history epoch raises its partition's horizon to the current time. An earlier id that it does not hold is then obsolete, and gets `EXPIRED`, which every client already takes for an unknown outcome
+after a resend. A coordinator keeps the recovery number under which it received the offsets, and answers a repeat with `HISTORY_CHANGED` if a participant's epoch is higher. It does the same if it aborts an inherited transaction
+with mixed votes that a third partition may have published.
+
+| Other option | Why not |
+|---|---|
+| Answer the earlier ids with `HISTORY_CHANGED` | A server cannot tell a resend from a first transmission with a lagging submit time. With `EXPIRED`, the client retries the latter by itself. |
+| Ask the recovered participant whether it still has the offsets | It drops its results with the horizon, so the answer would almost always be no. |
+
+**Tests.** `MixedOutcomeTest.partlyLostCommitIsNeitherRepeatedNorAcknowledged`, and `testing/faults/answers/pending_commit_over_recovery.py`. `RecoveryTest` now accepts `EXPIRED` as an unknown outcome, and no longer accepts a duplicate record.
+
+13 of 1,000 seeds then failed, on two checks that assumed the old behaviour: that no id expires early, and that a commit gets no `HISTORY_CHANGED` from a recovery which happens to lose nothing. No node can know that it has lost nothing.
+Both checks now exempt the partitions with a new epoch, and only those.
+
+**Cost.** Such commits have an unknown outcome even if nothing was lost, also after `trust-disk`.
+
+**Not fixed.** An application's new commit with the same idempotency key still gets the original's offsets from an intact coordinator, because a stored key has no recovery number.
