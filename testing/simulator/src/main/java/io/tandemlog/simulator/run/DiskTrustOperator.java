@@ -64,6 +64,7 @@ public final class DiskTrustOperator {
     cluster.getNodes().stream()
         .flatMap(node -> node.getReplicaStatuses().stream())
         .filter(replica -> replica.leaderId() == Raft.NO_MEMBER && !replica.hasProof())
+        .filter(replica -> cluster.findLeader(replica.groupId()) == null)
         .forEach(replica -> cluster.allowHistoryChange(replica.groupId()));
     if (isCommandRunning) {
       cluster.getScheduler().schedule(MILLISECOND, this::allowChangesOfWaitingGroups);

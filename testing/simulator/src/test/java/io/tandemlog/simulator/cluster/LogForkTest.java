@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -98,6 +99,36 @@ class LogForkTest {
     fixture.commitRecords();
     fixture.assertAllRecordsRemain();
     cluster.waitUntilQuiescent();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void sideIsSelectedWhileTheRevertedMachineIsDown(boolean keepsIntactSide, boolean isMachineLost) {
+    commitAndRevert();
+    reverted.start();
+    lagging.start();
+    fixture.forgetLastCommit();
+    fixture.commitRecords();
+    fixture.commitRecords();
+    fixture.runFor(SECOND);
+    intact.start();
+    assertPartitionsWait();
+    reverted.kill();
+    fixture.runFor(5 * SECOND);
+
+    trustDisk(keepsIntactSide ? intact : lagging);
+    if (keepsIntactSide) {
+      fixture.forgetLastCommit();
+    }
+    fixture.runFor(5 * SECOND);
+    if (isMachineLost) {
+      fixture.pollCommand(
+          lagging, "recover", "{\"lost\":[\"1\"],\"accept_data_loss\":true}", "done");
+    } else {
+      reverted.start();
+    }
+    fixture.commitRecords();
+    fixture.assertAllRecordsRemain();
   }
 
   /** No later entry shows that the last ones were committed. */

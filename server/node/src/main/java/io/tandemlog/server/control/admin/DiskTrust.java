@@ -160,7 +160,7 @@ public final class DiskTrust {
                   .findFirst()
                   .orElse(List.of());
       if (!branch.isEmpty()) {
-        checkBranchCanElect(status, groupId, branch.getFirst());
+        checkBranchCanElect(status, placement, branch.getFirst());
       }
       for (int nodeId : branch.isEmpty() ? nodeIds : branch.subList(0, 1)) {
         StepType type =
@@ -174,11 +174,16 @@ public final class DiskTrust {
     return steps;
   }
 
-  /** The members in the log of a replica that was away for long may have been replaced since. */
-  private static void checkBranchCanElect(ClusterStatus status, int groupId, int nodeId) {
+  /**
+   * The members in the log of a replica that was away for long may have been replaced since. A host
+   * that is down keeps its replica, and {@code recover} restarts from the selected log without it.
+   */
+  private static void checkBranchCanElect(ClusterStatus status, Placement placement, int nodeId) {
+    int groupId = placement.groupId();
     List<Integer> absentIds =
         requireNonNull(status.getReplica(groupId, nodeId)).configuration().getElectorate().stream()
             .filter(id -> status.getReplica(groupId, id) == null)
+            .filter(id -> status.getReport(id) != null || !placement.isHostedBy(id))
             .toList();
     if (!absentIds.isEmpty()) {
       throw CommandException.ofInvalid(
