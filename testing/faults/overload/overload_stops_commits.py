@@ -29,7 +29,6 @@ def measure_commit_counts(cluster, max_pending, seconds):
         f"max_pending={max_pending}",
         heap="4g",
         stdout=subprocess.PIPE,
-        text=True,
     )
     output = load.communicate(timeout=seconds + 90)[0]
     totals = [int(count) for count in re.findall(r"^t=\d+ committed=(\d+)", output, re.MULTILINE)]
