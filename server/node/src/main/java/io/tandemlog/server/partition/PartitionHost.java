@@ -264,7 +264,11 @@ public final class PartitionHost
     PartitionMachine machine = machines.get(partitionId);
     RequestResponder<FetchResult> responder =
         FetchRequest.TYPE.createResponder(
-            context.messenger(), sourceNodeId, partitionId, request, machine.state::getClock);
+            context.messenger(),
+            sourceNodeId,
+            partitionId,
+            request,
+            () -> machine == null ? 0 : machine.state.getClock());
     if (machine != null) {
       StreamHistory history = machine.leader == null ? null : machine.leader.getHistory();
       if (!LoadAdmission.refuseIfFull(context, machine.state.getStreams(), responder)) {

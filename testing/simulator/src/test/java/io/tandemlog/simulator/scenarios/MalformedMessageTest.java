@@ -76,6 +76,22 @@ class MalformedMessageTest {
   }
 
   @Test
+  void fetchForAPartitionWithoutAnOpenReplicaIsOnlyMisrouted() {
+    long misroutedCount = scenario.getCount("cluster.misrouted");
+    MessageSample fetch =
+        MessageSample.loadSamples().stream()
+            .filter(sample -> sample.id() == MessageId.FETCH && !sample.isResult())
+            .findFirst()
+            .orElseThrow();
+
+    sendBodies(sender, PARTITION_ID + 1, MessageId.FETCH, fetch.hex());
+    scenario.runFor(SECOND);
+
+    assertThat(scenario.getCount("cluster.misrouted")).isGreaterThan(misroutedCount);
+    assertThat(receiver.isServing()).isTrue();
+  }
+
+  @Test
   void localMessageFromAnotherNodeIsMalformed() {
     sendBodies(sender, MessageId.GARBAGE_NOTICE, "");
     scenario.runFor(SECOND);
@@ -118,8 +134,12 @@ class MalformedMessageTest {
   }
 
   private void sendBodies(SimulatedNode source, MessageId id, String... hexBodies) {
-    Messenger messenger = source.getNode().getSessionLayer().getMessenger(0);
     int target = id.isHandledOnLoop(1) ? PARTITION_ID : MessageTargets.CONTROL_LOOP;
+    sendBodies(source, target, id, hexBodies);
+  }
+
+  private void sendBodies(SimulatedNode source, int target, MessageId id, String... hexBodies) {
+    Messenger messenger = source.getNode().getSessionLayer().getMessenger(0);
     source
         .getProcess()
         .getLoop(0)
