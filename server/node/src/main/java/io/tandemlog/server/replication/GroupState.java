@@ -99,7 +99,7 @@ final class GroupState {
       Wire.readVarint(record.skipBytes(1));
       installSnapshot(Wire.readVarint(record), SnapshotHeader.read(record));
       recoverClusterTime(ageMarks.getLatest());
-    } else if (type != RecordType.SNAPSHOT_DATA) {
+    } else if (type != RecordType.SNAPSHOT_DATA && type != RecordType.DAMAGED_SNAPSHOT_DATA) {
       throw new IllegalStateException(
           "log record at position " + position + " has unknown type " + type);
     }

@@ -26,6 +26,9 @@ final class RecordType {
   /** An import position and a {@link SnapshotHeader}; the staged snapshot replaces the replica. */
   static final int SNAPSHOT = 8;
 
+  /** Like {@link #SNAPSHOT_DATA}, but its sender has put placeholders for damaged records in it. */
+  static final int DAMAGED_SNAPSHOT_DATA = 9;
+
   /** An entry whose operations are an {@link AgeMark}. */
   static final int AGE_MARK = 16;
 

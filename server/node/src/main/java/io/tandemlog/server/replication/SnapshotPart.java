@@ -7,6 +7,7 @@ import io.tandemlog.server.replication.SnapshotChunk.Fragment;
 import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.SharedLog;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -99,8 +100,9 @@ public final class SnapshotPart {
     return (encoded.getInt(0) & DAMAGE_FLAG) != 0;
   }
 
-  static void clearDamageFlag(ByteBuf encoded) {
-    encoded.setInt(0, encoded.getInt(0) & ~DAMAGE_FLAG);
+  /** Returns whether {@code logRecord} is imported log data that may have placeholders. */
+  public static boolean isDamagedLogData(ByteBuffer logRecord) {
+    return logRecord.hasRemaining() && logRecord.get(0) == RecordType.DAMAGED_SNAPSHOT_DATA;
   }
 
   static ByteBuf sliceLogData(ByteBuf encoded) {
@@ -109,7 +111,7 @@ public final class SnapshotPart {
   }
 
   static void storeValues(ByteBuf encoded, KeyValueStore.Batch batch) {
-    ByteBuf input = encoded.slice(Integer.BYTES, encoded.getInt(0));
+    ByteBuf input = encoded.slice(Integer.BYTES, encoded.getInt(0) & ~DAMAGE_FLAG);
     while (input.isReadable()) {
       batch.put(Wire.readBytes(input), Wire.readBytes(input));
     }

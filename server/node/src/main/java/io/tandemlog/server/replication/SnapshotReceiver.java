@@ -58,7 +58,8 @@ final class SnapshotReceiver {
   private boolean isDurable;
   private boolean isClosed;
 
-  private record Part(ByteBuf encoded, int byteCount, int lastSequence, boolean isLast) {}
+  private record Part(
+      ByteBuf encoded, int byteCount, int lastSequence, boolean isLast, boolean needsRestore) {}
 
   private record LoggedPart(Part part, long dataPosition) {}
 
@@ -115,7 +116,11 @@ final class SnapshotReceiver {
       estimatedPartBytes = 0;
       parts.add(
           new Part(
-              encoded, encoded.readableBytes(), chunk.sequence(), chunk.fragment().endsSnapshot()));
+              encoded,
+              encoded.readableBytes(),
+              chunk.sequence(),
+              chunk.fragment().endsSnapshot(),
+              SnapshotPart.hasDamage(encoded)));
       advanceImport();
     } else {
       sendProgress();
@@ -135,7 +140,7 @@ final class SnapshotReceiver {
         host.counters.increment("replication.snapshot_installed");
         SnapshotReply.ofEnd(getTransferId()).send(host, leaderId, groupId);
       }
-    } else if (!parts.isEmpty() && SnapshotPart.hasDamage(parts.getFirst().encoded)) {
+    } else if (!parts.isEmpty() && parts.getFirst().needsRestore) {
       restoreRecords(parts.getFirst().encoded);
     } else if (!parts.isEmpty() && group.writer.hasDiskSpace()) {
       importParts();
@@ -164,7 +169,14 @@ final class SnapshotReceiver {
                     importer.restoreRecords(
                         SnapshotPart.sliceLogData(encoded), host.store, host.log),
                 () -> {
-                  SnapshotPart.clearDamageFlag(encoded);
+                  Part part = parts.removeFirst();
+                  parts.addFirst(
+                      new Part(
+                          encoded,
+                          part.byteCount,
+                          part.lastSequence,
+                          part.isLast,
+                          /* needsRestore= */ false));
                   isBusy = false;
                   advanceImport();
                 }));
@@ -174,12 +186,16 @@ final class SnapshotReceiver {
   private void importParts() {
     List<LoggedPart> logged = new ArrayList<>();
     for (Part part : parts) {
-      if (SnapshotPart.hasDamage(part.encoded)) {
+      if (part.needsRestore) {
         break;
       }
       ByteBuf data = SnapshotPart.sliceLogData(part.encoded);
       ByteBuf header = host.headerBuffer.clear();
-      RaftCodec.writeFields(header, RecordType.SNAPSHOT_DATA, groupId);
+      int type =
+          SnapshotPart.hasDamage(part.encoded)
+              ? RecordType.DAMAGED_SNAPSHOT_DATA
+              : RecordType.SNAPSHOT_DATA;
+      RaftCodec.writeFields(header, type, groupId);
       long position = data.isReadable() ? group.writer.append(header, data) : 0;
       if (position == SharedLog.BUFFER_FULL) {
         break;

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tandemlog.client.Position;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.server.kernel.ScrubStatus.State;
 import io.tandemlog.simulator.cluster.LogContents;
 import io.tandemlog.simulator.cluster.LogContents.LogRecord;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
@@ -335,16 +336,7 @@ class ReplayDamageTest {
 
   @Test
   void damagedRecordWithoutACopyStopsOnlyItsOwnOffsetAfterTheAdvisedCommand() {
-    appendRecords(3);
-    scenario.runFor(SECOND);
-    third.kill();
-    appendRecords(7);
-    killAllNodes();
-    checkpointAlone(leader);
-    damageText(leader, 6, false);
-    leader.start();
-    third.start();
-    scenario.runFor(30 * SECOND);
+    blockExportByDamagedRecord();
     assertThat(cluster.waitFor(client.admin("status", "{}")))
         .contains("no leader because damaged records on node", "trust-disk");
 
@@ -360,6 +352,36 @@ class ReplayDamageTest {
     checkpointAlone(second);
     damageText(second, 1, false);
     assertRepairedAfterStart();
+  }
+
+  @Test
+  void scrubFindsThePlaceholderOfASnapshotAfterARestart() {
+    blockExportByDamagedRecord();
+    cluster.waitFor(client.admin("trust-disk", "{\"all\":true,\"accept_data_loss\":true}"));
+    appendRecords(1);
+    scenario.runFor(SECOND);
+    // A request for the record would reveal the placeholder too.
+    leader.kill();
+    third.kill();
+    third.start();
+    scenario.runFor(10 * SECOND);
+
+    assertThat(third.getNode().getScrubStatus().state()).isEqualTo(State.REPAIRING_LOG);
+    assertThat(third.getNode().getScrubStatus().damagedRecordCount()).isEqualTo(1);
+  }
+
+  /** Leaves {@code second} stopped, with the only intact copy of offset 6. */
+  private void blockExportByDamagedRecord() {
+    appendRecords(3);
+    scenario.runFor(SECOND);
+    third.kill();
+    appendRecords(7);
+    killAllNodes();
+    checkpointAlone(leader);
+    damageText(leader, 6, false);
+    leader.start();
+    third.start();
+    scenario.runFor(30 * SECOND);
   }
 
   @Test

@@ -11,6 +11,9 @@ import io.tandemlog.storage.SharedLog;
  * gateway through the rows and the store. If that is unknown, the log's frame has to be intact.
  */
 public record RecordLocation(long offset, long position, int length, int checksum) {
+  /** The records of two log frames are separated by at least a frame header and a type byte. */
+  private static final int MIN_FRAME_GAP_BYTES = 13;
+
   /** Appends the bytes at {@code position}, and returns whether they are this record. Blocks. */
   public boolean readRecord(SharedLog log, ByteBuf output) {
     return readRecord(log, output, /* isUncached= */ false);
@@ -26,6 +29,15 @@ public record RecordLocation(long offset, long position, int length, int checksu
     return bytes.readableBytes() == length
         && StoredRecord.isIntact(bytes, bytes.readerIndex(), length)
         && (!hasChecksum() || checksum == bytes.getInt(bytes.readerIndex()));
+  }
+
+  /** Returns whether this record follows {@code previous} in one frame that verifies them both. */
+  public boolean isVerifiedWith(RecordLocation previous) {
+    long gapBytes = position - (previous.position + previous.length);
+    return !hasChecksum()
+        && !previous.hasChecksum()
+        && gapBytes >= 0
+        && gapBytes < MIN_FRAME_GAP_BYTES;
   }
 
   boolean hasChecksum() {

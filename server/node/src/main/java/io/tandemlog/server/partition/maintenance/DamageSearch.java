@@ -8,6 +8,7 @@ import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.IndexWalk;
 import io.tandemlog.server.partition.index.PayloadLocation;
 import io.tandemlog.server.partition.index.RecordLocation;
+import io.tandemlog.storage.SharedLog;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -58,11 +59,17 @@ final class DamageSearch {
   }
 
   /** Returns the {@code candidates} that fail their verification. Blocks, and is thread-safe. */
-  List<Candidate> selectDamagedRecords(List<Candidate> candidates) {
+  static List<Candidate> selectDamagedRecords(SharedLog log, List<Candidate> candidates) {
     ByteBuf bytes = Unpooled.buffer();
-    return candidates.stream()
-        .filter(record -> !record.location.readRecordUncached(context.log(), bytes.clear()))
-        .toList();
+    List<Candidate> damaged = new ArrayList<>();
+    for (Candidate record : candidates) {
+      // Otherwise a damaged frame would be read once for each of its records.
+      if ((!damaged.isEmpty() && record.location.isVerifiedWith(damaged.getLast().location))
+          || !record.location.readRecordUncached(log, bytes.clear())) {
+        damaged.add(record);
+      }
+    }
+    return damaged;
   }
 
   private boolean isDamagedPayload(PayloadLocation payload) {

@@ -147,7 +147,6 @@ final class LogRepair {
               search::searchPage,
               page ->
                   verifyRecords(
-                      search,
                       page.records(),
                       damaged -> {
                         foundCount += damaged.size() + page.damagedPayloadCount();
@@ -165,7 +164,6 @@ final class LogRepair {
      * Reads in parallel: a damaged entry can hold hundreds of records, and each is one disk read.
      */
     private void verifyRecords(
-        DamageSearch search,
         List<DamageSearch.Candidate> candidates,
         Consumer<List<DamageSearch.Candidate>> onVerified) {
       List<DamageSearch.Candidate> damaged = new ArrayList<>();
@@ -181,7 +179,7 @@ final class LogRepair {
             .loop()
             .runBlocking(
                 Priority.CATCH_UP,
-                () -> search.selectDamagedRecords(part),
+                () -> DamageSearch.selectDamagedRecords(context.log(), part),
                 found -> {
                   damaged.addAll(found);
                   if (--remainingJobCount[0] == 0) {

@@ -6,6 +6,7 @@ import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.kernel.ScrubStatus;
 import io.tandemlog.server.kernel.ScrubStatus.State;
+import io.tandemlog.server.replication.SnapshotPart;
 import io.tandemlog.storage.SharedLog;
 import io.tandemlog.storage.Verifier;
 import java.nio.ByteBuffer;
@@ -174,7 +175,7 @@ public final class Scrubber {
   private final class LogInspector implements SharedLog.DamageInspector {
     @Override
     public boolean isIntactPayload(ByteBuffer payload) {
-      return !RecordMover.isDamagedCopy(payload);
+      return !RecordMover.isDamagedCopy(payload) && !SnapshotPart.isDamagedLogData(payload);
     }
 
     @Override

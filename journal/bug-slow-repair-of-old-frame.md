@@ -1,0 +1,14 @@
+# One damaged byte in an old transaction blocked its stream for minutes
+
+**Found by** an independent tester (a model).
+
+**Symptom.** A transaction of 10,000 records of 1 KB was stored in format 4. After the upgrade, one damaged byte on its leader made reads of the stream stall for over 4 minutes. The earlier build read it in under a second.
+
+**Cause.** Such records are [verified by their frame](record-identity.md), so all of them counted as damaged. The search for damaged records read the whole frame once for each.
+
+**Fix.** A record that follows a failed one in the same frame counts as damaged without a read. The script's read now takes 23 s, because all records are still fetched.
+
+**Still open.** If that frame is damaged on every replica, even at different records, none of its records is readable. The earlier build repaired this case. `--all-replicas` shows it.
+A replica that got its records as a snapshot after the upgrade has their checksums, and is not affected.
+
+**Test.** `DamageSearchTest` counts the reads. The script is `testing/faults/recovery/old_frame_damage.py`.
