@@ -230,6 +230,29 @@ class ClusterCopyTest {
     nodes.forEach(node -> fixture.pollCommand(node, "status", "{}", "healthy"));
   }
 
+  /** No join list names the last node, and its own list has no new address at its last start. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void memberFollowsAMajorityThatRestartedWithLongerJoinLists(boolean hasLongerList) {
+    ControlFixture fixture = startClusterWithRecords(1, 5);
+    String joinList = "host0:7400,host1:7400,host2:7400,host2:7401";
+    SimulatedNode late = fixture.cluster.getNode(4);
+    if (hasLongerList) {
+      late.kill();
+      late = startCopy(fixture, late, late.getHost(), joinList);
+      fixture.runFor(10 * SECOND);
+    }
+    List<SimulatedNode> others = fixture.cluster.getNodes().subList(0, 4);
+    late.kill();
+    others.forEach(SimulatedNode::kill);
+    others.forEach(node -> startCopy(fixture, node, node.getHost(), joinList));
+    fixture.runFor(10 * SECOND);
+
+    late.start();
+
+    fixture.pollCommand(late, "status", "{}", "healthy");
+  }
+
   @Test
   void emptyNodeOfTheOriginalIsRefusedByACopyAtARemovedAddress() {
     ControlFixture original = startClusterWithRecords(1, 4);

@@ -287,7 +287,7 @@ public final class MemberSearch {
     if (answer.startId() == services.startId()) {
       return;
     }
-    if (!request.isDirectedTo(answer)) {
+    if (!request.isDirectedTo(answer) && !isUnmovedMember(answer)) {
       answers.unrelated = answer;
     } else if (answer.nodeId() == context.nodeId()
         && answer.clusterId() == metadata.getMetadata().clusterId()) {
@@ -299,6 +299,17 @@ public final class MemberSearch {
     } else if (joinAddresses.contains(address)) {
       answers.accepted.add(answer);
     }
+  }
+
+  /**
+   * Members also take a new incarnation if only their join lists have grown. A copy can have a
+   * member's address too, but its list does not name all of the original's join addresses.
+   */
+  private boolean isUnmovedMember(Announcement answer) {
+    NodeRecord record = metadata.getMetadata().getNode(answer.nodeId());
+    return record != null
+        && record.getAddress().equals(answer.address())
+        && answer.joinAddresses().containsAll(services.joinAddresses());
   }
 
   private void finishRound(Answers answers) {
