@@ -14,6 +14,8 @@ import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,6 +84,16 @@ class IdempotencyKeyTest {
     scenario.runFor(40 * SECOND);
     cluster.getNodes().forEach(scenario::restartNode);
     assertThat(getMismatchedOffsets()).containsExactly(0, 3, 1);
+  }
+
+  @Test
+  void mismatchOfALargeOriginalIsBoundedByTheSizeOfItsRequest() {
+    String[] streams = Collections.nCopies(1000, "a").toArray(String[]::new);
+    long[] offsets =
+        scenario.commit(client, appendToAll("x", streams).idempotencyKey("k")).getOffsets();
+    assertThat(getMismatchedOffsets()).isEqualTo(Arrays.copyOf(offsets, 256));
+    var large = client.commit(appendToAll("y", streams).idempotencyKey("k").build());
+    assertThat(scenario.awaitError(large).getOriginalResult().getOffsets()).isEqualTo(offsets);
   }
 
   private long[] getMismatchedOffsets() {

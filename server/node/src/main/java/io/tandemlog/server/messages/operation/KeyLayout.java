@@ -21,6 +21,9 @@ public record KeyLayout(long[] streamRanks, long[] appendRanks) {
 
   private static final long SEPARATOR = Long.MAX_VALUE;
 
+  /** Bounds a KEY_MISMATCH result, because only the size of its request is charged to a budget. */
+  private static final int MAX_MISMATCH_OFFSETS = 256;
+
   static KeyLayout read(ArrayReader input) {
     return new KeyLayout(input.readVarints(), input.readVarints());
   }
@@ -54,18 +57,36 @@ public record KeyLayout(long[] streamRanks, long[] appendRanks) {
         : Arrays.stream(streamRanks).map(rank -> stored[(int) rank]).toArray();
   }
 
+  /**
+   * Truncates the appends in the stored offsets of any transaction to the largest of {@code
+   * MAX_MISMATCH_OFFSETS}, that transaction's stream count and this layout's append count.
+   */
+  public long[] truncateStoredOffsets(long[] stored) {
+    int streamCount = countStreams(stored);
+    int appendCount = Math.max(MAX_MISMATCH_OFFSETS, Math.max(streamCount, appendRanks.length));
+    int length = streamCount + 1 + appendCount;
+    return length < stored.length ? Arrays.copyOf(stored, length) : stored;
+  }
+
   /** Converts the stored offsets of any transaction to one per append. */
   static long[] toAppendOffsets(long[] stored) {
-    for (int streamCount = 0; streamCount < stored.length; streamCount++) {
-      if (stored[streamCount] == SEPARATOR) {
-        long[] nextOffsets = Arrays.copyOf(stored, streamCount);
-        long[] offsets = Arrays.copyOfRange(stored, streamCount + 1, stored.length);
-        for (int i = 0; i < offsets.length; i++) {
-          offsets[i] = nextOffsets[(int) offsets[i]]++;
-        }
-        return offsets;
-      }
+    int streamCount = countStreams(stored);
+    if (streamCount == stored.length) {
+      return stored;
     }
-    return stored;
+    long[] nextOffsets = Arrays.copyOf(stored, streamCount);
+    long[] offsets = Arrays.copyOfRange(stored, streamCount + 1, stored.length);
+    for (int i = 0; i < offsets.length; i++) {
+      offsets[i] = nextOffsets[(int) offsets[i]]++;
+    }
+    return offsets;
+  }
+
+  private static int countStreams(long[] stored) {
+    int streamCount = 0;
+    while (streamCount < stored.length && stored[streamCount] != SEPARATOR) {
+      streamCount++;
+    }
+    return streamCount;
   }
 }

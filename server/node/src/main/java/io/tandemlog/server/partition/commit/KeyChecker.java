@@ -66,6 +66,16 @@ final class KeyChecker {
       this.onRead = onRead;
       hash = KeyTable.hashKey(key.scopedName());
     }
+
+    /** Returns the part of {@code original} that this transaction's result can contain. */
+    private @Nullable KeyResult truncateResult(@Nullable KeyResult original) {
+      return original == null
+          ? null
+          : new KeyResult(
+              original.timestamp(),
+              original.contentDigest(),
+              key.layout().truncateStoredOffsets(original.offsets()));
+    }
   }
 
   KeyChecker(Overlay overlay) {
@@ -78,7 +88,7 @@ final class KeyChecker {
    */
   boolean tryResolve(Lookup lookup) {
     boolean mayBeStored = keys.getStored().mayContain(lookup.hash);
-    lookup.result = keys.findRecent(lookup.key.scopedName(), lookup.hash);
+    lookup.result = lookup.truncateResult(keys.findRecent(lookup.key.scopedName(), lookup.hash));
     if (lookup.result != null || !mayBeStored) {
       return true;
     }
@@ -111,7 +121,11 @@ final class KeyChecker {
       }
       // The fence follows the KEY row in the log, and is reported only once it is committed.
       long[] offsets = heldKey.layout().toStoredOffsets(holder.getResultOffsets());
-      original = new KeyResult(holder.outcome, heldKey.contentDigest(), offsets);
+      original =
+          new KeyResult(
+              holder.outcome,
+              heldKey.contentDigest(),
+              lookup.key.layout().truncateStoredOffsets(offsets));
     } else if (original == null
         || original.timestamp() <= overlay.replica.getExpiredTimestamp(windowMicros)) {
       return callAgeMicros > graceMicros ? KEY_CHECK_TOO_LATE : null;
@@ -154,8 +168,9 @@ final class KeyChecker {
   private List<Lookup> readKeys(List<Lookup> batch) {
     for (Lookup lookup : batch) {
       lookup.storedResult =
-          keys.getStored()
-              .readResult(overlay.context.store(), lookup.key.scopedName(), lookup.hash);
+          lookup.truncateResult(
+              keys.getStored()
+                  .readResult(overlay.context.store(), lookup.key.scopedName(), lookup.hash));
     }
     return batch;
   }
