@@ -6,6 +6,7 @@ recovered from a replica that lacks them, and the client sends them again. --cas
   offsets     A success names offsets that do not hold its records.
   failure     A failure with a known outcome has a record in the intact partition.
   timestamps  One transaction id has different timestamps in its two streams.
+  key         A new commit with the same idempotency key gets offsets that do not hold its records.
 
 --control restarts the two nodes instead of recovering.
 """
@@ -53,6 +54,13 @@ def choose_partitions(cluster):
     return 0, intact, survivor, sorted(hosts[0] - {survivor})
 
 
+def create_exchange(streams, checked_streams):
+    transaction = Transaction(idempotency_key="exchange")
+    for name in streams:
+        transaction.append(name, "pending", expected_offset=0 if name in checked_streams else None)
+    return transaction
+
+
 async def run_test():
     cluster = Cluster(5, java_options="-XX:MaxRAM=500m -XX:TieredStopAtLevel=1").form_cluster(5)
     recovered, intact, survivor, lost_nodes = choose_partitions(cluster)
@@ -69,13 +77,10 @@ async def run_test():
     # After an idle period, a client sends no commit until its PING is answered.
     await client.commit(Transaction().append("warm-up", "record"))
     proxy.drops_results = True
-    exchanges = []
+    exchanges, checked_streams = [], {pair[0] for pair in pairs[1::2]}
     for index, pair in enumerate(pairs):
         sender, receiver = pair if index < EXCHANGE_COUNT else pair[::-1]
-        transaction = Transaction(idempotency_key="exchange")
-        for name in (sender, receiver):
-            is_checked = index % 2 and name == pair[0]
-            transaction.append(name, "pending", expected_offset=0 if is_checked else None)
+        transaction = create_exchange((sender, receiver), checked_streams)
         exchanges.append(((sender, receiver), client.commit(transaction, timeout=120)))
     with observer.follow_many([name for pair in pairs for name in pair]) as follows:
         for _ in range(2 * len(pairs)):
@@ -96,6 +101,9 @@ async def run_test():
     counts = Counter()
     for streams, future in exchanges:
         (result,) = await asyncio.gather(future, return_exceptions=True)
+        if CASE == "key":
+            new_commit = observer.commit(create_exchange(streams, checked_streams))
+            (result,) = await asyncio.gather(new_commit, return_exceptions=True)
         texts, timestamps = defaultdict(list), defaultdict(set)
         async for record in observer.read(streams):
             texts[record.stream].append(record.text)
@@ -108,6 +116,11 @@ async def run_test():
         else:
             positions = zip(streams, result.offsets, strict=True)
             counts["offsets"] += any(texts[s][o : o + 1] != ["pending"] for s, o in positions)
+    if CASE == "key":
+        return counts["offsets"], (
+            f"case key: of {len(exchanges)} new commits with a used key, {counts['offsets']}"
+            " succeeded with the offset of another record"
+        )
     return counts[CASE], (
         f"case {CASE}: of {len(exchanges)} pending commits, {counts['offsets']} succeeded with the"
         f" offset of another record, {counts['failure']} failed with a known outcome but have a"

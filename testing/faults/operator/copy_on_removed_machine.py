@@ -3,14 +3,20 @@
 Node 1 of 4 is removed, and stays in the others' join list. Its machine then hosts one node of a
 copy of the stopped cluster. Two nodes of the copy start, then the original's last node, and then
 all others. --control puts the copy on unused addresses only.
+
+With --moved-node, the original's last node starts at a new address and lists only the removed node,
+and the copy lists only its first node. --empty-node also deletes the data of the node that moves.
 """
 
+import sys
 import time
 
-from rig import IS_CONTROL, Servers, log_step, run_scenario, wait_until
+from rig import BASE_PORT, IS_CONTROL, Servers, log_step, run_scenario, wait_until
 
 NODES = [1, 2, 3]
 COPY_NODES = [9 if IS_CONTROL else 0, 10, 11]
+MOVES_NODE = "--moved-node" in sys.argv or "--empty-node" in sys.argv
+COPY_JOIN_LIST = COPY_NODES[:1] if MOVES_NODE else COPY_NODES
 
 
 def check_separation():
@@ -21,13 +27,19 @@ def check_separation():
     for source, target in zip(NODES, COPY_NODES, strict=False):
         assert servers.copy_data(source, target) == 0
 
-    servers.start_nodes(COPY_NODES[:2], join=COPY_NODES)
+    servers.start_nodes(COPY_NODES[:2], join=COPY_JOIN_LIST)
     assert wait_until(lambda: "is serving" in servers.read_log(COPY_NODES[1]), 40)
-    servers.start_nodes(NODES[2:])
+    if "--empty-node" in sys.argv:
+        servers.delete_data(NODES[2:])
+    if MOVES_NODE:
+        servers.ports[NODES[2]] = BASE_PORT + 20
+        servers.start_nodes(NODES[2:], join=[0])
+    else:
+        servers.start_nodes(NODES[2:])
     assert wait_until(lambda: servers.get_status(NODES[2]), 40)
     time.sleep(5)
     servers.start_nodes(NODES[:2])
-    servers.start_nodes(COPY_NODES[2:], join=COPY_NODES)
+    servers.start_nodes(COPY_NODES[2:], join=COPY_JOIN_LIST)
     time.sleep(20)
     for node in NODES + COPY_NODES:
         status = servers.get_status(node)

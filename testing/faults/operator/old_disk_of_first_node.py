@@ -3,6 +3,8 @@
 A cluster starts with one node, is backed up, and grows to three. That node then starts on the
 backup, before its peers. --peers-running leaves the peers running, and writes from the node's start
 on. --control takes the backup after the growth.
+
+--reboot deletes the node's continuity file at the rollback, and never changes its join list.
 """
 
 import sys
@@ -13,6 +15,8 @@ from rig import IS_CONTROL, Servers, log_step, run_scenario, wait_until
 NODES = [0, 1, 2]
 BACKUP_NODE = 10
 STOPPED_PEERS = [] if "--peers-running" in sys.argv else [1, 2]
+USES_REBOOT = "--reboot" in sys.argv
+FIRST_NODE_JOIN_LIST = [0] if USES_REBOOT else NODES
 STREAMS = [f"agent-{index}" for index in range(20)]
 
 
@@ -34,7 +38,7 @@ def check_rollback():
     earlier = servers.commit_exchanges(0, "before-backup", 20, STREAMS)
     servers.stop_nodes([0])
     servers.copy_data(0, BACKUP_NODE)
-    servers.start_nodes([0])
+    servers.start_nodes([0], join=FIRST_NODE_JOIN_LIST)
     assert servers.wait_healthy(0)
     if not IS_CONTROL:
         grow_cluster(servers)
@@ -42,8 +46,10 @@ def check_rollback():
 
     servers.stop_nodes([0, *STOPPED_PEERS])
     servers.copy_data(BACKUP_NODE, 0)
-    servers.start_nodes([0])
-    later, deadline = {}, time.monotonic() + 8
+    if USES_REBOOT:
+        servers.clear_continuity([0])
+    servers.start_nodes([0], join=FIRST_NODE_JOIN_LIST)
+    later, deadline = {}, time.monotonic() + (20 if USES_REBOOT else 8)
     while len(later) < 200 and time.monotonic() < deadline:
         later |= servers.commit_exchanges(0, f"after-rollback-{len(later)}", 20, STREAMS, 2)
         time.sleep(0.01)

@@ -3,9 +3,14 @@ restart it.
 
 Nodes 1 and 2 commit 200 records while node 3 is down. Node 2 is lost for good, and one bit of one
 record flips on node 1. Nodes 1 and 3 then run. --control flips no bit.
+
+--follow then follows the damaged stream, and expects all its records or an error within 45 s.
 """
 
-from rig import IS_CONTROL, Servers, log_step, run_scenario, wait_until
+import subprocess
+import sys
+
+from rig import IS_CONTROL, TANDEM, Servers, log_step, run_scenario, wait_until
 
 SURVIVORS = [0, 2]
 STREAMS = ["agent-1", "agent-2"]
@@ -59,4 +64,32 @@ def check_recovery():
     )
 
 
-run_scenario(check_recovery)
+def check_follow():
+    has_no_leader, verdict = check_recovery()
+    assert not has_no_leader, verdict
+    (servers,) = Servers.instances
+    assert servers.commit_exchanges(0, "after", 1, STREAMS), "the partition accepts no commit"
+    arguments = ["--json", "--max-records", "101", "--servers", servers.get_addresses(SURVIVORS)]
+    follow = subprocess.Popen(
+        [TANDEM, "follow", STREAMS[1], *arguments],
+        stdout=subprocess.PIPE,
+        stderr=subprocess.PIPE,
+        text=True,
+    )
+    try:
+        output, errors = follow.communicate(timeout=45)
+        exit_code = follow.returncode
+    except subprocess.TimeoutExpired:
+        follow.kill()
+        (output, errors), exit_code = follow.communicate(), None
+    log_step("stderr of the follow:", errors.strip())
+    log_step("status:", servers.get_status(0).get("summary"))
+    record_count = len(output.splitlines())
+    assert record_count, "the follow delivered no record"
+    return (
+        exit_code is None,
+        f"the follow delivered {record_count} of 101 records; exit code after 45 s: {exit_code}",
+    )
+
+
+run_scenario(check_follow if "--follow" in sys.argv else check_recovery)

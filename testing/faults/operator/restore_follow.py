@@ -3,6 +3,9 @@
 The backup is taken from the stopped cluster at offset 10. Offsets 10 to 19 are then written and
 followed, the backup is restored, and offsets 10 to 29 are written. --new-addresses restores to
 other addresses. --control restarts without a restore.
+
+--revert-continuity also restores the continuity files in place, which keeps their inode numbers.
+That is the state after all machines are reverted to memory snapshots with stopped nodes.
 """
 
 import json
@@ -43,6 +46,7 @@ def check_follows():
     servers.stop_nodes(NODES)
     for source, target in zip(NODES, BACKUP_NODES, strict=False):
         servers.copy_data(source, target)
+    continuity_contents = {path: path.read_bytes() for path in servers.memory_root.glob("*/*")}
     servers.start_nodes(NODES)
     assert servers.wait_healthy(0)
     append_records(servers, 0, "second", 10)
@@ -62,6 +66,10 @@ def check_follows():
         if nodes == NODES and not IS_CONTROL:
             for source, target in zip(BACKUP_NODES, NODES, strict=False):
                 servers.copy_data(source, target)
+            if "--revert-continuity" in sys.argv:
+                assert len(continuity_contents) == len(NODES), list(continuity_contents)
+                for path, content in continuity_contents.items():
+                    path.write_bytes(content)
         servers.start_nodes(nodes, join=nodes)
         assert servers.wait_healthy(nodes[0])
         log_step(

@@ -2,10 +2,12 @@
 """A task of a commit's future fails if the future is hashed, although the record is
 written.
 
---control never hashes the future.
+--wait puts the future into a set, creates its task, and at once passes the set to `asyncio.wait`.
+--control keeps the future in a list instead of a set.
 """
 
 import asyncio
+import sys
 
 from rig import IS_CONTROL, Cluster, log_step, run_scenario
 
@@ -33,7 +35,18 @@ async def create_group_task_before_hash(future):
         track_future(future)
 
 
-CASES = (create_task_after_hash, create_task_before_hash, create_group_task_before_hash)
+async def wait_before_task_runs(future):
+    futures = track_future(future)
+    task = asyncio.create_task(future)
+    await asyncio.wait(futures)
+    await task
+
+
+CASES = (
+    (wait_before_task_runs,)
+    if "--wait" in sys.argv
+    else (create_task_after_hash, create_task_before_hash, create_group_task_before_hash)
+)
 
 
 async def collect_errors(address):
