@@ -40,3 +40,8 @@ A receiver cannot wait without keeping the bytes. Above its budget it drops the 
 - Two stalled peers with large entries can delay reads of over 256 KiB for the others, until one drains or its session is reset.
 - A dropped part delays its snapshot by about a second. `SNAPSHOT_REPLY` has one more field.
 - Each export can hold 4 MiB and one more part, however many loops there are. The default of one loop per 96 MiB of heap keeps that sum small.
+
+## Sharing the budget between loops
+
+The first version used a monitor, which `ArchitectureTest.stateMachinesNeverBlock` rejected: a descheduled loop could stall the others.
+Changes now go through a queue, which the loop that finds it empty runs to its end.

@@ -20,7 +20,7 @@ def check_dry_run():
     servers.stop_nodes(NODES)
     servers.ports[2] = BASE_PORT + 12
     servers.start_nodes([2])
-    assert wait_until(lambda: "address has changed" in servers.read_log(2), 30), (
+    assert wait_until(lambda: "--join" in servers.get_status(2).get("summary", ""), 30), (
         "node 3 does not wait"
     )
     backup_path = servers.get_data_directory(2) / "tandem/store.backup"

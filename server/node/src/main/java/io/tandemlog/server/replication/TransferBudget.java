@@ -1,9 +1,14 @@
 package io.tandemlog.server.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tandemlog.server.kernel.Budget;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.Queue;
 import java.util.SequencedMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +22,8 @@ final class TransferBudget {
   private final Budget root;
   private final long peerLimitBytes;
   private final long minimumShareBytes;
+  private final Queue<Runnable> pendingChanges = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger pendingChangeCount = new AtomicInteger();
 
   /** The peers with a reservation by node id, the least recently served first. */
   private final SequencedMap<Integer, Peer> peers = new LinkedHashMap<>();
@@ -31,26 +38,30 @@ final class TransferBudget {
     Peer(int nodeId) {
       this.nodeId = nodeId;
     }
+
+    ArrayDeque<Reservation> getQueue(Reservation reservation) {
+      return reservation.isUrgent ? urgentQueue : normalQueue;
+    }
   }
 
   /** The bytes of one read, which are awaited, granted or released. */
   final class Reservation {
-    private final Peer peer;
-    private final ArrayDeque<Reservation> queue;
+    private final int nodeId;
+    private final boolean isUrgent;
     private final long chargedBytes;
     private final Runnable onGranted;
     private boolean isReleased;
 
-    private Reservation(Peer peer, long bytes, boolean isUrgent, Runnable onGranted) {
-      this.peer = peer;
+    private Reservation(int nodeId, long bytes, boolean isUrgent, Runnable onGranted) {
+      this.nodeId = nodeId;
       this.onGranted = onGranted;
-      queue = isUrgent ? peer.urgentQueue : peer.normalQueue;
+      this.isUrgent = isUrgent;
       chargedBytes = Math.min(bytes, root.getLimitBytes() / 2);
     }
 
     /** Returns the bytes, or stops waiting for them. Further calls do nothing. */
     void releaseBytes() {
-      removeReservation(this);
+      submitChange(() -> removeReservation(this));
     }
   }
 
@@ -64,37 +75,52 @@ final class TransferBudget {
   /**
    * Requests memory for a read. A peer's requests are granted in order, the urgent ones first.
    *
-   * @param onGranted runs under this budget's lock on any loop, so it must only post a task
+   * @param onGranted runs on any loop, so it must only post a task
    */
-  synchronized Reservation reserveBytes(
-      int nodeId, long bytes, boolean isUrgent, Runnable onGranted) {
-    Peer peer = peers.computeIfAbsent(nodeId, Peer::new);
-    Reservation reservation = new Reservation(peer, bytes, isUrgent, onGranted);
-    peer.reservationCount++;
-    reservation.queue.add(reservation);
-    grantReservations();
+  Reservation reserveBytes(int nodeId, long bytes, boolean isUrgent, Runnable onGranted) {
+    Reservation reservation = new Reservation(nodeId, bytes, isUrgent, onGranted);
+    submitChange(() -> addReservation(reservation));
     return reservation;
   }
 
-  private synchronized void removeReservation(Reservation reservation) {
+  /** Runs changes one at a time and in order. A loop leaves its own to one that is running some. */
+  private void submitChange(Runnable change) {
+    pendingChanges.add(change);
+    if (pendingChangeCount.getAndIncrement() == 0) {
+      do {
+        pendingChanges.remove().run();
+      } while (pendingChangeCount.decrementAndGet() > 0);
+    }
+  }
+
+  private void addReservation(Reservation reservation) {
+    Peer peer = peers.computeIfAbsent(reservation.nodeId, Peer::new);
+    peer.reservationCount++;
+    peer.getQueue(reservation).add(reservation);
+    grantReservations();
+  }
+
+  private void removeReservation(Reservation reservation) {
     if (reservation.isReleased) {
       return;
     }
     reservation.isReleased = true;
-    if (!reservation.queue.remove(reservation)) {
-      reservation.peer.budget.releaseBytes(reservation.chargedBytes);
+    Peer peer = requireNonNull(peers.get(reservation.nodeId));
+    if (!peer.getQueue(reservation).remove(reservation)) {
+      peer.budget.releaseBytes(reservation.chargedBytes);
     }
-    if (--reservation.peer.reservationCount == 0) {
-      peers.remove(reservation.peer.nodeId);
+    if (--peer.reservationCount == 0) {
+      peers.remove(peer.nodeId);
     }
     grantReservations();
   }
 
   private void grantReservations() {
     for (Reservation next = findAdmissible(); next != null; next = findAdmissible()) {
-      next.queue.removeFirst();
-      next.peer.budget.chargeBytes(next.chargedBytes);
-      peers.putLast(next.peer.nodeId, next.peer);
+      Peer peer = requireNonNull(peers.get(next.nodeId));
+      peer.getQueue(next).removeFirst();
+      peer.budget.chargeBytes(next.chargedBytes);
+      peers.putLast(peer.nodeId, peer);
       next.onGranted.run();
     }
   }
