@@ -17,7 +17,7 @@ with mixed votes that a third partition may have published.
 **Tests.** `MixedOutcomeTest.partlyLostCommitIsNeitherRepeatedNorAcknowledged`, and `testing/faults/answers/pending_commit_over_recovery.py`. `RecoveryTest` now accepts `EXPIRED` as an unknown outcome, and no longer accepts a duplicate record.
 
 13 of 1,000 seeds then failed, on two checks that assumed the old behaviour: that no id expires early, and that a commit gets no `HISTORY_CHANGED` from a recovery which happens to lose nothing. No node can know that it has lost nothing.
-Both checks now exempt the partitions with a new epoch, and only those.
+Both checks now exempt only the partitions that an operator has recovered, and only the commits that began before that. A commit to one partition never gets `HISTORY_CHANGED`.
 
 **Cost.** Such commits have an unknown outcome even if nothing was lost, also after `trust-disk`.
 

@@ -69,7 +69,7 @@ final class EntrySender {
       isProgressing = sendNextBatch();
     }
     // Other groups need the memory of batches that would wait for this group's acknowledgements.
-    if (reader != null && reader.hasBatches() && (!canSend() || isNextEntryRecent())) {
+    if (reader != null && reader.hasBatches() && (!canSend() || isWaitingForCommitLane())) {
       closeReader();
     }
     if (follower.getMode() == Mode.SNAPSHOT && epoch == follower.getEpoch()) {
@@ -165,6 +165,14 @@ final class EntrySender {
       }
     }
     return acquireLane(Lane.BULK) && sendFromLog();
+  }
+
+  /**
+   * A repaired entry can be in memory while its successors are not. Their batch then needs the
+   * reader, for which {@link #sendNextBatch} has acquired the idle bulk lane.
+   */
+  private boolean isWaitingForCommitLane() {
+    return isNextEntryRecent() && (lane == Lane.COMMIT || !inFlight.isEmpty());
   }
 
   private boolean isNextEntryRecent() {

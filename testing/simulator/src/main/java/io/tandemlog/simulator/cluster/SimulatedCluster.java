@@ -8,6 +8,7 @@ import io.tandemlog.client.ClientBuilder;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.protocol.Names;
+import io.tandemlog.server.kernel.HistoryEpochs;
 import io.tandemlog.server.node.NodeSettings;
 import io.tandemlog.simulator.runtime.Scheduler;
 import io.tandemlog.simulator.runtime.SimulatedHost;
@@ -43,6 +44,7 @@ public final class SimulatedCluster {
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<SimulatedNode> retiredNodes = new ArrayList<>();
   private final Set<Integer> changedHistoryGroupIds = new HashSet<>();
+  private final Map<Integer, Integer> servedEpochs = new TreeMap<>();
   private int clientCount;
 
   /** Creates the hosts, without starting anything. */
@@ -223,8 +225,28 @@ public final class SimulatedCluster {
 
   /** Returns whether an operator has started a new history of the partition of {@code stream}. */
   public boolean hasNewHistory(String stream) {
-    return changedHistoryGroupIds.contains(
-        Names.getPartition(stream.getBytes(UTF_8), settings.partitionCount()));
+    return changedHistoryGroupIds.contains(getPartitionId(stream));
+  }
+
+  public int getPartitionId(String stream) {
+    return Names.getPartition(stream.getBytes(UTF_8), settings.partitionCount());
+  }
+
+  /**
+   * Returns the highest history epoch in which a call has found an active leader of the partition,
+   * or 0 unless an operator has started a new history.
+   */
+  public int getServedEpoch(int partitionId) {
+    if (changedHistoryGroupIds.contains(partitionId)) {
+      nodes.stream()
+          .flatMap(node -> node.getReplicaStatuses().stream())
+          .filter(status -> status.groupId() == partitionId && status.isActiveLeader())
+          .forEach(
+              status ->
+                  servedEpochs.merge(
+                      partitionId, HistoryEpochs.getEpoch(status.term()), Math::max));
+    }
+    return servedEpochs.getOrDefault(partitionId, 0);
   }
 
   /** Returns the sum of every node's counters, over all its restarts. */

@@ -124,7 +124,9 @@ public final class ExpiryWorkload {
   private void checkHorizons() {
     for (SimulatedNode node : cluster.getNodes()) {
       if (node.isServing()) {
-        recordRecovery(node);
+        if (cluster.hasNewHistory(STREAM)) {
+          recordRecovery(node);
+        }
         long horizonMicros = node.getDataPlane(partitionId).getHorizonMicros(partitionId);
         checkAge(
             "id",
@@ -134,7 +136,7 @@ public final class ExpiryWorkload {
     }
   }
 
-  /** A new history epoch expires the ids of all earlier commits. */
+  /** A history epoch that an operator has started expires the ids of all earlier commits. */
   private void recordRecovery(SimulatedNode node) {
     for (ReplicaStatus status : node.getReplicaStatuses()) {
       int epoch = HistoryEpochs.getEpoch(status.term());

@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -65,6 +66,9 @@ public final class RecordingClient {
   private final Map<Long, Object> pendingCalls = new TreeMap<>();
   private long nextCallNumber;
 
+  /** The history epochs of each content's partitions at its first commit, by partition id. */
+  private final Map<Content, Map<Integer, Integer>> initialEpochs = new HashMap<>();
+
   RecordingClient(
       SimulatedClient simulatedClient,
       SimulatedCluster cluster,
@@ -95,6 +99,7 @@ public final class RecordingClient {
   void commit(
       Content content, Transaction transaction, Duration timeout, Consumer<Outcome> callback) {
     Submission submission = history.startCommit(getClientId(), content);
+    initialEpochs.computeIfAbsent(content, this::getServedEpochs);
     Consumer<Outcome> finisher =
         outcome -> {
           submission.finish(outcome);
@@ -240,13 +245,26 @@ public final class RecordingClient {
     }
   }
 
-  /** Only a read or a follow names a stream. A commit must have a recovered partition. */
+  private Map<Integer, Integer> getServedEpochs(Content content) {
+    Map<Integer, Integer> epochs = new TreeMap<>();
+    for (String stream : content.getStreams()) {
+      epochs.computeIfAbsent(cluster.getPartitionId(stream), cluster::getServedEpoch);
+    }
+    return epochs;
+  }
+
+  /**
+   * Only a read or a follow names a stream. A commit must have several partitions, one of which an
+   * operator has recovered since its first call.
+   */
   private boolean isAllowedHistoryChange(Object call, TandemException error) {
     if (error.getCode() != ErrorCode.HISTORY_CHANGED) {
       return false;
     } else if (call instanceof Content content) {
+      Map<Integer, Integer> epochs = getServedEpochs(content);
       return !error.isOutcomeKnown()
-          && content.getStreams().stream().anyMatch(cluster::hasNewHistory);
+          && epochs.size() > 1
+          && !epochs.equals(initialEpochs.get(content));
     }
     return !error.getStream().isEmpty() && cluster.isHistoryChangeAllowed(error.getStream());
   }

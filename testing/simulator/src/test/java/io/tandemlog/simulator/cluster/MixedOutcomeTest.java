@@ -106,13 +106,7 @@ class MixedOutcomeTest {
     SimulatedNode stale = cluster.getNode(0);
     List<SimulatedNode> intactNodes = cluster.getNodes().subList(3, 5);
     int lostPartition = findPartitionOn(cluster.getNodes().subList(0, 3));
-    ReplicaStatuses statuses = new ReplicaStatuses(cluster);
-    int intactPartition =
-        IntStream.range(0, PARTITION_COUNT)
-            .filter(partitionId -> statuses.getVoterNodes(partitionId).containsAll(intactNodes))
-            .filter(partitionId -> intactNodes.contains(cluster.findLeader(partitionId)))
-            .findFirst()
-            .orElseThrow();
+    int intactPartition = findPartitionLedBy(intactNodes);
     String sender = findStream("sender", intactPartition);
     String inbox = findStream("inbox", lostPartition);
     stale.kill();
@@ -153,6 +147,64 @@ class MixedOutcomeTest {
     assertThat(blocked).isCompletedExceptionally();
     assertThat(TandemException.unwrap(blocked.exceptionNow()).getCode())
         .isEqualTo(ErrorCode.HISTORY_CHANGED);
+  }
+
+  @Test
+  void offsetAcknowledgedAfterTheRecoverySurvivesALeaderChange() {
+    SimulatedNode stale = cluster.getNode(0);
+    List<SimulatedNode> intactNodes = cluster.getNodes().subList(3, 5);
+    int lostPartition = findPartitionOn(cluster.getNodes().subList(0, 3));
+    int intactPartition = findPartitionLedBy(intactNodes);
+    String intact = findStream("intact", intactPartition);
+    String lost = findStream("lost", lostPartition);
+    stale.kill();
+    fixture.runFor(3 * SECOND);
+    SimulatedNode leader = requireNonNull(cluster.findLeader(intactPartition));
+    SimulatedNode lostLeader = requireNonNull(cluster.findLeader(lostPartition));
+    SimulatedNode gateway = intactNodes.get(intactNodes.getFirst().equals(leader) ? 1 : 0);
+    TandemClient inDoubtWriter = connectClient(gateway).client();
+    TandemClient decidedWriter = connectClient(lostLeader).client();
+    TandemClient writer = connectClient(leader).client();
+    List.of(inDoubtWriter, decidedWriter, writer)
+        .forEach(client -> cluster.waitFor(client.stat(lost)));
+    fixture.runFor(SECOND);
+
+    cluster.getNetwork().cutOneWay(gateway.getHost(), lostLeader.getHost());
+    var _ =
+        inDoubtWriter.commit(
+            Transaction.builder().append(intact, "in doubt").append(lost, "in doubt").build());
+    fixture.runFor(SECOND / 10);
+    // The intact partition makes the higher proposal, so its leader needs no DECIDE row.
+    var _ =
+        decidedWriter.commit(
+            Transaction.builder().append(intact, "decided").append(lost, "decided").build());
+    fixture.runFor(SECOND / 10);
+    cluster.getNodes().subList(1, 3).forEach(SimulatedNode::powerOff);
+    inDoubtWriter.abort();
+    decidedWriter.abort();
+    cluster.getNetwork().heal();
+    stale.start();
+    var acknowledged = writer.commit(Transaction.builder().append(intact, "acknowledged").build());
+    var _ =
+        acknowledged.thenRun(
+            () ->
+                cluster
+                    .getScheduler()
+                    .schedule(
+                        0,
+                        () -> {
+                          intactNodes.forEach(SimulatedNode::powerOff);
+                          intactNodes.forEach(SimulatedNode::start);
+                        }));
+    fixture.pollCommand(
+        stale, "recover", "{\"lost\":[\"2\",\"3\"],\"accept_data_loss\":true}", "done");
+    long offset = cluster.waitFor(acknowledged).getOffset(0);
+    fixture.runFor(5 * SECOND);
+
+    assertThat(offset).isEqualTo(1);
+    assertThat(cluster.waitFor(writer.readAll(List.of(intact), Position.earliest())))
+        .extracting(StreamRecord::getText)
+        .containsExactly("decided", "acknowledged");
   }
 
   /** After {@code delayMillis} of 3000, the intact partition has only a stored result. */
@@ -196,6 +248,15 @@ class MixedOutcomeTest {
     assertThat(cluster.waitFor(writer.client().readAll(List.of(lost, intact), Position.earliest())))
         .extracting(StreamRecord::getStream)
         .containsExactly(intact);
+  }
+
+  private int findPartitionLedBy(List<SimulatedNode> voters) {
+    ReplicaStatuses statuses = new ReplicaStatuses(cluster);
+    return IntStream.range(0, PARTITION_COUNT)
+        .filter(partitionId -> statuses.getVoterNodes(partitionId).containsAll(voters))
+        .filter(partitionId -> voters.contains(cluster.findLeader(partitionId)))
+        .findFirst()
+        .orElseThrow();
   }
 
   private int findPartitionOn(List<SimulatedNode> voters) {

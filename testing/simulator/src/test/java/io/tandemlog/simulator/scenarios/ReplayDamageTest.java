@@ -102,6 +102,26 @@ class ReplayDamageTest {
     assertRepairedAfterStart();
   }
 
+  /** The repaired entry is in the new leader's memory, and its successors are only on disk. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void followerCatchesUpFromARepairedEntry(boolean isRepairedOnLeader) {
+    appendRecords(5);
+    cluster.waitUntilQuiescent();
+    third.getDisk().getStorage().commitAll();
+    third.kill();
+    long nextIndex =
+        listRecords(third, ReplayDamageTest::isPartitionEntry).getLast().getIndex() + 1;
+    appendRecords(5);
+    killAllNodes();
+    SimulatedNode repairedNode = isRepairedOnLeader ? leader : second;
+    listRecords(repairedNode, record -> isPartitionEntry(record) && record.getIndex() == nextIndex)
+        .forEach(record -> damageRecord(repairedNode, record, false));
+    damageText(isRepairedOnLeader ? second : leader, 9, false);
+
+    assertRepairedAfterStart();
+  }
+
   /** If {@code isAcknowledged}, the second replica had the leader's last entries and loses them. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -439,7 +439,13 @@ public final class CommitDriver {
   private void raiseRecoveryNumber(int number) {
     if (number > entries.getRecoveryNumber()) {
       overlay.countEvent("commit.recovery_number_raised");
-      overlay.listAttempts().forEach(each -> each.discardVotes(entries.getRecoveryNumber()));
+      for (Attempt attempt : overlay.listAttempts()) {
+        if (attempt.isDecided() && !attempt.isAborted()) {
+          // A peer may have lost its vote, so the next leader could not derive this outcome.
+          driver.logTimestamp(attempt);
+        }
+        attempt.discardVotes(entries.getRecoveryNumber());
+      }
       entries.setRecoveryNumber(number);
       entries.commitEntry(() -> overlay.listAttempts().forEach(resolver::requestQuery));
     }
