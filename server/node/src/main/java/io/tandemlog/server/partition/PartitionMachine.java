@@ -24,7 +24,7 @@ public final class PartitionMachine implements StateMachine {
   private final EntryApplier applier;
   private final PartitionUpgrade upgrade;
 
-  /** Exists while this replica leads, and does not serve yet. */
+  /** Exists while this replica leads. */
   private @Nullable TimelineStarter starter;
 
   /** Whether a checkpoint is requested or running. */
@@ -112,7 +112,6 @@ public final class PartitionMachine implements StateMachine {
     if (starter == null || !starter.advanceStart()) {
       return false;
     }
-    closeStarter();
     leader = new PartitionLeader(host.context, replica, state, host.leaderServices, host.undoQueue);
     host.setLeader(state.getPartitionId(), leader);
     leader.start();
@@ -120,19 +119,15 @@ public final class PartitionMachine implements StateMachine {
   }
 
   public TimelineStatus getTimelineStatus() {
-    return starter == null ? TimelineStatus.VERIFIED : starter.getStatus();
-  }
-
-  private void closeStarter() {
-    if (starter != null) {
-      starter.close();
-      starter = null;
-    }
+    return starter == null || leader != null ? TimelineStatus.VERIFIED : starter.getStatus();
   }
 
   @Override
   public void onLeaderStop() {
-    closeStarter();
+    if (starter != null) {
+      starter.close();
+      starter = null;
+    }
     if (leader != null) {
       leader.close();
       leader = null;

@@ -99,6 +99,12 @@ final class LocalReplica implements Replica {
   }
 
   @Override
+  public void resign() {
+    raft.resign();
+    member.scheduleUpdate();
+  }
+
+  @Override
   public void startAgeMarks(long intervalNanos, LongSupplier timestampSource) {
     age.startMarks(intervalNanos, timestampSource);
   }

@@ -58,7 +58,13 @@ public interface Replica {
    */
   void confirmLeadership(Runnable callback);
 
-  /** Resumes applying after {@link StateMachine#apply} returned false. */
+  /** Ends this leadership. */
+  void resign();
+
+  /**
+   * Resumes after {@link StateMachine#apply} or {@link StateMachine#tryStartServing} returned
+   * false.
+   */
   void resumeApply();
 
   /** Requests a checkpoint of this group soon, because its state machine holds too much memory. */

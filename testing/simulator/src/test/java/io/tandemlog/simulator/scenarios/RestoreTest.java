@@ -3,6 +3,7 @@ package io.tandemlog.simulator.scenarios;
 import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.Follow;
@@ -10,6 +11,7 @@ import io.tandemlog.client.FollowOptions;
 import io.tandemlog.client.Position;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.Names;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.storage.memory.MemoryStorage;
@@ -257,6 +259,56 @@ class RestoreTest {
 
     scenario.commit(client, appendToAll("after", stream));
     assertThat(scenario.readTexts(stream)).containsExactly("before", "after");
+  }
+
+  @Test
+  void partitionWithAllItsReplicasServesAfterARebootBesidePartitionsWithoutAMajority() {
+    startCluster(1, 6, 12);
+    scenario.commit(client, appendToAll("before", STREAMS.toArray(String[]::new)));
+    scenario.runFor(SECOND);
+    String stream = STREAMS.getFirst();
+    int partitionId = Names.getPartition(stream.getBytes(UTF_8), 12);
+    List<SimulatedNode> absentNodes = new ArrayList<>(scenario.cluster.getNodes());
+    List<SimulatedNode> hosts =
+        absentNodes.stream()
+            .filter(
+                node ->
+                    node.getReplicaStatuses().stream().anyMatch(s -> s.groupId() == partitionId))
+            .toList();
+    absentNodes.removeAll(hosts);
+    scenario.cluster.getNodes().forEach(SimulatedNode::powerOff);
+    hosts.forEach(SimulatedNode::start);
+    absentNodes.removeLast().start();
+
+    scenario.commit(client, appendToAll("during", stream));
+    absentNodes.forEach(SimulatedNode::start);
+    scenario.commit(client, appendToAll("after", STREAMS.toArray(String[]::new)));
+
+    scenario.runFor(30 * SECOND);
+    assertThat(getStatus()).contains("\"healthy\"");
+    assertThat(scenario.readTexts(stream)).containsExactly("before", "during", "after");
+  }
+
+  @Test
+  void conflictWithAPartitionThatReturnsWithoutARebootIsFound() {
+    scenario = Scenario.startUnreplicated(3, 3);
+    SimulatedNode restored = scenario.cluster.getNode(1);
+    SimulatedNode absent = scenario.cluster.getNode(2);
+    client = scenario.connectClient(scenario.cluster.getNode(0));
+    String stream = scenario.findStream(restored, "stream");
+    MemoryStorage backup = copyDisks().get(1);
+    scenario.commit(client, appendToAll("lost", stream, scenario.findStream(absent, "stream")));
+    absent.stop();
+    scenario.runFor(30 * SECOND);
+    restored.powerOff();
+    restored.getDisk().getStorage().restore(backup);
+    restored.start();
+    scenario.commit(client, appendToAll("during", stream));
+
+    absent.start();
+    scenario.runFor(30 * SECOND);
+
+    assertThat(getStatus()).contains("disks from different times");
   }
 
   private List<MemoryStorage> copyDisksDuringCommit(Random random, int streamCount) {

@@ -137,9 +137,9 @@ public final class GroupRecovery {
     }
     for (int groupId = 0; groupId < metadata.getPartitionCount(); groupId++) {
       TimelineStatus timeline = status.getTimelineStatus(groupId);
-      if (timeline == TimelineStatus.UNVERIFIED && unrecoverableIds.isEmpty()) {
+      if (timeline == TimelineStatus.UNVERIFIED) {
         electingIds.add(groupId);
-      } else if (timeline != TimelineStatus.VERIFIED) {
+      } else if (timeline == TimelineStatus.CONFLICTING) {
         int leaderId = status.getLeader(groupId);
         lostGroups.add(
             new LostGroup(groupId, leaderId, requireNonNull(status.getReplica(groupId, leaderId))));

@@ -1,5 +1,7 @@
 package io.tandemlog.server.partition.timeline;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.Unpooled;
 import io.tandemlog.server.kernel.HistoryEpochs;
 import io.tandemlog.server.kernel.LoopContext;
@@ -9,19 +11,25 @@ import io.tandemlog.server.partition.state.Rows;
 import io.tandemlog.server.partition.state.Timelines;
 import io.tandemlog.server.replication.Replica;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A leader's steps before it serves: it starts a timeline if an election without proof or a
  * recovery calls for one, and has it verified. Both steps are logged, so a successor continues
- * them.
+ * them. Unavailable partitions hold up no other: the verification then goes on while the leader
+ * serves.
  */
 public final class TimelineStarter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TimelineStarter.class);
+
   private final LoopContext context;
   private final Replica replica;
   private final PartitionState state;
   private final TimelineVerifier verifier;
   private @Nullable Timelines proposed;
   private @Nullable Verification verification;
+  private boolean isServingUnverified;
 
   public TimelineStarter(
       LoopContext context, Replica replica, PartitionState state, TimelineVerifier verifier) {
@@ -51,16 +59,19 @@ public final class TimelineStarter {
       return true;
     }
     if (verification == null) {
-      verification = verifier.startVerification(state, this::advanceStart);
+      verification = verifier.startVerification(state, this::onVerificationChange);
     }
-    if (verification.hasPassed()) {
+    if (!verification.isFinished()) {
+      isServingUnverified = verification.hasTimedOut();
+      return isServingUnverified;
+    } else if (verification.getConflict() == null) {
       proposeTimelines(current.withVerification(), "partition.timeline_verified");
     }
     return false;
   }
 
   public TimelineStatus getStatus() {
-    return verification != null && verification.hasConflict()
+    return verification != null && verification.getConflict() != null
         ? TimelineStatus.CONFLICTING
         : TimelineStatus.UNVERIFIED;
   }
@@ -68,6 +79,18 @@ public final class TimelineStarter {
   public void close() {
     if (verification != null) {
       verifier.stopVerification(verification);
+    }
+  }
+
+  private void onVerificationChange() {
+    String conflict = requireNonNull(verification).getConflict();
+    if (isServingUnverified) {
+      // The dependencies have changed meanwhile, so the next leader compares them before it serves.
+      replica.resign();
+    } else if (conflict != null) {
+      LOGGER.warn("Partition {} does not serve, because {}", state.getPartitionId(), conflict);
+    } else {
+      replica.resumeApply();
     }
   }
 

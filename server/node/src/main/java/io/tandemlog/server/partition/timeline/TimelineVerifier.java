@@ -58,14 +58,19 @@ public final class TimelineVerifier {
     replicas.remove(state.getPartitionId(), new HostedReplica(replica, state));
   }
 
-  /** Runs {@code onFinished} once the result has passed or has a conflict. */
-  Verification startVerification(PartitionState state, Runnable onFinished) {
+  /** Runs {@code onChange} when the verification times out, and when it finishes. */
+  Verification startVerification(PartitionState state, Runnable onChange) {
     if (verifications.isEmpty()) {
       // A random start keeps an answer to an earlier process from matching a round.
       nextRound = context.loop().getRandom().nextLong(Long.MAX_VALUE / 2);
     }
     Verification verification =
-        new Verification(state, context.cluster().getPartitionCount(), nextRound, onFinished);
+        new Verification(
+            state,
+            context.cluster().getPartitionCount(),
+            nextRound,
+            context.loop().getNanos(),
+            onChange);
     verifications.put(state.getPartitionId(), verification);
     intervalNanos = MIN_INTERVAL_NANOS;
     scheduleRound(intervalNanos);
@@ -85,6 +90,8 @@ public final class TimelineVerifier {
 
   private void runRound() {
     isRoundScheduled = false;
+    List.copyOf(verifications.values())
+        .forEach(each -> each.checkTimeout(context.loop().getNanos()));
     BitSet awaitedIds = new BitSet();
     verifications.values().forEach(verification -> awaitedIds.or(verification.awaitedIds));
     if (awaitedIds.isEmpty()) {

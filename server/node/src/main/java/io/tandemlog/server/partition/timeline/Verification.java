@@ -7,29 +7,37 @@ import io.tandemlog.server.partition.timeline.TimelineMessages.VoterReport;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import java.util.BitSet;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** What one leader has heard from the other partitions about its new timeline. */
 final class Verification {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Verification.class);
+  /** A partition that does not answer within this time is taken to serve no client either. */
+  private static final long ANSWER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   final long firstRound;
   final BitSet awaitedIds = new BitSet();
 
   private final PartitionState state;
-  private final Runnable onFinished;
+  private final long startNanos;
+  private final Runnable onChange;
 
   /** By partition id, the nodes that have sent a {@link VoterReport}. */
   private final Int2ObjectOpenHashMap<IntArraySet> unprovenVoters = new Int2ObjectOpenHashMap<>();
 
-  private boolean hasConflict;
+  private @Nullable String conflict;
+  private boolean hasTimedOut;
 
-  Verification(PartitionState state, int partitionCount, long firstRound, Runnable onFinished) {
+  Verification(
+      PartitionState state,
+      int partitionCount,
+      long firstRound,
+      long startNanos,
+      Runnable onChange) {
     this.state = state;
     this.firstRound = firstRound;
-    this.onFinished = onFinished;
+    this.startNanos = startNanos;
+    this.onChange = onChange;
     awaitedIds.set(0, partitionCount);
     awaitedIds.clear(state.getPartitionId());
   }
@@ -38,12 +46,23 @@ final class Verification {
     return state.getPartitionId();
   }
 
-  boolean hasConflict() {
-    return hasConflict;
+  @Nullable String getConflict() {
+    return conflict;
   }
 
-  boolean hasPassed() {
-    return awaitedIds.isEmpty() && !hasConflict;
+  boolean isFinished() {
+    return awaitedIds.isEmpty();
+  }
+
+  boolean hasTimedOut() {
+    return hasTimedOut;
+  }
+
+  void checkTimeout(long nowNanos) {
+    if (!hasTimedOut && !isFinished() && nowNanos - startNanos >= ANSWER_TIMEOUT_NANOS) {
+      hasTimedOut = true;
+      onChange.run();
+    }
   }
 
   /** {@code peerDependency} is the reporting partition's dependency on this one. */
@@ -73,13 +92,9 @@ final class Verification {
   }
 
   private void recordConflict(int dependentId, Dependency dependency) {
-    LOGGER.warn(
-        "Partition {} does not serve, because partition {} depends on entry {} of partition {}, which is lost",
-        getPartitionId(),
-        dependentId,
-        dependency.entryIndex(),
-        dependency.partitionId());
-    hasConflict = true;
+    conflict =
+        "partition %s depends on entry %s of partition %s, which is lost"
+            .formatted(dependentId, dependency.entryIndex(), dependency.partitionId());
     awaitedIds.clear();
   }
 
@@ -87,7 +102,7 @@ final class Verification {
     unprovenVoters.remove(partitionId);
     awaitedIds.clear(partitionId);
     if (awaitedIds.isEmpty()) {
-      onFinished.run();
+      onChange.run();
     }
   }
 }
