@@ -6,6 +6,7 @@ import io.tandemlog.json.CommitResultFormat;
 import io.tandemlog.json.FailureOutcome;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
+import java.util.concurrent.TimeoutException;
 import tools.jackson.core.JsonGenerator;
 
 /** Ends a request with an error response. */
@@ -42,6 +43,9 @@ final class HttpError extends RuntimeException {
 
   static HttpError fromClientFailure(Throwable failure) {
     TandemException error = TandemException.unwrap(failure);
+    if (error.getCause() instanceof TimeoutException) {
+      return new HttpError(ErrorCode.UNAVAILABLE, "the node's loops are stopped or busy");
+    }
     // The caller has no client: this node closed its own, and another node can serve the request.
     return error.getCode() == ErrorCode.CLIENT_CLOSED
         ? new HttpError(ErrorCode.UNAVAILABLE, "the node has stopped serving this request")

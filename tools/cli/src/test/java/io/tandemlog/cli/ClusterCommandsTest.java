@@ -51,6 +51,9 @@ class ClusterCommandsTest {
         .contains("UNAUTHENTICATED");
     runAuthenticated(0, "append", "a", "kept");
 
+    assertThat(startCluster(3, "--partitions=8").assertExitCode(1).error())
+        .contains("already exists with 4");
+
     long survivorPid = nodes.getPid(0).orElseThrow();
     nodes.wipeNode(1);
     Files.writeString(directory.resolve("node-1/pid"), survivorPid + "\n");

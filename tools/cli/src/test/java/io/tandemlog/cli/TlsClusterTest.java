@@ -16,6 +16,7 @@ import io.tandemlog.server.node.runtime.Server;
 import io.tandemlog.server.session.PeerHandshake;
 import io.tandemlog.testkit.LoopbackAddresses;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -23,10 +24,18 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.KeyPairGenerator;
+import java.security.spec.ECGenParameterSpec;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Date;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.io.pem.PemObject;
+import org.bouncycastle.util.io.pem.PemWriter;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -46,6 +55,38 @@ class TlsClusterTest {
   void stopServers() {
     servers.forEach(Server::kill);
     assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void certificateThatCompletesNoHandshakeIsRefused() throws Exception {
+    assertThat(new TlsContexts(createSelfSignedCertificate("secp384r1")).getHttpsContext())
+        .isNotNull();
+    TlsFiles files = createSelfSignedCertificate("secp521r1");
+
+    assertThatThrownBy(() -> new TlsContexts(files))
+        .hasMessageContaining("completes no TLS handshake");
+  }
+
+  @SuppressWarnings("JavaUtilDate") // The builder takes no other type.
+  private TlsFiles createSelfSignedCertificate(String curve) throws Exception {
+    KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+    generator.initialize(new ECGenParameterSpec(curve));
+    var keys = generator.generateKeyPair();
+    X500Principal name = new X500Principal("CN=node");
+    var certificate =
+        new JcaX509v3CertificateBuilder(
+                name, BigInteger.ONE, new Date(0), new Date(1L << 43), name, keys.getPublic())
+            .build(new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate()));
+    Path file = writePem("CERTIFICATE", certificate.getEncoded());
+    return new TlsFiles(file, file, writePem("PRIVATE KEY", keys.getPrivate().getEncoded()));
+  }
+
+  private Path writePem(String type, byte[] content) throws Exception {
+    Path file = Files.createTempFile(directory, "tls", ".pem");
+    try (PemWriter writer = new PemWriter(Files.newBufferedWriter(file))) {
+      writer.writeObject(new PemObject(type, content));
+    }
+    return file;
   }
 
   @Test

@@ -78,6 +78,10 @@ public final class LocalCluster implements AutoCloseable {
           Files.writeString(getInitializedMarker(), "");
         }
         formation.awaitWritable();
+        if (!isNew && (options.replicaCount != null || options.partitionCount != null)) {
+          // A member answers now, so init only compares the counts.
+          formation.initialize();
+        }
       } catch (IOException e) {
         // The nodes of an existing cluster may be serving, or still recovering.
         if (isNew) {

@@ -27,6 +27,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,11 @@ public final class ConnectionAcceptor {
   private final Authenticator authenticator;
   private final ClientHandler clientHandler;
   private final List<ConnectionCount> connectionCounts = new ArrayList<>();
+  private final AtomicInteger clientCount = new AtomicInteger();
+
+  /** Has a limit of its own, so that clients cannot keep a node from joining. */
+  private final AtomicInteger nodeCallCount = new AtomicInteger();
+
   private volatile @Nullable SessionLayer sessions;
   private volatile Consumer<String> memberListener = _ -> {};
 
@@ -87,9 +93,8 @@ public final class ConnectionAcceptor {
     void acceptClient(int loopIndex, Connection connection, Hello hello, Access access);
   }
 
-  /** One loop's share of the connection limit. */
+  /** One loop's unfinished handshakes. */
   private static final class ConnectionCount {
-    int clientCount;
     int partialHelloBytes;
 
     /** The connections that have not sent HELLO, oldest first. */
@@ -226,7 +231,10 @@ public final class ConnectionAcceptor {
                 + " bytes, expected "
                 + ClientIds.IDENTITY_BYTES);
       }
-      if (count.clientCount >= maxCountPerLoop) {
+      AtomicInteger openCount =
+          hello.role() == Hello.ROLE_NODE_CALL && access.isNode() ? nodeCallCount : clientCount;
+      if (openCount.incrementAndGet() > settings.maxConnectionCount()) {
+        openCount.decrementAndGet();
         refuse(
             ErrorCode.OVERLOADED,
             "the node is at its limit of " + settings.maxConnectionCount() + " client connections");
@@ -234,15 +242,15 @@ public final class ConnectionAcceptor {
       }
       ErrorDetail limitError = access.acquireConnection();
       if (limitError != null) {
+        openCount.decrementAndGet();
         refuse(limitError);
         return;
       }
-      count.clientCount++;
       Connection client =
           new ObservedConnection(
               takeConnection(),
               () -> {
-                count.clientCount--;
+                openCount.decrementAndGet();
                 access.releaseConnection();
               });
       client.setMaxFrameBytes(Limits.MAX_FRAME_BYTES);

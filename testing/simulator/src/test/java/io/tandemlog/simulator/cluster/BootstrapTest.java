@@ -25,6 +25,17 @@ class BootstrapTest {
   private ControlFixture fixture;
 
   @Test
+  void nodeJoinsAlthoughItsLowestJoinAddressIsARemovedMember() {
+    fixture = ControlFixture.startCluster(1, 4, 6);
+    fixture.pollCommand(fixture.cluster.getNode(1), "remove", "{\"node\":1}", "done");
+
+    SimulatedNode node = startNode("new", "new:7400", List.of("host0:7400", "host1:7400"));
+    fixture.runFor(10 * SECOND);
+
+    assertThat(node.isServing()).isTrue();
+  }
+
+  @Test
   void nodesWaitForInit() {
     startNodes(1, "012 012 012");
     fixture.runFor(10 * SECOND);

@@ -44,6 +44,19 @@ class ClusterCopyTest {
   }
 
   @Test
+  void dryRunOfARecoveryLeavesACopyWaiting() {
+    ControlFixture moved = stopAndCopy(startClusterWithRecords(1, 3), "new");
+    SimulatedNode survivor = moved.cluster.getNode(0);
+    survivor.start();
+    moved.runFor(5 * SECOND);
+
+    moved.runCommand(survivor, "recover", "{\"lost\":[\"2\",\"3\"]}");
+    moved.runFor(10 * SECOND);
+
+    assertThat(getSummary(moved, survivor)).contains("new address");
+  }
+
+  @Test
   void copyNeverSendsClientsToTheOriginal() {
     ControlFixture original = startClusterWithRecords(1, 3);
     SimulatedCluster copy = original.cluster.createCopy("copy");

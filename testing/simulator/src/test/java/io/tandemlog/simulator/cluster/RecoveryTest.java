@@ -17,6 +17,7 @@ import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.replication.ReplicationHost;
+import io.tandemlog.simulator.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -78,6 +79,30 @@ class RecoveryTest {
         .stream()
         .map(StreamRecord::getText)
         .toList();
+  }
+
+  @Test
+  void controllerRestartsFromTheMetadataOfANodeThatWasNoMember() {
+    ControlFixture fixture =
+        new ControlFixture(
+            new SimulatedCluster(new Scheduler(1), ClusterSettings.createDefault(2, 4)));
+    SimulatedCluster cluster = fixture.cluster;
+    cluster.getNodes().forEach(SimulatedNode::start);
+    fixture.pollCommand(
+        cluster.getNode(0), "init", "{\"replicas\":2,\"expected_nodes\":2}", "created");
+    SimulatedNode survivor = cluster.getNode(1);
+    TandemClient client = connectClient(cluster, survivor);
+    appendText(cluster, client, "before");
+    String arguments = createArguments(List.of(cluster.getNode(0)), true);
+    cluster.getNode(0).powerOff();
+    fixture.runFor(5 * SECOND);
+
+    fixture.pollCommand(survivor, "recover", arguments, "done");
+    cluster.addNode().start();
+    fixture.pollCommand(survivor, "status", "", "healthy");
+
+    appendText(cluster, client, "after");
+    assertThat(readTexts(cluster, List.of("inbox"))).containsExactly("before", "after");
   }
 
   @Test

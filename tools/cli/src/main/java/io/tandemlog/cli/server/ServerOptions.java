@@ -7,6 +7,7 @@ import io.tandemlog.cli.io.SecretOption;
 import io.tandemlog.http.HttpSettings;
 import io.tandemlog.protocol.transport.netty.Addresses;
 import io.tandemlog.protocol.transport.netty.TlsFiles;
+import io.tandemlog.server.control.bootstrap.JoinProtocol;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.security.SharedSecret;
 import io.tandemlog.server.node.NodeSettings;
@@ -139,6 +140,9 @@ final class ServerOptions {
           "--listen " + listenAddress + " is a wildcard address, so --advertise is required");
     }
     parseAddress("--advertise", advertised);
+    Ranges.checkRange(
+        "the length of --advertise", advertised.length(), 1, JoinProtocol.MAX_TEXT_LENGTH);
+    Ranges.checkRange("the length of --zone", zone.length(), 0, JoinProtocol.MAX_TEXT_LENGTH);
     List<String> joins = joinAddresses.stream().map(String::strip).toList();
     joins.forEach(address -> parseAddress("--join", address));
     long heapBytes =

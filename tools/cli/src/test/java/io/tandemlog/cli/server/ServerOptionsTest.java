@@ -19,6 +19,11 @@ class ServerOptionsTest {
   @TempDir Path directory;
 
   @Test
+  void zoneThatNoMemberWouldAcceptIsRejected() {
+    assertRejected("--zone", Map.of(), "--data-dir=data", "--zone=" + "z".repeat(256));
+  }
+
+  @Test
   void flagOverridesVariableWhichOverridesConfigFile() throws IOException {
     Path config =
         writeFile(

@@ -2,9 +2,13 @@ package io.tandemlog.protocol.transport.netty;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -16,6 +20,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import javax.net.ssl.SSLParameters;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
@@ -116,11 +121,43 @@ public final class TlsContexts {
     checkNodeCertificate(trust, chain);
     SslContextBuilder server = SslContextBuilder.forServer(key, chain).protocols(PROTOCOL);
     SslContext https = server.build();
-    return new Contexts(
-        dialing.keyManager(key, chain).build(),
-        server.trustManager(trust).clientAuth(ClientAuth.OPTIONAL).build(),
-        https,
-        chain[0].getNotAfter().toInstant());
+    Contexts created =
+        new Contexts(
+            dialing.keyManager(key, chain).build(),
+            server.trustManager(trust).clientAuth(ClientAuth.OPTIONAL).build(),
+            https,
+            chain[0].getNotAfter().toInstant());
+    checkHandshake(created);
+    return created;
+  }
+
+  /** Connects the node to itself in memory, because TLS supports fewer keys than the JDK parses. */
+  private void checkHandshake(Contexts created) throws IOException {
+    SslHandler dialer = created.dialing.newHandler(ByteBufAllocator.DEFAULT);
+    SSLParameters parameters = dialer.engine().getSSLParameters();
+    parameters.setEndpointIdentificationAlgorithm("");
+    dialer.engine().setSSLParameters(parameters);
+    SslHandler acceptor = requireNonNull(created.accepting).newHandler(ByteBufAllocator.DEFAULT);
+    EmbeddedChannel client = new EmbeddedChannel(dialer);
+    EmbeddedChannel server = new EmbeddedChannel(acceptor);
+    try {
+      while (!client.outboundMessages().isEmpty()) {
+        server.writeInbound((Object) client.readOutbound());
+        while (!server.outboundMessages().isEmpty()) {
+          client.writeInbound((Object) server.readOutbound());
+        }
+      }
+    } catch (DecoderException e) {
+      throw new IOException(
+          files.certificateFile()
+              + " completes no TLS handshake; use an RSA, P-256 or P-384 key: "
+              + NettyConnection.describe(e));
+    } finally {
+      for (EmbeddedChannel channel : List.of(client, server)) {
+        channel.close().awaitUninterruptibly();
+        channel.releaseOutbound();
+      }
+    }
   }
 
   private TrustManagerFactory createTrust(String text) throws IOException {

@@ -9,6 +9,7 @@ import io.tandemlog.server.control.command.JsonObject;
 import io.tandemlog.server.control.context.ControlContext;
 import io.tandemlog.server.control.controller.ControllerService;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
+import io.tandemlog.server.control.metadata.MetadataEditor;
 import io.tandemlog.server.control.metadata.NodeIds;
 import io.tandemlog.server.control.metadata.NodeRecord;
 import io.tandemlog.server.control.metadata.NodeState;
@@ -26,6 +27,7 @@ import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.TimelineStatus;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -104,6 +106,7 @@ public final class GroupRecovery {
     List<LostGroup> lostGroups = new ArrayList<>();
     List<Integer> unrecoverableIds = new ArrayList<>();
     List<Integer> electingIds = new ArrayList<>();
+    boolean hasControllerReplica = true;
     for (Placement placement : metadata.placements()) {
       int groupId = placement.groupId();
       if (status.isReplayingLog(groupId)) {
@@ -130,7 +133,8 @@ public final class GroupRecovery {
       if (best != null) {
         lostGroups.add(best);
       } else if (isController) {
-        throw CommandException.ofInvalid("no replica of the controller survives");
+        hasControllerReplica = false;
+        electingIds.add(groupId);
       } else {
         unrecoverableIds.add(groupId);
       }
@@ -147,7 +151,7 @@ public final class GroupRecovery {
     }
     // A displaced disk may return until it is retired, and must not once a group has restarted.
     List<Integer> lostIds =
-        lostGroups.isEmpty()
+        lostGroups.isEmpty() && hasControllerReplica
             ? namedIds
             : metadata.nodes().keySet().stream().filter(isLost::test).toList();
     boolean areNodesRetired = lostIds.stream().allMatch(metadata::isRetired);
@@ -162,7 +166,10 @@ public final class GroupRecovery {
     if (!acceptsDataLoss) {
       return answer;
     }
-    Runnable nextStep = planNextStep(status, lostIds, lostGroups, isLost);
+    Runnable nextStep =
+        hasControllerReplica
+            ? planNextStep(status, lostIds, lostGroups, isLost)
+            : planControllerReplica(metadata, lostIds, isLost);
     return reply -> {
       // Metadata that arrived during the evaluation invalidates the step.
       if (controller.getKnownMetadata().version() != metadata.version()) {
@@ -171,6 +178,23 @@ public final class GroupRecovery {
       nextStep.run();
       answer.run(reply);
     };
+  }
+
+  /** Every node has the metadata, so the controller can restart from an empty replica. */
+  private Runnable planControllerReplica(
+      ClusterMetadata metadata, List<Integer> lostIds, IntPredicate isLost) {
+    int hostId =
+        streamStartedNodes(metadata)
+            .filter(isLost.negate())
+            .findFirst()
+            .orElseThrow(() -> CommandException.ofInvalid("no member survives"));
+    if (metadata.getPlacement(MessageTargets.CONTROLLER_GROUP).isHostedBy(hostId)) {
+      return () -> {};
+    }
+    MetadataEditor editor = new MetadataEditor(metadata.startEpochWithout(lostIds));
+    editor.setTarget(MessageTargets.CONTROLLER_GROUP, IntList.of(hostId));
+    ClusterMetadata recovered = editor.getResult();
+    return () -> controller.publishRecovery(recovered);
   }
 
   private Runnable planNextStep(
@@ -235,7 +259,10 @@ public final class GroupRecovery {
       ClusterStatus status, int groupId, IntPredicate isLost) {
     return status.getReplicas(groupId).entrySet().stream()
         .filter(
-            entry -> !isLost.test(entry.getKey()) && entry.getValue().getLastEntry().index() > 0)
+            entry ->
+                !isLost.test(entry.getKey())
+                    && (entry.getValue().getLastEntry().index() > 0
+                        || groupId == MessageTargets.CONTROLLER_GROUP))
         .map(entry -> new LostGroup(groupId, entry.getKey(), entry.getValue()))
         .max(
             Comparator.comparing((LostGroup group) -> group.survivor().getLastEntry())

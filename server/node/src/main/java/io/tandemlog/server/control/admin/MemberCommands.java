@@ -103,11 +103,15 @@ public final class MemberCommands implements CommandHandler {
                 : arguments.getStrings("lost").stream().map(nodes::resolveNode).toList();
         boolean acceptsDataLoss = arguments.getBoolean("accept_data_loss");
         if (joinCommands.incarnation().isWaiting()) {
-          // lostIds can create an incarnation, also without acceptsDataLoss.
           requireSecret(reply);
-          joinCommands.search().setLostNodes(lostIds);
+          if (acceptsDataLoss) {
+            joinCommands.search().setLostNodes(lostIds);
+          }
           throw CommandException.ofUnavailable(
-              requireNonNull(joinCommands.search().findProblem()).cause());
+              requireNonNull(joinCommands.search().findProblem()).cause()
+                  + (acceptsDataLoss
+                      ? ""
+                      : "; it cannot report, and only --accept-data-loss ends its wait for the lost nodes"));
         }
         collector.collectStatus(
             reply,

@@ -139,7 +139,7 @@ public final class ReplicaManager {
   void restartGroup(int groupId, List<Integer> lostIds, long term, int minEpoch) {
     ReplicaStatus status = host.getStatus(groupId);
     if (status == null
-        || status.lastIndex() == 0
+        || (status.lastIndex() == 0 && groupId != MessageTargets.CONTROLLER_GROUP)
         || status.term() != term
         || !lostIds.stream().allMatch(view::isRetired)) {
       return;

@@ -251,24 +251,34 @@ public final class ClusterJoiner implements CommandHandler {
     if (isDecided) {
       return;
     }
-    // The other addresses take turns, which finds a cluster whose first address is down.
+    // The other addresses take turns, because any of them may be down, removed or cut off.
+    List<String> addresses =
+        Stream.concat(Stream.ofNullable(memberAddress), otherAddresses.stream())
+            .filter(address -> !address.equals(nextAddress))
+            .distinct()
+            .sorted()
+            .toList();
     boolean isOtherCallDue =
-        memberAddress != null
-            ? !memberAddress.equals(nextAddress)
-            : !otherAddresses.isEmpty()
-                && (!isRootReachable || loop.getRandom().nextInt(OTHER_CALL_PERIOD) == 0);
+        !addresses.isEmpty()
+            && (memberAddress != null
+                || !isRootReachable
+                || loop.getRandom().nextInt(OTHER_CALL_PERIOD) == 0);
     if (!isOtherCallOutstanding && isOtherCallDue) {
+      // Every second call goes to a member, which may be the only one that runs.
+      int round = roundCount++;
       String address =
-          memberAddress != null
+          round % 2 == 0 && memberAddress != null && !memberAddress.equals(nextAddress)
               ? memberAddress
-              : otherAddresses.get(roundCount++ % otherAddresses.size());
+              : addresses.get(round / 2 % addresses.size());
       isOtherCallOutstanding = true;
       registerAt(
           address,
           _ -> isOtherCallOutstanding = false,
           _ -> {
             isOtherCallOutstanding = false;
-            memberAddress = null;
+            if (address.equals(memberAddress)) {
+              memberAddress = null;
+            }
           });
     }
     long startNanos = loop.getNanos();

@@ -40,7 +40,7 @@ public final class JoinProtocol {
   static final String ADDRESS = "address";
 
   private static final String METADATA = "metadata";
-  private static final int MAX_TEXT_LENGTH = 255;
+  public static final int MAX_TEXT_LENGTH = 255;
 
   private static final Pattern ADDRESS_PATTERN = Pattern.compile("\\S+:([0-9]{1,5})");
 

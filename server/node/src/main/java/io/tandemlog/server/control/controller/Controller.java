@@ -141,7 +141,7 @@ public final class Controller implements StateMachine {
       return;
     }
     if (metadata.version() == 0) {
-      // Every later version comes from this log, so each node still knows only version 1.
+      // The log is new, so the latest version is that of the formation or of a recovery.
       proposeDelta(environment.getKnownMetadata().encodeDelta(0));
       return;
     }

@@ -15,10 +15,13 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plans the next few moves: first those that restore redundancy, then those that even out replica
@@ -96,9 +99,13 @@ public final class Rebalancer {
       rebalancer.repairGroup(partitionId, rebalancer.replicaCount, rebalancer.partitionZoneRule);
     }
     if (rebalancer.moveCount == 0) {
-      rebalancer.balanceReplicas();
+      rebalancer.balanceReplicas(rebalancer.getMeanReplicaCount());
     }
-    if (editor.getResult().placements().stream().noneMatch(rebalancer::isMoveActive)) {
+    if (!rebalancer.hasActiveMove()) {
+      // Zones can keep several nodes on one side of the mean.
+      rebalancer.balanceReplicas(null);
+    }
+    if (!rebalancer.hasActiveMove()) {
       LeaderBalancer.balanceLeaders(editor);
     }
   }
@@ -134,21 +141,35 @@ public final class Rebalancer {
         tryMove(placement, NO_NODE, destinationId);
       }
     } else if (target.size() > Math.max(size, metadata.getMinReplicaCount(groupId))) {
-      shrinkGroup(placement);
+      shrinkGroup(placement, zoneRule);
     }
   }
 
-  /** Drops a member whose replicas must move, if no node can replace it. */
-  private void shrinkGroup(Placement placement) {
+  /**
+   * Drops a member whose replicas must move, if no node can replace it, or else one of the fullest
+   * zone.
+   */
+  private void shrinkGroup(Placement placement, ZoneRule zoneRule) {
+    IntList target = placement.target();
     for (int memberId : placement.target().toIntArray()) {
       NodeRecord member = requireNonNull(editor.getResult().getNode(memberId));
       if (member.state().mustMoveReplicas() && findSuccessor(placement, member) == NO_NODE) {
-        IntList newTarget = new IntArrayList(placement.target());
-        newTarget.rem(memberId);
-        editor.setTarget(placement.groupId(), newTarget);
+        dropMember(placement, memberId);
         return;
       }
     }
+    if (isSettled(placement) && target.intStream().allMatch(readyIds::get)) {
+      dropMember(
+          placement,
+          Collections.max(
+              target.reversed(), Comparator.comparingInt(id -> zoneRule.getCost(target, id, id))));
+    }
+  }
+
+  private void dropMember(Placement placement, int memberId) {
+    IntList newTarget = new IntArrayList(placement.target());
+    newTarget.rem(memberId);
+    editor.setTarget(placement.groupId(), newTarget);
   }
 
   /** Returns the node to which the member's replica should move now, or no node. */
@@ -216,9 +237,17 @@ public final class Rebalancer {
     return readyIds.get(bestId) ? bestId : NO_NODE;
   }
 
-  private void balanceReplicas() {
-    // A node that is down for now keeps its replicas, so they are not part of the mean.
-    double mean = readyIds.stream().map(id -> replicaCounts[id]).average().orElse(0);
+  /** A node that is down for now keeps its replicas, so they are not part of the mean. */
+  private double getMeanReplicaCount() {
+    return readyIds.stream().map(id -> replicaCounts[id]).average().orElse(0);
+  }
+
+  private boolean hasActiveMove() {
+    return editor.getResult().placements().stream().anyMatch(this::isMoveActive);
+  }
+
+  /** With a {@code mean}, replicas move only from nodes above it to nodes below it. */
+  private void balanceReplicas(@Nullable Double mean) {
     IntList receiverIds = IntArrayList.toList(readyIds.stream());
     while (!receiverIds.isEmpty() && moveCount < MAX_MOVES_PER_PLAN) {
       int receiverId =
@@ -227,10 +256,11 @@ public final class Rebalancer {
               .reduce((a, b) -> replicaCounts[b] < replicaCounts[a] ? b : a)
               .orElseThrow();
       int maxCount = readyIds.stream().map(id -> replicaCounts[id]).max().orElseThrow();
-      if (replicaCounts[receiverId] >= mean || maxCount - replicaCounts[receiverId] <= 1) {
+      if ((mean != null && replicaCounts[receiverId] >= mean)
+          || maxCount - replicaCounts[receiverId] <= 1) {
         return;
       }
-      if (!tryMoveOneTo(receiverId, mean)) {
+      if (!tryMoveOneTo(receiverId, mean == null ? 0 : mean)) {
         receiverIds.rem(receiverId);
       }
     }

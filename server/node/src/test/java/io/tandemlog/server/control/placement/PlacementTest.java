@@ -112,6 +112,29 @@ class PlacementTest {
   }
 
   @Test
+  void nodeThatJoinsOneZoneGetsHalfOfItsReplicas() {
+    formCluster(3, 48, 3, index -> "zone-" + index);
+    editMetadata(editor -> addNode(editor, "new", "zone-2"));
+
+    settleCluster();
+
+    assertThat(countReplicas()).containsExactly(48, 48, 24, 24);
+    assertThat(moveCount).isEqualTo(24);
+  }
+
+  @Test
+  void controllerShrinksToThreeMembersInThreeZones() {
+    formCluster(5, 6, 3, index -> "zone-" + index % 3);
+    editMetadata(editor -> editor.setNodeState(5, NodeState.REMOVING));
+
+    settleCluster();
+
+    Placement controller = metadata.getPlacement(MessageTargets.CONTROLLER_GROUP);
+    assertThat(controller.target().toIntArray()).hasSize(3);
+    assertThat(countZones(controller)).isEqualTo(3);
+  }
+
+  @Test
   void successorsOfOneLeaderAreSpreadOverItsPeers() {
     formCluster(3, 48, 3, _ -> "");
 
