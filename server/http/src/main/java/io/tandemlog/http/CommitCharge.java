@@ -12,7 +12,8 @@ import java.util.concurrent.CompletableFuture;
  * the request has timed out or its caller has left. Owned by the connection's thread.
  */
 final class CommitCharge {
-  private static final Duration NO_TIMEOUT = Duration.ofDays(365);
+  /** Each wait leaves a timer of this duration in the client, which cannot cancel it. */
+  private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(10);
 
   private final Quota quota;
   private final TandemClient client;
@@ -40,11 +41,13 @@ final class CommitCharge {
         commit.whenComplete(
             (_, _) -> {
               if (transaction.isPending()) {
-                // This only waits for the pending submission.
-                var _ = client.commit(transaction, NO_TIMEOUT).whenComplete((_, _) -> release());
-              } else {
-                release();
+                // This only waits for the pending submission. A closed client fails it at once.
+                var nextWait = client.commit(transaction, WAIT_TIMEOUT);
+                if (!nextWait.isDone()) {
+                  holdWhilePending(transaction, nextWait);
+                }
               }
+              release();
             });
   }
 

@@ -118,7 +118,9 @@ final class CommitEndpoint {
     }
     String key = RequestChecks.decodeUtf8("Idempotency-Key", values.getFirst());
     if (key.length() >= 2 && key.startsWith("\"") && key.endsWith("\"")) {
-      key = key.substring(1, key.length() - 1).replaceAll("\\\\([\"\\\\])", "$1");
+      throw HttpError.ofInvalidRequest(
+          "Idempotency-Key is ambiguous, because its quotation marks may be HTTP syntax or part of"
+              + " the key; omit them, or send the exact key in the field idempotency_key");
     }
     if (values.size() > 1 || key.isEmpty()) {
       throw HttpError.ofInvalidRequest("Idempotency-Key is empty or repeated");
@@ -158,7 +160,8 @@ final class CommitEndpoint {
     for (int number = 1; startIndex < body.writerIndex(); number++) {
       int feedIndex = body.indexOf(startIndex, body.writerIndex(), (byte) '\n');
       int endIndex = feedIndex < 0 ? body.writerIndex() : feedIndex;
-      if (body.forEachByte(startIndex, endIndex - startIndex, Character::isWhitespace) >= 0) {
+      int textIndex = skipByteOrderMark(startIndex, endIndex);
+      if (body.forEachByte(textIndex, endIndex - textIndex, Character::isWhitespace) >= 0) {
         if (lines.size() == MAX_LINE_COUNT) {
           throw new HttpError(
               ErrorCode.LIMIT_EXCEEDED,
@@ -171,10 +174,15 @@ final class CommitEndpoint {
     return lines;
   }
 
-  private CompletableFuture<Outcome> submit(int startIndex, int endIndex, @Nullable String key) {
+  /** Concatenated files can have a byte order mark on any line. */
+  private int skipByteOrderMark(int startIndex, int endIndex) {
     boolean hasByteOrderMark =
-        startIndex == 0 && endIndex >= 3 && body.getUnsignedMedium(0) == 0xEFBBBF;
-    int textIndex = hasByteOrderMark ? 3 : startIndex;
+        endIndex - startIndex >= 3 && body.getUnsignedMedium(startIndex) == 0xEFBBBF;
+    return hasByteOrderMark ? startIndex + 3 : startIndex;
+  }
+
+  private CompletableFuture<Outcome> submit(int startIndex, int endIndex, @Nullable String key) {
+    int textIndex = skipByteOrderMark(startIndex, endIndex);
     try {
       Transaction transaction =
           TransactionParser.parseLine(body.array(), textIndex, endIndex - textIndex, key);

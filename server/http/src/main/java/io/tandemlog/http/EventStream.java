@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.tandemlog.client.Follow;
 import io.tandemlog.client.FollowOptions;
@@ -13,6 +16,7 @@ import io.tandemlog.client.StreamRecord;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.protocol.ErrorCode;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -22,6 +26,9 @@ import tools.jackson.core.JsonGenerator;
  * last record so far.
  */
 final class EventStream extends FollowEvents {
+  static final String PATH = "/v1/follow";
+  static final String CONTENT_TYPE = "text/event-stream";
+
   private final BatchedOutput output;
   private @Nullable Follow follow;
   private String idSuffix = "";
@@ -38,6 +45,35 @@ final class EventStream extends FollowEvents {
     Position start = lastEventId.isEmpty() ? parameters.getStart() : parseEventId(lastEventId);
     String stream = parameters.getSingleStream();
     FollowOptions options = createOptions(start, parameters);
+    StreamEndpoints.runWithExclusiveClient(
+        call, List.of(stream), () -> openFollow(call, stream, options));
+  }
+
+  /** Returns whether {@code request} is from an EventSource, and may succeed later. */
+  static boolean shouldReconnect(HttpRequest request, HttpError error) {
+    return error.getCode().isRetryable()
+        && request.headers().containsValue(HttpHeaderNames.ACCEPT, CONTENT_TYPE, true);
+  }
+
+  /**
+   * Refuses a follow with status 200, because an EventSource never reconnects after another status.
+   * The event repeats the caller's id, which some implementations would otherwise reset.
+   */
+  static void sendClosedEvent(HttpCall call, HttpError error) {
+    String id = call.request.headers().get("last-event-id", "");
+    ByteBuf event = call.channel.alloc().buffer();
+    formatEvent(event, "closed", id, error::writeFields);
+    call.sendBody(HttpResponseStatus.OK, CONTENT_TYPE, event);
+  }
+
+  private static void formatEvent(
+      ByteBuf buffer, String type, String id, Consumer<JsonGenerator> fieldWriter) {
+    ByteBufUtil.writeAscii(buffer, "event: " + type + "\nid: " + id + "\ndata: ");
+    JsonOutput.writeLine(buffer, fieldWriter);
+    buffer.writeByte('\n');
+  }
+
+  private static void openFollow(HttpCall call, String stream, FollowOptions options) {
     TandemClient client = call.getClient();
     EventStream events = new EventStream(call);
     events.startEvents();
@@ -60,8 +96,8 @@ final class EventStream extends FollowEvents {
     // With this id, a follow from the tail that reconnects before its first record misses none.
     lastOffset = offset - 1;
     idSuffix = "@" + getFollow(stream).getHistory();
-    if (!isStopped()) {
-      call.beginChunkedResponse("text/event-stream");
+    if (!isStopped() && !call.isResponseStarted()) {
+      call.beginChunkedResponse(CONTENT_TYPE);
     }
     super.onOpened(stream, offset);
   }
@@ -85,11 +121,7 @@ final class EventStream extends FollowEvents {
   @Override
   void writeEvent(String type, Consumer<JsonGenerator> fieldWriter) {
     if (!isStopped()) {
-      ByteBuf buffer = output.getBuffer();
-      ByteBufUtil.writeAscii(
-          buffer, "event: " + type + "\nid: " + lastOffset + idSuffix + "\ndata: ");
-      JsonOutput.writeLine(buffer, fieldWriter);
-      buffer.writeByte('\n');
+      formatEvent(output.getBuffer(), type, lastOffset + idSuffix, fieldWriter);
     }
   }
 

@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
@@ -45,7 +46,7 @@ import tools.jackson.core.JsonGenerator;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class FollowSocket extends FollowEvents {
   private static final String SUBPROTOCOL = "tandem.v1";
-  private static final int MAX_MESSAGE_BYTES = 2 << 20;
+  private static final int MIN_MESSAGE_LIMIT_BYTES = 2 << 20;
   private static final long CLOSE_TIMEOUT_SECONDS = 5;
 
   private final Channel channel;
@@ -76,8 +77,12 @@ final class FollowSocket extends FollowEvents {
     DefaultFullHttpRequest handshake =
         new DefaultFullHttpRequest(request.protocolVersion(), request.method(), request.uri());
     handshake.headers().set(request.headers());
+    int maxMessageBytes = socket.getMaxMessageBytes();
     WebSocketDecoderConfig limits =
-        WebSocketDecoderConfig.newBuilder().maxFramePayloadLength(MAX_MESSAGE_BYTES).build();
+        WebSocketDecoderConfig.newBuilder()
+            .maxFramePayloadLength(maxMessageBytes)
+            .closeOnProtocolViolation(false)
+            .build();
     try {
       new WebSocketServerHandshaker13("", SUBPROTOCOL, limits)
           .handshake(call.channel, handshake)
@@ -90,7 +95,7 @@ final class FollowSocket extends FollowEvents {
     SocketInputMeter.install(call, socket::endResponse);
     call.channel
         .pipeline()
-        .addLast(new WebSocketFrameAggregator(MAX_MESSAGE_BYTES), socket.new FrameHandler());
+        .addLast(new WebSocketFrameAggregator(maxMessageBytes), socket.new FrameHandler());
     socket.startEvents();
   }
 
@@ -141,6 +146,10 @@ final class FollowSocket extends FollowEvents {
         reason.getCode().isRetryable()
             ? WebSocketCloseStatus.TRY_AGAIN_LATER
             : WebSocketCloseStatus.POLICY_VIOLATION);
+  }
+
+  private int getMaxMessageBytes() {
+    return Math.max(MIN_MESSAGE_LIMIT_BYTES, call.services.settings().getMaxBodyBytes());
   }
 
   private void closeSocket(WebSocketCloseStatus status) {
@@ -280,8 +289,17 @@ final class FollowSocket extends FollowEvents {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      if (cause instanceof io.netty.handler.codec.TooLongFrameException) {
+      WebSocketCloseStatus status =
+          cause instanceof CorruptedWebSocketFrameException violation
+              ? violation.closeStatus()
+              : null;
+      if (cause instanceof io.netty.handler.codec.TooLongFrameException
+          || WebSocketCloseStatus.MESSAGE_TOO_BIG.equals(status)) {
+        String message = "a message exceeds the limit of " + getMaxMessageBytes() + " bytes";
+        writeEvent("closed", new HttpError(ErrorCode.LIMIT_EXCEEDED, message)::writeFields);
         closeSocket(WebSocketCloseStatus.MESSAGE_TOO_BIG);
+      } else if (status != null) {
+        closeSocket(status);
       } else {
         HttpConnection.closeAfterFailure(channel, cause);
       }

@@ -107,23 +107,31 @@ final class HttpCall {
     } else if (route.clientUse() == Route.ClientUse.NONE) {
       admit();
     } else {
-      client =
-          connection.pool.acquire(
-              RequestChecks.findCredential(headers),
-              route.clientUse() == Route.ClientUse.EXCLUSIVE);
-      if (client == null) {
-        throw new HttpError(services.clients().createError());
-      }
-      client.whenAdmitted(
-          error ->
-              runStep(
-                  () -> {
-                    if (error != null) {
-                      throw new HttpError(error);
-                    }
-                    admit();
-                  }));
+      Quota clients = services.clients();
+      acquireClient(
+          route.clientUse() == Route.ClientUse.EXCLUSIVE
+              || (route.clientUse() == Route.ClientUse.EXCLUSIVE_WHEN_AVAILABLE
+                  && 2 * clients.getUsedAmount() < clients.getLimit()),
+          this::admit);
     }
+  }
+
+  /** Replaces the call's client, and runs {@code nextStep} once the gateway has admitted it. */
+  void acquireClient(boolean isExclusive, Runnable nextStep) {
+    releaseClient();
+    client = connection.pool.acquire(RequestChecks.findCredential(request.headers()), isExclusive);
+    if (client == null) {
+      throw new HttpError(connection.pool.getQuota(isExclusive).createError());
+    }
+    client.whenAdmitted(
+        error ->
+            runStep(
+                () -> {
+                  if (error != null) {
+                    throw new HttpError(error);
+                  }
+                  nextStep.run();
+                }));
   }
 
   void onContent(HttpContent content) {
@@ -276,6 +284,8 @@ final class HttpCall {
       channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
     } else if (isCommitRequest()) {
       refuseCommit(error);
+    } else if (path.equals(EventStream.PATH) && EventStream.shouldReconnect(request, error)) {
+      EventStream.sendClosedEvent(this, error);
     } else {
       sendJson(error.getStatus(), error::writeFields);
     }
@@ -291,6 +301,10 @@ final class HttpCall {
         new DefaultHttpResponse(request.protocolVersion(), HttpResponseStatus.OK);
     HttpUtil.setTransferEncodingChunked(response, supportsChunks());
     isKeepAlive &= supportsChunks();
+    if (contentType.equals(EventStream.CONTENT_TYPE)) {
+      // nginx would otherwise withhold events until its buffer is full.
+      responseHeaders.set("x-accel-buffering", "no");
+    }
     beginResponse(response, contentType);
     channel.write(response);
   }
@@ -311,7 +325,7 @@ final class HttpCall {
 
   /** A caller that does not read stops its client, and so the gateway's delivery. */
   void onWritabilityChanged() {
-    if (client != null && requireNonNull(route).clientUse() == Route.ClientUse.EXCLUSIVE) {
+    if (client != null && client.isExclusive()) {
       client.getClient().setReading(channel.isWritable());
     }
   }
@@ -332,6 +346,10 @@ final class HttpCall {
       services.requestBytes().release(reservedBytes);
       reservedBytes = 0;
     }
+    releaseClient();
+  }
+
+  private void releaseClient() {
     BridgedClient released = client;
     client = null;
     if (released != null) {

@@ -154,6 +154,7 @@ public final class HttpServer implements AutoCloseable {
                       services.server(),
                       thread,
                       services.clients(),
+                      services.sharedClients(),
                       services.seenTimestamp().micros,
                       services.settings().getRequestBudgetBytes()));
       TlsContexts tls = services.server().getTls();

@@ -16,6 +16,7 @@ record HttpServices(
     PauseDetector pauses,
     Quota connections,
     Quota clients,
+    Quota sharedClients,
     Quota requestBytes,
     Quota commitBytes,
     Quota largeRecordBytes,
@@ -33,6 +34,7 @@ record HttpServices(
             DescriptorBudget.ofProcess()
                 .limitConnectionCount("HTTP", (int) settings.getMaxConnectionCount())),
         new Quota("clients", settings.maxClientCount()),
+        new Quota("shared_clients", settings.maxClientCount()),
         new Quota("request_bytes", settings.getRequestBudgetBytes()),
         new Quota("commit_bytes", settings.getRequestBudgetBytes()),
         new Quota("large_record_bytes", settings.getLargeRecordBudgetBytes()),
@@ -40,6 +42,7 @@ record HttpServices(
   }
 
   List<Quota> listQuotas() {
-    return List.of(connections, clients, requestBytes, commitBytes, largeRecordBytes, follows);
+    return List.of(
+        connections, clients, sharedClients, requestBytes, commitBytes, largeRecordBytes, follows);
   }
 }

@@ -8,8 +8,8 @@ import java.util.Set;
  * @param listenAddress HOST:PORT; port 0 selects a free port
  * @param allowedHosts the names that a Host header may have, besides localhost and IP addresses
  * @param allowedOrigins the origins of other sites whose pages may call the API
- * @param maxClientCount bounds the running reads and follow connections, plus one client for each
- *     credential and thread in recent use
+ * @param maxClientCount bounds the running reads and follow connections, and separately the shared
+ *     clients: one for each credential and thread in recent use
  * @param memoryBytes the heap size from which the other limits derive
  */
 public record HttpSettings(

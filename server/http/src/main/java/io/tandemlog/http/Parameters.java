@@ -35,6 +35,7 @@ final class Parameters {
                   .streamReadConstraints(
                       StreamReadConstraints.builder()
                           .maxNestingDepth(2)
+                          .maxStringLength(HttpSettings.UNCHARGED_BYTES)
                           .maxTokenCount(2L * Limits.MAX_STAT_STREAMS + 100)
                           .build())
                   .build())

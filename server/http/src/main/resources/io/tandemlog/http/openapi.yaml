@@ -16,7 +16,7 @@ paths:
       parameters:
         - name: Idempotency-Key
           in: header
-          description: The idempotency_key of a single transaction.
+          description: The idempotency_key of a single transaction, without enclosing quotation marks.
           schema: { type: string, minLength: 1 }
         - name: Tandem-Keep-Alive
           in: header

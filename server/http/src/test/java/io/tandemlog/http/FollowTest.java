@@ -13,9 +13,11 @@ import java.net.SocketException;
 import java.net.URI;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -184,7 +186,62 @@ class FollowTest {
     List<JsonSocket> sockets = Stream.generate(FollowTest::openSocket).limit(16).toList();
     assertThat(cluster.send("/v1/follow?stream=a", null).body())
         .contains("OVERLOADED", "16 HTTP clients");
+    var refusal =
+        cluster.send(
+            "/v1/follow?stream=a", null, "Accept", "text/event-stream", "Last-Event-ID", "7");
+    int commitStatus =
+        cluster.send("/v1/commit", HttpCluster.formatAppend("other", "x")).statusCode();
     sockets.forEach(JsonSocket::close);
+    assertThat(List.of(commitStatus, refusal.statusCode())).containsExactly(200, 200);
+    assertThat(refusal.body()).startsWith("event: closed\nid: 7\n").contains("OVERLOADED");
+  }
+
+  @Test
+  void eventStreamTurnsOffProxyBuffering() throws Exception {
+    var response =
+        cluster.http.send(
+            cluster.createRequest("/v1/follow?stream=a", null),
+            HttpResponse.BodyHandlers.ofInputStream());
+    response.body().close();
+    assertThat(response.headers().firstValue("X-Accel-Buffering")).hasValue("no");
+  }
+
+  @Test
+  void messageLimitFollowsTheHeapAndIsReported(@TempDir Path directory) throws Exception {
+    try (HttpCluster one = new HttpCluster(directory, 1, false, 36 << 20).initialize();
+        JsonSocket socket =
+            new JsonSocket(one.http.newWebSocketBuilder(), one.getUri("/v1/websocket"))) {
+      assertNextEvents(
+          socket.send("{'type':'follow','streams':['a']}" + " ".repeat(2_500_000)), "opened 0");
+      assertNextEvents(socket.send(" ".repeat((3 << 20) + 1)), "closed LIMIT_EXCEEDED");
+    }
+  }
+
+  @Test
+  void readsWithoutALeaderLeaveClientsForOthers(@TempDir Path directory) throws Exception {
+    try (HttpCluster three =
+        new HttpCluster(directory, 3, false, HTTP_MEMORY_BYTES).initialize(1)) {
+      three.servers.get(1).kill();
+      List<Socket> sockets = new ArrayList<>();
+      for (int index = 0; index < 120; index++) {
+        sockets.add(three.sendRaw("GET /v1/read?stream=s" + index + " HTTP/1.1\r\n\r\n"));
+        three.send("/ready", null);
+      }
+      var statuses = new LinkedBlockingQueue<Integer>();
+      for (int index = 0; index < 8; index++) {
+        var _ =
+            three
+                .http
+                .sendAsync(
+                    three.createRequest("/v1/read?stream=s" + index, null),
+                    HttpResponse.BodyHandlers.discarding())
+                .thenAccept(response -> statuses.add(response.statusCode()));
+      }
+      assertThat(statuses.take()).isEqualTo(200);
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
   }
 
   @Test

@@ -48,6 +48,33 @@ class RequestTest {
   }
 
   @Test
+  void everyLineMayHaveAByteOrderMark() throws Exception {
+    String body = ("\ufeff" + formatAppend("marked", "x") + "\n").repeat(2);
+    assertThat(
+            HttpCluster.parseLines(
+                cluster.send("/v1/commit", body, "Content-Type", "application/x-ndjson").body()))
+        .extracting(line -> line.path("status").asString())
+        .containsExactly("committed", "committed");
+  }
+
+  @Test
+  void longTextIsStoredExactly() throws Exception {
+    String text = "a\u00e9\u2019\ud83d\ude00\n\"".repeat(20_000);
+    String body = formatAppend("long-text", text);
+    String longHeader = "\"headers\":{\"" + "h".repeat(200) + "\":\"v\"},\"data\"";
+    for (String variant :
+        List.of(
+            body,
+            body.replace("\ud83d\ude00", "\\ud83d\\ude00"),
+            body.replace("\"data\"", longHeader))) {
+      cluster.send("/v1/commit", variant);
+    }
+    assertThat(HttpCluster.parseLines(cluster.send("/v1/read?stream=long-text", null).body()))
+        .extracting(line -> line.path("data").asString().equals(text))
+        .containsExactly(true, true, true);
+  }
+
+  @Test
   void requestsThatAStopInterruptsAreRetryable(@TempDir Path directory) throws Exception {
     try (HttpCluster two = new HttpCluster(directory, 2, false, 24 << 20).initialize()) {
       two.servers.getLast().kill();
@@ -118,6 +145,8 @@ class RequestTest {
     assertThat(cluster.send("/v1/commit", body, "Idempotency-Key", "k").body())
         .contains("\"duplicate\":false");
     assertThat(cluster.send("/v1/commit", body, "Idempotency-Key", "\"k\"").body())
+        .contains("unknown", "INVALID_REQUEST", "quotation marks");
+    assertThat(cluster.send("/v1/commit", body, "Idempotency-Key", "k").body())
         .contains("\"duplicate\":true");
     assertThat(
             cluster

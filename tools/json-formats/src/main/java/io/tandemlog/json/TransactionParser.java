@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Limits;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
@@ -49,7 +51,11 @@ public final class TransactionParser {
   /** Data frames write 4 as 4.0. With more digits, the writer's double may have been rounded. */
   private static final Pattern WHOLE_DECIMAL = Pattern.compile("-?[0-9]{1,15}\\.0+");
 
+  /** The strings of a longer line are decoded in parts. */
+  private static final int MAX_BUFFERED_LINE_BYTES = 64 << 10;
+
   private final JsonParser json;
+  private final int lineBytes;
   private final Transaction.Builder builder = Transaction.builder();
 
   /** The array and the element being parsed, for error messages. */
@@ -57,7 +63,11 @@ public final class TransactionParser {
 
   private int elementIndex;
 
-  private TransactionParser(JsonParser json) {
+  /** A lower bound of the size of the records and headers so far. */
+  private long payloadBytes;
+
+  private TransactionParser(JsonParser json, int lineBytes) {
+    this.lineBytes = lineBytes;
     this.json = json;
   }
 
@@ -76,11 +86,11 @@ public final class TransactionParser {
     try {
       try (JsonParser json =
           FACTORY.createParser(ObjectReadContext.empty(), bytes, offset, length)) {
-        return new TransactionParser(json).parseTransaction(externalKey);
+        return new TransactionParser(json, length).parseTransaction(externalKey);
       } catch (StreamConstraintsException _) {
         try (JsonParser json =
             LONG_NAME_FACTORY.createParser(ObjectReadContext.empty(), bytes, offset, length)) {
-          return new TransactionParser(json).parseTransaction(externalKey);
+          return new TransactionParser(json, length).parseTransaction(externalKey);
         }
       }
     } catch (UnexpectedEndOfInputException e) {
@@ -167,7 +177,11 @@ public final class TransactionParser {
             if (data != null) {
               throw rejectValue("", "has both data and data_base64");
             }
-            data = field.equals("data") ? readString(field).getBytes(UTF_8) : readBase64(field);
+            data =
+                field.equals("data")
+                    ? readUtf8(field, "record", Limits.MAX_RECORD_DATA_BYTES)
+                    : readBase64(field);
+            addPayloadBytes(data.length);
           }
         }
         case "expected_offset" -> expectedOffset = readInteger(field);
@@ -220,14 +234,18 @@ public final class TransactionParser {
     Map<String, String> headers = new HashMap<>();
     if (!isNull()) {
       checkToken(JsonToken.START_OBJECT, "headers", "an object");
+      int minHeaderBytes = 0;
       for (String name = nextField(); name != null; name = nextField()) {
-        if (headers.size() == Limits.MAX_RECORD_HEADER_BYTES) {
+        if (minHeaderBytes > Limits.MAX_RECORD_HEADER_BYTES) {
           throw new MalformedLineException(
               ErrorCode.LIMIT_EXCEEDED,
               "the headers exceed the limit of " + Limits.MAX_RECORD_HEADER_BYTES + " bytes");
         }
-        headers.put(name, readString("headers." + abbreviate(name)));
+        String value = readString("headers." + abbreviate(name));
+        headers.put(name, value);
+        minHeaderBytes += name.length() + value.length() + 2;
       }
+      addPayloadBytes(minHeaderBytes);
     }
     return headers;
   }
@@ -256,23 +274,54 @@ public final class TransactionParser {
     return Optional.of(name);
   }
 
+  /** Reads a string other than a record's data. A header's value is the longest valid one. */
   private String readString(String field) throws MalformedLineException {
+    String quantity = field.startsWith("headers.") ? "header" : field;
+    return new String(readUtf8(field, quantity, Limits.MAX_RECORD_HEADER_BYTES), UTF_8);
+  }
+
+  /** Never builds a long {@code String}, which takes up to ten times its size in UTF-8. */
+  private byte[] readUtf8(String field, String quantity, int maxBytes)
+      throws MalformedLineException {
     checkToken(JsonToken.VALUE_STRING, field, "a string");
-    String text = json.getString();
-    for (int index = 0; index < text.length(); index++) {
-      if (Character.isSurrogate(text.charAt(index))) {
-        if (!Character.isSupplementaryCodePoint(text.codePointAt(index))) {
-          throw rejectValue(field, "has an unpaired surrogate at index " + index);
-        }
-        index++;
-      }
+    Utf8Collector text = new Utf8Collector(maxBytes);
+    if (lineBytes <= MAX_BUFFERED_LINE_BYTES) {
+      text.write(json.getString());
+    } else {
+      json.readString(text);
     }
-    return text;
+    if (text.findUnpairedSurrogate() >= 0) {
+      throw rejectValue(
+          field, "has an unpaired surrogate at index " + text.findUnpairedSurrogate());
+    }
+    checkSize(quantity, text.getByteCount(), maxBytes);
+    return text.toByteArray();
+  }
+
+  private void addPayloadBytes(int byteCount) throws MalformedLineException {
+    payloadBytes += byteCount;
+    checkSize("transaction", payloadBytes, Limits.MAX_TRANSACTION_BYTES);
+  }
+
+  private static void checkSize(String quantity, long byteCount, int maxBytes)
+      throws MalformedLineException {
+    if (byteCount > maxBytes) {
+      ErrorDetail error = ErrorDetail.ofLimit(quantity + " size in bytes", byteCount, maxBytes);
+      throw new MalformedLineException(error.code(), error.message());
+    }
   }
 
   private byte[] readBase64(String field) throws MalformedLineException {
+    byte[] text = readUtf8(field, field, 2 * Limits.MAX_RECORD_DATA_BYTES);
+    int length = 0;
+    for (byte character : text) {
+      if (character != '\n' && character != '\r') {
+        text[length++] = character;
+      }
+    }
+    text = length == text.length ? text : Arrays.copyOf(text, length);
     try {
-      return Base64.getDecoder().decode(readString(field).replace("\n", "").replace("\r", ""));
+      return Base64.getDecoder().decode(text);
     } catch (IllegalArgumentException e) {
       throw rejectValue(field, "is not base64: " + e.getMessage());
     }
@@ -283,11 +332,11 @@ public final class TransactionParser {
     if (json.currentToken() != JsonToken.VALUE_STRING) {
       return readInteger(field);
     }
+    String text = readString(field);
     try {
-      return Long.parseLong(json.getString());
+      return Long.parseLong(text);
     } catch (NumberFormatException _) {
-      throw rejectValue(
-          field, "is \"" + abbreviate(json.getString()) + "\"; expected a signed 64-bit integer");
+      throw rejectValue(field, "is \"" + abbreviate(text) + "\"; expected a signed 64-bit integer");
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tandemlog.client.Transaction;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,6 +50,32 @@ class TransactionParserTest {
         .hasMessageContaining(expectedMessage);
   }
 
+  @ParameterizedTest
+  @CsvSource({"4000000, 5", "15000000, 3"})
+  void longTextIsDecodedInParts(int recordBytes, long maxCopyCount) throws Exception {
+    byte[] line = formatAppend("\u2019" + "a".repeat(recordBytes));
+    var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+    parseLine(formatAppend("a".repeat(100_000)));
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+    if (recordBytes <= 4 << 20) {
+      parseLine(line);
+    } else {
+      assertThatThrownBy(() -> parseLine(line)).hasMessageContaining("record size in bytes");
+    }
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
+        .isLessThan(maxCopyCount * recordBytes);
+  }
+
+  @Test
+  void surrogatePairMaySpanParts() {
+    Utf8Collector collector = new Utf8Collector(100);
+    collector.write("a\ud83d");
+    assertThat(collector.findUnpairedSurrogate()).isEqualTo(1);
+    collector.write("\ude00b");
+    assertThat(collector.findUnpairedSurrogate()).isEqualTo(-1);
+    assertThat(collector.toByteArray()).isEqualTo("a\ud83d\ude00b".getBytes(UTF_8));
+  }
+
   @Test
   void invalidUtf8IsRejected() {
     byte[] line =
@@ -70,6 +97,10 @@ class TransactionParserTest {
         {"sender":null,"cursors":null,"ordered":null,"idempotency_key":null,"appends":\
         [{"stream":"a","data":"x","data_base64":null,"headers":null,"expected_offset":null}]}""";
     assertThat(parseLine(line.getBytes(UTF_8)).getSender()).isEqualTo("a");
+  }
+
+  private static byte[] formatAppend(String text) {
+    return ("{\"appends\":[{\"stream\":\"a\",\"data\":\"" + text + "\"}]}").getBytes(UTF_8);
   }
 
   private static Transaction parseLine(byte[] line) throws MalformedLineException {

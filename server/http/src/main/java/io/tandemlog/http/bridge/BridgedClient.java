@@ -104,7 +104,7 @@ public final class BridgedClient {
     responseListener = listener;
   }
 
-  boolean isExclusive() {
+  public boolean isExclusive() {
     return isExclusive;
   }
 

@@ -24,7 +24,8 @@ public final class ClientPool {
 
   private final Server server;
   private final ScheduledExecutorService executor;
-  private final Quota quota;
+  private final Quota exclusiveQuota;
+  private final Quota sharedQuota;
   private final AtomicLong seenTimestamp;
   private final long submissionBufferBytes;
   private final Map<String, BridgedClient> sharedClients = new HashMap<>();
@@ -34,12 +35,14 @@ public final class ClientPool {
   public ClientPool(
       Server server,
       ScheduledExecutorService executor,
-      Quota quota,
+      Quota exclusiveQuota,
+      Quota sharedQuota,
       AtomicLong seenTimestamp,
       long submissionBufferBytes) {
     this.server = server;
     this.executor = executor;
-    this.quota = quota;
+    this.exclusiveQuota = exclusiveQuota;
+    this.sharedQuota = sharedQuota;
     this.seenTimestamp = seenTimestamp;
     this.submissionBufferBytes = submissionBufferBytes;
   }
@@ -48,7 +51,8 @@ public final class ClientPool {
   public @Nullable BridgedClient acquire(String credential, boolean isExclusive) {
     BridgedClient client = isExclusive ? null : sharedClients.get(credential);
     if (client == null) {
-      if (quota.getUsedAmount() >= quota.getLimit()) {
+      Quota quota = getQuota(isExclusive);
+      if (!isExclusive && quota.getUsedAmount() >= quota.getLimit()) {
         closeIdleClients(0);
       }
       if (!quota.tryAcquire(1)) {
@@ -58,6 +62,11 @@ public final class ClientPool {
     }
     client.userCount++;
     return client;
+  }
+
+  /** The quotas are separate, so that reads and follows cannot lock out commits. */
+  public Quota getQuota(boolean isExclusive) {
+    return isExclusive ? exclusiveQuota : sharedQuota;
   }
 
   public void release(BridgedClient client) {
@@ -88,7 +97,7 @@ public final class ClientPool {
         _ -> {
           openClients.remove(client);
           sharedClients.remove(credential, client);
-          quota.release(1);
+          getQuota(isExclusive).release(1);
         });
     return client;
   }
