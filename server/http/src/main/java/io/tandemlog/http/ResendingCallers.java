@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class ResendingCallers {
   /** {@code Java} and {@code Dalvik} are the product names of {@code HttpURLConnection}. */
   private static final Pattern PRODUCT =
-      Pattern.compile("(?:^| )(Wget2?|Java|Dalvik|okhttp)/", Pattern.CASE_INSENSITIVE);
+      Pattern.compile(
+          "(?:^| )(Wget2?|Java|Dalvik|okhttp|Python-httplib2)/", Pattern.CASE_INSENSITIVE);
 
   /** Other libraries name the Java version in a comment of their {@code User-Agent}. */
   private static final Pattern COMMENT = Pattern.compile("\\([^()]*\\)");

@@ -87,6 +87,7 @@ class ConnectionReuseTest {
           """
           1.1 | User-Agent: Wget/1.21.3                        | true
           1.1 | User-Agent: application Java/17.0.2            | true
+          1.1 | User-Agent: Python-httplib2/0.22.0 (gzip)      | true
           1.1 | User-Agent: okhttp/4.12.0                      | true
           1.1 | Origin: https://dashboard.example              | true
           1.1 | X-Forwarded-For: 127.0.0.1                     | true
