@@ -1,4 +1,4 @@
-# The rejected side of a fork keeps its metadata (open)
+# The rejected side of a fork keeps its metadata
 
 **Found by** an independent tester (a model), on real processes.
 
@@ -8,8 +8,14 @@ The old limit returned, and retention deleted 100 of that side's 100 acknowledge
 **Cause.** Nodes exchange metadata by its version number alone, outside the controller's log. B therefore adopts the other side's higher version as soon as
 it returns. Once B leads the controller, `Plan.encodeLostChanges` takes that copy for changes which its log has lost, and commits it.
 
-**Not fixed.** We considered publishing the chosen side's metadata in a new epoch, as `recover` does, and did not build it. That would undo the other
-side's revocations, and give the ids of nodes that joined there to new nodes. A fix must merge members and revocations, take the retention rules from the
-chosen side, and keep the partitions waiting until every node has the result.
+**Fix.** The node of the chosen side publishes its copy in a new epoch, so every node receives it whole. That copy has all of its own side's token
+changes, because a delta only adds records. The retention policy travels whole, so the controller's log decides: a policy that lacks the chosen side's latest
+change id is from the other side, and is replaced under a higher version. The rule runs at the choice, which covers a later `recover`, and again in the
+next leader, which has applied entries that the chosen node did not know to be committed. No retention round starts before that.
 
-**Test.** `testing/faults/seeds/fork_choice.py metadata` shows the bug.
+We first wanted to merge both sides. A node holds only a mixture of the two, so that would need whole copies from each side, and a rule for node ids
+that both have assigned.
+
+**Cost.** Changes of the rejected side can be lost, as its records are.
+
+**Tests.** `LogForkTest.selectedSideKeepsItsRetentionRulesOnEveryNode`, and `testing/faults/seeds/fork_choice.py metadata`.

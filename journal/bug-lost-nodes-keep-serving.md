@@ -15,5 +15,5 @@ Running the whole member search on every node was rejected. Its calls take turns
 
 **Cost.** A join address of no member costs one connection attempt per poll, and up to 2 s at a start if it drops packets.
 
-**Not fixed.** Lost nodes that reach no member have no evidence. Survivors that all ran `recover` at new addresses are a new incarnation, whose metadata is ignored:
-a tested backup looks the same, and must not retire its original's nodes.
+**Not fixed.** Lost nodes that reach no member have [no evidence](indistinguishable-losses.md). For survivors in a new incarnation, see
+[the edited join list](bug-join-list-edit-revives-lost-nodes.md).

@@ -8,7 +8,8 @@
 
 **Fix.** A record that follows a failed one in the same frame counts as damaged without a read. The script's read now takes 23 s, because all records are still fetched.
 
-**Still open.** If that frame is damaged on every replica, even at different records, none of its records is readable. The earlier build repaired this case. `--all-replicas` shows it.
-A replica that got its records as a snapshot after the upgrade has their checksums, and is not affected.
+**Damage on every replica.** If that frame was damaged on every replica, even at different records, none of its records was readable, although the earlier
+build repaired this case. A repair now sends the checksum that its own copy starts with, and the peer supplies an intact record with that checksum without
+verifying the frame. Two disks would have to misdirect the same record to the same offset for that to be wrong. It costs one read of 4 bytes for each such repair.
 
-**Test.** `DamageSearchTest` counts the reads. The script is `testing/faults/recovery/old_frame_damage.py`.
+**Tests.** `DamageSearchTest` counts the reads, and `DiskFetchTest` covers the comparison. The script is `testing/faults/recovery/old_frame_damage.py`, with and without `--all-replicas`.

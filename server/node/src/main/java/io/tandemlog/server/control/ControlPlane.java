@@ -180,7 +180,7 @@ public final class ControlPlane {
     commands =
         new MemberCommands(
             tokens,
-            new DiskTrust(context, services.startId(), replicas),
+            new DiskTrust(context, services.startId(), replicas, controller),
             new RetentionCommand(context, retention),
             new GroupRecovery(context, routes, replicas, controller),
             nodeId,

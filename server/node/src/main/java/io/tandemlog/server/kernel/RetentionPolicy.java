@@ -95,6 +95,23 @@ public record RetentionPolicy(
         version + 1, List.copyOf(newRules), List.copyOf(superseded), recentChangeIds);
   }
 
+  /**
+   * Returns this policy if it continues {@code selected}. Otherwise it is from the other side of a
+   * fork, and the result is a later version with the rules of {@code selected}.
+   */
+  public RetentionPolicy resolveFork(RetentionPolicy selected) {
+    if (selected.recentChangeIds.isEmpty()
+        || recentChangeIds.contains(selected.recentChangeIds.getFirst())
+        || version - selected.version >= MAX_RECENT_CHANGES) {
+      return this;
+    }
+    return new RetentionPolicy(
+        Math.max(version, selected.version) + 1,
+        selected.rules,
+        selected.supersededRules,
+        selected.recentChangeIds);
+  }
+
   /** Returns this version with a record of the command that created it. */
   public RetentionPolicy withChangeId(long changeId) {
     List<Long> changeIds =

@@ -10,6 +10,8 @@ import io.tandemlog.server.kernel.MessageId;
  * @param isUrgent whether the follow's lag grows while it waits. Such a fetch is not throttled.
  * @param acceptsTrimmed whether {@code offset} comes from a read that a recent trim may have
  *     followed
+ * @param checksum in a repair of a record whose index entry has no checksum, the one in the
+ *     sender's unverified copy; otherwise {@link StoredRecord#UNKNOWN_CHECKSUM}
  */
 public record FetchRequest(
     StreamName name,
@@ -17,7 +19,8 @@ public record FetchRequest(
     int maxRecords,
     int maxBytes,
     boolean isUrgent,
-    boolean acceptsTrimmed) {
+    boolean acceptsTrimmed,
+    int checksum) {
   public static final RequestType<FetchRequest, FetchResult> TYPE =
       new RequestType<>(
           RequestType.createMessageType(MessageId.FETCH, FetchRequest::read, FetchRequest::write),
@@ -31,7 +34,8 @@ public record FetchRequest(
         Wire.readVarintAsInt(input),
         Wire.readVarintAsInt(input),
         input.readBoolean(),
-        input.readBoolean());
+        input.readBoolean(),
+        input.readInt());
   }
 
   private void write(ByteBuf output) {
@@ -39,6 +43,6 @@ public record FetchRequest(
     Wire.writeVarint(output, offset);
     Wire.writeVarint(output, maxRecords);
     Wire.writeVarint(output, maxBytes);
-    output.writeBoolean(isUrgent).writeBoolean(acceptsTrimmed);
+    output.writeBoolean(isUrgent).writeBoolean(acceptsTrimmed).writeInt(checksum);
   }
 }

@@ -441,6 +441,29 @@ class ClusterCopyTest {
     restored.assertAllRecordsRemain();
   }
 
+  @Test
+  void nodeOfTheOriginalIgnoresACopyAtItsOnlyJoinAddress() {
+    ControlFixture original = startClusterWithRecords(1, 3);
+    SimulatedNode first = original.cluster.getNode(0);
+    SimulatedNode node = original.cluster.getNode(2);
+    node.kill();
+    node.setJoinNodes(List.of(first));
+    node.start();
+    original.runFor(5 * SECOND);
+    original.cluster.getNodes().forEach(SimulatedNode::kill);
+    String joinList = "host0:7400,copy1:7400,copy2:7400";
+    SimulatedNode copy = startCopy(original, first, first.getHost(), joinList);
+    startCopy(original, original.cluster.getNode(1), "copy1", joinList);
+    original.runFor(10 * SECOND);
+    assertThat(copy.isServing()).isTrue();
+
+    node.start();
+    original.runFor(10 * SECOND);
+
+    assertThat(node.getNode().countSessions(false)).isZero();
+    assertThat(getSummary(original, node)).contains("copy of the cluster");
+  }
+
   private static ControlFixture startClusterWithRecords(long seed, int nodeCount) {
     ControlFixture fixture = startCluster(seed, nodeCount, nodeCount);
     fixture.commitRecords();

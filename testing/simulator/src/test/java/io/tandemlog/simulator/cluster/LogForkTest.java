@@ -212,6 +212,54 @@ class LogForkTest {
     fixture.assertAllRecordsRemain();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void selectedSideKeepsItsRetentionRulesOnEveryNode(boolean isMachineLost) {
+    setStreamLimit(intact, "stream", 1);
+    lagging.kill();
+    fixture.runFor(2 * SECOND);
+    SimulatedNode.Snapshot snapshot = reverted.takeSnapshot();
+    setStreamLimit(intact, "stream", 1 << 30);
+    fixture.commitRecords();
+    fixture.commitRecords();
+    fixture.runFor(3 * SECOND);
+    intact.kill();
+    reverted.revertToSnapshot(snapshot);
+    reverted.start();
+    lagging.start();
+    fixture.runFor(5 * SECOND);
+    for (int limit = 1; limit < 5; limit++) {
+      setStreamLimit(lagging, "unrelated", limit);
+    }
+    intact.start();
+    assertPartitionsWait();
+    if (isMachineLost) {
+      reverted.kill();
+      fixture.runFor(5 * SECOND);
+    }
+
+    trustDisk(intact);
+    if (isMachineLost) {
+      fixture.pollCommand(
+          lagging, "recover", "{\"lost\":[\"1\"],\"accept_data_loss\":true}", "done");
+    }
+    fixture.runFor(30 * SECOND);
+
+    for (SimulatedNode node : List.of(intact, lagging)) {
+      assertThat(ControlFixture.getView(node).getRetentionPolicy().rules())
+          .singleElement()
+          .matches(rule -> rule.maxStreamBytes() == 1 << 30);
+    }
+    fixture.assertAllRecordsRemain();
+  }
+
+  private void setStreamLimit(SimulatedNode node, String prefix, int maxBytes) {
+    fixture.runCommand(
+        node,
+        "retention",
+        "{\"prefix\":\"%s\",\"max_stream_bytes\":%d}".formatted(prefix, maxBytes));
+  }
+
   /** Leaves all nodes down, and the last commit only on {@link #intact}. */
   private void commitAndRevert() {
     fixture.commitRecords();

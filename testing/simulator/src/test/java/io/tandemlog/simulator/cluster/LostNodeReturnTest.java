@@ -71,6 +71,29 @@ class LostNodeReturnTest {
     }
     fixture.runFor(10 * SECOND);
 
+    assertLostNodesStop("was removed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostNodesNeverAcceptWritesBesideASurvivorInALaterIncarnation(boolean usesNewNode) {
+    stopSurvivor();
+    recoverWithout(lostNodes);
+    survivor.kill();
+    SimulatedNode added = fixture.cluster.addNode();
+    survivor.setJoinNodes(List.of(survivor, added));
+    survivor.start();
+    fixture.runFor(10 * SECOND);
+    assertThat(fixture.getCount("cluster.incarnation_created")).isPositive();
+    added.setJoinNodes(List.of(survivor));
+    added.start();
+    fixture.runFor(10 * SECOND);
+    lostNodes.forEach(node -> node.setJoinNodes(List.of(usesNewNode ? added : survivor)));
+
+    assertLostNodesStop(usesNewNode ? "was removed" : "declared it lost");
+  }
+
+  private void assertLostNodesStop(String expectedCause) {
     lostNodes.forEach(SimulatedNode::start);
 
     BooleanSupplier isAcceptingWrites =
@@ -80,7 +103,7 @@ class LostNodeReturnTest {
                     node -> node.isServing() && ControlFixture.getView(node).isAcceptingWrites());
     assertThat(fixture.cluster.getScheduler().runUntil(isAcceptingWrites, 10 * SECOND)).isFalse();
     assertThat(lostNodes)
-        .allSatisfy(node -> assertThat(getStatus(node).toString()).contains("was removed"));
+        .allSatisfy(node -> assertThat(getStatus(node).toString()).contains(expectedCause));
   }
 
   private void stopSurvivor() {

@@ -8,6 +8,7 @@ import io.tandemlog.server.control.command.CommandException;
 import io.tandemlog.server.control.command.JsonObject;
 import io.tandemlog.server.control.command.ProblemList;
 import io.tandemlog.server.control.context.ControlContext;
+import io.tandemlog.server.control.controller.ControllerService;
 import io.tandemlog.server.control.metadata.Placement;
 import io.tandemlog.server.control.status.ClusterStatus;
 import io.tandemlog.server.control.status.Electability;
@@ -19,6 +20,7 @@ import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Decoder;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageId;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.MessageType;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -42,6 +44,7 @@ public final class DiskTrust {
   private final ControlContext context;
   private final long startId;
   private final LocalReplicas replicas;
+  private final ControllerService controller;
 
   private enum StepType {
     GRANT_PROOF,
@@ -79,7 +82,9 @@ public final class DiskTrust {
     }
   }
 
-  public DiskTrust(ControlContext context, long startId, LocalReplicas replicas) {
+  public DiskTrust(
+      ControlContext context, long startId, LocalReplicas replicas, ControllerService controller) {
+    this.controller = controller;
     this.context = context;
     this.startId = startId;
     this.replicas = replicas;
@@ -227,7 +232,12 @@ public final class DiskTrust {
           case GRANT_PROOF -> replicas.trustDisk(step.groupId);
           case ACCEPT_LOSS -> replicas.acceptLoss(step.groupId);
           case ACCEPT_DAMAGE -> replicas.acceptDamage(step.groupId);
-          case SELECT_BRANCH -> replicas.selectBranch(step.groupId, step.term);
+          case SELECT_BRANCH -> {
+            if (step.groupId == MessageTargets.CONTROLLER_GROUP) {
+              controller.publishSelectedBranch();
+            }
+            replicas.selectBranch(step.groupId, step.term);
+          }
         }
       }
     }

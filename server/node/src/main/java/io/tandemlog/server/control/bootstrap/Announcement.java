@@ -27,8 +27,8 @@ import java.util.Set;
  * @param hasMajority whether it and the nodes that it has sessions with are over half the members
  * @param lostIds the nodes that a {@code recover} command named while it waited
  * @param disks what it knows of its own disk and of others, by node id
- * @param addresses in an answer, the addresses that the metadata lacks, by node id. The caller's id
- *     is present only if the sender has a session with that id.
+ * @param addresses in an answer, the addresses of its peers and callers, by node id. The caller's
+ *     id is present only if the sender has a session with that id.
  */
 record Announcement(
     long clusterId,

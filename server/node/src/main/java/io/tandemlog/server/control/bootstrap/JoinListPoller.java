@@ -86,7 +86,8 @@ final class JoinListPoller {
   private void onAnswer(String address, JsonObject answer) {
     pendingAddresses.remove(address);
     diskIdsByAddress.put(address, JoinProtocol.decodeNode(answer).diskId());
-    if (answer.getBoolean(JoinProtocol.IS_MEMBER) && admission.hasNewerMetadata(answer)) {
+    if (answer.getBoolean(JoinProtocol.IS_MEMBER)
+        && (admission.hasNewerMetadata(answer) || admission.mayReportRetirement(address))) {
       admission.fetchMetadata(address);
     }
   }

@@ -179,6 +179,10 @@ public final class MemberSearch {
     return true;
   }
 
+  void onStartFinished() {
+    admission.onStartFinished();
+  }
+
   /** Lets the survivors create an incarnation without the nodes that {@code recover} names. */
   public void setLostNodes(List<Integer> nodeIds) {
     lostIds = nodeIds;
@@ -217,10 +221,8 @@ public final class MemberSearch {
     callers.forEach((nodeId, announcement) -> addresses.put(nodeId, announcement.address()));
     addresses.remove(caller.nodeId());
     for (NodeRecord node : current.nodes().values()) {
-      String address = admission.getAddress(node);
-      if (admission.isConnected(node.id())
-          && (node.id() == caller.nodeId() || !address.equals(node.getAddress()))) {
-        addresses.put(node.id(), address);
+      if (admission.isConnected(node.id())) {
+        addresses.put(node.id(), admission.getAddress(node));
       }
     }
     return createAnnouncement(false, addresses);
@@ -303,12 +305,18 @@ public final class MemberSearch {
 
   /**
    * Members also take a new incarnation if only their join lists have grown. A copy can have a
-   * member's address too, but its list does not name all of the original's join addresses.
+   * member's address and join list too, but not the addresses of all its nodes.
    */
   private boolean isUnmovedMember(Announcement answer) {
-    NodeRecord record = metadata.getMetadata().getNode(answer.nodeId());
-    return record != null
-        && record.getAddress().equals(answer.address())
+    ClusterMetadata current = metadata.getMetadata();
+    Map<Integer, String> addresses = new TreeMap<>(answer.addresses());
+    addresses.put(answer.nodeId(), answer.address());
+    return answer.hasMajority()
+        && current.getNode(answer.nodeId()) != null
+        && current.nodes().values().stream()
+            .allMatch(
+                node ->
+                    addresses.getOrDefault(node.id(), node.getAddress()).equals(node.getAddress()))
         && answer.joinAddresses().containsAll(services.joinAddresses());
   }
 

@@ -14,7 +14,9 @@ import io.tandemlog.server.session.PeerRules;
 import io.tandemlog.server.session.SessionLayer;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,7 +37,8 @@ public final class PeerAdmission implements LinkListener {
   private final Map<Integer, String> suggestedAddresses = new HashMap<>();
   private long incarnationId = PeerRules.NO_INCARNATION;
   private @Nullable Problem exclusion;
-  private boolean isFetchingMetadata;
+  private final Set<String> fetchedAddresses = new HashSet<>();
+  private boolean isStarting = true;
 
   public PeerAdmission(
       ControlContext context,
@@ -135,7 +138,8 @@ public final class PeerAdmission implements LinkListener {
 
   @Override
   public void onRefused(int nodeId, String address, PeerRefusal refusal) {
-    if (refusal == PeerRefusal.NOT_MEMBER) {
+    if (refusal == PeerRefusal.NOT_MEMBER
+        || (refusal == PeerRefusal.OTHER_INCARNATION && mayReportRetirement(address))) {
       fetchMetadata(address);
     } else if (refusal == PeerRefusal.DUPLICATE && !advertisedAddresses.containsKey(nodeId)) {
       // A process that has had a session with that node was there first, and keeps dialing.
@@ -150,28 +154,53 @@ public final class PeerAdmission implements LinkListener {
         && answer.getLong(JoinProtocol.METADATA_VERSION) > metadata.getLatestVersion();
   }
 
+  /**
+   * Returns whether a member of another incarnation at {@code address} can stop this node. It may
+   * be a copy, so it stops no node that serves already, and only through the operator's join list.
+   */
+  boolean mayReportRetirement(String address) {
+    return isStarting
+        && incarnationId != PeerRules.NO_INCARNATION
+        && services.joinAddresses().contains(address);
+  }
+
+  void onStartFinished() {
+    isStarting = false;
+  }
+
   boolean isFetchingMetadata() {
-    return isFetchingMetadata;
+    return !fetchedAddresses.isEmpty();
   }
 
   /** A node that is no longer a member has no session over which it could learn that. */
   void fetchMetadata(String address) {
-    if (isFetchingMetadata) {
+    if (!fetchedAddresses.add(address)) {
       return;
     }
-    isFetchingMetadata = true;
     AdminCall.startCall(
         services,
         address,
         JoinProtocol.GET_METADATA,
         new JsonObject(),
         answer -> {
-          isFetchingMetadata = false;
+          fetchedAddresses.remove(address);
           if (hasNewerMetadata(answer)) {
             onMetadataFetched(JoinProtocol.decodeMetadata(answer));
+          } else if (mayReportRetirement(address)
+              && isRetiredIn(JoinProtocol.decodeMetadata(answer))) {
+            excludeSelf(
+                "the cluster at %s has removed this node, or declared it lost".formatted(address),
+                "empty its data directory to join again; if that cluster is a copy, remove %s from --join and restart"
+                    .formatted(address));
           }
         },
-        _ -> isFetchingMetadata = false);
+        _ -> fetchedAddresses.remove(address));
+  }
+
+  private boolean isRetiredIn(ClusterMetadata fetched) {
+    return fetched.clusterId() == metadata.getMetadata().clusterId()
+        && fetched.version() > metadata.getLatestVersion()
+        && fetched.isRetired(context.nodeId());
   }
 
   private void onMetadataFetched(ClusterMetadata fetched) {

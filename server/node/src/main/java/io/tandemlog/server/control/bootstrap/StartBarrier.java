@@ -37,6 +37,7 @@ public final class StartBarrier {
     wasOnlyMember = isOnlyMember;
     if ((!isOnlyMember && !search.isUpdatingMetadata() && areWitnessesResolved.getAsBoolean())
         || context.getNanos() - deadlineNanos >= 0) {
+      search.onStartFinished();
       task.run();
     } else {
       context.loop().schedule(POLL_NANOS, () -> runWhenPassed(task));

@@ -14,6 +14,7 @@ import io.tandemlog.server.control.liveness.PeerMonitor;
 import io.tandemlog.server.control.liveness.ProbeService;
 import io.tandemlog.server.control.liveness.ProbeState;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
+import io.tandemlog.server.control.metadata.MetadataEditor;
 import io.tandemlog.server.control.metadata.MetadataService;
 import io.tandemlog.server.control.metadata.NodeRecord;
 import io.tandemlog.server.control.metadata.NodeState;
@@ -105,6 +106,18 @@ public final class ControllerService implements Controller.Environment {
   public void publishRecovery(ClusterMetadata recovered) {
     metadata.offerMetadata(recovered);
     metadata.pushDelta(recovered, probes::isUp);
+  }
+
+  /**
+   * Called when an operator selects this node's side of a fork of the controller's log. Both sides
+   * have used the same version numbers, so no delta would make their copies equal.
+   */
+  public void publishSelectedBranch() {
+    ClusterMetadata known = getKnownMetadata();
+    MetadataEditor editor = known.editNextEpoch();
+    editor.resolveRetentionFork(
+        (controller == null ? known : controller.getMetadata()).retention());
+    publishRecovery(editor.getResult());
   }
 
   public void requestFormatLevel(int formatLevel, int nextNodeId) {

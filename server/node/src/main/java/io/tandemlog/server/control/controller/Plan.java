@@ -62,7 +62,8 @@ final class Plan {
 
   /**
    * A controller that restarted without a majority can lack committed versions that nodes have
-   * stored. It then logs this node's whole copy, as a new version.
+   * stored. It then logs this node's whole copy, as a new version. After a fork, that copy can be
+   * the rejected side's, whose retention rules would delete records of the selected side.
    */
   private static byte @Nullable [] encodeLostChanges(
       ClusterMetadata base, @Nullable ClusterMetadata known) {
@@ -72,7 +73,7 @@ final class Plan {
       return null;
     }
     MetadataEditor editor = new MetadataEditor(known);
-    editor.markChanged();
+    editor.resolveRetentionFork(base.retention());
     return editor.getResult().encodeDelta(0);
   }
 

@@ -99,7 +99,11 @@ public final class RetentionService implements PolicyStore {
   @Override
   public @Nullable RetentionPolicy getLeaderPolicy() {
     Controller leader = controller.findActiveController();
-    return leader == null ? null : leader.getMetadata().retention();
+    // Until the leader has logged a later copy, nodes can have other rules under the same version.
+    return leader == null
+            || leader.getMetadata().version() < controller.getKnownMetadata().version()
+        ? null
+        : leader.getMetadata().retention();
   }
 
   @Override

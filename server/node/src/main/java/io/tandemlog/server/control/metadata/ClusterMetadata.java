@@ -132,10 +132,15 @@ public record ClusterMetadata(
    * version that they may have committed without the survivors.
    */
   public ClusterMetadata startEpochWithout(List<Integer> lostIds) {
-    MetadataEditor editor =
-        new MetadataEditor(this, HistoryEpochs.getFirstTerm(HistoryEpochs.getEpoch(version) + 1));
+    MetadataEditor editor = editNextEpoch();
     editor.retireNodes(lostIds);
     return editor.getResult();
+  }
+
+  /** Returns an editor for the first version of the next epoch, which nodes receive whole. */
+  public MetadataEditor editNextEpoch() {
+    return new MetadataEditor(
+        this, HistoryEpochs.getFirstTerm(HistoryEpochs.getEpoch(version) + 1));
   }
 
   /** Returns the delta that brings {@code knownVersion}, or any later version, up to this one. */

@@ -109,11 +109,6 @@ public final class MetadataEditor {
     formatLevel = Math.max(formatLevel, newLevel);
   }
 
-  /** Makes the result a new version, even if it has no edit. */
-  public void markChanged() {
-    isChanged = true;
-  }
-
   /** Ignores a change that predates a revocation, which it might undo or have lost its right by. */
   public void changeToken(TokenRecord change) {
     if (change.version() < base.tokens().findRevocationVersion()) {
@@ -130,6 +125,12 @@ public final class MetadataEditor {
       retention = replacement;
       isChanged = true;
     }
+  }
+
+  /** See {@link RetentionPolicy#resolveFork}. The result is a new version in any case. */
+  public void resolveRetentionFork(RetentionPolicy selected) {
+    retention = retention.resolveFork(selected);
+    isChanged = true;
   }
 
   public void setTarget(int groupId, IntList target) {

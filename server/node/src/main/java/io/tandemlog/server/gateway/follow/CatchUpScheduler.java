@@ -6,6 +6,7 @@ import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.messages.FetchRequest;
 import io.tandemlog.server.messages.FetchResult;
+import io.tandemlog.server.messages.StoredRecord;
 import io.tandemlog.server.messages.UpstreamRequest;
 import io.tandemlog.server.messages.UpstreamRequests;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -215,7 +216,13 @@ final class CatchUpScheduler {
     @Override
     protected FetchRequest createBody() {
       return new FetchRequest(
-          subscription, offset, maxRecords, maxBytes, isUrgent, follow.acceptsTrimmed());
+          subscription,
+          offset,
+          maxRecords,
+          maxBytes,
+          isUrgent,
+          follow.acceptsTrimmed(),
+          StoredRecord.UNKNOWN_CHECKSUM);
     }
 
     /**

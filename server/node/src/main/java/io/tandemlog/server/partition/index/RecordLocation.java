@@ -1,6 +1,7 @@
 package io.tandemlog.server.partition.index;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.tandemlog.server.messages.StoredRecord;
 import io.tandemlog.storage.SharedLog;
 
@@ -24,6 +25,29 @@ public record RecordLocation(long offset, long position, int length, int checksu
     return readRecord(log, output, /* isUncached= */ true);
   }
 
+  /**
+   * Appends a record whose entry has no checksum, if it has the checksum of another replica's copy.
+   * Two disks do not go wrong alike, so that verifies it although its frame is damaged. Blocks.
+   */
+  public boolean readRecordIfEqual(SharedLog log, int otherChecksum, ByteBuf output) {
+    if (hasChecksum() || otherChecksum == StoredRecord.UNKNOWN_CHECKSUM) {
+      return false;
+    }
+    int index = output.writerIndex();
+    boolean isEqual =
+        new RecordLocation(offset, position, length, otherChecksum).readRecord(log, output);
+    output.writerIndex(isEqual ? index + length : index);
+    return isEqual;
+  }
+
+  /** Returns the unverified checksum at {@code position}, or the unknown one. Blocks. */
+  public int readStoredChecksum(SharedLog log) {
+    ByteBuf bytes = Unpooled.buffer(StoredRecord.CHECKSUM_BYTES);
+    return log.read(position, StoredRecord.CHECKSUM_BYTES, bytes)
+        ? bytes.readInt()
+        : StoredRecord.UNKNOWN_CHECKSUM;
+  }
+
   /** Returns whether {@code bytes} are intact, and agree with all that this entry stores. */
   public boolean matchesRecord(ByteBuf bytes) {
     return bytes.readableBytes() == length
@@ -40,7 +64,7 @@ public record RecordLocation(long offset, long position, int length, int checksu
         && gapBytes < MIN_FRAME_GAP_BYTES;
   }
 
-  boolean hasChecksum() {
+  public boolean hasChecksum() {
     return checksum != StoredRecord.UNKNOWN_CHECKSUM;
   }
 

@@ -5,8 +5,10 @@ import io.tandemlog.protocol.Limits;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.Messenger;
+import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.messages.FetchRequest;
 import io.tandemlog.server.messages.FetchResult;
+import io.tandemlog.server.messages.StoredRecord;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.UpstreamRequest;
 import io.tandemlog.server.messages.UpstreamRequests;
@@ -57,6 +59,7 @@ public final class RecordRepair {
     final RecordLocation location;
     final int peerId;
     boolean hasFailed;
+    int ownChecksum = StoredRecord.UNKNOWN_CHECKSUM;
     private final long deadlineNanos;
     private final Runnable onFinished;
     private boolean isFinished;
@@ -87,7 +90,26 @@ public final class RecordRepair {
           /* maxRecords= */ 1,
           2 * Limits.MAX_RECORD_DATA_BYTES,
           /* isUrgent= */ false,
-          /* acceptsTrimmed= */ false);
+          /* acceptsTrimmed= */ false,
+          ownChecksum);
+    }
+
+    void sendRequest() {
+      if (location.hasChecksum()) {
+        upstream.submitTo(peerId, this);
+        return;
+      }
+      context
+          .loop()
+          .runBlocking(
+              Priority.CATCH_UP,
+              () -> location.readStoredChecksum(context.log()),
+              checksum -> {
+                ownChecksum = checksum;
+                if (!isFinished) {
+                  upstream.submitTo(peerId, this);
+                }
+              });
     }
 
     @Override
@@ -164,7 +186,7 @@ public final class RecordRepair {
         peers.length);
     context.counters().increment("record.damaged");
     if (peers.length > 0) {
-      upstream.submitTo(peerId, attempt);
+      attempt.sendRequest();
     } else {
       attempt.hasFailed = true;
     }

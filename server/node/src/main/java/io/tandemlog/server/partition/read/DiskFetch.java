@@ -34,10 +34,13 @@ final class DiskFetch {
     private final IndexChunk chunk;
     private final long endOffset;
     private final int recordBytes;
+    private final int repairChecksum;
     private long nextOffset;
     private ByteBuf records = Unpooled.EMPTY_BUFFER;
 
-    private Part(IndexChunk chunk, long firstOffset, long endOffset, int recordBytes) {
+    private Part(
+        IndexChunk chunk, long firstOffset, long endOffset, int recordBytes, int repairChecksum) {
+      this.repairChecksum = repairChecksum;
       this.chunk = chunk;
       this.endOffset = endOffset;
       this.recordBytes = recordBytes;
@@ -53,7 +56,8 @@ final class DiskFetch {
       for (; nextOffset < endOffset; nextOffset++) {
         int startIndex = records.writerIndex();
         Fetch.writeRecordHeader(records, chunk, nextOffset);
-        if (!reader.readRecord(nextOffset, records)) {
+        if (!chunk.getLocation(nextOffset).readRecordIfEqual(log, repairChecksum, records)
+            && !reader.readRecord(nextOffset, records)) {
           records.writerIndex(startIndex);
           break;
         }
@@ -132,7 +136,9 @@ final class DiskFetch {
       plannedBytes += chunk.getLength(plannedEndOffset++);
     }
     if (plannedEndOffset > firstOffset) {
-      parts.add(new Part(chunk, firstOffset, plannedEndOffset, plannedBytes - bytesBefore));
+      parts.add(
+          new Part(
+              chunk, firstOffset, plannedEndOffset, plannedBytes - bytesBefore, request.checksum));
     }
     if (plannedEndOffset < maxEndOffset) {
       excessHeader = Unpooled.buffer(2 * Long.BYTES);

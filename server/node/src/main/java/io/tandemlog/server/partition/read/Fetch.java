@@ -17,6 +17,7 @@ final class Fetch {
   final int maxRecords;
   final boolean isUrgent;
   final boolean acceptsTrimmed;
+  final int checksum;
 
   int maxBytes;
 
@@ -36,6 +37,7 @@ final class Fetch {
     maxBytes = request.maxBytes();
     isUrgent = request.isUrgent();
     acceptsTrimmed = request.acceptsTrimmed();
+    checksum = request.checksum();
   }
 
   long getEndOffset() {
