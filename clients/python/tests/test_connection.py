@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+import ssl
 import time
 
 import pytest
@@ -11,6 +12,7 @@ from fake_gateway import FakeCluster, FakeGateway, encode_addresses, encode_erro
 from tandemlog import Client, ErrorCode, Settings, Transaction, connect
 from tandemlog import _wire as wire
 from tandemlog._commits import REFUSED
+from tandemlog._silence import SilenceDetector
 
 
 async def test_spreads_clients_that_know_one_address(cluster):
@@ -142,3 +144,43 @@ def test_sends_a_plaintext_credential_only_to_loopback():
 async def test_rejects_invalid_servers(servers):
     with pytest.raises(ValueError, match="HOST:PORT"):
         Client(servers)
+
+
+async def test_keeps_members_that_its_gateway_does_not_reach(cluster, client):
+    await cluster.add_node()
+    first, second = cluster.addresses
+    for members, is_complete in [([first, second], b"\x01"), ([first], b"\x00")]:
+        body = encode_addresses([first]) + encode_addresses(members) + is_complete
+        cluster.gateway.send_frame(wire.ADDRESSES, body)
+    cluster.gateway.send_frame(wire.GOAWAY, b"\x00" + encode_addresses([first]))
+    await wait_until(lambda: client.gateway_address == second, timeout=10)
+
+
+async def test_gets_past_a_silent_address_of_a_name(cluster, monkeypatch):
+    async def resolve_name(host, port, **_):
+        hosts = ["127.0.0.2", "127.0.0.1"]
+        return [(socket.AF_INET, socket.SOCK_STREAM, 6, "", (each, port)) for each in hosts]
+
+    monkeypatch.setattr(asyncio.get_running_loop(), "getaddrinfo", resolve_name)
+    # The tick limit stays short, so that 40 attempts end in time.
+    monkeypatch.setattr(SilenceDetector, "get_tick_limit", lambda *_: 10)
+    port = int(cluster.addresses[0].rpartition(":")[2])
+    with socket.create_server(("127.0.0.2", port)):
+        options = {"pin_gateway": True, "silence_timeout": 0.2, "connect_timeout": 15}
+        async with connect(f"nodes.test:{port}", **options):
+            pass
+
+
+async def test_a_server_without_tls_is_a_refusal():
+    def answer_in_plaintext(_reader, writer):
+        writer.write(wire.FRAME_HEADER.pack(9, wire.PONG) + bytes(8))
+        writers.append(writer)
+
+    writers = []
+    server = await asyncio.start_server(answer_in_plaintext, "127.0.0.1", 0)
+    address = f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
+    client = Client(address, tls=ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT))
+    await assert_error(client.wait_connected(), ErrorCode.UNAUTHENTICATED)
+    await client.close()
+    for each in [server, *writers]:
+        each.close()

@@ -8,7 +8,7 @@ import pytest
 
 from assertions import assert_error
 from local_cluster import LocalCluster, run_tandem
-from tandemlog import ErrorCode, Transaction, connect
+from tandemlog import Client, ErrorCode, Transaction, connect
 
 
 class SecureCluster(LocalCluster):
@@ -73,3 +73,15 @@ async def test_fails_to_connect_with_wrong_settings(nodes, mistake):
         "untrusted": {"tls": ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)},
     }[mistake]
     await assert_error(open_and_close(nodes, **settings), ErrorCode.UNAUTHENTICATED)
+
+
+async def test_reads_the_ca_file_for_each_connection(nodes, tmp_path):
+    await asyncio.to_thread(run_tandem, "tls", "create", "--dir", tmp_path, "127.0.0.1")
+    ca_file = tmp_path / "ca.pem"
+    client = Client(nodes.addresses, tls=ca_file, credential=nodes.secret_file.read_text())
+    ca_file.write_text(nodes.ca_file.read_text())
+    await client.wait_connected()
+    ca_file.unlink()
+    client._core.gateway._fail_attempt(ErrorCode.UNAVAILABLE, "the test requests a reconnect")
+    await client.wait_connected()
+    await client.close()

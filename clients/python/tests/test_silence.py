@@ -47,3 +47,8 @@ async def test_leaves_a_punctual_gateway_before_the_full_timeout(cluster, create
     cluster.gateway.is_silent = True
     await wait_until(lambda: client.statistics.reconnects == 1)
     assert "no answer for 0.3 s" in caplog.text
+
+
+@pytest.mark.parametrize(("timeout_count", "expected"), [(1, 6), (8, 6), (9, 10), (10, 20)])
+def test_dials_the_nodes_of_a_silent_zone_without_longer_timeouts(timeout_count, expected):
+    assert SilenceDetector(TICK_SECONDS, 32).get_tick_limit(timeout_count) == expected

@@ -1,12 +1,16 @@
 """Chooses the next node to connect to."""
 
+import asyncio
+import ipaddress
 import random
+import socket
 from collections.abc import Iterable
 
 from .errors import TandemError
 
 _ASSIGNS_GATEWAY = 1
 _MAX_LEARNED_ADDRESSES = 1024
+_MAX_MEMBER_ADDRESSES = 64
 
 
 def parse_address(address: str) -> tuple[str, int]:
@@ -14,6 +18,21 @@ def parse_address(address: str) -> tuple[str, int]:
     if not (host and port.isdecimal() and 0 < int(port) < 1 << 16):
         raise ValueError(f'server address "{address}" is not HOST:PORT')
     return host.strip("[]"), int(port)
+
+
+async def resolve_host(host: str) -> list[str]:
+    """Returns the IP addresses of `host`, with the resolver's preferred address family first.
+
+    They are shuffled, so that repeated attempts get past one that is silent or cannot serve.
+    """
+    try:
+        ipaddress.ip_address(host)
+    except ValueError:
+        entries = await asyncio.get_running_loop().getaddrinfo(host, None, type=socket.SOCK_STREAM)
+        shuffled = random.SystemRandom().sample(entries, len(entries))
+        shuffled.sort(key=lambda entry: entry[0] != entries[0][0])
+        return [str(entry[4][0]) for entry in shuffled]
+    return [host]
 
 
 class GatewayAddresses:
@@ -27,16 +46,29 @@ class GatewayAddresses:
         self.failed: set[str] = set()
         # The addresses that have refused the first handshake for good, since the last WELCOME.
         self.refusing: set[str] = set()
-        self.known = self.seeds
+        self._preferred = self.seeds
+        # Tried after `_preferred`, because they may be unreachable.
+        self._members: list[str] = []
         self._is_pinned = is_pinned
         self._reconnect_refusal: TandemError | None = None
         # The addresses to which a reconnect has failed since `_reconnect_refusal`.
         self._failed_since_refusal: set[str] = set()
 
+    @property
+    def known(self) -> set[str]:
+        return self._preferred.union(self._members)
+
+    def learn_members(self, gateways: list[str], members: list[str], is_complete: bool) -> None:
+        """A gateway that has not reached every member since its start cannot rule any out."""
+        self._preferred = self.seeds
+        self.learn_addresses(gateways)
+        kept = [] if is_complete else self._members
+        self._members = list(dict.fromkeys(members + kept))[:_MAX_MEMBER_ADDRESSES]
+
     def learn_addresses(self, addresses: list[str]) -> None:
         """Replaces the learned addresses, so that nodes that left the cluster are forgotten."""
         if addresses and not self._is_pinned:
-            self.known = self.seeds.union(addresses[:_MAX_LEARNED_ADDRESSES])
+            self._preferred = self.seeds.union(addresses[:_MAX_LEARNED_ADDRESSES])
 
     def record_failed_reconnect(self, address: str, error: TandemError) -> TandemError | None:
         """Records a failed handshake of a client that has been connected before.
@@ -58,7 +90,7 @@ class GatewayAddresses:
         self._failed_since_refusal.clear()
 
     def get_candidates(self) -> list[str]:
-        return list(self.known - self.failed)
+        return list(self._preferred - self.failed or self.known - self.failed)
 
     def choose_first_gateway(self, features: int, addresses: list[str]) -> str | None:
         """Returns the address to which a new client moves, or None if it stays."""

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import logging
 import secrets
 import ssl
@@ -10,7 +11,7 @@ from collections.abc import Iterable
 from typing import Protocol, cast
 
 from . import _wire as wire
-from ._addresses import GatewayAddresses, parse_address
+from ._addresses import GatewayAddresses, parse_address, resolve_host
 from ._clock import ClusterClock, get_backoff_seconds
 from ._ownership import FORK_MESSAGE, Ownership
 from ._silence import TICKS_PER_TIMEOUT, SilenceDetector
@@ -28,9 +29,17 @@ _FAILURES_WITHOUT_BACKOFF = 2
 _ACCEPTS_MOVE_FEATURE = 1
 _SURVIVES_FAILURE_FEATURE = 2
 _ACCEPTS_TIMESTAMP_FEATURE = 4
+_ACCEPTS_ADDRESSES_FEATURE = 8
 # A client that cannot reach the advertised addresses would lose a second with every move.
 _FAILED_MOVE_DELAY_SECONDS = 600
 _MAX_BATCH_BYTES = 256 << 10
+
+
+def _is_tls_failure(error: Exception) -> bool:
+    """A connection that merely ends during the handshake is no failure of TLS itself."""
+    return isinstance(error, ssl.SSLError) and not isinstance(
+        error, ssl.SSLEOFError | ssl.SSLZeroReturnError | ssl.SSLSyscallError
+    )
 
 
 class ConnectionListener(Protocol):
@@ -150,19 +159,41 @@ class GatewayConnection:
     def _connect(self, address: str | None = None) -> None:
         if not self._is_closed:
             address = address or self._addresses.choose_address()
-            attempt = self._attempt = _Attempt(self, address, SilenceDetector(self._tick_seconds))
+            silence = SilenceDetector(self._tick_seconds, len(self._addresses.known))
+            attempt = self._attempt = _Attempt(self, address, silence)
             attempt.connect_task = self.loop.create_task(self._open_transport(attempt))
 
     async def _open_transport(self, attempt: _Attempt) -> None:
         try:
             host, port = parse_address(attempt.address)
             self._settings.check_host(host)
-            await self.loop.create_connection(lambda: attempt, host, port, ssl=self._tls_context)
+            # The CA file may have been rotated. While it is unreadable, its last content applies.
+            with contextlib.suppress(OSError):
+                self._tls_context = self._settings.create_tls_context()
+            await self._connect_to_host(attempt, host, port)
         except (OSError, ValueError) as error:
             if attempt is self._attempt:
-                is_untrusted = isinstance(error, ssl.SSLCertVerificationError)
-                code = ErrorCode.UNAUTHENTICATED if is_untrusted else ErrorCode.UNAVAILABLE
+                is_refusal = _is_tls_failure(error)
+                code = ErrorCode.UNAUTHENTICATED if is_refusal else ErrorCode.UNAVAILABLE
                 self._fail_attempt(code, str(error) or type(error).__name__)
+
+    async def _connect_to_host(self, attempt: _Attempt, host: str, port: int) -> None:
+        """Dials the addresses of `host` one at a time, and raises the first error if all fail."""
+        errors = []
+        tls = self._tls_context
+        for ip_address in await resolve_host(host):
+            try:
+                await self.loop.create_connection(
+                    lambda: attempt,
+                    ip_address,
+                    port,
+                    ssl=tls,
+                    server_hostname=host if tls else None,
+                )
+                return
+            except OSError as error:
+                errors.append(error)
+        raise errors[0]
 
     def _detach_attempt(self) -> None:
         attempt, self._attempt = self._attempt, None
@@ -205,7 +236,9 @@ class GatewayConnection:
 
     def on_opened(self) -> None:
         self.clock.on_hello_sent()
-        features = 0 if self._settings.pin_gateway else _ACCEPTS_MOVE_FEATURE
+        features = (
+            0 if self._settings.pin_gateway else _ACCEPTS_MOVE_FEATURE | _ACCEPTS_ADDRESSES_FEATURE
+        )
         features |= _SURVIVES_FAILURE_FEATURE | _ACCEPTS_TIMESTAMP_FEATURE
         credential = self._settings.credential
         hello = wire.encode_hello(self.cluster_id, credential, self._identity, features)
@@ -214,7 +247,7 @@ class GatewayConnection:
     def on_data(self, attempt: _Attempt, data: bytes) -> None:
         try:
             for frame_type, body in attempt.splitter.split_chunk(data):
-                if frame_type > wire.TIMESTAMP and self.is_ready:
+                if frame_type > wire.ADDRESSES and self.is_ready:
                     self._listener.on_frame(frame_type, Reader(body))
                 else:
                     self._on_connection_frame(attempt, frame_type, Reader(body))
@@ -246,6 +279,9 @@ class GatewayConnection:
             self._on_welcome(attempt, reader)
         elif frame_type == wire.MOVE and self.is_ready:
             self._on_move(reader.read_string())
+        elif frame_type == wire.ADDRESSES and self.is_ready and not self._settings.pin_gateway:
+            gateways, members = reader.read_strings(), reader.read_strings()
+            self._addresses.learn_members(gateways, members, bool(reader.read_byte()))
         elif frame_type == wire.TIMESTAMP and self.is_ready:
             self.seen_timestamp = max(self.seen_timestamp, reader.read_int64())
         elif frame_type == wire.PONG and self.is_ready:

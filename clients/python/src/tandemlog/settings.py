@@ -50,6 +50,9 @@ class Settings:
             check_timeout(name, getattr(self, name))
         check_range("submission_buffer_bytes", self.submission_buffer_bytes, 1)
         check_range("delivery_budget_bytes", self.delivery_budget_bytes, 1024, 1 << 30)
+        if isinstance(self.tls, str | os.PathLike):
+            # The file is read for each connection, and the working directory may change.
+            object.__setattr__(self, "tls", os.path.abspath(self.tls))
 
     def check_host(self, host: str) -> None:
         """Raises ValueError if connecting to `host` would expose the credential."""

@@ -10,6 +10,7 @@ public final class FrameType {
   public static final int GOAWAY = 6;
   public static final int MOVE = 7;
   public static final int TIMESTAMP = 8;
+  public static final int ADDRESSES = 9;
 
   public static final int COMMIT = 16;
   public static final int COMMIT_RESULT = 17;

@@ -32,6 +32,9 @@ public record Hello(
   /** The feature bit of a client that takes TIMESTAMP frames. */
   public static final long ACCEPTS_TIMESTAMP = 4;
 
+  /** The feature bit of a client that takes ADDRESSES frames. */
+  public static final long ACCEPTS_ADDRESSES = 8;
+
   public static final int ROLE_CLIENT = 0;
   public static final int ROLE_PEER = 1;
 

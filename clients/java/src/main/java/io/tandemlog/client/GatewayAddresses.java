@@ -1,6 +1,7 @@
 package io.tandemlog.client;
 
 import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.NodeAddresses;
 import io.tandemlog.protocol.Welcome;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -14,10 +15,15 @@ import org.jspecify.annotations.Nullable;
 /** Chooses the next node to connect to. Runs on the loop. */
 final class GatewayAddresses {
   private static final int MAX_LEARNED_ADDRESSES = 1024;
+  private static final int MAX_MEMBER_ADDRESSES = 64;
 
   private final List<String> seeds;
   private final boolean isPinned;
   private final Set<String> learned = new LinkedHashSet<>();
+
+  /** Tried after {@code seeds} and {@code learned}, because they may be unreachable. */
+  private List<String> members = List.of();
+
   private final Set<String> failed = new HashSet<>();
   private final Set<String> refusing = new HashSet<>();
 
@@ -37,6 +43,23 @@ final class GatewayAddresses {
       learned.clear();
       addresses.stream().limit(MAX_LEARNED_ADDRESSES).forEach(learned::add);
     }
+  }
+
+  /** A gateway that has not reached every member since its start cannot rule any address out. */
+  void updateMembers(NodeAddresses addresses) {
+    learned.clear();
+    updateAddresses(addresses.gateways());
+    members =
+        Stream.concat(
+                addresses.members().stream(),
+                addresses.isComplete() ? Stream.empty() : members.stream())
+            .distinct()
+            .limit(MAX_MEMBER_ADDRESSES)
+            .toList();
+  }
+
+  int getAddressCount() {
+    return getAllAddresses().size();
   }
 
   /** Returns a random address among those that have not failed since all of them had. */
@@ -94,7 +117,7 @@ final class GatewayAddresses {
     ErrorDetail refusal = reconnectRefusal == null ? error : reconnectRefusal;
     reconnectRefusal = refusal;
     failedSinceRefusal.add(address);
-    if (!failedSinceRefusal.containsAll(seeds) || !failedSinceRefusal.containsAll(learned)) {
+    if (!failedSinceRefusal.containsAll(getAllAddresses())) {
       return null;
     }
     clearReconnectRefusal();
@@ -115,8 +138,7 @@ final class GatewayAddresses {
   }
 
   boolean hasAlternativeTo(String address) {
-    return Stream.concat(seeds.stream(), learned.stream())
-        .anyMatch(other -> !other.equals(address));
+    return getAllAddresses().stream().anyMatch(other -> !other.equals(address));
   }
 
   /** Returns whether the cluster has more nodes than the application named. */
@@ -127,7 +149,17 @@ final class GatewayAddresses {
   private List<String> getCandidates() {
     Set<String> candidates = new LinkedHashSet<>(seeds);
     candidates.addAll(learned);
+    if (failed.containsAll(candidates)) {
+      candidates.addAll(members);
+    }
     candidates.removeAll(failed);
     return new ArrayList<>(candidates);
+  }
+
+  private Set<String> getAllAddresses() {
+    Set<String> addresses = new HashSet<>(seeds);
+    addresses.addAll(learned);
+    addresses.addAll(members);
+    return addresses;
   }
 }

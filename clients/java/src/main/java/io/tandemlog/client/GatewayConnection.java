@@ -10,6 +10,7 @@ import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.Hello;
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.MalformedFrameException;
+import io.tandemlog.protocol.NodeAddresses;
 import io.tandemlog.protocol.Welcome;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.protocol.transport.Connection;
@@ -31,6 +32,9 @@ final class GatewayConnection {
 
   /** The limit for a gateway that has been punctual: it has not been silent for LATE_TICKS. */
   private static final int MIN_TIMEOUT_TICKS = 6;
+
+  /** This many timeouts, or those of half of the known nodes, may be the outage of a zone. */
+  private static final int MAX_OUTAGE_TIMEOUTS = 8;
 
   private static final int LATE_TICKS = 4;
   private static final long EXTENDED_TIMEOUT_PERIOD_NANOS = 30_000_000_000L;
@@ -316,7 +320,7 @@ final class GatewayConnection {
           .withFeatures(
               Hello.SURVIVES_FAILURE
                   | Hello.ACCEPTS_TIMESTAMP
-                  | (addresses.isPinned() ? 0 : Hello.ACCEPTS_MOVE))
+                  | (addresses.isPinned() ? 0 : Hello.ACCEPTS_MOVE | Hello.ACCEPTS_ADDRESSES))
           .writeFrame(getOutput());
     }
 
@@ -341,6 +345,8 @@ final class GatewayConnection {
         onWelcome(Welcome.read(body));
       } else if (frameType == FrameType.MOVE) {
         onMove(Wire.readString(body));
+      } else if (frameType == FrameType.ADDRESSES && !addresses.isPinned()) {
+        addresses.updateMembers(NodeAddresses.read(body));
       } else if (frameType == FrameType.TIMESTAMP) {
         context.observeTimestamp(Wire.readLong(body));
       } else if (frameType == FrameType.PONG) {
@@ -452,11 +458,7 @@ final class GatewayConnection {
     void checkLiveness() {
       long now = loop.getNanos();
       silentTickCount = isConnected() && !isReading ? 0 : silentTickCount + 1;
-      // When node after node times out, the cause is more likely a slow network or a slow client.
-      int tickLimit =
-          timeoutCount == 0 && now - extendedTimeoutEndNanos >= 0
-              ? MIN_TIMEOUT_TICKS
-              : TICKS_PER_TIMEOUT << Math.min(timeoutCount / 2, 3);
+      int tickLimit = getTickLimit(now);
       if (silentTickCount >= tickLimit) {
         timeoutCount++;
         fail(ErrorCode.UNAVAILABLE, "no answer for " + tickLimit * tickNanos / 1_000_000 + " ms");
@@ -473,6 +475,20 @@ final class GatewayConnection {
           addresses.clearFailures();
         }
       }
+    }
+
+    private int getTickLimit(long now) {
+      if (timeoutCount == 0) {
+        return now - extendedTimeoutEndNanos >= 0 ? MIN_TIMEOUT_TICKS : TICKS_PER_TIMEOUT;
+      }
+      int excessCount =
+          timeoutCount - Math.min(addresses.getAddressCount() / 2, MAX_OUTAGE_TIMEOUTS);
+      if (excessCount <= 0) {
+        // TCP repeats a lost connection request only after a second.
+        return transport == null ? MIN_TIMEOUT_TICKS : TICKS_PER_TIMEOUT;
+      }
+      // When node after node times out, the cause is more likely a slow network or a slow client.
+      return TICKS_PER_TIMEOUT << Math.min(excessCount / 2, 3);
     }
 
     /** Another of the given servers may belong to a cluster. */

@@ -1,5 +1,6 @@
 package io.tandemlog.server.control;
 
+import io.tandemlog.protocol.NodeAddresses;
 import io.tandemlog.server.control.admin.DiskTrust;
 import io.tandemlog.server.control.admin.GroupRecovery;
 import io.tandemlog.server.control.admin.InitReplies;
@@ -38,7 +39,7 @@ import io.tandemlog.server.control.liveness.ProbeState;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.MetadataService;
 import io.tandemlog.server.control.metadata.NodeRecord;
-import io.tandemlog.server.control.metadata.NodeState;
+import io.tandemlog.server.control.routing.AddressSampler;
 import io.tandemlog.server.control.routing.LoopView;
 import io.tandemlog.server.control.routing.LoopViews;
 import io.tandemlog.server.control.routing.NodeCondition;
@@ -58,21 +59,19 @@ import io.tandemlog.server.replication.StateMachine;
 import io.tandemlog.server.session.LinkListener;
 import io.tandemlog.server.session.SessionLayer;
 import io.tandemlog.storage.NodeStorage;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Wires the control plane of a member, and decides whether the node accepts writes. */
 public final class ControlPlane {
   private static final Logger LOGGER = LoggerFactory.getLogger(ControlPlane.class);
-  private static final int MAX_GATEWAY_ADDRESSES = 32;
 
   private static final long REACHABILITY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -98,7 +97,7 @@ public final class ControlPlane {
   private final StatusCollector collector;
   private final MemberCommands commands;
   private final Map<Integer, String> addresses = new TreeMap<>();
-  private List<String> upAddresses = List.of();
+  private final AddressSampler addressSampler;
   private BitSet peerIds = new BitSet();
   private boolean isServing;
   private boolean isStopping;
@@ -123,6 +122,7 @@ public final class ControlPlane {
             services.getControlLoop(),
             sessions.getMessenger(0),
             services.counters().getFirst());
+    addressSampler = new AddressSampler(context.loop().getRandom());
     views =
         new LoopViews(
             services.loops().stream()
@@ -420,22 +420,18 @@ public final class ControlPlane {
     }
   }
 
-  /** Each node offers its own random sample, so that clients spread over all gateways. */
   private void updateGatewayAddresses() {
-    List<String> current = new ArrayList<>();
-    for (NodeRecord node : metadata.getMetadata().nodes().values()) {
-      boolean isUsable = node.id() == context.nodeId() ? isAcceptingWrites : probes.isUp(node.id());
-      if (isUsable && node.state().isExpectedUp() && node.state() != NodeState.REMOVING) {
-        current.add(admission.getAddress(node));
-      }
+    NodeAddresses sample =
+        addressSampler.updateSample(
+            metadata.getMetadata().nodes().values(), this::findUsableAddress, isInMajority);
+    if (sample != null) {
+      views.publishUpdate(view -> view.setNodeAddresses(sample));
     }
-    if (!current.equals(upAddresses)) {
-      upAddresses = List.copyOf(current);
-      Collections.shuffle(current, context.loop().getRandom());
-      List<String> sample =
-          List.copyOf(current.subList(0, Math.min(current.size(), MAX_GATEWAY_ADDRESSES)));
-      views.publishUpdate(view -> view.setGatewayAddresses(sample));
-    }
+  }
+
+  private @Nullable String findUsableAddress(NodeRecord node) {
+    boolean isUsable = node.id() == context.nodeId() ? isAcceptingWrites : probes.isUp(node.id());
+    return isUsable ? admission.getAddress(node) : null;
   }
 
   /** Called on any loop. */

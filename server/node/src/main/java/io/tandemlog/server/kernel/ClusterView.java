@@ -1,5 +1,6 @@
 package io.tandemlog.server.kernel;
 
+import io.tandemlog.protocol.NodeAddresses;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -100,6 +101,11 @@ public interface ClusterView {
   /** Returns the same addresses, with the next one in turn first. */
   default List<String> assignGateway() {
     return getGatewayAddresses();
+  }
+
+  /** Returns the same addresses, and those of members that may be unreachable. */
+  default NodeAddresses getNodeAddresses() {
+    return NodeAddresses.NONE;
   }
 
   /**

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -227,5 +228,22 @@ class ClientConnectionTest extends ScriptedClientFixture {
     var _ = connect(createBuilder()).commit(createAppend("s", "a").build());
     expectCommits("a:1<0").getFirst().answer(CommitStatus.COMMITTED);
     expectCommits("a:1<0");
+  }
+
+  @Test
+  void silentZoneDoesNotLengthenTheTimeouts() {
+    IntStream.rangeClosed(2, 16).forEach(index -> startNode("n" + index, cluster));
+    cluster.addresses = List.copyOf(nodes.keySet());
+    List<TandemClient> clients =
+        IntStream.range(0, 400).mapToObj(_ -> connect(createBuilder())).toList();
+    scheduler.runFor(6 * SECOND);
+    List<String> zone = cluster.addresses.subList(0, 7);
+
+    zone.forEach(address -> network.cutLink(clientProcess.getHost(), nodes.get(address).getHost()));
+    scheduler.runFor(5 * SECOND);
+
+    assertThat(clients.stream().map(TandemClient::getGatewayAddress))
+        .doesNotContainNull()
+        .doesNotContainAnyElementsOf(zone);
   }
 }

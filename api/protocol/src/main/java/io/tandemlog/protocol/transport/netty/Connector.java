@@ -5,7 +5,14 @@ import io.netty.channel.ChannelException;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tandemlog.protocol.transport.ConnectionHandler;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
@@ -35,11 +42,12 @@ final class Connector {
     String host = parsed.getHostString();
     Runnable resolveAndConnect =
         () -> {
-          InetSocketAddress resolved = new InetSocketAddress(host, parsed.getPort());
-          if (resolved.isUnresolved()) {
+          try {
+            List<InetSocketAddress> resolved =
+                orderAddresses(InetAddress.getAllByName(host), parsed.getPort());
+            loop.execute(() -> connectToAny(loop, resolved, tls, handler, reportFailure));
+          } catch (UnknownHostException e) {
             reportFailure.accept("host name does not resolve");
-          } else {
-            loop.execute(() -> connectResolved(loop, resolved, tls, handler, reportFailure));
           }
         };
     if (NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host)) {
@@ -47,6 +55,39 @@ final class Connector {
     } else {
       RESOLVER.execute(resolveAndConnect);
     }
+  }
+
+  /**
+   * Shuffles the addresses of a name, so that repeated attempts get past one that is silent or
+   * cannot serve. The resolver's preferred address family stays first.
+   */
+  static List<InetSocketAddress> orderAddresses(InetAddress[] addresses, int port) {
+    List<InetAddress> ordered = new ArrayList<>(Arrays.asList(addresses));
+    Collections.shuffle(ordered);
+    ordered.sort(Comparator.comparing(address -> address.getClass() != addresses[0].getClass()));
+    return ordered.stream().map(address -> new InetSocketAddress(address, port)).toList();
+  }
+
+  /** Dials {@code addresses} one at a time, and reports the failure of the first if all fail. */
+  static void connectToAny(
+      NettyEventLoop loop,
+      List<InetSocketAddress> addresses,
+      @Nullable TlsContexts tls,
+      ConnectionHandler handler,
+      Consumer<String> reportFailure) {
+    List<InetSocketAddress> remaining = addresses.subList(1, addresses.size());
+    connectResolved(
+        loop,
+        addresses.get(0),
+        tls,
+        handler,
+        reason -> {
+          if (remaining.isEmpty()) {
+            reportFailure.accept(reason);
+          } else {
+            connectToAny(loop, remaining, tls, handler, unused -> reportFailure.accept(reason));
+          }
+        });
   }
 
   private static void connectResolved(

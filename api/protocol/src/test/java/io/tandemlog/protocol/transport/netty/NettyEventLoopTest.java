@@ -3,16 +3,19 @@ package io.tandemlog.protocol.transport.netty;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.util.NetUtil;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.ConnectionHandler;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -67,6 +70,33 @@ class NettyEventLoopTest implements ConnectionHandler {
       }
       assertThat(takeEvent()).startsWith("closed");
     }
+  }
+
+  @Test
+  void dialsTheNextAddressOfANameAfterAFailure() throws Exception {
+    try (ServerSocket listener = listen();
+        Socket unlistening = new Socket()) {
+      unlistening.bind(new InetSocketAddress(listener.getInetAddress(), 0));
+      List<InetSocketAddress> addresses =
+          List.of(
+              (InetSocketAddress) unlistening.getLocalSocketAddress(),
+              (InetSocketAddress) listener.getLocalSocketAddress());
+      loop.execute(() -> Connector.connectToAny(loop, addresses, null, this, events::add));
+      assertThat(takeEvent()).isEqualTo("unwritable");
+    }
+  }
+
+  @Test
+  void startsWithAnyAddressOfThePreferredFamily() throws Exception {
+    InetAddress[] addresses = {
+      NetUtil.createInetAddressFromIpAddressString("127.0.0.1"),
+      NetUtil.createInetAddressFromIpAddressString("::1"),
+      NetUtil.createInetAddressFromIpAddressString("127.0.0.2")
+    };
+    assertThat(
+            Stream.generate(() -> Connector.orderAddresses(addresses, 1).get(0).getAddress())
+                .limit(100))
+        .containsOnly(addresses[0], addresses[2]);
   }
 
   private static ServerSocket listen() throws IOException {

@@ -1,5 +1,6 @@
 package io.tandemlog.server.control.routing;
 
+import io.tandemlog.protocol.NodeAddresses;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.kernel.ClusterTime;
 import io.tandemlog.server.kernel.ClusterView;
@@ -37,7 +38,7 @@ public final class LoopView implements ClusterView {
   private final ClusterTime time;
   private final TokenVersions tokenVersions;
   private ClusterMetadata metadata;
-  private List<String> gatewayAddresses = List.of();
+  private NodeAddresses nodeAddresses = NodeAddresses.NONE;
   private int assignmentCount;
   private long clusterMicros;
   private long recoveryEndNanos;
@@ -151,14 +152,19 @@ public final class LoopView implements ClusterView {
 
   @Override
   public List<String> getGatewayAddresses() {
-    List<String> addresses = new ArrayList<>(gatewayAddresses);
+    List<String> addresses = new ArrayList<>(nodeAddresses.gateways());
     Collections.shuffle(addresses, loop.getRandom());
     return addresses;
   }
 
   @Override
+  public NodeAddresses getNodeAddresses() {
+    return nodeAddresses;
+  }
+
+  @Override
   public List<String> assignGateway() {
-    List<String> addresses = new ArrayList<>(gatewayAddresses);
+    List<String> addresses = new ArrayList<>(nodeAddresses.gateways());
     Collections.rotate(addresses, assignmentCount++ + loop.getIndex());
     return addresses;
   }
@@ -284,8 +290,8 @@ public final class LoopView implements ClusterView {
     }
   }
 
-  public void setGatewayAddresses(List<String> addresses) {
-    gatewayAddresses = addresses;
+  public void setNodeAddresses(NodeAddresses addresses) {
+    nodeAddresses = addresses;
   }
 
   public void confirmClusterTime() {

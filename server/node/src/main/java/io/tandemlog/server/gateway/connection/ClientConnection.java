@@ -7,6 +7,7 @@ import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.Hello;
 import io.tandemlog.protocol.MalformedFrameException;
+import io.tandemlog.protocol.NodeAddresses;
 import io.tandemlog.protocol.Welcome;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.protocol.transport.Connection;
@@ -46,6 +47,9 @@ final class ClientConnection implements ConnectionHandler {
   /** Whether the client takes a MOVE frame. It gets at most one. */
   private boolean acceptsMove;
 
+  private final boolean acceptsAddresses;
+  private NodeAddresses sentAddresses = NodeAddresses.NONE;
+
   @Nullable Welcome unsentWelcome;
 
   private final long startNanos;
@@ -61,6 +65,7 @@ final class ClientConnection implements ConnectionHandler {
     this.connection = connection;
     clientId = ClientIds.deriveClientId(hello.identity());
     acceptsMove = hello.hasFeature(Hello.ACCEPTS_MOVE);
+    acceptsAddresses = hello.hasFeature(Hello.ACCEPTS_ADDRESSES);
     GatewayServices services = gateway.services;
     output =
         new ClientOutput(
@@ -109,9 +114,7 @@ final class ClientConnection implements ConnectionHandler {
     input.releaseFrame();
     usesStreams |=
         frameType == FrameType.FOLLOW_OPEN
-            || frameType == FrameType.STAT
-            || frameType == FrameType.TRIM
-            || frameType == FrameType.DELETE;
+            || (frameType >= FrameType.STAT && frameType != FrameType.ADMIN);
     ErrorDetail error = access.findConnectionError();
     if (error != null) {
       closeWithError(error);
@@ -170,6 +173,7 @@ final class ClientConnection implements ConnectionHandler {
     // A replay ends soon, so it does not count as load.
     long fetchedBytes = follows == null ? 0 : follows.getFetchedBytes();
     traffic.recordTotal(receivedBytes + output.getWrittenBytes() - fetchedBytes, nowNanos);
+    sendChangedAddresses();
     requests.onTick(nowNanos);
     if (commits != null) {
       commits.onTick(nowNanos);
@@ -178,7 +182,9 @@ final class ClientConnection implements ConnectionHandler {
 
   /** Returns whether a node that is cut off should send this client away now. */
   boolean shouldMove(long nowNanos) {
-    return usesStreams && !isClosed && nowNanos - moveNanos >= 0;
+    return (usesStreams || requests.isLastCommandUnavailable())
+        && !isClosed
+        && nowNanos - moveNanos >= 0;
   }
 
   /** Returns whether the client counts when gateways are balanced. */
@@ -196,6 +202,18 @@ final class ClientConnection implements ConnectionHandler {
     if (unsentWelcome != null && !isClosed) {
       unsentWelcome.writeFrame(output.getBuffer());
       unsentWelcome = null;
+      sendChangedAddresses();
+    }
+  }
+
+  private void sendChangedAddresses() {
+    if (acceptsAddresses && unsentWelcome == null && gateway.services != null) {
+      NodeAddresses addresses = gateway.services.context().cluster().getNodeAddresses();
+      if (!addresses.equals(sentAddresses)) {
+        sentAddresses = addresses;
+        addresses.write(output.beginFrame(FrameType.ADDRESSES));
+        output.endFrame();
+      }
     }
   }
 

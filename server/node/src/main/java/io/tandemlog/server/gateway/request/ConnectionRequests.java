@@ -61,6 +61,7 @@ public final class ConnectionRequests {
   private final @Nullable RequestServices services;
   private final ObjectLinkedOpenHashSet<ClientRequest> requests = new ObjectLinkedOpenHashSet<>(2);
   private int streamCount;
+  private boolean isLastCommandUnavailable;
   private @Nullable Waiter waiter;
 
   private record Waiter(Set<ClientRequest> remainingRequests, Runnable callback) {}
@@ -116,6 +117,11 @@ public final class ConnectionRequests {
         request.fail(new ErrorDetail(ErrorCode.UNAVAILABLE, message, "", "", partitionId));
       }
     }
+  }
+
+  /** Commands such as status work on a node that is cut off, so only a failure counts. */
+  public boolean isLastCommandUnavailable() {
+    return isLastCommandUnavailable;
   }
 
   public void close() {
@@ -261,7 +267,11 @@ public final class ConnectionRequests {
 
           @Override
           public void succeed(String resultJson) {
-            loop.execute(() -> request.answerCommand(resultJson, /* mustRepeat= */ false));
+            loop.execute(
+                () -> {
+                  isLastCommandUnavailable = false;
+                  request.answerCommand(resultJson, /* mustRepeat= */ false);
+                });
           }
 
           @Override
@@ -271,7 +281,11 @@ public final class ConnectionRequests {
 
           @Override
           public void fail(ErrorCode code, String message) {
-            loop.execute(() -> request.fail(ErrorDetail.of(code, message)));
+            loop.execute(
+                () -> {
+                  isLastCommandUnavailable = code == ErrorCode.UNAVAILABLE;
+                  request.fail(ErrorDetail.of(code, message));
+                });
           }
         });
   }
