@@ -256,7 +256,8 @@ abstract class BufferedFollow implements Follow {
   final synchronized void notifyConsumer() {
     if (!isConsumerNotified && !isClosed) {
       isConsumerNotified = true;
-      wakeConsumer(table.context.dispatcher);
+      HandlerDispatcher dispatcher = table.context.dispatcher;
+      wakeConsumer(isSnapshot() ? dispatcher::submitCompletion : dispatcher);
     }
   }
 

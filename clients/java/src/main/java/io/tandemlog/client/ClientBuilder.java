@@ -147,6 +147,9 @@ public final class ClientBuilder {
    * Runs handlers and completions on {@code executor}, in batches. Blocked handlers are isolated
    * only as far as the executor has threads for them. By default all clients share an unbounded
    * pool. {@code Runnable::run} runs them on the event loop, where they must not block.
+   *
+   * <p>A completion or a read's consumer that {@code executor} leaves waiting for a few
+   * milliseconds runs on the shared pool instead, so that a handler can wait for a future.
    */
   public ClientBuilder handlerExecutor(Executor executor) {
     handlerExecutor = executor;

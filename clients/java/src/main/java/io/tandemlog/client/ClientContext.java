@@ -91,6 +91,13 @@ final class ClientContext {
     dispatcher.submitCompletion(() -> future.completeExceptionally(error));
   }
 
+  /** Queues a task on which a future depends. Any thread may call this, also after the close. */
+  void postCompletion(Runnable task) {
+    if (!post(() -> dispatcher.submitCompletion(task))) {
+      handlerExecutor.execute(task);
+    }
+  }
+
   /** Returns a delay that doubles with {@code failureCount} from 2 ms to 100 ms, less jitter. */
   long getBackoffNanos(int failureCount) {
     long limit = Math.min(MAX_BACKOFF_NANOS, 1_000_000L << Math.min(failureCount, 7));

@@ -1,6 +1,7 @@
 package io.tandemlog.client;
 
 import io.tandemlog.protocol.transport.EventLoop;
+import io.tandemlog.protocol.transport.netty.NettyEventLoop;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -17,6 +18,9 @@ import org.slf4j.LoggerFactory;
  * <p>Normally one worker drains everything that a loop iteration produced, so a batch costs one
  * thread wake-up. While tasks wait, a check on the loop adds workers: a few if the workers are
  * busy, and a doubling number if they are blocked. Only the workers run on other threads.
+ *
+ * <p>Handlers may wait for futures, and may occupy every worker or every thread of the executor.
+ * Completions that no worker takes therefore move to a second dispatcher, which has no limit.
  */
 final class HandlerDispatcher implements Executor {
   private static final Logger LOG = LoggerFactory.getLogger(HandlerDispatcher.class);
@@ -24,12 +28,16 @@ final class HandlerDispatcher implements Executor {
   private static final int MAX_BUSY_WORKERS = 4;
   private static final int MAX_WORKERS = 16_384;
 
+  /** From this many new workers per check on, the process may reach its limit on threads. */
+  private static final int RESERVE_THREAD_INCREMENT = 16;
+
   /** Virtual threads do not start while handlers occupy all carriers, so the wait has a limit. */
   private static final int MAX_CHECKS_WHILE_STARTING = 16;
 
   private final EventLoop loop;
   final Executor executor;
   private final Executor overflowExecutor;
+  private final int maxWorkerCount;
   private final Queue<Runnable> completions = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicLong submittedCount = new AtomicLong();
@@ -48,15 +56,27 @@ final class HandlerDispatcher implements Executor {
   private boolean isFlushDeferred;
   private boolean isCheckScheduled;
   private @Nullable Runnable onDrained;
+  private @Nullable Runnable firstCompletionAtLastCheck;
+  private @Nullable HandlerDispatcher fallback;
 
   /** A null {@code executor} selects the shared {@link HandlerThreads}. */
   HandlerDispatcher(EventLoop loop, @Nullable Executor executor) {
-    this.loop = loop;
-    this.executor = executor != null ? executor : HandlerThreads.POOL;
-    this.overflowExecutor = executor != null ? executor : HandlerThreads.OVERFLOW;
+    this(
+        loop,
+        executor != null ? executor : HandlerThreads.POOL,
+        executor != null ? executor : HandlerThreads.OVERFLOW,
+        MAX_WORKERS);
   }
 
-  /** Queues the completion of a future, ahead of the follows. Called on the loop. */
+  private HandlerDispatcher(
+      EventLoop loop, Executor executor, Executor overflowExecutor, int maxWorkerCount) {
+    this.loop = loop;
+    this.executor = executor;
+    this.overflowExecutor = overflowExecutor;
+    this.maxWorkerCount = maxWorkerCount;
+  }
+
+  /** Queues a task on which a future depends, ahead of the follows. Called on the loop. */
   void submitCompletion(Runnable task) {
     submittedCount.incrementAndGet();
     completions.add(task);
@@ -121,6 +141,9 @@ final class HandlerDispatcher implements Executor {
         addWorker();
         if (!isStartingWorkers) {
           int extraCount = (int) Math.min(nextIncrement, overdueCount) - 1;
+          if (nextIncrement >= RESERVE_THREAD_INCREMENT && loop instanceof NettyEventLoop) {
+            HandlerThreads.startReserveThread();
+          }
           addWorkers(overflowExecutor, new AtomicInteger(), extraCount);
           nextIncrement = Math.min(2 * nextIncrement, MAX_WORKERS);
         }
@@ -128,13 +151,41 @@ final class HandlerDispatcher implements Executor {
         addWorker();
       }
     }
+    // A simulated loop must start no threads.
+    if (loop instanceof NettyEventLoop) {
+      moveOverdueCompletions();
+    }
     if (hasTasks()) {
       scheduleCheck();
     } else if (onDrained != null) {
       Runnable task = onDrained;
       onDrained = null;
-      task.run();
+      if (fallback == null) {
+        task.run();
+      } else {
+        fallback.runWhenDrained(task);
+      }
     }
+  }
+
+  /** Moves all completions to {@link #fallback} if the first has waited since the last check. */
+  private void moveOverdueCompletions() {
+    if (firstCompletionAtLastCheck != null
+        && firstCompletionAtLastCheck.equals(completions.peek())) {
+      if (fallback == null) {
+        fallback =
+            new HandlerDispatcher(
+                loop,
+                HandlerThreads::runOnPoolOrReserve,
+                HandlerThreads.OVERFLOW,
+                Integer.MAX_VALUE);
+      }
+      for (Runnable task = completions.poll(); task != null; task = completions.poll()) {
+        startedCount.incrementAndGet();
+        fallback.execute(task);
+      }
+    }
+    firstCompletionAtLastCheck = isFlushDeferred ? null : completions.peek();
   }
 
   private boolean hasTasks() {
@@ -151,7 +202,7 @@ final class HandlerDispatcher implements Executor {
   }
 
   private void addWorkers(Executor target, AtomicInteger group, int requestedCount) {
-    int count = Math.min(requestedCount, MAX_WORKERS - workerCount.get());
+    int count = Math.min(requestedCount, maxWorkerCount - workerCount.get());
     if (count > 0) {
       adjustCounts(group, count);
       startWorkers(target, group, count);
@@ -185,9 +236,12 @@ final class HandlerDispatcher implements Executor {
   }
 
   private void runWorker(AtomicInteger group) {
+    boolean wasInterrupted = false;
     while (true) {
       for (Runnable task = pollTask(); task != null; task = pollTask()) {
         startedCount.incrementAndGet();
+        // An interrupt concerns the previous task or the executor, and must not fail this task.
+        wasInterrupted |= HandlerThreads.clearInterrupt();
         try {
           task.run();
         } catch (RuntimeException | Error e) {
@@ -199,6 +253,9 @@ final class HandlerDispatcher implements Executor {
       group.decrementAndGet();
       if (!hasTasks()) {
         workerCount.decrementAndGet();
+        if (wasInterrupted) {
+          HandlerThreads.restoreInterrupt();
+        }
         return;
       }
       group.incrementAndGet();

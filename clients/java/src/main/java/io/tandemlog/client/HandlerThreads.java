@@ -2,8 +2,11 @@ package io.tandemlog.client;
 
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 
-/** The default handler executors, which all clients share. Their idle threads exit. */
+/** The default handler executors, which all clients share. Idle threads of the pool exit. */
 final class HandlerThreads {
   /** Before this release, a virtual thread that blocks inside a monitor also blocks its carrier. */
   private static final int MIN_VIRTUAL_THREAD_RELEASE = 24;
@@ -13,7 +16,37 @@ final class HandlerThreads {
   /** Starts the workers that replace many blocked ones: virtual threads, if the JDK has them. */
   static final Executor OVERFLOW = createOverflowExecutor();
 
+  private static final ThreadPoolExecutor RESERVE =
+      new ThreadPoolExecutor(
+          1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), HandlerThreads::createThread);
+
   private HandlerThreads() {}
+
+  /** Starts the thread that completes futures when the process cannot create another thread. */
+  static void startReserveThread() {
+    try {
+      RESERVE.prestartCoreThread();
+    } catch (OutOfMemoryError e) {
+      // The process is at its limit on threads. The next call tries again.
+    }
+  }
+
+  static void runOnPoolOrReserve(Runnable task) {
+    try {
+      POOL.execute(task);
+    } catch (OutOfMemoryError e) {
+      RESERVE.execute(task);
+    }
+  }
+
+  /** Clears the current thread's interrupt flag, and returns whether it was set. */
+  static boolean clearInterrupt() {
+    return Thread.interrupted();
+  }
+
+  static void restoreInterrupt() {
+    Thread.currentThread().interrupt();
+  }
 
   private static Thread createThread(Runnable task) {
     Thread thread = new Thread(task, "tandem-handler");

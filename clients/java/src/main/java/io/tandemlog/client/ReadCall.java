@@ -52,8 +52,7 @@ final class ReadCall {
             .takeSnapshot(query.streams)
             .thenAccept(
                 snapshot ->
-                    table.context.handlerExecutor.execute(
-                        () -> readRecords(snapshot, snapshotCount)))
+                    table.context.postCompletion(() -> readRecords(snapshot, snapshotCount)))
             .exceptionally(
                 error -> {
                   future.completeExceptionally(TandemException.unwrap(error));

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Streams the records of a snapshot, through follows with demand for exactly those records. The
- * follows of later streams open ahead, within the client's delivery budget. Runs on the handler
- * executor, one thread at a time.
+ * follows of later streams open ahead, within the client's delivery budget. Runs as a completion,
+ * one thread at a time, because handlers may wait for it.
  */
 final class SnapshotReader implements Runnable {
   private static final int MAX_PREFETCH_RECORDS = 4096;
@@ -111,7 +111,7 @@ final class SnapshotReader implements Runnable {
           future.whenComplete(
               (snapshot, error) -> {
                 timeout.reader = null;
-                wakeUp(table.context.handlerExecutor);
+                wakeUp(table.context::postCompletion);
               });
       table.context.post(timeout::schedule);
     }

@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A thread-safe client with one connection, shared by all agents of a process.
  *
- * <p>Futures fail with {@link TandemException}. Handlers and completions run on the handler
- * executor, never on the I/O thread. Only the methods that say so block.
+ * <p>Futures fail with {@link TandemException}. Handlers and completions run as {@link
+ * ClientBuilder#handlerExecutor} describes, never on the I/O thread. Only the methods that say so
+ * block.
  */
 public interface TandemClient extends AutoCloseable {
   /**

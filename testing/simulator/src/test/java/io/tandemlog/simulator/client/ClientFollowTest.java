@@ -289,4 +289,25 @@ class ClientFollowTest extends ScriptedClientFixture {
     runUntilQuiet();
     assertThat(cluster.getGateway().subscriptions).isEmpty();
   }
+
+  @Test
+  void passesAnInterruptToNoOtherHandler() {
+    List<Runnable> workers = new ArrayList<>();
+    TandemClient deferred = createBuilder().handlerExecutor(workers::add).build();
+    List<Boolean> interruptFlags = new ArrayList<>();
+    for (String stream : List.of("a", "b")) {
+      cluster.append(stream, 1, 10);
+      deferred.follow(
+          stream,
+          0,
+          _ -> {
+            interruptFlags.add(Thread.currentThread().isInterrupted());
+            Thread.currentThread().interrupt();
+          });
+    }
+    runUntilQuiet();
+    workers.getFirst().run();
+    assertThat(Thread.interrupted()).as("the executor sees the interrupt").isTrue();
+    assertThat(interruptFlags).containsExactly(false, false);
+  }
 }

@@ -9,8 +9,11 @@ import io.tandemlog.client.FollowOptions;
 import io.tandemlog.client.FollowSet;
 import io.tandemlog.client.Position;
 import io.tandemlog.client.RecordIterator;
+import io.tandemlog.client.StreamRecord;
 import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
+import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.transport.netty.NettyEventLoop;
 import io.tandemlog.protocol.transport.netty.NettyListener;
@@ -24,6 +27,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -40,6 +46,7 @@ class ClientThreadingTest {
   private final NettyEventLoop serverLoop =
       NettyEventLoop.start("fake-gateway", Throwable::printStackTrace);
   private final CompletableFuture<Void> unblocked = new CompletableFuture<>();
+  private String address;
   private TandemClient client;
 
   @BeforeEach
@@ -48,9 +55,10 @@ class ClientThreadingTest {
         NettyListener.bind(
             List.of(serverLoop), new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     listener.startAccepting(null, Long.MAX_VALUE, _ -> cluster.accept(serverLoop));
+    address = "127.0.0.1:" + listener.getPort();
     client =
         TandemClient.builder()
-            .servers("127.0.0.1:" + listener.getPort())
+            .servers(address)
             .deliveryBudgetBytes(1 << 20)
             .submissionBufferBytes(1 << 20)
             .connect();
@@ -155,5 +163,51 @@ class ClientThreadingTest {
     var hasNext = CompletableFuture.supplyAsync(records::hasNext, Thread::startVirtualThread);
     client.close();
     assertThatThrownBy(hasNext::join).hasMessageContaining("CLIENT_CLOSED");
+  }
+
+  @Test
+  void completesFuturesWhileHandlersOccupyEveryWorker() throws InterruptedException {
+    int maxWorkerCount = 16_384;
+    List<String> streams = createNames(maxWorkerCount + 100);
+    runOnServer(() -> streams.forEach(stream -> cluster.append(stream, 1, 1)));
+    CountDownLatch blocked = new CountDownLatch(maxWorkerCount);
+    client
+        .createFollowSet(
+            _ -> {
+              blocked.countDown();
+              unblocked.join();
+            })
+        .add(streams, FROM_EARLIEST);
+    blocked.await();
+    assertThat(client.stat("s")).succeedsWithin(Duration.ofSeconds(30));
+  }
+
+  @Test
+  void completesFuturesForAHandlerThatOccupiesItsExecutor() throws Exception {
+    runOnServer(() -> cluster.append("s", 1, 1));
+    ExecutorService executor = Executors.newSingleThreadExecutor();
+    CompletableFuture<List<Object>> results = new CompletableFuture<>();
+    try (TandemClient bounded =
+        TandemClient.builder().servers(address).handlerExecutor(executor).connect()) {
+      bounded.follow(
+          "s",
+          0,
+          _ -> {
+            Transaction unanswered = Transaction.builder().append("s", "reply").build();
+            List<StreamRecord> records = new ArrayList<>();
+            bounded.read(List.of("s"), Position.earliest(), 1, records::add).join();
+            results.complete(
+                List.of(
+                    records.size(),
+                    bounded.stat("s").thenApply(_ -> bounded.stat("s").join()).join().nextOffset(),
+                    bounded
+                        .commit(unanswered, Duration.ofMillis(10))
+                        .handle((_, error) -> TandemException.unwrap(error).getCode())
+                        .join()));
+          });
+      assertThat(results.get(30, TimeUnit.SECONDS)).containsExactly(1, 1L, ErrorCode.TIMEOUT);
+    } finally {
+      executor.shutdownNow();
+    }
   }
 }

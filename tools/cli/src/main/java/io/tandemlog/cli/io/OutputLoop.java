@@ -9,8 +9,9 @@ import java.util.concurrent.LinkedBlockingQueue;
 /**
  * Runs a client's handlers on the command's thread, and flushes the output whenever none is ready.
  *
- * <p>Output therefore needs no lock, and a slow reader holds back the client's credit. The queue is
- * bounded by the client's delivery budget, or by the command's limit on unprinted results.
+ * <p>A slow reader holds back the client's credit. A read's consumer can move to another thread
+ * while a flush blocks, so it must hold the writer's monitor. The queue is bounded by the client's
+ * delivery budget, or by the command's limit on unprinted results.
  */
 public final class OutputLoop implements Executor {
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();

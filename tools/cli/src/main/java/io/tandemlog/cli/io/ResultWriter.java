@@ -85,7 +85,7 @@ public final class ResultWriter extends OutputStream {
   }
 
   @Override
-  public void flush() {
+  public synchronized void flush() {
     int length = bufferedBytes;
     bufferedBytes = 0;
     if (length > 0) {

@@ -50,13 +50,15 @@ final class RecordPrinter {
     }
   }
 
-  /** Must be called on the writer's thread. */
+  /** Must be called by one thread at a time. */
   void printRecord(StreamRecord record) {
     if (completion.isDone()) {
       return;
     }
     try {
-      options.writeRecord(writer, record);
+      synchronized (writer) {
+        options.writeRecord(writer, record);
+      }
       if (--remainingRecordCount == 0) {
         finishPrinting(null);
       }
