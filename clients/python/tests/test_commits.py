@@ -293,6 +293,15 @@ async def test_reports_unknown_for_a_denied_transaction_whose_key_was_not_checke
     assert (await client.commit(keyed)).offsets == [4]
 
 
+async def test_finishes_a_retransmission_that_is_denied(cluster, client):
+    future = client.commit(create_transaction("x"))
+    (await cluster.take_commits(1))[0].answer(RESEND)
+    (await cluster.take_commits(1))[0].answer(REFUSED, encode_error(ErrorCode.PERMISSION_DENIED))
+    await assert_error(future, ErrorCode.PERMISSION_DENIED, False)
+    commit_texts(client, "y")
+    assert describe_commits(await cluster.take_commits(1)) == [("y", 2, 0)]
+
+
 def simulate_suspend(monkeypatch, cluster, seconds):
     """Advances every clock but the client's monotonic one."""
     get_wall_time = time.time

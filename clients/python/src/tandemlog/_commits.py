@@ -186,16 +186,14 @@ class CommitPipeline:
 
     def _on_refused(self, commit: PendingCommit, error: TandemError) -> None:
         self._gateway.statistics.refusals += 1
-        if error.code == ErrorCode.EXPIRED:
-            # The key may be forgotten, so every further transmission would be refused too.
+        if error.code == ErrorCode.EXPIRED or (commit.is_retransmitted and not error.is_retryable):
+            # Every further transmission would be refused too. An earlier one may have committed.
             self._finish_with_answer(commit, copy_error(error, is_outcome_known=False))
             return
         if not commit.is_retransmitted:
             # No partition has seen the sequence, so it need not hold the watermark.
             self._on_aborted(commit, error)
             return
-        if not error.is_retryable:
-            _notify_waiters(commit.waiters, copy_error(error, is_outcome_known=False))
         commit.chain.last_error = error
         commit.chain.window = 1
         self._schedule_resend(commit, error)

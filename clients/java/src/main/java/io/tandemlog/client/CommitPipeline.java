@@ -206,8 +206,9 @@ final class CommitPipeline {
 
   private void onRefused(SenderChain chain, PendingCommit commit, ErrorDetail error) {
     context.statistics.increment(Counter.REFUSALS);
-    if (error.code() == ErrorCode.EXPIRED) {
-      // The key may be forgotten, so every further transmission would be refused too.
+    if (error.code() == ErrorCode.EXPIRED
+        || (commit.isRetransmitted && !error.code().isRetryable())) {
+      // Every further transmission would be refused too, but an earlier copy may have committed.
       finishWithAnswer(commit, new TandemException(error, false, null));
       return;
     }
@@ -215,9 +216,6 @@ final class CommitPipeline {
       // No partition has seen the sequence, so it can be retired and need not hold the watermark.
       onAborted(chain, commit, error);
       return;
-    }
-    if (!error.code().isRetryable()) {
-      notifyWaiters(commit, new TandemException(error, false, null));
     }
     chain.lastError = error;
     chain.resetWindow();

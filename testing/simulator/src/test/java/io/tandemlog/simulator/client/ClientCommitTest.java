@@ -192,6 +192,18 @@ class ClientCommitTest extends ScriptedClientFixture {
   }
 
   @Test
+  void finishesARetransmissionThatIsDenied() {
+    var denied = commitAll("a").getFirst();
+    expectCommits("a:1<0").getFirst().answer(CommitStatus.RESEND);
+    ErrorDetail denial = ErrorDetail.of(ErrorCode.PERMISSION_DENIED, "denied");
+    expectCommits("a:1<0").getFirst().answer(CommitStatus.REFUSED, denial::write);
+    assertThat(awaitError(denied).isOutcomeKnown()).isFalse();
+
+    commitAll("b");
+    assertThat(expectCommits("b:2<0").getFirst().watermark()).isEqualTo(2);
+  }
+
+  @Test
   void reportsTheOriginalResultOfAMismatchedKey() {
     var result = client.commit(createAppend("s", "a").idempotencyKey("k").build());
     expectCommits("a:1<0").getFirst().answerOffset(CommitStatus.KEY_MISMATCH, 4);
