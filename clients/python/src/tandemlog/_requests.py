@@ -17,6 +17,8 @@ from .values import StreamState, StreamSummary
 _Result = TypeVar("_Result")
 
 _MAX_REQUEST_BYTES = MAX_FRAME_BYTES - 16
+_REQUESTS_PER_BACKOFF_STEP = 256
+_MAX_BACKOFF_FACTOR = 20
 _MUTATING_FRAME_TYPES = (wire.TRIM, wire.DELETE, wire.ADMIN)
 
 
@@ -48,6 +50,8 @@ class RequestTable:
         # A request that timed out stays here until its response, as it does at the gateway.
         self._in_flight: dict[int, _Request] = {}
         self._request_ids = itertools.count(1)
+        # The number of requests that wait to be repeated.
+        self._backoff_count = 0
         self._close_reason: TandemError | None = None
 
     async def run_request(
@@ -107,11 +111,19 @@ class RequestTable:
         if error.is_retryable:
             request.last_error = error
             request.failure_count += 1
-            delay = get_backoff_seconds(request.failure_count)
-            self._gateway.loop.call_later(delay, self._queue_to_send, request)
+            self._backoff_count += 1
+            # The backoff grows further while many requests repeat, so they leave time for others.
+            factor = 1 + self._backoff_count // _REQUESTS_PER_BACKOFF_STEP
+            factor = min(factor, request.failure_count, _MAX_BACKOFF_FACTOR)
+            delay = get_backoff_seconds(request.failure_count) * factor
+            self._gateway.loop.call_later(delay, self._end_backoff, request)
         else:
             request.unresolved_send_count -= 1
             request.fail(error)
+
+    def _end_backoff(self, request: _Request) -> None:
+        self._backoff_count -= 1
+        self._queue_to_send(request)
 
     def _queue_to_send(self, request: _Request) -> None:
         if not request.future.done():

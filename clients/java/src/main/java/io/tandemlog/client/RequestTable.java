@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class RequestTable {
   private static final int MAX_UNFINISHED_REQUESTS = 1 << 20;
   private static final long TIMEOUT_CHECK_INTERVAL_NANOS = 50_000_000;
+  private static final int REQUESTS_PER_BACKOFF_STEP = 256;
+  private static final int MAX_BACKOFF_FACTOR = 20;
 
   /** A request's frame, and how to decode its result. */
   static final class Request<T> {
@@ -68,6 +70,10 @@ final class RequestTable {
   private final Map<Long, Request<?>> inFlight = new LinkedHashMap<>();
 
   private long nextRequestId = 1;
+
+  /** The number of requests that wait to be repeated. */
+  private int backoffCount;
+
   private boolean isCheckScheduled;
 
   RequestTable(ClientContext context, GatewayConnection gateway, long timeoutNanos) {
@@ -150,12 +156,21 @@ final class RequestTable {
       return;
     }
     request.lastError = error;
+    request.failureCount++;
+    backoffCount++;
     context.loop.schedule(
-        context.getBackoffNanos(++request.failureCount),
+        getRetryDelayNanos(request.failureCount),
         () -> {
+          backoffCount--;
           queueToSend(request);
           sendQueued();
         });
+  }
+
+  /** The backoff grows further while many requests repeat, so that they leave time for others. */
+  private long getRetryDelayNanos(int failureCount) {
+    int factor = Math.min(failureCount, 1 + backoffCount / REQUESTS_PER_BACKOFF_STEP);
+    return context.getBackoffNanos(failureCount) * Math.min(factor, MAX_BACKOFF_FACTOR);
   }
 
   private void queueToSend(Request<?> request) {

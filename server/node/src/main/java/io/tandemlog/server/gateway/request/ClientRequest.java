@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.messages.RequestType;
 import io.tandemlog.server.messages.UpstreamRequest;
 import io.tandemlog.server.messages.UpstreamRequests;
@@ -64,6 +65,17 @@ final class ClientRequest {
   /** Returns the first partition that has not answered, or -1. */
   int findUnansweredPartition() {
     return outstanding.isEmpty() ? -1 : outstanding.first().getPartitionId();
+  }
+
+  /** Returns a partition that has not answered and has no leader, or -1. */
+  int findLeaderlessPartition() {
+    for (UpstreamRequest<?, ?> request : outstanding) {
+      int partitionId = request.getPartitionId();
+      if (owner.getServices().context().cluster().getLeader(partitionId) == ClusterView.NO_NODE) {
+        return partitionId;
+      }
+    }
+    return -1;
   }
 
   long getProgressNanos() {

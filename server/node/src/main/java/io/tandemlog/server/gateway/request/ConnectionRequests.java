@@ -42,6 +42,12 @@ public final class ConnectionRequests {
   /** A request that no partition has answered for this long fails, and the client may repeat it. */
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** The share of a connection's requests that may wait for a partition that is unavailable. */
+  private static final int MAX_WAITING_REQUESTS = Limits.MAX_REQUESTS_PER_CONNECTION / 4;
+
+  /** A connection at its request limit is blocked if none has made progress for this long. */
+  private static final long BLOCKED_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private static final int MAX_STREAMS_IN_REQUESTS = 4 * Limits.MAX_STAT_STREAMS;
 
   /** A request or a response of this size is never refused for lack of memory. */
@@ -103,19 +109,44 @@ public final class ConnectionRequests {
       request.fail(e.getError());
     }
     streamCount += request.getWeight();
+    if (isWaitingShareExceeded() && requests.contains(request)) {
+      failIfWaiting(request, request.findLeaderlessPartition());
+    }
   }
 
   public void onTick(long nowNanos) {
-    for (ClientRequest request :
-        requests.isEmpty() ? List.<ClientRequest>of() : List.copyOf(requests)) {
-      int partitionId = request.findUnansweredPartition();
-      if (partitionId >= 0 && nowNanos - request.getProgressNanos() > TIMEOUT_NANOS) {
-        String message =
-            "partition "
-                + partitionId
-                + " has no leader, or a transaction on the stream is in doubt";
-        request.fail(new ErrorDetail(ErrorCode.UNAVAILABLE, message, "", "", partitionId));
+    if (requests.isEmpty()) {
+      return;
+    }
+    List<ClientRequest> current = List.copyOf(requests);
+    // A partition with a leader holds requests too, while a transaction is in doubt.
+    boolean isBlocked =
+        current.size() >= Limits.MAX_REQUESTS_PER_CONNECTION
+            && current.stream()
+                .allMatch(request -> nowNanos - request.getProgressNanos() > BLOCKED_TIMEOUT_NANOS);
+    for (int i = 0; i < current.size(); i++) {
+      ClientRequest request = current.get(i);
+      if ((isBlocked && i >= MAX_WAITING_REQUESTS)
+          || nowNanos - request.getProgressNanos() > TIMEOUT_NANOS) {
+        failIfWaiting(request, request.findUnansweredPartition());
       }
+    }
+  }
+
+  /** Returns whether further waiting requests could keep out those for other partitions. */
+  private boolean isWaitingShareExceeded() {
+    return requests.size() > MAX_WAITING_REQUESTS
+        || (requests.size() > 1
+            && (streamCount > Limits.MAX_STAT_STREAMS
+                || loopBudget.getFreeBytes() < loopBudget.getLimitBytes() / 2));
+  }
+
+  /** Does nothing if {@code partitionId} is negative. */
+  private static void failIfWaiting(ClientRequest request, int partitionId) {
+    if (partitionId >= 0) {
+      String message =
+          "partition " + partitionId + " has no leader, or a transaction on the stream is in doubt";
+      request.fail(new ErrorDetail(ErrorCode.UNAVAILABLE, message, "", "", partitionId));
     }
   }
 
