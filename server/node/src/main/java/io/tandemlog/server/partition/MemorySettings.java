@@ -10,8 +10,11 @@ import io.tandemlog.server.partition.index.RecentIndex;
  *     idempotency keys and changed streams
  * @param maxUnstoredBytes above this, partitions that exceed their share of {@code unstoredBytes}
  *     apply no entry until their checkpoint is written
+ * @param transactionBytes the leaders' budget for the heap of their transactions, and again for the
+ *     records that they have not logged
  */
-public record MemorySettings(long streamCacheBytes, long unstoredBytes, long maxUnstoredBytes) {
+public record MemorySettings(
+    long streamCacheBytes, long unstoredBytes, long maxUnstoredBytes, long transactionBytes) {
   /** The unit of the setting {@code cached-streams}: a stream with a name of 48 bytes. */
   public static final int STREAM_BYTES = 160;
 
@@ -23,7 +26,10 @@ public record MemorySettings(long streamCacheBytes, long unstoredBytes, long max
 
   /** Returns the defaults for a node whose maximum heap size is {@code heapBytes}. */
   public static MemorySettings createDefault(long heapBytes) {
-    return new MemorySettings(0, 0, (heapBytes - BASE_HEAP_BYTES) / 8 * 3)
+    long spareBytes = heapBytes - BASE_HEAP_BYTES;
+    // A node that takes over all its partitions inherits the transactions of two other nodes.
+    long transactionBytes = Math.max(spareBytes / 7, heapBytes / 16);
+    return new MemorySettings(0, 0, spareBytes / 8 * 3, transactionBytes)
         .withCounts(Math.min(heapBytes / 1024, 4_000_000), Math.min(heapBytes / 256, 8_000_000));
   }
 
@@ -34,7 +40,8 @@ public record MemorySettings(long streamCacheBytes, long unstoredBytes, long max
         cachedStreamCount * STREAM_BYTES,
         recordBytes,
         // A partition requests its checkpoint at twice its share.
-        Math.max(maxUnstoredBytes, 2 * recordBytes));
+        Math.max(maxUnstoredBytes, 2 * recordBytes),
+        transactionBytes);
   }
 
   public int getCachedStreamCount() {

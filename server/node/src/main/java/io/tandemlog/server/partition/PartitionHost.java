@@ -1,6 +1,7 @@
 package io.tandemlog.server.partition;
 
 import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
@@ -87,11 +88,14 @@ public final class PartitionHost
             settings.maintenanceInterval().toNanos());
     int partitionCount = context.cluster().getPartitionCount();
     leaders = new PartitionLeader[partitionCount];
+    long transactionBytes = settings.memory().transactionBytes() / loopCount;
     leaderServices =
         new LeaderServices(
             leaderSettings,
             new PeerWatermarks(partitionCount),
-            new CommittedPrepares(context.loop()));
+            new CommittedPrepares(context.loop()),
+            Budget.createRoot(transactionBytes, /* reserveBytes= */ transactionBytes / 4),
+            Budget.createRoot(transactionBytes, /* reserveBytes= */ transactionBytes / 4));
     undoQueue =
         new UndoQueue(
             context.loop(), Math.min(leaderSettings.deliveryBudgetBytes() / 4, MAX_UNDO_BYTES));

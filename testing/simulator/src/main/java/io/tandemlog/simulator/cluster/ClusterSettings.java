@@ -223,7 +223,11 @@ public record ClusterSettings(
   private static MemorySettings createRandomMemorySettings(
       RandomGenerator random, MemorySettings defaults, long syncDelayNanos) {
     // With a low minimum for maxUnstoredBytes, a low record count also makes applying pause.
-    return new MemorySettings(0, 0, MIN_UNSTORED_BYTES_PER_SECOND * syncDelayNanos / SECOND)
+    return new MemorySettings(
+            0,
+            0,
+            MIN_UNSTORED_BYTES_PER_SECOND * syncDelayNanos / SECOND,
+            defaults.transactionBytes())
         .withCounts(
             random.nextBoolean() ? random.nextInt(1, 8) : defaults.getCachedStreamCount(),
             random.nextBoolean() ? 8 << random.nextInt(5) : defaults.getRecentRecordCount());

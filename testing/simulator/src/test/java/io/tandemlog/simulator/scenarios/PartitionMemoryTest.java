@@ -185,7 +185,8 @@ class PartitionMemoryTest {
                 new MemorySettings(
                     loopCount * CACHE_BYTES,
                     loopCount * UNSTORED_BYTES,
-                    loopCount * MAX_UNSTORED_BYTES),
+                    loopCount * MAX_UNSTORED_BYTES,
+                    data.memory().transactionBytes()),
                 data.keyFilterBytes(),
                 data.maintenanceInterval()))
         .withReplication(

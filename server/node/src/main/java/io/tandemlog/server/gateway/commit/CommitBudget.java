@@ -32,7 +32,9 @@ public final class CommitBudget {
   private final long minWindowBytes;
   private long budgetBytes;
   private long inFlightBytes;
-  private long windowBytes;
+
+  /** Each active connection's part of the budget. It can be far below the smallest window. */
+  private long shareBytes;
 
   private long targetLatencyNanos = TARGET_LATENCY_NANOS;
   private long lowestLatencyNanos = Long.MAX_VALUE;
@@ -51,24 +53,27 @@ public final class CommitBudget {
     this.maxBudgetBytes = maxBudgetBytes;
     minWindowBytes = Math.min(maxBudgetBytes, 16 << 10);
     budgetBytes = Math.max(minWindowBytes, maxBudgetBytes / 2);
-    windowBytes = Math.max(minWindowBytes, budgetBytes / 4);
+    shareBytes = budgetBytes / 4;
     sampleStartNanos = nowNanos;
     basePeriodStartNanos = nowNanos;
   }
 
   public long getWindowBytes() {
-    return windowBytes;
+    return Math.max(minWindowBytes, shareBytes);
   }
 
   /** Returns whether a connection with {@code connectionBytes} in flight may add a transaction. */
   boolean canAdmitTransaction(long connectionBytes, int transactionBytes) {
-    // A client learns of a smaller window late, so only the fixed limits refuse.
-    return inFlightBytes < maxBudgetBytes
-        || (inFlightBytes < 4 * maxBudgetBytes && connectionBytes < windowBytes)
-        // Even the largest transactions of other connections do not shut out a light one.
-        || (inFlightBytes < 4 * maxBudgetBytes + Limits.MAX_FRAME_BYTES
-            && connectionBytes < minWindowBytes
-            && transactionBytes <= Math.max(minWindowBytes, maxBudgetBytes / 8));
+    // A client learns of a smaller window late, so the budget may be exceeded several times over.
+    if (inFlightBytes < Math.min(maxBudgetBytes, 4 * budgetBytes)) {
+      return true;
+    }
+    return connectionBytes < shareBytes
+        && (inFlightBytes < 4 * maxBudgetBytes
+            // Even the largest transactions of other connections do not shut out a light one.
+            || (inFlightBytes < 4 * maxBudgetBytes + Limits.MAX_FRAME_BYTES
+                && connectionBytes < minWindowBytes
+                && transactionBytes <= Math.max(minWindowBytes, maxBudgetBytes / 8)));
   }
 
   public long getInFlightBytes() {
@@ -85,6 +90,11 @@ public final class CommitBudget {
     excessLatencyNanos += latencyNanos - MEAN_LATENCY_FACTOR * targetLatencyNanos;
     slowCountExcess += latencyNanos > targetLatencyNanos ? 1 : -1;
     lowestLatencyNanos = Math.min(lowestLatencyNanos, latencyNanos);
+  }
+
+  /** Counts a transaction that timed out, or that a leader had no memory for, as a slow one. */
+  void recordOverload() {
+    slowCountExcess++;
   }
 
   /** Adapts the budget to the commits since the last call, and shares it anew. */
@@ -107,7 +117,7 @@ public final class CommitBudget {
       budgetBytes = Math.max(sustainableBytes, budgetBytes + budgetBytes / 8);
     }
     budgetBytes = Math.clamp(budgetBytes, computeMinBudgetBytes(nodeCount), maxBudgetBytes);
-    windowBytes = Math.max(minWindowBytes, budgetBytes / Math.max(1, activeConnectionCount));
+    shareBytes = Math.max(1, budgetBytes / Math.max(1, activeConnectionCount));
     sampleStartNanos = nowNanos;
     completedBytes = 0;
     slowCountExcess = 0;

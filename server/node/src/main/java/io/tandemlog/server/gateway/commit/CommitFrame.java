@@ -20,6 +20,7 @@ import io.tandemlog.server.messages.operation.IdempotencyKey;
 import io.tandemlog.server.messages.operation.Prepare;
 import io.tandemlog.server.messages.operation.PrepareHeader;
 import io.tandemlog.server.messages.operation.StreamWrite;
+import io.tandemlog.server.messages.operation.TransactionHeap;
 import io.tandemlog.server.messages.operation.WriteConditions;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -137,6 +138,19 @@ public final class CommitFrame {
 
   long getSubmitMicros() {
     return header.submitMicros;
+  }
+
+  /** Returns the memory that the transaction takes: as records, or as heap if that is more. */
+  int estimateMemoryBytes() {
+    int encodedBytes = encodedWrites.getSize() + Integer.BYTES * streamCount;
+    int payloadBytes = 0;
+    for (int i = 0; i < streamCount; i++) {
+      payloadBytes += parts.get(i).payloadBytes;
+    }
+    return Math.max(
+        encodedBytes + payloadBytes,
+        TransactionHeap.estimateBytes(
+            1 + participantCount, encodedBytes, streamCount, cursorCount));
   }
 
   /** Returns the touched partitions: the coordinator, and then the others in ascending order. */

@@ -20,8 +20,10 @@ import io.tandemlog.server.messages.UpstreamRequests;
 import io.tandemlog.server.messages.operation.CommitProtocol;
 import io.tandemlog.server.messages.operation.Finish;
 import io.tandemlog.server.messages.operation.PrepareHeader;
+import io.tandemlog.server.messages.operation.Vote;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -39,6 +41,9 @@ public final class ConnectionCommits {
 
   /** Exceptions are many just when the cluster is behind, and every partition logs them all. */
   private static final long FINISH_NANOS_PER_EXCEPTION = 200_000;
+
+  /** The results of one transaction take as much heap as this many exceptions. */
+  private static final int EXCEPTIONS_PER_RESULT = 32;
 
   private static final long ACTIVE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -61,6 +66,11 @@ public final class ConnectionCommits {
   private long highestSequence;
   private long inFlightBytes;
   private long grantedWindowBytes;
+
+  // What the client and the gateway have charged for recent transactions. Both decay.
+  private long sampledFrameBytes = 1;
+  private long sampledChargedBytes = 1;
+
   private long activeUntilNanos;
   private long nextFinishNanos;
 
@@ -91,7 +101,7 @@ public final class ConnectionCommits {
   }
 
   public void onCommit(ByteBuf body) {
-    int chargedBytes = body.readableBytes() + Limits.COMMIT_OVERHEAD_BYTES;
+    int frameBytes = body.readableBytes() + Limits.COMMIT_OVERHEAD_BYTES;
     long sequence = Wire.readVarint(body);
     if (inFlight.containsKey(sequence)) {
       throw new MalformedFrameException("sequence " + sequence + " has an unanswered transmission");
@@ -101,6 +111,9 @@ public final class ConnectionCommits {
     try {
       frame.parseBody(clientId, sequence, body, access);
       int[] partitions = frame.listPartitions();
+      int chargedBytes = Math.max(frameBytes, frame.estimateMemoryBytes());
+      sampledFrameBytes += frameBytes;
+      sampledChargedBytes += chargedBytes;
       InvalidRequestException.throwIfRefusingWrites(context.cluster());
       InvalidRequestException.throwIfPresent(findRefusal(partitions, chargedBytes));
       if (isFarAhead(frame.getSubmitMicros())) {
@@ -139,6 +152,9 @@ public final class ConnectionCommits {
       if (status == CommitStatus.ABORTED) {
         ErrorDetail reason = ErrorDetail.read(body.skipBytes(1));
         fullPartitions.onAbort(reason);
+        if (reason.code() == ErrorCode.OVERLOADED) {
+          budget.recordOverload();
+        }
         upstream.observeTimestamp(body.readLong());
         output.sendTimestamp();
         access.hideUnreadableValues(reason).write(beginResult(sequence).writeByte(status));
@@ -213,6 +229,7 @@ public final class ConnectionCommits {
       if (nowNanos - oldest.startNanos < RESEND_TIMEOUT_NANOS) {
         break;
       }
+      budget.recordOverload();
       requestResend(oldest, "commit.resend_after_timeout");
     }
     // An active client's next PREPARE carries the same promise, unless its watermark is held back.
@@ -221,7 +238,7 @@ public final class ConnectionCommits {
         && (unforwardedFinish.exceptions().length > 0 || !isActive(nowNanos))) {
       forwardFinish();
     }
-    long windowBytes = budget.getWindowBytes();
+    long windowBytes = scaleWindow();
     if (isActive(nowNanos) && Math.abs(windowBytes - grantedWindowBytes) > grantedWindowBytes / 8) {
       grantedWindowBytes = windowBytes;
       Wire.writeVarint(output.beginFrame(FrameType.COMMIT_WINDOW), windowBytes);
@@ -233,6 +250,17 @@ public final class ConnectionCommits {
     addInFlightBytes(-inFlightBytes);
     inFlight.clear();
     forwardFinish();
+  }
+
+  /** Returns the connection's window in the client's unit, which is the size of frames. */
+  private long scaleWindow() {
+    long windowBytes = budget.getWindowBytes();
+    double ratio = (double) sampledFrameBytes / sampledChargedBytes;
+    if (sampledChargedBytes > windowBytes) {
+      sampledFrameBytes -= sampledFrameBytes / 2;
+      sampledChargedBytes -= sampledChargedBytes / 2;
+    }
+    return Math.max(1, (long) (windowBytes * ratio));
   }
 
   private @Nullable ErrorDetail findRefusal(int[] partitions, int chargedBytes) {
@@ -305,6 +333,14 @@ public final class ConnectionCommits {
     }
     unforwardedFinish = null;
     long exceptionCount = (long) finish.exceptions().length * touchedPartitions.cardinality();
+    if (exceptionCount > 0) {
+      long watermark = Arrays.stream(finish.exceptions()).min().orElseThrow();
+      long finishedCount = finish.bound() - watermark - finish.exceptions().length;
+      if (finishedCount < exceptionCount / EXCEPTIONS_PER_RESULT) {
+        // The partitions would keep more for the exceptions than for the results that these free.
+        finish = new Finish(clientId, watermark, finish.submitMicros(), Vote.NO_OFFSETS);
+      }
+    }
     nextFinishNanos =
         context.loop().getNanos()
             + FINISH_INTERVAL_NANOS

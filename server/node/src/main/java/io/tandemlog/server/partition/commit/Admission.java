@@ -38,7 +38,7 @@ final class Admission {
               ErrorCode.ABORTED, "the sender's preceding transaction did not commit in time"));
   private static final long DISK_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  final Conditions conditions = new Conditions();
+  final Conditions conditions;
 
   private final Overlay overlay;
   private final LoopContext context;
@@ -53,7 +53,6 @@ final class Admission {
   /** The coordinators whose votes come so late that their PREPAREs would block other records. */
   private final BitSet lateCoordinators = new BitSet();
 
-  private long heldBytes;
   private long diskCheckNanos;
   private boolean isDiskFull;
 
@@ -104,6 +103,7 @@ final class Admission {
     this.overlay = overlay;
     this.keys = keys;
     this.driver = driver;
+    conditions = new Conditions(overlay.memory);
     context = overlay.context;
     streams = overlay.state.getStreams();
     resumeTask = new DeferredTask(context.loop(), this::resumeCandidates);
@@ -115,7 +115,7 @@ final class Admission {
    */
   void admit(Attempt attempt, long seenTimestamp, long tokenVersion, ByteBuf payload) {
     Candidate candidate = new Candidate(attempt, seenTimestamp, payload);
-    ErrorDetail refusal = findRefusal(seenTimestamp, tokenVersion);
+    ErrorDetail refusal = findRefusal(attempt.getPrepare(), seenTimestamp, tokenVersion);
     if (refusal != null) {
       overlay.countEvent("commit.refused_by_leader." + refusal.code());
       if (refusal.code() == ErrorCode.DISK_FULL) {
@@ -177,12 +177,13 @@ final class Admission {
     }
   }
 
-  private @Nullable ErrorDetail findRefusal(long seenTimestamp, long tokenVersion) {
+  private @Nullable ErrorDetail findRefusal(
+      Prepare prepare, long seenTimestamp, long tokenVersion) {
     String refusal = overlay.replica.findWriteRefusal(tokenVersion);
     if (refusal != null) {
       return createRefusal(ErrorCode.UNAVAILABLE, refusal);
     }
-    if (overlay.entries.getQueuedBytes() + heldBytes > overlay.settings.maxQueuedBytes()) {
+    if (!overlay.memory.canAdmit(prepare)) {
       return createRefusal(ErrorCode.OVERLOADED, "its leader's queue is full");
     }
     if (isAnyDiskFull()) {
@@ -245,7 +246,7 @@ final class Admission {
         context.loop().getAllocator().buffer(payload.readableBytes()).writeBytes(payload);
     attempt.candidate = candidate;
     overlay.addToMap(attempt);
-    heldBytes += candidate.getHeapBytes();
+    overlay.memory.queueBudget.chargeBytes(candidate.getHeapBytes());
     for (PendingWrite write : attempt.writes) {
       streams.pinForWrite(write.stream);
     }
@@ -283,7 +284,7 @@ final class Admission {
   /** The caller releases the payload. */
   private void endHold(Candidate candidate) {
     candidate.attempt.candidate = null;
-    heldBytes -= candidate.getHeapBytes();
+    overlay.memory.queueBudget.releaseBytes(candidate.getHeapBytes());
     overlay.timeouts.cancelDeadline(candidate.attempt);
     for (PendingWrite write : candidate.attempt.writes) {
       streams.unpinForWrite(write.stream);

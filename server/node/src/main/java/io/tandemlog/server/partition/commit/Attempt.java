@@ -102,6 +102,9 @@ final class Attempt extends TransactionId {
   /** What {@link Admission} keeps while the attempt is held. */
   Admission.@Nullable Candidate candidate;
 
+  /** What {@link LeaderMemory} has charged for it. */
+  int chargedBytes;
+
   long startNanos;
   long nextQueryNanos;
 

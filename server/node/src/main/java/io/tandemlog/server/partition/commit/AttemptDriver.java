@@ -101,6 +101,7 @@ final class AttemptDriver {
     attempt.outcome = Vote.ABORT;
     attempt.abortReason = reason;
     attempt.recoveryNumber = entries.getRecoveryNumber();
+    overlay.memory.releaseWrites(attempt);
     attempt.writes = Attempt.NO_WRITES;
     overlay.addToMap(attempt);
     overlay.timeouts.cancelDeadline(attempt);
@@ -270,6 +271,7 @@ final class AttemptDriver {
     if (attempt.isAborted()) {
       overlay.countEvent("commit.aborted");
     } else {
+      overlay.memory.releaseWrites(attempt);
       attempt.releaseWrites();
     }
     sendReports(attempt);

@@ -36,7 +36,6 @@ final class ClientArchiver {
   private final Long2ObjectOpenHashMap<List<WaitingMessage>> movingClients =
       new Long2ObjectOpenHashMap<>();
 
-  private long waitingBytes;
   private long nextScanNanos;
 
   /** The read whose message is being handled. */
@@ -96,12 +95,12 @@ final class ClientArchiver {
    * been read. Above the leader's budget it drops the message, which a timeout then repeats.
    */
   void deferMessage(TransactionId id, int messageBytes, Runnable handler) {
-    if (waitingBytes > overlay.settings.maxQueuedBytes()) {
+    if (!overlay.memory.queueBudget.canAdmit(messageBytes)) {
       return;
     }
     WaitingMessage message =
         new WaitingMessage(messageBytes + Limits.COMMIT_OVERHEAD_BYTES, handler);
-    waitingBytes += message.bytes;
+    overlay.memory.queueBudget.chargeBytes(message.bytes);
     long clientId = id.getClientId();
     if (isHistoryInMemory(clientId)) {
       readResult(id, message);
@@ -197,7 +196,7 @@ final class ClientArchiver {
   }
 
   private void handleMessage(WaitingMessage message) {
-    waitingBytes -= message.bytes;
+    overlay.memory.queueBudget.releaseBytes(message.bytes);
     message.handler.run();
   }
 }

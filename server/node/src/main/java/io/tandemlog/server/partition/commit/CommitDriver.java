@@ -92,6 +92,7 @@ public final class CommitDriver {
     overlay.close();
     admission.close();
     driver.close();
+    overlay.memory.close();
   }
 
   public EntryWriter getEntries() {

@@ -41,7 +41,13 @@ final class Conditions {
 
   private final ContendedValues contendedValues = new ContendedValues();
 
+  private final LeaderMemory memory;
+
   private record Intent(StreamName stream, String cursorName) {}
+
+  Conditions(LeaderMemory memory) {
+    this.memory = memory;
+  }
 
   /** Returns why {@code writes} cannot be prepared, or null. A final reason has precedence. */
   @Nullable ErrorDetail checkWrites(PendingWrite[] writes, long nowNanos) {
@@ -116,7 +122,8 @@ final class Conditions {
   private @Nullable ErrorDetail findConflict(PendingWrite write, long nowNanos) {
     Stream stream = write.stream;
     StreamOverlay overlay = stream.getOverlay();
-    if (overlay.getPendingCount() >= MAX_PENDING_PER_STREAM) {
+    if (overlay.getPendingCount() >= MAX_PENDING_PER_STREAM
+        || memory.isQueueFull(stream, nowNanos)) {
       String problem = "has " + overlay.getPendingCount() + " unpublished transactions";
       return createError(ErrorCode.OVERLOADED, stream, problem, "", overlay.getPendingCount());
     }

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.util.ReferenceCountUtil;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.messages.ArrayWriter;
 import io.tandemlog.server.partition.state.Rows;
@@ -34,6 +35,7 @@ public final class EntryWriter {
   private final Replica replica;
   private final LeaderClock clock;
   private final DependencyLogger dependencies;
+  private final Budget queueBudget;
   private final int targetEntryBytes;
   private final Runnable deferralTask = this::deferSeal;
   private final Runnable sealTask = this::sealAndPropose;
@@ -56,7 +58,6 @@ public final class EntryWriter {
   private long lastNumber;
   private long appliedNumber;
   private long lastRemovalNumber;
-  private long unproposedBytes;
   private int payloadSizeHint;
   private long lastSealPeriod;
   private boolean isSealScheduled;
@@ -85,12 +86,14 @@ public final class EntryWriter {
       Replica replica,
       LeaderClock clock,
       DependencyLogger dependencies,
+      Budget queueBudget,
       int targetEntryBytes,
       int recoveryNumber) {
     this.context = context;
     this.replica = replica;
     this.clock = clock;
     this.dependencies = dependencies;
+    this.queueBudget = queueBudget;
     this.targetEntryBytes = targetEntryBytes;
     this.recoveryNumber = recoveryNumber;
   }
@@ -132,6 +135,7 @@ public final class EntryWriter {
       sparePayload = null;
     }
     payload.writeBytes(records, records.readerIndex(), length);
+    queueBudget.chargeBytes(length);
     return rows;
   }
 
@@ -182,11 +186,6 @@ public final class EntryWriter {
     return entryNumber <= appliedNumber;
   }
 
-  /** Returns the bytes that wait for the replica to accept them. */
-  long getQueuedBytes() {
-    return unproposedBytes;
-  }
-
   /** Returns the recovery number under which rows are logged, and messages sent. */
   int getRecoveryNumber() {
     return recoveryNumber;
@@ -218,7 +217,7 @@ public final class EntryWriter {
         return;
       }
       unproposedEntries.remove();
-      unproposedBytes -= entry.getSize();
+      queueBudget.releaseBytes(entry.getSize());
       if (isFlushScheduled
           && entry.payload.capacity() > 0
           && entry.payload.capacity() <= MAX_SPARE_BYTES) {
@@ -331,7 +330,7 @@ public final class EntryWriter {
         Math.min(
             targetEntryBytes,
             Math.max(entry.payload.readableBytes(), payloadSizeHint - payloadSizeHint / 64));
-    unproposedBytes += entry.getSize();
+    queueBudget.chargeBytes(operations.readableBytes());
     unproposedEntries.add(entry);
     rows.clear();
     payload = null;

@@ -57,6 +57,7 @@ final class Forgetter {
       }
       if (overlay.watermarks.isRecordSettled(ordinal)
           && clients.hasFinished(recent.getClientId(ordinal), recent.getSequence(ordinal))) {
+        overlay.memory.releaseAttempt(attempt);
         recent.removeAttempt(ordinal);
         continue;
       }

@@ -23,6 +23,7 @@ final class Overlay {
   final LeaderSettings settings;
   final LeaderClock clock;
   final DependencyLogger dependencies;
+  final LeaderMemory memory;
   final EntryWriter entries;
   final Watermarks watermarks;
   final Timeouts timeouts = new Timeouts();
@@ -49,12 +50,14 @@ final class Overlay {
         new RecentAttempts(state.getTransactions().getMark(), context.loop().getNanos());
     clock = new LeaderClock(context.cluster(), state.getCeiling());
     dependencies = new DependencyLogger(services.peerWatermarks());
+    memory = new LeaderMemory(services);
     entries =
         new EntryWriter(
             context,
             replica,
             clock,
             dependencies,
+            memory.queueBudget,
             settings.targetEntryBytes(),
             state.getRecoveryNumber());
     watermarks =
@@ -93,16 +96,19 @@ final class Overlay {
 
   void setPrepare(Attempt attempt, Prepare prepare) {
     attempt.setPrepare(prepare, prepare.findPeers(context.cluster().getPartitionCount()));
+    memory.chargePrepare(attempt);
   }
 
   /** Sets the attempt's writes. Their streams stay in memory until the next entry is applied. */
   void resolveWrites(Attempt attempt) {
     attempt.writes = writeParser.parseWrites(attempt, attempt.getPrepare());
     attempt.unpublishedCount = attempt.writes.length;
+    memory.chargeWrites(attempt);
   }
 
   void removeAttempt(Attempt attempt) {
     attempt.stage = Attempt.Stage.REMOVED;
+    memory.releaseAttempt(attempt);
     if (attempt.isInMap) {
       removeFromMap(attempt);
     } else {

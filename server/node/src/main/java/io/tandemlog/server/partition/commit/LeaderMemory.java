@@ -1,0 +1,96 @@
+package io.tandemlog.server.partition.commit;
+
+import io.tandemlog.server.kernel.Budget;
+import io.tandemlog.server.messages.operation.Prepare;
+import io.tandemlog.server.messages.operation.TransactionHeap;
+import io.tandemlog.server.partition.state.PendingWrite;
+import io.tandemlog.server.partition.state.Stream;
+
+/**
+ * One leader's share of the memory that all leaders of its loop have for transactions. An attempt
+ * is charged from its PREPARE until it is forgotten, whatever its gateway and its client do.
+ */
+final class LeaderMemory {
+  /** A partition may use this part of a budget even while the others have exhausted it. */
+  private static final int MINIMUM_SHARE_DIVISOR = 32;
+
+  /** The part of the heap budget that the transactions behind others in doubt may fill. */
+  private static final int BLOCKED_SHARE_DIVISOR = 2;
+
+  /** The messages that wait, and the entries that the replica has not accepted. */
+  final Budget queueBudget;
+
+  private final Budget loopHeapBudget;
+  private final Budget heapBudget;
+
+  LeaderMemory(LeaderServices services) {
+    loopHeapBudget = services.heapBudget();
+    heapBudget = loopHeapBudget.createChild(loopHeapBudget.getLimitBytes() / MINIMUM_SHARE_DIVISOR);
+    long maxQueuedBytes = services.settings().maxQueuedBytes();
+    long queueShareBytes = services.queueBudget().getLimitBytes() / MINIMUM_SHARE_DIVISOR;
+    queueBudget =
+        services
+            .queueBudget()
+            .createChild(Math.min(queueShareBytes, maxQueuedBytes), maxQueuedBytes);
+  }
+
+  boolean canAdmit(Prepare prepare) {
+    int encodedBytes = prepare.getEncoded().length;
+    return queueBudget.canAdmit((long) encodedBytes + prepare.payloadBytes)
+        && heapBudget.canAdmit(
+            TransactionHeap.estimateBytes(1, encodedBytes, prepare.writeCount, 0));
+  }
+
+  /**
+   * Returns whether a write must not queue in {@code stream}. Such a queue can stay for a whole
+   * outage, so it has to leave memory for the other streams.
+   */
+  boolean isQueueFull(Stream stream, long nowNanos) {
+    PendingWrite first = stream.getFirstPending();
+    long shareBytes = loopHeapBudget.getLimitBytes() / BLOCKED_SHARE_DIVISOR;
+    if (first == null || loopHeapBudget.getUsedBytes() < shareBytes) {
+      return false;
+    }
+    Attempt attempt = (Attempt) first.transaction;
+    long queuedBytes =
+        (long) stream.getOverlay().getPendingCount() * TransactionHeap.estimateBytes(1, 0, 1, 0);
+    return nowNanos - attempt.startNanos >= Timeouts.RECOVERY_NANOS || queuedBytes >= shareBytes;
+  }
+
+  void chargePrepare(Attempt attempt) {
+    int encodedBytes = attempt.getPrepare().getEncoded().length;
+    changeCharge(attempt, TransactionHeap.estimateBytes(1, encodedBytes, 0, 0));
+  }
+
+  void chargeWrites(Attempt attempt) {
+    changeCharge(attempt, estimateWriteBytes(attempt));
+  }
+
+  /** Must precede the removal of the attempt's writes. */
+  void releaseWrites(Attempt attempt) {
+    changeCharge(attempt, -estimateWriteBytes(attempt));
+  }
+
+  void releaseAttempt(Attempt attempt) {
+    changeCharge(attempt, -attempt.chargedBytes);
+  }
+
+  /** Returns all that this leader has charged to its loop. */
+  void close() {
+    heapBudget.releaseBytes(heapBudget.getUsedBytes());
+    queueBudget.releaseBytes(queueBudget.getUsedBytes());
+  }
+
+  private void changeCharge(Attempt attempt, int bytes) {
+    attempt.chargedBytes += bytes;
+    heapBudget.chargeBytes(bytes);
+  }
+
+  private static int estimateWriteBytes(Attempt attempt) {
+    int cursorCount = 0;
+    for (PendingWrite write : attempt.writes) {
+      cursorCount += write.conditions == null ? 0 : write.conditions.cursors().size();
+    }
+    return TransactionHeap.estimateWriteBytes(attempt.writes.length, cursorCount);
+  }
+}
