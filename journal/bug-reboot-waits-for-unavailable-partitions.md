@@ -10,8 +10,8 @@ That is true only if the verification ends when the leader starts to serve.
 **Fix.** After 10 s the leader serves, but the timeline stays unverified in the log, and the queries go on. Once they have an outcome, the leader resigns, and its
 successor compares again before it serves. Resigning in both outcomes avoids a timeline entry among a serving leader's entries, and a comparison of a live dependency with an older report.
 
-After a restore of all nodes, the late partition has no proof, so it finds a conflict before it serves, as before. If only some nodes are restored while the others are
-unreachable and do not reboot, which the documented restore excludes, both partitions serve until the next round of queries.
+If two partitions conflict and one is unreachable for those 10 s, both serve until the next round of queries after its return. The first version
+could then [miss the conflict for good](bug-votes-erase-restore-conflict.md).
 
 **Tests.** `RestoreTest.partitionWithAllItsReplicasServesAfterARebootBesidePartitionsWithoutAMajority` and `conflictWithAPartitionThatReturnsWithoutARebootIsFound`.
 The script is `testing/faults/operator/power_loss_with_two_nodes_down.py`.

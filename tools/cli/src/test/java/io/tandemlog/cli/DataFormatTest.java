@@ -152,6 +152,17 @@ class DataFormatTest {
     }
   }
 
+  @Test
+  void onlySurvivorIsRecoveredAtANewAddress() throws IOException {
+    extractFixture("release-0.1.0-three-nodes.zip");
+    try (Server _ = startMember(0, List.of(address));
+        TandemClient client = TandemClient.builder().servers(address).build()) {
+      runCommand("partition recover --lost 2,3 --accept-data-loss");
+
+      assertThat(client.readAll(List.of("a", "b"), Position.earliest()).join()).hasSize(4);
+    }
+  }
+
   /** With the property {@code tandem.fixture.output}, it also saves the data to that archive. */
   @Test
   void readsTheDataOfThisBuild() throws IOException {

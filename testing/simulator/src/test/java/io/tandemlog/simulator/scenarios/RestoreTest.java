@@ -191,13 +191,7 @@ class RestoreTest {
     assertThat(read).isNotCompleted();
     assertThat(getStatus()).contains("\"unavailable\"", "partition recover --accept-data-loss");
 
-    scenario.cluster.waitUntil(
-        "the recovery",
-        () ->
-            scenario
-                .cluster
-                .waitFor(client.admin("recover", "{\"accept_data_loss\":true}"))
-                .contains("\"done\":true"));
+    recoverWithDataLoss();
     scenario.commit(client, appendToAll("after", STREAMS.toArray(String[]::new)));
     rebootNodes(scenario.cluster.getNodes());
     assertThat(scenario.readTexts(STREAMS.toArray(String[]::new)))
@@ -309,6 +303,36 @@ class RestoreTest {
     scenario.runFor(30 * SECOND);
 
     assertThat(getStatus()).contains("disks from different times");
+  }
+
+  @Test
+  void recoveredConflictDoesNotReturnAfterAReboot() {
+    scenario = Scenario.startUnreplicated(3, 3);
+    SimulatedNode restored = scenario.cluster.getNode(1);
+    client = scenario.connectClient(scenario.cluster.getNode(0));
+    String[] streams = {scenario.findStream(restored, "stream"), scenario.findStream(scenario.cluster.getNode(2), "stream")};
+    MemoryStorage backup = copyDisks().get(1);
+    for (int count = 0; count < 4; count++) {
+      rebootNodes(List.of(restored));
+      scenario.commit(client, appendToAll("lost", streams));
+    }
+    scenario.runFor(SECOND);
+    restored.powerOff();
+    restored.getDisk().getStorage().restore(backup);
+    restored.start();
+    scenario.runFor(10 * SECOND);
+    assertThat(getStatus()).contains("disks from different times");
+    recoverWithDataLoss();
+
+    rebootNodes(List.of(restored));
+    scenario.runFor(10 * SECOND);
+
+    assertThat(getStatus()).doesNotContain("disks from different times");
+    scenario.commit(client, appendToAll("after", streams));
+  }
+
+  private void recoverWithDataLoss() {
+    scenario.cluster.waitUntil("the recovery", () -> scenario.cluster.waitFor(client.admin("recover", "{\"accept_data_loss\":true}")).contains("\"done\":true"));
   }
 
   private List<MemoryStorage> copyDisksDuringCommit(Random random, int streamCount) {

@@ -104,13 +104,13 @@ public final class MemberCommands implements CommandHandler {
         boolean acceptsDataLoss = arguments.getBoolean("accept_data_loss");
         if (joinCommands.incarnation().isWaiting()) {
           requireSecret(reply);
-          if (acceptsDataLoss) {
+ boolean endsWait = acceptsDataLoss || arguments.getBoolean("precedes_recovery");
+ if (endsWait) {
             joinCommands.search().setLostNodes(lostIds);
           }
           throw CommandException.ofUnavailable(
               requireNonNull(joinCommands.search().findProblem()).cause()
-                  + (acceptsDataLoss
-                      ? ""
+                  + (endsWait ? ""
                       : "; it cannot report, and only --accept-data-loss ends its wait for the lost nodes"));
         }
         collector.collectStatus(

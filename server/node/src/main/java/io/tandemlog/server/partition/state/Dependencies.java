@@ -1,5 +1,8 @@
 package io.tandemlog.server.partition.state;
 
+import java.util.TreeMap;
+import java.util.Map;
+import java.util.List;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.messages.operation.Dependency;
@@ -15,35 +18,58 @@ public final class Dependencies {
   /** Omits the first timeline. */
   private final Int2LongOpenHashMap timelineIds = new Int2LongOpenHashMap();
 
-  /** Returns a dependency whose entry index is 0 if there is none. */
-  public Dependency getDependency(int partitionId) {
-    return new Dependency(partitionId, timelineIds.get(partitionId), entryIndexes.get(partitionId));
+  /**
+   * By partition id, a dependency that a later timeline replaced before the two partitions were
+   * compared. It may be the only evidence of a lost entry.
+   */
+  private final Map<Integer, Dependency> uncomparedDependencies = new TreeMap<>();
+
+  /** Returns the dependencies on a partition that a verification must check. */
+  public List<Dependency> listDependencies(int partitionId) {
+    Dependency uncompared = uncomparedDependencies.get(partitionId);
+    if (uncompared != null) {
+      return List.of(uncompared, getLatest(partitionId));
+    }
+    return entryIndexes.containsKey(partitionId) ? List.of(getLatest(partitionId)) : List.of();
   }
 
-  void addDependency(Dependency dependency) {
+  void addDependency(Dependency dependency, boolean isOwnTimelineVerified) {
     int partitionId = dependency.partitionId();
     long timelineId = timelineIds.get(partitionId);
-    if (dependency.isAfter(timelineId, entryIndexes.get(partitionId))) {
-      entryIndexes.put(partitionId, dependency.entryIndex());
-      if (dependency.timelineId() != timelineId) {
-        timelineIds.put(partitionId, dependency.timelineId());
-      }
+    if (!dependency.isAfter(timelineId, entryIndexes.get(partitionId))) {
+      return;
+    }
+    if (isOwnTimelineVerified && !dependency.isUnverified()) {
+      uncomparedDependencies.remove(partitionId);
+    } else if (dependency.timelineId() != timelineId && entryIndexes.containsKey(partitionId)) {
+      uncomparedDependencies.putIfAbsent(partitionId, getLatest(partitionId));
+    }
+    entryIndexes.put(partitionId, dependency.entryIndex());
+    if (dependency.timelineId() != timelineId) {
+      timelineIds.put(partitionId, dependency.timelineId());
     }
   }
 
   void clearDependencies() {
     entryIndexes.clear();
     timelineIds.clear();
+    uncomparedDependencies.clear();
   }
 
   void read(ByteBuf input) {
     for (int remaining = Wire.readLength(input); remaining > 0; remaining--) {
-      addDependency(Dependency.read(input));
+      addDependency(Dependency.read(input), /* isOwnTimelineVerified= */ false);
     }
   }
 
+  /** Adding the dependencies in this order restores both maps. */
   void write(ByteBuf output) {
-    Wire.writeVarint(output, entryIndexes.size());
-    entryIndexes.keySet().intStream().sorted().forEach(id -> getDependency(id).write(output));
+    Wire.writeVarint(output, uncomparedDependencies.size() + entryIndexes.size());
+    uncomparedDependencies.values().forEach(dependency -> dependency.write(output));
+    entryIndexes.keySet().intStream().sorted().forEach(id -> getLatest(id).write(output));
+  }
+
+  private Dependency getLatest(int partitionId) {
+    return new Dependency(partitionId, timelineIds.get(partitionId), entryIndexes.get(partitionId), /* isUnverified= */ false);
   }
 }

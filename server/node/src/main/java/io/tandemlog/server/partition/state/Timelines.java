@@ -43,7 +43,7 @@ public record Timelines(
    */
   public record Ancestor(long id, long lastEntryIndex, long ceiling) {}
 
-  /** Returns how many timelines precede the timeline {@code id}. */
+  /** Returns a number that is higher for each later timeline. */
   static int getNumber(long id) {
     return (int) (id >>> RANDOM_BITS);
   }
@@ -116,8 +116,9 @@ public record Timelines(
     usedValues.set(getHistoryValue(epoch, id));
     usedValues.set(getHistoryValue(newEpoch, id));
     long newId;
-    do {
-      newId = (getNumber(id) + 1L) << RANDOM_BITS | random.nextLong(1L << RANDOM_BITS);
+    // Other partitions may depend on lost timelines, which a recovery's id must exceed.
+    long number = getNumber(id) + (newEpoch > epoch ? MAX_ANCESTOR_COUNT : 1L);
+    do { newId = number << RANDOM_BITS | random.nextLong(1L << RANDOM_BITS);
     } while (usedValues.get(getHistoryValue(newEpoch, newId)));
     return newId;
   }

@@ -1,5 +1,6 @@
 package io.tandemlog.server.partition.timeline;
 
+import java.util.stream.Collectors;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
@@ -141,16 +142,14 @@ public final class TimelineVerifier {
         state.getTimelines(),
         state.getLastEntryIndex(),
         query.partitionIds().stream()
-            .map(state.getDependencies()::getDependency)
-            .filter(dependency -> dependency.entryIndex() > 0)
+            .flatMap(id -> state.getDependencies().listDependencies(id).stream())
             .toList());
   }
 
   private void onLeaderReport(LeaderReport report) {
-    Map<Integer, Dependency> dependencies = new HashMap<>();
-    report.dependencies().forEach(each -> dependencies.put(each.partitionId(), each));
+    Map<Integer, List<Dependency>> dependencies = report.dependencies().stream().collect(Collectors.groupingBy(Dependency::partitionId));
     for (Verification verification : listVerifications(report.round(), report.partitionId())) {
-      verification.onLeaderReport(report, dependencies.get(verification.getPartitionId()));
+      verification.onLeaderReport(report, dependencies.getOrDefault(verification.getPartitionId(), List.of()));
     }
   }
 

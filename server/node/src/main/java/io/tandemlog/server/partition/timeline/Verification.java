@@ -1,5 +1,6 @@
 package io.tandemlog.server.partition.timeline;
 
+import java.util.List;
 import io.tandemlog.server.messages.operation.Dependency;
 import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.timeline.TimelineMessages.LeaderReport;
@@ -65,15 +66,18 @@ final class Verification {
     }
   }
 
-  /** {@code peerDependency} is the reporting partition's dependency on this one. */
-  void onLeaderReport(LeaderReport report, @Nullable Dependency peerDependency) {
+  /** {@code peerDependencies} are the reporting partition's dependencies on this one. */
+  void onLeaderReport(LeaderReport report, List<Dependency> peerDependencies) {
     int peerId = report.partitionId();
-    Dependency ownDependency = state.getDependencies().getDependency(peerId);
-    if (report.timelines().lacksEntry(ownDependency, report.lastEntryIndex())) {
-      recordConflict(getPartitionId(), ownDependency);
-    } else if (peerDependency != null
-        && state.getTimelines().lacksEntry(peerDependency, state.getLastEntryIndex())) {
-      recordConflict(peerId, peerDependency);
+    for (Dependency dependency : state.getDependencies().listDependencies(peerId)) {
+      if (report.timelines().lacksEntry(dependency, report.lastEntryIndex())) {
+        recordConflict(getPartitionId(), dependency);
+      }
+    }
+    for (Dependency dependency : peerDependencies) {
+      if (state.getTimelines().lacksEntry(dependency, state.getLastEntryIndex())) {
+        recordConflict(peerId, dependency);
+      }
     }
     finishPartition(peerId);
   }
