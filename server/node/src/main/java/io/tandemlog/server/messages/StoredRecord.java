@@ -3,6 +3,7 @@ package io.tandemlog.server.messages;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.storage.SharedLog;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
@@ -39,6 +40,15 @@ public final class StoredRecord {
       ByteBuf output, int checksum, ArrayWriter prefix, ByteBuf input, int length) {
     prefix.copyTo(output.writeInt(checksum));
     output.writeBytes(input, length - CHECKSUM_BYTES - prefix.getSize());
+  }
+
+  /**
+   * Appends a record that is in the log's memory, and returns whether it can be served without
+   * verification. A snapshot's zeros in place of a damaged payload cannot.
+   */
+  public static boolean readCached(SharedLog log, long position, int length, ByteBuf output) {
+    int index = output.writerIndex();
+    return log.readCached(position, length, output) && output.getInt(index) != UNKNOWN_CHECKSUM;
   }
 
   /** Returns whether the bytes are some record. That does not tell which one. */

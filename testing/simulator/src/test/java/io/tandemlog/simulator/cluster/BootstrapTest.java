@@ -250,6 +250,24 @@ class BootstrapTest {
     assertThat(nodes.get(0).getNode().getNodeId()).isZero();
   }
 
+  @Test
+  void nodeWaitsForTheClusterAtItsLowestJoinAddress() {
+    fixture = ControlFixture.startCluster(1, 3, 6);
+    SimulatedNode foreignNode = startNode("other", "other:7400", List.of());
+    fixture.runFor(SECOND);
+    fixture.runCommand(foreignNode, "init", "{\"partitions\":6}");
+    List<SimulatedNode> stoppedNodes = fixture.cluster.getNodes().subList(1, 3);
+    stoppedNodes.forEach(SimulatedNode::kill);
+
+    SimulatedNode node = startNode("new", "new:7400", List.of("host0:7400", "other:7400"));
+    fixture.runFor(10 * SECOND);
+    stoppedNodes.forEach(SimulatedNode::start);
+    fixture.runFor(10 * SECOND);
+
+    assertThat(fixture.runCommand(foreignNode, "status", "").path("nodes")).hasSize(1);
+    assertThat(node.readNodeId()).isEqualTo(4);
+  }
+
   private String getSummaryLater() {
     fixture.runFor(3 * SECOND);
     return fixture.runCommand(nodes.get(0), "status", "").path("summary").asString();

@@ -443,4 +443,31 @@ class RecoveryTest {
     assertThat(follower.error).isNull();
     assertThat(follower.texts).containsExactly("first", "second");
   }
+
+  @Test
+  void survivorOfTwoNodesIsRecoveredByAddressAndRefusesWritesAlone() {
+    ControlFixture fixture =
+        new ControlFixture(
+            new SimulatedCluster(new Scheduler(1), ClusterSettings.createDefault(2, 4)));
+    fixture.cluster.getNodes().forEach(SimulatedNode::start);
+    fixture.pollCommand(fixture.cluster.getNode(0), "init", "{\"expected_nodes\":2}", "created");
+    SimulatedNode survivor = fixture.cluster.getNode(1);
+    TandemClient client = connectClient(fixture.cluster, survivor);
+    fixture.cluster.getNode(0).wipe();
+    fixture.runFor(5 * SECOND);
+    String plan = "{\"lost\":[\"host0:7400\"]}";
+    assertThat(fixture.runCommand(survivor, "recover", plan).path("groups"))
+        .anyMatch(group -> group.has("controller"));
+
+    fixture.pollCommand(
+        survivor, "recover", plan.replace("}", ",\"accept_data_loss\":true}"), "done");
+    fixture.runFor(10 * SECOND);
+    var commit = client.commit(Transaction.builder().append("inbox", "new").build());
+    fixture.runFor(5 * SECOND);
+
+    assertThat(commit).isNotDone();
+    assertThat(fixture.getStatus().path("summary").asString()).contains("start 1 more node");
+    fixture.cluster.addNode().start();
+    fixture.cluster.waitFor(commit);
+  }
 }

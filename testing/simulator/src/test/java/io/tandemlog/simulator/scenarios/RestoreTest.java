@@ -310,7 +310,10 @@ class RestoreTest {
     scenario = Scenario.startUnreplicated(3, 3);
     SimulatedNode restored = scenario.cluster.getNode(1);
     client = scenario.connectClient(scenario.cluster.getNode(0));
-    String[] streams = {scenario.findStream(restored, "stream"), scenario.findStream(scenario.cluster.getNode(2), "stream")};
+    String[] streams = {
+      scenario.findStream(restored, "stream"),
+      scenario.findStream(scenario.cluster.getNode(2), "stream")
+    };
     MemoryStorage backup = copyDisks().get(1);
     for (int count = 0; count < 4; count++) {
       rebootNodes(List.of(restored));
@@ -332,7 +335,13 @@ class RestoreTest {
   }
 
   private void recoverWithDataLoss() {
-    scenario.cluster.waitUntil("the recovery", () -> scenario.cluster.waitFor(client.admin("recover", "{\"accept_data_loss\":true}")).contains("\"done\":true"));
+    scenario.cluster.waitUntil(
+        "the recovery",
+        () ->
+            scenario
+                .cluster
+                .waitFor(client.admin("recover", "{\"accept_data_loss\":true}"))
+                .contains("\"done\":true"));
   }
 
   private List<MemoryStorage> copyDisksDuringCommit(Random random, int streamCount) {

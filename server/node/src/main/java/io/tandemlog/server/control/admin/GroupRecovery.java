@@ -155,12 +155,20 @@ public final class GroupRecovery {
             ? namedIds
             : metadata.nodes().keySet().stream().filter(isLost::test).toList();
     boolean areNodesRetired = lostIds.stream().allMatch(metadata::isRetired);
+    List<JsonObject> groups =
+        new ArrayList<>(lostGroups.stream().map(GroupRecovery::describeGroup).toList());
+    if (!hasControllerReplica) {
+      groups.add(
+          new JsonObject()
+              .put("survivor", chooseControllerHost(metadata, isLost))
+              .put("controller", true));
+    }
     Action answer =
         Action.ofResult(
             new JsonObject()
                 .put("done", areNodesRetired && lostGroups.isEmpty() && electingIds.isEmpty())
                 .put("lost_nodes", namedIds)
-                .put("groups", lostGroups.stream().map(GroupRecovery::describeGroup).toList())
+                .put("groups", groups)
                 .put("electing_groups", electingIds.size())
                 .put("unrecoverable_partitions", unrecoverableIds));
     if (!acceptsDataLoss) {
@@ -183,11 +191,7 @@ public final class GroupRecovery {
   /** Every node has the metadata, so the controller can restart from an empty replica. */
   private Runnable planControllerReplica(
       ClusterMetadata metadata, List<Integer> lostIds, IntPredicate isLost) {
-    int hostId =
-        streamStartedNodes(metadata)
-            .filter(isLost.negate())
-            .findFirst()
-            .orElseThrow(() -> CommandException.ofInvalid("no member survives"));
+    int hostId = chooseControllerHost(metadata, isLost);
     if (metadata.getPlacement(MessageTargets.CONTROLLER_GROUP).isHostedBy(hostId)) {
       return () -> {};
     }
@@ -195,6 +199,13 @@ public final class GroupRecovery {
     editor.setTarget(MessageTargets.CONTROLLER_GROUP, IntList.of(hostId));
     ClusterMetadata recovered = editor.getResult();
     return () -> controller.publishRecovery(recovered);
+  }
+
+  private static int chooseControllerHost(ClusterMetadata metadata, IntPredicate isLost) {
+    return streamStartedNodes(metadata)
+        .filter(isLost.negate())
+        .findFirst()
+        .orElseThrow(() -> CommandException.ofInvalid("no member survives"));
   }
 
   private Runnable planNextStep(

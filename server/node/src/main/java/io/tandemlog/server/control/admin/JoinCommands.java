@@ -64,7 +64,9 @@ public record JoinCommands(
     ClusterMetadata current = metadata.getMetadata();
     NodeRecord record = current.findNode(other -> other.diskId() == node.diskId());
     if (record == null) {
-      controller.requestAdmission(node);
+      if (arguments.getLong(JoinProtocol.CLUSTER_ID) == current.clusterId()) {
+        controller.requestAdmission(node);
+      }
     } else if (!record.getAddress().equals(node.address())) {
       throw CommandException.ofInvalid(
           "the disk at %s is a copy of that of node %d at %s; start with an empty --data-dir"

@@ -100,17 +100,18 @@ public final class MemberCommands implements CommandHandler {
         List<Integer> lostIds =
             arguments.get("lost") == null
                 ? List.of()
-                : arguments.getStrings("lost").stream().map(nodes::resolveNode).toList();
+                : arguments.getStrings("lost").stream().map(nodes::resolveLostNode).toList();
         boolean acceptsDataLoss = arguments.getBoolean("accept_data_loss");
         if (joinCommands.incarnation().isWaiting()) {
           requireSecret(reply);
- boolean endsWait = acceptsDataLoss || arguments.getBoolean("precedes_recovery");
- if (endsWait) {
+          boolean endsWait = acceptsDataLoss || arguments.getBoolean("precedes_recovery");
+          if (endsWait) {
             joinCommands.search().setLostNodes(lostIds);
           }
           throw CommandException.ofUnavailable(
               requireNonNull(joinCommands.search().findProblem()).cause()
-                  + (endsWait ? ""
+                  + (endsWait
+                      ? ""
                       : "; it cannot report, and only --accept-data-loss ends its wait for the lost nodes"));
         }
         collector.collectStatus(

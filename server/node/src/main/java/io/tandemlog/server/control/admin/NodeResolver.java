@@ -11,6 +11,19 @@ import java.util.List;
 
 /** Finds the member that a command names by its id or its advertised address. */
 public record NodeResolver(MetadataService metadata, PeerAdmission admission, ProbeService probes) {
+  /** Also finds a node that an earlier {@code recover} has retired. */
+  int resolveLostNode(String name) {
+    List<NodeRecord> records =
+        metadata.getMetadata().nodes().values().stream()
+            .filter(node -> admission.getAddress(node).equals(name))
+            .toList();
+    return !records.isEmpty()
+            && records.stream()
+                .allMatch(node -> node.state().isDiskLost() || probes.isUp(node.id()))
+        ? records.getFirst().id()
+        : resolveNode(name);
+  }
+
   /** A member that is down keeps its last address, so the one that runs there comes first. */
   int resolveNode(String name) {
     ClusterMetadata current = metadata.getMetadata();

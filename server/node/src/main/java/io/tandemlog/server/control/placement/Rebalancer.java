@@ -153,7 +153,10 @@ public final class Rebalancer {
     IntList target = placement.target();
     for (int memberId : placement.target().toIntArray()) {
       NodeRecord member = requireNonNull(editor.getResult().getNode(memberId));
-      if (member.state().mustMoveReplicas() && findSuccessor(placement, member) == NO_NODE) {
+      // Only an operator's drain or removal may leave a group that acknowledges on one disk.
+      if (member.state().mustMoveReplicas()
+          && findSuccessor(placement, member) == NO_NODE
+          && (!member.state().isDiskLost() || target.size() > 3)) {
         dropMember(placement, memberId);
         return;
       }

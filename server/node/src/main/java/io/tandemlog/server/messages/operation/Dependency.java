@@ -17,13 +17,17 @@ public record Dependency(int partitionId, long timelineId, long entryIndex, bool
   }
 
   public static Dependency read(ByteBuf input) {
-    return new Dependency(Wire.readVarintAsInt(input), Wire.readVarint(input), Wire.readVarint(input), input.readBoolean());
+    return new Dependency(
+        Wire.readVarintAsInt(input),
+        Wire.readVarint(input),
+        Wire.readVarint(input),
+        input.readBoolean());
   }
 
   public void write(ByteBuf output) {
     Wire.writeVarint(output, partitionId);
     Wire.writeVarint(output, timelineId);
     Wire.writeVarint(output, entryIndex);
- output.writeBoolean(isUnverified);
+    output.writeBoolean(isUnverified);
   }
 }

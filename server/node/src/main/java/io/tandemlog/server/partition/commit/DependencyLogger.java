@@ -41,7 +41,10 @@ final class DependencyLogger {
   List<Dependency> listDependencies(PartitionState state, PeerVotes votes) {
     Dependency own =
         new Dependency(
-            state.getPartitionId(), state.getTimelines().id(), state.getLastEntryIndex(), !state.getTimelines().isVerified());
+            state.getPartitionId(),
+            state.getTimelines().id(),
+            state.getLastEntryIndex(),
+            !state.getTimelines().isVerified());
     if (votes.getCount() <= 1 || votes.getCount() > MAX_FORWARDED_COUNT) {
       return List.of(own);
     }

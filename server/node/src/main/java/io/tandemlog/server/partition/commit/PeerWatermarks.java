@@ -1,8 +1,8 @@
 package io.tandemlog.server.partition.commit;
 
-import java.util.BitSet;
 import io.tandemlog.server.messages.operation.Dependency;
 import io.tandemlog.server.messages.operation.VoteMessage;
+import java.util.BitSet;
 
 /**
  * The highest watermark that any leader on this loop has received from each partition. A watermark
@@ -15,7 +15,7 @@ public final class PeerWatermarks {
   // The latest entry of each partition that a message has relied on.
   private final long[] timelineIds;
   private final long[] entryIndexes;
- private final BitSet unverifiedIds = new BitSet();
+  private final BitSet unverifiedIds = new BitSet();
 
   public PeerWatermarks(int partitionCount) {
     watermarks = new long[partitionCount];
@@ -30,13 +30,17 @@ public final class PeerWatermarks {
     if (id < timelineIds.length && entry.isAfter(timelineIds[id], entryIndexes[id])) {
       timelineIds[id] = entry.timelineId();
       entryIndexes[id] = entry.entryIndex();
- unverifiedIds.set(id, entry.isUnverified());
+      unverifiedIds.set(id, entry.isUnverified());
     }
     return id < timelineIds.length;
   }
 
   Dependency getLatestEntry(int partitionId) {
-    return new Dependency(partitionId, timelineIds[partitionId], entryIndexes[partitionId], unverifiedIds.get(partitionId));
+    return new Dependency(
+        partitionId,
+        timelineIds[partitionId],
+        entryIndexes[partitionId],
+        unverifiedIds.get(partitionId));
   }
 
   void recordMessage(VoteMessage message) {

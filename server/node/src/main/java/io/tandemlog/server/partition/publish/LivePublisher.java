@@ -12,6 +12,7 @@ import io.tandemlog.server.messages.FollowMessages.TailChange;
 import io.tandemlog.server.messages.FollowMessages.Unsubscribe;
 import io.tandemlog.server.messages.LiveRecord;
 import io.tandemlog.server.messages.RequestResponder;
+import io.tandemlog.server.messages.StoredRecord;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.Stream;
@@ -100,7 +101,8 @@ public final class LivePublisher {
       ByteBuf output = messenger.begin(nodeId, target, LiveRecord.TYPE);
       LiveRecord.writeHeader(
           output, partitionId, stream, stream.getEpoch(), timelineId, offset, timestamp);
-      if (context.log().readCached(position, length, Wire.reserveBytes(output, length))) {
+      if (StoredRecord.readCached(
+          context.log(), position, length, Wire.reserveBytes(output, length))) {
         messenger.end();
       } else {
         context.counters().increment("follow.live_record_not_cached");

@@ -9,6 +9,7 @@ import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.messages.FetchRequest;
 import io.tandemlog.server.messages.FetchResult;
 import io.tandemlog.server.messages.RequestResponder;
+import io.tandemlog.server.messages.StoredRecord;
 import io.tandemlog.server.partition.index.DamageListener;
 import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.RecordLocation;
@@ -127,7 +128,8 @@ public final class FetchServer {
     fetch.writeHeader(Wire.reserveBytes(output, bytes));
     for (long offset = fetch.offset; offset < endOffset; offset++) {
       Fetch.writeRecordHeader(output, chunk, offset);
-      if (!context.log().readCached(chunk.getPosition(offset), chunk.getLength(offset), output)) {
+      if (!StoredRecord.readCached(
+          context.log(), chunk.getPosition(offset), chunk.getLength(offset), output)) {
         messenger.cancel();
         return false;
       }

@@ -1,12 +1,12 @@
 package io.tandemlog.server.partition.state;
 
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.List;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.messages.operation.Dependency;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The latest entry of each other partition on which a partition's rows rely. If no partition lacks
@@ -70,6 +70,10 @@ public final class Dependencies {
   }
 
   private Dependency getLatest(int partitionId) {
-    return new Dependency(partitionId, timelineIds.get(partitionId), entryIndexes.get(partitionId), /* isUnverified= */ false);
+    return new Dependency(
+        partitionId,
+        timelineIds.get(partitionId),
+        entryIndexes.get(partitionId),
+        /* isUnverified= */ false);
   }
 }

@@ -214,7 +214,12 @@ public final class EntryApplier {
         case Rows.DECIDE, Rows.ABORT -> state.transactions.checkLive(input.readVarint());
         case Rows.DEPENDENCY ->
             state.dependencies.addDependency(
-                new Dependency(input.readVarintAsInt(), input.readVarint(), input.readVarint(), input.readByte() != 0), state.timelines.isVerified());
+                new Dependency(
+                    input.readVarintAsInt(),
+                    input.readVarint(),
+                    input.readVarint(),
+                    input.readByte() != 0),
+                state.timelines.isVerified());
         case Rows.TIMELINE ->
             state.setTimelines(Timelines.read(Unpooled.wrappedBuffer(rows.copyRemaining())));
         case Rows.KEY -> applyKey(input);

@@ -168,7 +168,10 @@ public final class Rows {
   public static void writeDependency(ArrayWriter output, Dependency dependency) {
     int startIndex = beginRow(output, DEPENDENCY);
     output.writeVarint(dependency.partitionId()).writeVarint(dependency.timelineId());
-    output.writeVarint(dependency.entryIndex()).writeByte(dependency.isUnverified() ? 1 : 0).endSection(startIndex);
+    output
+        .writeVarint(dependency.entryIndex())
+        .writeByte(dependency.isUnverified() ? 1 : 0)
+        .endSection(startIndex);
   }
 
   /** Returns a whole entry that replaces the timelines of {@code state}, and keeps its header. */

@@ -118,7 +118,8 @@ public record Timelines(
     long newId;
     // Other partitions may depend on lost timelines, which a recovery's id must exceed.
     long number = getNumber(id) + (newEpoch > epoch ? MAX_ANCESTOR_COUNT : 1L);
-    do { newId = number << RANDOM_BITS | random.nextLong(1L << RANDOM_BITS);
+    do {
+      newId = number << RANDOM_BITS | random.nextLong(1L << RANDOM_BITS);
     } while (usedValues.get(getHistoryValue(newEpoch, newId)));
     return newId;
   }

@@ -1,6 +1,5 @@
 package io.tandemlog.server.partition.timeline;
 
-import java.util.stream.Collectors;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -147,9 +147,11 @@ public final class TimelineVerifier {
   }
 
   private void onLeaderReport(LeaderReport report) {
-    Map<Integer, List<Dependency>> dependencies = report.dependencies().stream().collect(Collectors.groupingBy(Dependency::partitionId));
+    Map<Integer, List<Dependency>> dependencies =
+        report.dependencies().stream().collect(Collectors.groupingBy(Dependency::partitionId));
     for (Verification verification : listVerifications(report.round(), report.partitionId())) {
-      verification.onLeaderReport(report, dependencies.getOrDefault(verification.getPartitionId(), List.of()));
+      verification.onLeaderReport(
+          report, dependencies.getOrDefault(verification.getPartitionId(), List.of()));
     }
   }
 

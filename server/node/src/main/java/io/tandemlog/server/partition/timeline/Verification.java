@@ -1,6 +1,5 @@
 package io.tandemlog.server.partition.timeline;
 
-import java.util.List;
 import io.tandemlog.server.messages.operation.Dependency;
 import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.timeline.TimelineMessages.LeaderReport;
@@ -8,6 +7,7 @@ import io.tandemlog.server.partition.timeline.TimelineMessages.VoterReport;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

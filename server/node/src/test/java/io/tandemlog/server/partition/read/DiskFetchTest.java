@@ -61,6 +61,15 @@ class DiskFetchTest {
     assertThat(isFetched(checksum + 1)).isTrue();
   }
 
+  @Test
+  void placeholderOfASnapshotIsNotServedFromMemory() {
+    long placeholderPosition = log.append(Unpooled.buffer().writeByte(0).writeZero(24)) + 1;
+
+    assertThat(StoredRecord.readCached(log, position, 24, Unpooled.buffer())).isTrue();
+    assertThat(log.readCached(placeholderPosition, 24, Unpooled.buffer())).isTrue();
+    assertThat(StoredRecord.readCached(log, placeholderPosition, 24, Unpooled.buffer())).isFalse();
+  }
+
   /** The restart empties the log's caches. */
   private void damageLog(long damagedPosition) {
     long endPosition = log.getSyncedPosition();

@@ -13,7 +13,8 @@ class DependenciesTest {
 
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, true"})
-  void laterTimelineErasesNoDependencyUntilBothPartitionsAreVerified(boolean isOwnVerified, boolean isPeerUnverified) {
+  void laterTimelineErasesNoDependencyUntilBothPartitionsAreVerified(
+      boolean isOwnVerified, boolean isPeerUnverified) {
     Dependency lost = new Dependency(PEER, 1, 100, false);
     Dependencies original = new Dependencies();
     original.addDependency(lost, true);
@@ -24,7 +25,8 @@ class DependenciesTest {
     Dependencies restored = new Dependencies();
     restored.read(checkpoint);
 
-    assertThat(restored.listDependencies(PEER)).containsExactly(lost, new Dependency(PEER, 3, 60, false));
+    assertThat(restored.listDependencies(PEER))
+        .containsExactly(lost, new Dependency(PEER, 3, 60, false));
 
     Dependency verified = new Dependency(PEER, 3, 70, false);
     restored.addDependency(verified, true);
