@@ -1,7 +1,10 @@
 """The scenarios of the Java client's ClientFollowTest and ClientThreadingTest."""
 
 import asyncio
+import sys
 from collections import defaultdict
+from contextlib import suppress
+from unittest import mock
 
 import pytest
 
@@ -193,3 +196,73 @@ async def test_fails_a_read_of_a_trimmed_offset_or_from_a_lost_cluster(cluster, 
     await anext(records)
     cluster.gateway.is_silent = True
     await assert_error(take_offsets(records, 9997), ErrorCode.TIMEOUT)
+
+
+async def run_stall_checks(client, follow):
+    """Runs the checks of 2 s, and waits for the frames that they cause."""
+    table = follow._consumer.table
+    for _ in range(4):
+        await client.stat("a")
+        with mock.patch.object(table, "loop"):
+            for _ in range(50):
+                table._check_stalls()
+
+
+async def drain_records(follow):
+    with suppress(TimeoutError):
+        async with asyncio.timeout(0):
+            async for _ in follow:
+                pass
+
+
+async def test_keeps_the_records_of_a_stalled_consumer_within_the_budget(cluster, client):
+    cluster.append_records("a", 10)
+    follow, _idle = client.follow("a"), client.follow("idle")
+    await run_stall_checks(client, follow)
+    await drain_records(follow)
+    assert follow.next_offset == 10
+
+
+@pytest.mark.parametrize(("follow_count", "data_bytes"), [(10, 1000), (10, 6000), (2, 100_000)])
+async def test_serves_every_polling_consumer_over_the_budget(
+    cluster, create_client, follow_count, data_bytes
+):
+    client = await create_client(delivery_budget_bytes=64 << 10)
+    cluster.append_records("a", 5, data_bytes)
+    _abandoned = [client.follow("a") for _ in range(follow_count)]
+    follows = [client.follow("a") for _ in range(follow_count)]
+    for _ in range(100):
+        await run_stall_checks(client, follows[0])
+        for follow in follows:
+            await drain_records(follow)
+    assert {follow.next_offset for follow in follows} == {5}
+
+
+async def test_the_streams_of_a_set_take_turns(cluster, client):
+    records = client.follow_many(["busy", "other"])
+    cluster.append_records("busy", 1)
+    streams = []
+    for index in range(5):
+        streams.append((await anext(records)).stream)
+        cluster.append_records("busy", 1)
+        cluster.append_records("other", index == 1)
+        await client.stat("busy")
+    assert "other" in streams
+
+
+async def test_small_records_stay_within_the_budget(cluster, create_client):
+    client = await create_client(delivery_budget_bytes=100_000)
+    streams = [f"stream-{index}" for index in range(50)]
+    for stream in streams:
+        cluster.append_records(stream, 64, 1)
+    records = client.follow_many(streams)
+    await run_stall_checks(client, records)
+    assert 0 < cluster.sent_record_count <= 100_000 // 384
+
+
+async def test_follows_from_the_largest_count(cluster, client):
+    cluster.append_records("a", 3)
+    follow = client.follow("a", Position.last(sys.maxsize))
+    await follow.wait_opened()
+    assert cluster.sent_record_count == 3
+    assert await take_offsets(follow, 3) == [0, 1, 2]

@@ -109,16 +109,24 @@ async def test_a_resumed_follow_says_whether_it_has_caught_up(cluster, client):
 
 @pytest.mark.parametrize("is_under_pressure", [False, True])
 async def test_a_stalled_follow_of_a_deleted_stream_is_whole_or_fails(
-    cluster, client, is_under_pressure
+    cluster, create_client, is_under_pressure
 ):
+    client = await create_client(delivery_budget_bytes=64 << 10)
     cluster.append_records("a", 10)
     follow = client.follow("a")
     await anext(follow)
     cluster.gateway.end_follow(cluster.gateway.find_follow("a"), ErrorCode.STREAM_DELETED)
     await wait_until(lambda: not cluster.gateway.follows)
+    cluster.append_records("b", 1, 4000 if is_under_pressure else 1)
+    for _ in range(10):
+        client.follow("b")
+    await wait_until(lambda: cluster.sent_record_count == 20)
+    await client.stat("a")
     for _ in range(200):
-        follow._consumer.rewind_if_stalled(is_under_pressure)
+        follow._consumer.table._check_stalls()
     if is_under_pressure:
+        # Its share of the budget holds three records.
+        assert [(await anext(follow)).offset for _ in range(3)] == [1, 2, 3]
         await assert_error(anext(follow), ErrorCode.OFFSET_TRIMMED)
     else:
         assert [record.offset async for record in follow] == [*range(1, 10)]

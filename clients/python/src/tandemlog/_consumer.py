@@ -15,7 +15,6 @@ if TYPE_CHECKING:
 
 # A consumer is slow if its records would take more than this many stall checks to drain.
 _MAX_BACKLOG_CHECKS = 8
-_MAX_CHECKS_WITHOUT_PROGRESS = 100
 
 
 class Consumer:
@@ -32,7 +31,6 @@ class Consumer:
         self._ready: deque[Subscription] = deque()
         self._waiters: list[asyncio.Future[None]] = []
         self._unopened_count = 0
-        self._checks_without_progress = 0
         self._was_slow = False
         table.add_consumer(self)
 
@@ -89,7 +87,7 @@ class Consumer:
             if event is not None:
                 if type(event) is Ended:
                     self.remove_subscription(subscription)
-                elif subscription.records:
+                else:
                     ready.rotate(-1)
                 return event
             ready.popleft()
@@ -115,27 +113,19 @@ class Consumer:
             await self.wait_for_change()
         self.raise_close_reason()
 
-    def rewind_if_stalled(self, is_under_pressure: bool) -> None:
-        """Drops records if the consumer has stalled, or is slow while others need the budget."""
-        taken_count, self.taken_since_check = self.taken_since_check, 0
-        is_slow = taken_count * _MAX_BACKLOG_CHECKS < self.queued_count
-        has_progress = taken_count > 0 or not is_slow
-        self._checks_without_progress = 0 if has_progress else self._checks_without_progress + 1
-        # The first check may come just after the records arrived, so it takes two.
-        is_stalled = (
-            is_slow and self._was_slow and is_under_pressure
-        ) or self._checks_without_progress > _MAX_CHECKS_WITHOUT_PROGRESS
-        self._was_slow = is_slow and not is_stalled
-        if is_stalled:
-            self._checks_without_progress = 0
-            retained_count = taken_count * _MAX_BACKLOG_CHECKS // 2
-            window = max(1, retained_count // len(self._ready))
-            for subscription in reversed(self._ready):
-                if self.queued_count <= retained_count:
-                    break
-                # An ended subscription cannot fetch its records again, so only pressure drops them.
-                if subscription.records and (is_under_pressure or not subscription.error):
-                    self.table.rewind_subscription(subscription, window)
+    def check_slow(self) -> bool:
+        """Returns whether it was slow at this check and the last.
+
+        One check is not enough, because it may come just after the records arrived.
+        """
+        was_slow = self._was_slow
+        self._was_slow = self.taken_since_check * _MAX_BACKLOG_CHECKS < self.queued_count
+        self.taken_since_check = 0
+        return was_slow and self._was_slow
+
+    def list_waiting_subscriptions(self) -> list[Subscription]:
+        """Returns those with queued records, in the order of their turns."""
+        return [subscription for subscription in self._ready if subscription.records]
 
     def _wake_waiters(self) -> None:
         for future in self._waiters:

@@ -1,6 +1,7 @@
 """Maps subscriptions to follow ids on the current connection, within one delivery budget."""
 
 import logging
+import math
 from collections import deque
 
 from . import _wire as wire
@@ -17,6 +18,7 @@ from .values import Record
 _logger = logging.getLogger("tandemlog")
 
 _STALL_CHECK_INTERVAL_SECONDS = 0.01
+_STALL_CHECKS_PER_SECOND = 100
 _REOPEN_BACKOFF_LEVEL = 7
 _REOPENS_PER_PROBE = 16
 _REOPENS_PER_SUCCESS = 2
@@ -24,6 +26,8 @@ _REOPENS_PER_SUCCESS = 2
 _OPENS_PER_ITERATION = 512
 # The memory that a decoded record takes beyond its frame body.
 _RECORD_OVERHEAD_BYTES = 384
+# Credit counts frame bytes. The smallest frame has 23, and takes this multiple once decoded.
+_MAX_EXPANSION = 18
 
 
 class FollowTable:
@@ -36,6 +40,9 @@ class FollowTable:
         self._byte_window = budget_bytes // 8
         self._held_bytes = 0
         self._credit_bytes = 0
+        self._low_credit_bytes = budget_bytes // _MAX_EXPANSION // 2
+        # The excess of one large record, whose stalled consumer would block all others.
+        self._exempt_bytes = 0
         # A value is None from FOLLOW_CLOSE on; the id is free once FOLLOW_CLOSED arrives.
         self._subscriptions_by_id: dict[int, Subscription | None] = {}
         self._free_ids: list[int] = []
@@ -48,7 +55,8 @@ class FollowTable:
         self._is_refused_since_probe = False
         self._credit_queue: set[Subscription] = set()
         # The consumers that may have queued records. A stall check is scheduled if there is one.
-        self._watched: set[Consumer] = set()
+        self._watched: dict[Consumer, None] = {}
+        self._check_count = 0
         self._close_reason: TandemError | None = None
 
     def add_consumer(self, consumer: Consumer) -> None:
@@ -67,13 +75,6 @@ class FollowTable:
         self._drop_records(subscription)
         self._unsubscribe(subscription)
 
-    def rewind_subscription(self, subscription: Subscription, window: int) -> None:
-        self._gateway.statistics.rewinds += 1
-        self._drop_records(subscription)
-        self._unsubscribe(subscription)
-        subscription.is_rewound = True
-        subscription.window = window
-
     def get_history(self, subscription: Subscription) -> str | None:
         if subscription.next_offset == UNRESOLVED_OFFSET:
             return None
@@ -91,7 +92,7 @@ class FollowTable:
         if subscription.needs_credit(self._byte_window):
             self._credit_queue.add(subscription)
             self._gateway.defer_flush()
-        elif self._credit_bytes < self._byte_window:
+        elif self._credit_bytes < self._low_credit_bytes:
             self._gateway.defer_flush()
 
     def on_disconnected(self) -> None:
@@ -114,6 +115,8 @@ class FollowTable:
             raise MalformedFrameError(message) from None
         if frame_type == wire.RECORD:
             self._credit_bytes -= len(reader.data)
+            if self._credit_bytes < self._low_credit_bytes:
+                self._gateway.defer_flush()
             if subscription:
                 self._on_record(subscription, reader)
         elif subscription is None:
@@ -136,10 +139,12 @@ class FollowTable:
 
     def send_queued(self) -> None:
         gateway = self._gateway
-        free_bytes = self._budget_bytes - self._held_bytes - self._credit_bytes
+        used_bytes = self._held_bytes - self._exempt_bytes + self._credit_bytes * _MAX_EXPANSION
+        free_bytes = self._budget_bytes - used_bytes
         if free_bytes >= self._byte_window and self._subscription_count:
-            self._credit_bytes += free_bytes
-            gateway.send_frame(wire.DELIVERY_CREDIT, wire.encode_varint(free_bytes))
+            grant_bytes = free_bytes // _MAX_EXPANSION
+            self._credit_bytes += grant_bytes
+            gateway.send_frame(wire.DELIVERY_CREDIT, wire.encode_varint(grant_bytes))
         for subscription in self._credit_queue:
             if subscription.follow_id != NO_ID and (
                 body := subscription.encode_credit(self._byte_window)
@@ -217,7 +222,7 @@ class FollowTable:
         consumer.mark_ready(subscription)
         if not self._watched:
             self.loop.call_later(_STALL_CHECK_INTERVAL_SECONDS, self._check_stalls)
-        self._watched.add(consumer)
+        self._watched[consumer] = None
 
     def _on_wrong_offset(self, subscription: Subscription, offset: int) -> None:
         message = (
@@ -259,30 +264,86 @@ class FollowTable:
                 self.queue_to_open(subscription)
                 max_count -= 1
 
-    def _drop_records(self, subscription: Subscription) -> None:
-        record_count = len(subscription.records or ())
+    def _drop_records(self, subscription: Subscription, retained_count: int = 0) -> None:
+        records = subscription.records
+        self._gateway.defer_flush()
+        if not records:
+            return
+        record_count = len(records) - retained_count
         error = subscription.error
         # STREAM_DELETED tells the consumer that it has had every record.
-        if record_count and error and error.code == ErrorCode.STREAM_DELETED:
+        if error and error.code == ErrorCode.STREAM_DELETED:
             subscription.error = create_trimmed_error(
                 subscription.stream,
-                subscription.next_offset,
+                subscription.next_offset + retained_count,
                 subscription.receive_offset,
                 is_deleted=True,
             )
-        self._held_bytes -= subscription.queued_bytes + record_count * _RECORD_OVERHEAD_BYTES
+        frame_bytes = sum(records.pop()[1] for _ in range(record_count))
+        self._held_bytes -= frame_bytes + record_count * _RECORD_OVERHEAD_BYTES
         subscription.consumer.queued_count -= record_count
-        subscription.records = None
-        subscription.queued_bytes = 0
-        subscription.receive_offset = subscription.next_offset
-        self._gateway.defer_flush()
+        subscription.records = records or None
+        subscription.queued_bytes -= frame_bytes
+        subscription.receive_offset -= record_count
+
+    def _rewind_subscription(
+        self, subscription: Subscription, first_limit_bytes: float, limit_bytes: int
+    ) -> int:
+        """Retains the first record if it fits `first_limit_bytes`, and more within `limit_bytes`.
+
+        Drops the others, and returns the budget that the retained ones take.
+        """
+        records = subscription.records or ()
+        total_bytes = subscription.queued_bytes + len(records) * _RECORD_OVERHEAD_BYTES
+        if total_bytes <= limit_bytes:
+            return total_bytes
+        retained_count = retained_bytes = 0
+        for _, frame_bytes in records:
+            total_bytes = retained_bytes + frame_bytes + _RECORD_OVERHEAD_BYTES
+            if total_bytes > (limit_bytes if retained_count else first_limit_bytes):
+                break
+            retained_count += 1
+            retained_bytes = total_bytes
+        if retained_count < len(records):
+            self._gateway.statistics.rewinds += 1
+            self._drop_records(subscription, retained_count)
+            self._unsubscribe(subscription)
+            subscription.is_rewound = True
+            subscription.starvation_count += retained_count == 0
+            subscription.window = max(1, retained_count)
+        return retained_bytes
+
+    def _rewind_slow_consumers(self) -> int:
+        """Reduces them to a quarter of the budget, by the rules of the Java client's StallMonitor.
+
+        Returns the bytes by which one large record exceeds that quarter.
+        """
+        slow = [
+            subscription
+            for consumer in self._watched
+            if consumer.check_slow()
+            for subscription in consumer.list_waiting_subscriptions()
+        ]
+        slow.sort(key=lambda subscription: -subscription.starvation_count)
+        free_bytes = self._budget_bytes // 4
+        for index, subscription in enumerate(slow):
+            is_exempt = index == 0 and subscription.starvation_count > 0
+            free_bytes -= self._rewind_subscription(
+                subscription,
+                math.inf if is_exempt else free_bytes,
+                free_bytes // (len(slow) - index),
+            )
+        return max(0, -free_bytes)
 
     def _check_stalls(self) -> None:
+        self._check_count += 1
         # A client's only consumer delays no other, so the connection's credit is enough for it.
-        if len(self.consumers) > 1:
-            is_under_pressure = self._held_bytes > self._budget_bytes // 2
-            for consumer in self._watched:
-                consumer.rewind_if_stalled(is_under_pressure)
-        self._watched = {consumer for consumer in self._watched if consumer.queued_count}
+        is_under_pressure = self._held_bytes > self._budget_bytes // 2 and len(self.consumers) > 1
+        self._exempt_bytes = self._rewind_slow_consumers() if is_under_pressure else 0
+        if self._exempt_bytes:
+            self._gateway.defer_flush()
+        is_due = self._check_count % _STALL_CHECKS_PER_SECOND == 0
+        if is_under_pressure or not self._held_bytes or is_due:
+            self._watched = {consumer: None for consumer in self._watched if consumer.queued_count}
         if self._watched:
             self.loop.call_later(_STALL_CHECK_INTERVAL_SECONDS, self._check_stalls)

@@ -9,7 +9,7 @@ from ._history import format_cluster_id
 from ._limits import MAX_INT64
 from ._wire import encode_bytes, encode_string, encode_varints
 from .errors import ErrorCode, TandemError
-from .values import CaughtUp, Ended, FollowEvent, Opened, Position, Record
+from .values import CaughtUp, Ended, FollowEvent, Opened, Position, Record, StartKind
 
 if TYPE_CHECKING:
     from ._consumer import Consumer
@@ -48,6 +48,7 @@ class Subscription:
         "receive_offset",
         "record_credit",
         "records",
+        "starvation_count",
         "stream",
         "window",
     )
@@ -74,8 +75,10 @@ class Subscription:
         self.error: TandemError | None = None
         self.is_closed = False
         self.is_in_ready_queue = False
-        # Whether its records were dropped. It opens again when its consumer next asks for one.
+        # Whether records were dropped. It opens again when its consumer has taken the others.
         self.is_rewound = False
+        # How many rewinds have dropped all its records since the consumer last took one.
+        self.starvation_count = 0
         self._start = start
         self._caught_up_offset = MAX_INT64
         self._is_opened_reported = self._is_caught_up_reported = False
@@ -170,14 +173,16 @@ class Subscription:
             if not self.records:
                 self.records = None
             self.next_offset += 1
+            self.starvation_count = 0
             self.queued_bytes -= frame_bytes
             self.consumer.table.on_record_taken(self, frame_bytes)
             return record
         return Ended(self.stream, self.error) if self.error else None
 
     def _get_record_grant(self) -> int:
+        start_offset = self._start.value if self._start.kind == StartKind.OFFSET else 0
         is_resolved = self.next_offset != UNRESOLVED_OFFSET
-        demand = self.end_offset - (self.next_offset if is_resolved else self._start.value)
+        demand = self.end_offset - (self.next_offset if is_resolved else start_offset)
         queued_count = self.receive_offset - self.next_offset
         return max(0, min(demand, self.window) - queued_count - self.record_credit)
 

@@ -27,8 +27,6 @@ abstract class BufferedFollow implements Follow {
   /** A follow is slow if its queue would take more than this many stall checks to drain. */
   private static final int MAX_BACKLOG_CHECKS = 8;
 
-  private static final int MAX_CHECKS_WITHOUT_PROGRESS = 100;
-
   /** The items other than records and the final error. */
   enum Event {
     OPENED,
@@ -40,7 +38,7 @@ abstract class BufferedFollow implements Follow {
   private final String stream;
   private final FollowOptions options;
 
-  // Owned by FollowTable.
+  // Owned by FollowTable and its StallMonitor.
   int id = NO_ID;
   @Nullable BufferedFollow previousInTable;
   @Nullable BufferedFollow nextInTable;
@@ -63,7 +61,9 @@ abstract class BufferedFollow implements Follow {
   private int recordCredit;
   private int byteCredit;
   private int takenSinceCheck;
-  private int checksWithoutProgress;
+
+  /** How many rewinds have dropped all its records since the consumer last took one. */
+  private int starvationCount;
 
   /** Repeated in a reopening, so that the gateway can report a recovery with data loss. */
   private byte historyId;
@@ -79,7 +79,7 @@ abstract class BufferedFollow implements Follow {
   private boolean isClosed;
   private boolean isSubscribed;
 
-  /** Whether its records were dropped. It opens again when its consumer next asks for one. */
+  /** Whether records were dropped. It opens again when its consumer has taken the others. */
   private boolean isRewound;
 
   private boolean isOpenedReported;
@@ -355,29 +355,46 @@ abstract class BufferedFollow implements Follow {
     return head != null;
   }
 
+  final synchronized int getStarvationCount() {
+    return starvationCount;
+  }
+
   /**
-   * Drops the queued records if the consumer has stalled, or if it is slow while other follows need
-   * the budget. Returns whether it did, in which case the subscription has to be closed.
+   * Returns whether the consumer was slow at this check and the last. One check is not enough,
+   * because it may come just after the records arrived.
    */
-  final synchronized boolean rewindIfStalled(boolean isUnderPressure) {
-    int takenCount = takenSinceCheck;
+  final synchronized boolean checkSlow(boolean isDispatcherStalled) {
+    boolean wasSlow = wasSlowAtLastCheck;
+    wasSlowAtLastCheck =
+        takenSinceCheck < queuedRecordCount / (double) MAX_BACKLOG_CHECKS
+            && (isDispatcherStalled || !isWaitingForThread());
     takenSinceCheck = 0;
-    boolean isSlow = takenCount < queuedRecordCount / (double) MAX_BACKLOG_CHECKS;
-    isSlow &= !isWaitingForThread();
-    checksWithoutProgress = isSlow && takenCount == 0 ? checksWithoutProgress + 1 : 0;
-    // The first check may come just after the records arrived, so it takes two. The records of
-    // an ended follow cannot be fetched again, so only pressure drops them.
-    boolean isStalled =
-        (isSlow && wasSlowAtLastCheck && isUnderPressure)
-            || (checksWithoutProgress > MAX_CHECKS_WITHOUT_PROGRESS && error == null);
-    wasSlowAtLastCheck = isSlow && !isStalled;
-    if (isStalled) {
-      dropRecords();
-      isRewound = true;
-      checksWithoutProgress = 0;
-      window = Math.max(1, takenCount * MAX_BACKLOG_CHECKS / 2);
+    return wasSlow && wasSlowAtLastCheck;
+  }
+
+  /**
+   * Retains the first record if it fits {@code firstLimitBytes}, and more while all fit {@code
+   * limitBytes}. Drops the others, and returns the budget that the retained ones take.
+   */
+  final synchronized long rewind(long firstLimitBytes, long limitBytes) {
+    StreamRecord last = null;
+    int retainedCount = 0;
+    int frameBytes = 0;
+    for (StreamRecord record = head; record != null; record = record.next) {
+      long bytes = DeliveryBudget.getHeldBytes(retainedCount + 1, frameBytes + record.frameBytes);
+      if (bytes > (last == null ? firstLimitBytes : limitBytes)) {
+        dropRecordsAfter(last, retainedCount, frameBytes);
+        isRewound = true;
+        starvationCount += last == null ? 1 : 0;
+        window = Math.max(1, retainedCount);
+        table.onRewound(this);
+        break;
+      }
+      last = record;
+      retainedCount++;
+      frameBytes += record.frameBytes;
     }
-    return isStalled;
+    return DeliveryBudget.getHeldBytes(retainedCount, frameBytes);
   }
 
   private StreamRecord takeRecord(StreamRecord record) {
@@ -391,6 +408,7 @@ abstract class BufferedFollow implements Follow {
     table.budget.release(1, record.frameBytes);
     nextOffset++;
     takenSinceCheck++;
+    starvationCount = 0;
     if (demand != Long.MAX_VALUE) {
       demand--;
     }
@@ -401,17 +419,28 @@ abstract class BufferedFollow implements Follow {
   }
 
   private void dropRecords() {
+    if (head != null) {
+      dropRecordsAfter(null, 0, 0);
+    }
+  }
+
+  /** Drops at least one record. The count and the frame bytes are those up to {@code last}. */
+  private void dropRecordsAfter(@Nullable StreamRecord last, int retainedCount, int frameBytes) {
     // STREAM_DELETED tells the consumer that it has had every record.
-    if (head != null && error != null && error.getCode() == ErrorCode.STREAM_DELETED) {
+    if (error != null && error.getCode() == ErrorCode.STREAM_DELETED) {
       error =
           TandemException.ofFailure(
-              ErrorDetail.ofDeletedUnread(stream, nextOffset, getReceiveOffset()));
+              ErrorDetail.ofDeletedUnread(stream, nextOffset + retainedCount, getReceiveOffset()));
     }
-    table.budget.release(queuedRecordCount, queuedBytes);
-    head = null;
-    tail = null;
-    queuedRecordCount = 0;
-    queuedBytes = 0;
+    table.budget.release(queuedRecordCount - retainedCount, queuedBytes - frameBytes);
+    if (last == null) {
+      head = null;
+    } else {
+      last.next = null;
+    }
+    tail = last;
+    queuedRecordCount = retainedCount;
+    queuedBytes = frameBytes;
   }
 
   private boolean checkOffset(long offset) {

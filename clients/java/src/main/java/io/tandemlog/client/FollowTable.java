@@ -18,7 +18,6 @@ import org.slf4j.LoggerFactory;
 /** Maps a client's follows to subscriptions on the current connection. Runs on the loop. */
 final class FollowTable {
   private static final Logger LOG = LoggerFactory.getLogger(FollowTable.class);
-  private static final long STALL_CHECK_INTERVAL_NANOS = 10_000_000;
   private static final int REOPEN_BACKOFF_LEVEL = 7;
   private static final int REOPENS_PER_PROBE = 16;
   private static final int REOPENS_PER_SUCCESS = 2;
@@ -31,6 +30,7 @@ final class FollowTable {
   final ClientContext context;
   final DeliveryBudget budget;
   private final GatewayConnection gateway;
+  private final StallMonitor stallMonitor;
 
   /** An entry is null from FOLLOW_CLOSE on; its id is free once FOLLOW_CLOSED arrives. */
   private final List<@Nullable BufferedFollow> followsById = new ArrayList<>();
@@ -40,9 +40,6 @@ final class FollowTable {
 
   /** The follows with a retryable error. A timer reopens a few, and each success some more. */
   private final ArrayDeque<BufferedFollow> refusedFollows = new ArrayDeque<>();
-
-  /** The follows that may have queued records. */
-  private List<BufferedFollow> watched = new ArrayList<>();
 
   private @Nullable BufferedFollow firstFollow;
   private int followCount;
@@ -54,12 +51,11 @@ final class FollowTable {
   /** A refusal overtakes the confirmations of earlier opens, so those show no free capacity. */
   private boolean isRefusedSinceProbe;
 
-  private boolean isStallCheckScheduled;
-
   FollowTable(ClientContext context, GatewayConnection gateway, int budgetBytes) {
     this.context = context;
     this.gateway = gateway;
     this.budget = new DeliveryBudget(context, gateway, budgetBytes);
+    this.stallMonitor = new StallMonitor(context, budget, this::deferSend);
   }
 
   /** Opens, closes or grants credit, whichever the state of {@code follow} calls for. */
@@ -120,7 +116,7 @@ final class FollowTable {
     switch (frameType) {
       case FrameType.RECORD -> {
         follow.onRecord(Wire.readVarint(body), body, frameBytes);
-        trackStalledFollow(follow);
+        stallMonitor.watchFollow(follow);
       }
       case FrameType.FOLLOW_OPENED -> {
         follow.onOpened(Wire.readVarint(body), body);
@@ -141,6 +137,11 @@ final class FollowTable {
       isSendDeferred = true;
       context.loop.deferWork(this::sendPending);
     }
+  }
+
+  void onRewound(BufferedFollow follow) {
+    context.statistics.increment(Counter.REWINDS);
+    unsubscribe(follow);
   }
 
   long getClusterId() {
@@ -263,34 +264,6 @@ final class FollowTable {
       follow.id = BufferedFollow.NO_ID;
       follow.onUnsubscribed();
     }
-  }
-
-  private void trackStalledFollow(BufferedFollow follow) {
-    if (!follow.isWatched) {
-      follow.isWatched = true;
-      watched.add(follow);
-      if (!isStallCheckScheduled) {
-        isStallCheckScheduled = true;
-        context.loop.schedule(STALL_CHECK_INTERVAL_NANOS, this::checkStalls);
-      }
-    }
-  }
-
-  private void checkStalls() {
-    isStallCheckScheduled = false;
-    boolean isUnderPressure = budget.isUnderPressure();
-    List<BufferedFollow> follows = watched;
-    watched = new ArrayList<>();
-    for (BufferedFollow follow : follows) {
-      follow.isWatched = false;
-      if (follow.rewindIfStalled(isUnderPressure)) {
-        context.statistics.increment(Counter.REWINDS);
-        unsubscribe(follow);
-      } else if (follow.hasRecords()) {
-        trackStalledFollow(follow);
-      }
-    }
-    deferSend();
   }
 
   private void link(BufferedFollow follow) {

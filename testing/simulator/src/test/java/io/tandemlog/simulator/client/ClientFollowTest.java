@@ -4,6 +4,7 @@ import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tandemlog.client.ClientStatistics;
 import io.tandemlog.client.Follow;
 import io.tandemlog.client.FollowHandler;
 import io.tandemlog.client.FollowOptions;
@@ -17,11 +18,15 @@ import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Limits;
 import java.lang.ref.WeakReference;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Flow;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @SuppressWarnings("FutureReturnValueIgnored")
 class ClientFollowTest extends ScriptedClientFixture {
@@ -309,5 +314,90 @@ class ClientFollowTest extends ScriptedClientFixture {
     workers.getFirst().run();
     assertThat(Thread.interrupted()).as("the executor sees the interrupt").isTrue();
     assertThat(interruptFlags).containsExactly(false, false);
+  }
+
+  private static int drainRecords(RecordIterator records) throws InterruptedException {
+    int recordCount = 0;
+    while (records.poll(Duration.ZERO) != null) {
+      recordCount++;
+    }
+    return recordCount;
+  }
+
+  @Test
+  void keepsTheRecordsOfAStalledConsumerWithinTheBudget() throws InterruptedException {
+    cluster.append("s", 10, 10);
+    RecordIterator records = client.createIterator("s", FROM_EARLIEST);
+    scheduler.runFor(2 * SECOND);
+    assertThat(drainRecords(records)).isEqualTo(10);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 10000", "20, 100000", "2, 2000000"})
+  void servesEveryPollingConsumerOverTheBudget(int iteratorCount, int dataBytes)
+      throws InterruptedException {
+    cluster.append("s", 5, dataBytes);
+    List<RecordIterator> iterators = new ArrayList<>();
+    for (int i = 0; i < iteratorCount; i++) {
+      client.createIterator("s", FROM_EARLIEST);
+      iterators.add(client.createIterator("s", FROM_EARLIEST));
+    }
+    int recordCount = 0;
+    for (int round = 0; round < 100; round++) {
+      scheduler.runFor(2 * SECOND);
+      for (RecordIterator records : iterators) {
+        recordCount += drainRecords(records);
+      }
+    }
+    assertThat(recordCount).isEqualTo(5 * iteratorCount);
+  }
+
+  @Test
+  void anAbandonedLargeRecordBlocksNoOtherFollow() throws InterruptedException {
+    cluster.append("large", 1, 2 << 20);
+    RecordIterator abandoned = client.createIterator("large", FROM_EARLIEST);
+    runUntilQuiet();
+    drainRecords(abandoned);
+    runUntilQuiet();
+    cluster.append("s", 1000, 1000);
+    Follow follow = client.follow("s", 0, _ -> {});
+    runUntil(() -> follow.getNextOffset() == 1000);
+  }
+
+  @Test
+  void handlersWithoutAThreadHoldNoMoreThanTheBudgetAndBlockNoIterator()
+      throws InterruptedException {
+    TandemClient blocked =
+        createBuilder().deliveryBudgetBytes(1 << 20).handlerExecutor(_ -> {}).build();
+    cluster.append("small", 64, 1);
+    for (int i = 0; i < 1000; i++) {
+      blocked.follow("small", 0, recorder);
+    }
+    scheduler.runFor(SECOND / 2);
+    assertThat(cluster.sentRecordCount).isBetween(1000L, (1L << 20) / 128);
+
+    cluster.append("s", 1, 10);
+    RecordIterator records = blocked.createIterator("s", FROM_EARLIEST);
+    scheduler.runFor(5 * SECOND);
+    int recordCount = drainRecords(records);
+    runUntilQuiet();
+    assertThat(recordCount + drainRecords(records)).isEqualTo(1);
+  }
+
+  @Test
+  void aPausedReadFetchesEachRecordOnce() {
+    List<String> streams = IntStream.range(0, 200).mapToObj(i -> "s" + i).toList();
+    streams.forEach(stream -> cluster.append(stream, 1, 10));
+    ArrayDeque<Runnable> workers = new ArrayDeque<>();
+    TandemClient paused = createBuilder().handlerExecutor(workers::add).build();
+    var read = paused.readAll(streams, Position.earliest());
+    while (!read.isDone()) {
+      scheduler.runFor(2 * SECOND);
+      while (!workers.isEmpty()) {
+        workers.remove().run();
+      }
+    }
+    assertThat(paused.getStatistics().getCount(ClientStatistics.Counter.REWINDS)).isZero();
+    assertThat(cluster.sentRecordCount).isEqualTo(200);
   }
 }

@@ -146,6 +146,10 @@ class ClientThreadingTest {
     runOnServer(() -> cluster.append("s", 5000, 1000));
     RecordIterator records = client.createIterator("s", FROM_EARLIEST);
     assertThat(records.next().getOffset()).isZero();
+    // Together these exceed half of the delivery budget.
+    for (int i = 0; i < 16; i++) {
+      client.createIterator("s", FROM_EARLIEST);
+    }
     while (client.getStatistics().getCount(ClientStatistics.Counter.REWINDS) == 0) {
       Thread.sleep(20);
     }
