@@ -57,6 +57,13 @@ public interface NodeStorage extends ForkArchive, AutoCloseable {
    */
   long getSyncDelayNanos(long nowNanos);
 
+  /**
+   * Returns the longest time for which a running read, write or sync of any file or of the store
+   * has made no progress. The time advances only with the calls, so poll at least every 200 ms.
+   * Does not block.
+   */
+  long getOperationDelayNanos(long nowNanos);
+
   /** Releases all resources. Unsynced records and unflushed writes may be lost. */
   @Override
   void close();

@@ -36,6 +36,7 @@ import io.tandemlog.server.control.liveness.MinorityDetector;
 import io.tandemlog.server.control.liveness.PeerMonitor;
 import io.tandemlog.server.control.liveness.ProbeService;
 import io.tandemlog.server.control.liveness.ProbeState;
+import io.tandemlog.server.control.liveness.ProgressMonitor;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.MetadataService;
 import io.tandemlog.server.control.metadata.NodeRecord;
@@ -91,6 +92,7 @@ public final class ControlPlane {
   private final PeerMonitor peers;
   private final MinorityDetector minority;
   private final DelayMonitor delays;
+  private final ProgressMonitor progress;
   private final ControllerService controller;
   private final RetentionService retention;
   private final LocalReplicas replicas;
@@ -101,7 +103,7 @@ public final class ControlPlane {
   private BitSet peerIds = new BitSet();
   private boolean isServing;
   private boolean isStopping;
-  private boolean isDiskWorking = true;
+  private NodeCondition localCondition = new NodeCondition(true, false, false, false);
   private boolean isAcceptingWrites;
   private boolean isInMajority;
   private boolean isReachabilityStale;
@@ -167,6 +169,7 @@ public final class ControlPlane {
     peers = new PeerMonitor(context, settings, views, metadata, witness, this::onPeerSilent);
     minority = new MinorityDetector(context, probes);
     delays = new DelayMonitor(context, views);
+    progress = new ProgressMonitor(context, services, settings.diskTimeout());
     probes.setRoundTripListener(delays::recordRoundTrip);
     controller = new ControllerService(context, services, settings, metadata, routes, probes);
     retention = new RetentionService(context, routes, controller);
@@ -357,14 +360,12 @@ public final class ControlPlane {
   }
 
   private void onTick() {
-    boolean isWorking =
-        services.storage().getSyncDelayNanos(context.getNanos()) < settings.diskTimeout().toNanos();
-    if (isWorking != isDiskWorking) {
-      isDiskWorking = isWorking;
-      LOGGER.warn(isWorking ? "The disk completes syncs again" : "The disk has stalled");
-      context.counters().increment(isWorking ? "cluster.disk_resumed" : "cluster.disk_stalled");
-      views.publishUpdate(
-          view -> view.setPeerState(context.nodeId(), new NodeCondition(isWorking, false, false)));
+    progress.onTick();
+    NodeCondition condition =
+        new NodeCondition(progress.canReplicate(), false, false, progress.isDiskStalled());
+    if (!condition.equals(localCondition)) {
+      localCondition = condition;
+      views.publishUpdate(view -> view.setPeerState(context.nodeId(), condition));
     }
     peers.onTick();
     delays.onTick(peerIds, sessions::isConnected);
@@ -397,19 +398,32 @@ public final class ControlPlane {
   }
 
   private void updateOwnState() {
-    peers.setOwnCondition(
+    NodeCondition condition =
         new NodeCondition(
-            isServing && isDiskWorking, isStopping, services.storage().getLog().isNearlyFull()));
+            isServing && progress.canReplicate(),
+            isStopping,
+            services.storage().getLog().isNearlyFull(),
+            progress.isDiskStalled());
+    peers.setOwnCondition(condition);
+    if (probes.setOwnCondition(condition)) {
+      // The witnesses include the controller's members, which place the replicas.
+      probes.getProbeStates().stream().filter(this::isWitness).forEach(probes::requestProbe);
+    }
     ClusterMetadata current = metadata.getMetadata();
     boolean hasLeft = admission.getExclusion() != null || current.isRetired(context.nodeId());
     if (hasLeft) {
       services.authenticator().getTokenVersions().markFrozen();
     }
     boolean isAccepting =
-        isServing && !isStopping && !hasLeft && isInMajority && clock.isTimeKnown();
+        isServing
+            && !isStopping
+            && !hasLeft
+            && isInMajority
+            && clock.isTimeKnown()
+            && !progress.isLoopBlocked();
     if (isAccepting != isAcceptingWrites) {
       isAcceptingWrites = isAccepting;
-      if (!isAccepting && !isStopping) {
+      if (!isAccepting && !isStopping && !progress.isLoopBlocked()) {
         LOGGER.warn(
             "Refusing writes: node {} reaches under half of its cluster, or was removed",
             context.nodeId());
@@ -448,7 +462,7 @@ public final class ControlPlane {
   private void collectReport(Consumer<NodeReport> consumer) {
     NodeStorage storage = services.storage();
     String disk =
-        !isDiskWorking
+        progress.isDiskStalled()
             ? NodeReport.DISK_STALLED
             : storage.getLog().isNearlyFull() ? NodeReport.DISK_NEARLY_FULL : "ok";
     boolean wasServing = isServing;

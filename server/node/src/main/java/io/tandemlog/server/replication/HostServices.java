@@ -46,7 +46,7 @@ final class HostServices {
   /** Scratch space for the header of a record. */
   final ByteBuf headerBuffer = Unpooled.buffer();
 
-  int exportCount;
+  final ExportSlots exportSlots = new ExportSlots();
 
   HostServices(
       LoopContext context,

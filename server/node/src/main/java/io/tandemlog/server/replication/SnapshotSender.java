@@ -20,15 +20,16 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotSender {
   static final long NO_POSITION = -1;
 
-  private static final int MAX_EXPORTS_PER_LOOP = 2;
-
   /** Bounds the chunks that are being read or are unacknowledged. */
   static final int WINDOW_CHUNK_COUNT = 16;
 
   private static final long TICK_NANOS = 100_000_000;
   private static final int RESEND_TICK_COUNT = 10;
 
-  /** Silence for this long ends the transfer, which releases its pin and its export slot. */
+  /**
+   * Silence for this long ends the transfer, which releases its pin and its export slot. So do
+   * replies without progress, if another node needs the slot.
+   */
   private static final int ABANDON_TICK_COUNT = 100;
 
   private static final int DAMAGE_RETRY_TICK_COUNT = 20;
@@ -55,7 +56,12 @@ final class SnapshotSender {
   private int acknowledgedCount;
   private int sentCount;
   private int silentTickCount;
-  private boolean hasSlot;
+
+  /** The ticks for which chunks have been unacknowledged, even if the receiver has replied. */
+  private int stalledTickCount;
+
+  private ExportSlots.@Nullable Request slot;
+  private boolean isExportStarted;
 
   /** The checkpoint or the export's jobs that are running. The export stays open until they end. */
   private int runningJobCount;
@@ -75,7 +81,7 @@ final class SnapshotSender {
     this.term = member.raft.getTerm();
     this.transferId = host.loop.getRandom().nextLong();
     long shareBytes =
-        host.settings.getTransferBytes() / MAX_EXPORTS_PER_LOOP / host.node.getLoopCount();
+        host.settings.getTransferBytes() / ExportSlots.SLOT_COUNT / host.node.getLoopCount();
     // A smaller window prolongs the export, which pins the log.
     long minWindowBytes = (long) WINDOW_CHUNK_COUNT * host.settings.chunkBytes();
     this.budget = Budget.createRoot(Math.max(shareBytes, minWindowBytes), 0);
@@ -94,7 +100,7 @@ final class SnapshotSender {
     if (isClosed) {
       return;
     }
-    if (!hasSlot) {
+    if (!isExportStarted) {
       startExport();
       return;
     }
@@ -128,6 +134,7 @@ final class SnapshotSender {
     }
     for (; acknowledgedCount < reply.importedCount(); acknowledgedCount++) {
       unacknowledged.removeFirst();
+      stalledTickCount = 0;
     }
     member.exportDamage.recordProgress(acknowledgedCount);
     while (!filledParts.isEmpty() && filledParts.getFirst().endSequence <= acknowledgedCount) {
@@ -175,11 +182,16 @@ final class SnapshotSender {
    */
   private void startExport() {
     // Until the state machine is loaded, its tables may hold only a part of an imported snapshot.
-    if (host.exportCount == MAX_EXPORTS_PER_LOOP || !member.replica.isLoaded()) {
+    if (!member.replica.isLoaded()) {
       return;
     }
-    host.exportCount++;
-    hasSlot = true;
+    if (slot == null) {
+      slot = host.exportSlots.requestSlot(follower.getMemberId(), member::scheduleUpdate);
+    }
+    if (!slot.isGranted()) {
+      return;
+    }
+    isExportStarted = true;
     runningJobCount++;
     host.checkpointer.checkpointGroup(
         member.group,
@@ -261,7 +273,10 @@ final class SnapshotSender {
     member.exportDamage.recordActivity();
     boolean isPeerAlive = host.cluster.isPeerAlive(follower.getMemberId());
     silentTickCount = unacknowledged.isEmpty() && isPeerAlive ? 0 : silentTickCount + 1;
-    if (silentTickCount >= ABANDON_TICK_COUNT || (!isPeerAlive && !hasSlot)) {
+    stalledTickCount = unacknowledged.isEmpty() ? 0 : stalledTickCount + 1;
+    if (silentTickCount >= ABANDON_TICK_COUNT
+        || (stalledTickCount >= ABANDON_TICK_COUNT && requireNonNull(slot).isBlockingOtherNode())
+        || (!isPeerAlive && !isExportStarted)) {
       host.counters.increment("replication.snapshot_abandoned");
       endTransfer();
       return;
@@ -292,9 +307,9 @@ final class SnapshotSender {
       export.close();
       export = null;
     }
-    if (hasSlot) {
-      hasSlot = false;
-      host.exportCount--;
+    if (slot != null) {
+      slot.release();
+      slot = null;
     }
   }
 }

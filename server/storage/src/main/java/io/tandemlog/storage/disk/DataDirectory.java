@@ -7,6 +7,7 @@ import io.tandemlog.storage.NodeStorage;
 import io.tandemlog.storage.ReadOutageException;
 import io.tandemlog.storage.SharedLog;
 import io.tandemlog.storage.StorageSettings;
+import io.tandemlog.storage.file.BlockDirectory;
 import io.tandemlog.storage.file.RedundantFile;
 import io.tandemlog.storage.log.ReserveFiles;
 import io.tandemlog.storage.log.SegmentedLog;
@@ -19,6 +20,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.Set;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -39,13 +41,18 @@ public final class DataDirectory implements NodeStorage {
   private static final String LOG = "log";
   private static final String STORE = "store";
   private static final String METADATA = "metadata";
+  private static final long PROGRESS_INTERVAL_MILLIS = 250;
 
   private final Path path;
   private final StorageSettings settings;
   private final Consumer<Throwable> failureHandler;
   private final DirectoryLock lock;
+  private final OperationMonitor monitor = new OperationMonitor();
 
-  /** Has the priority of the thread that opened the directory; first use may have a lower one. */
+  /**
+   * Has the priority of the thread that opened the directory; first use may have a lower one. It
+   * also samples the progress of the store's writes.
+   */
   private final ScheduledThreadPoolExecutor threadStarter =
       new ScheduledThreadPoolExecutor(
           1, Thread.ofPlatform().name("log-starter").daemon().factory());
@@ -61,7 +68,8 @@ public final class DataDirectory implements NodeStorage {
 
   private boolean acceptsStoreReadErrors;
 
-  private record Contents(RedundantFile metadata, RocksStore store, LogDriver driver) {}
+  private record Contents(
+      RedundantFile metadata, RocksStore store, MonitoredStore monitoredStore, LogDriver driver) {}
 
   private DataDirectory(
       Path path, StorageSettings settings, Consumer<Throwable> failureHandler, DirectoryLock lock) {
@@ -69,7 +77,9 @@ public final class DataDirectory implements NodeStorage {
     this.settings = settings;
     this.failureHandler = failureHandler;
     this.lock = lock;
-    threadStarter.prestartCoreThread();
+    var _ =
+        threadStarter.scheduleWithFixedDelay(
+            this::sampleWriteProgress, 0, PROGRESS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   /**
@@ -113,7 +123,7 @@ public final class DataDirectory implements NodeStorage {
 
   @Override
   public KeyValueStore getStore() {
-    return getContents().store();
+    return getContents().monitoredStore();
   }
 
   @Override
@@ -200,6 +210,11 @@ public final class DataDirectory implements NodeStorage {
   }
 
   @Override
+  public long getOperationDelayNanos(long nowNanos) {
+    return monitor.getDelayNanos(nowNanos);
+  }
+
+  @Override
   public synchronized void close() {
     isClosed = true;
     threadStarter.shutdown();
@@ -207,6 +222,13 @@ public final class DataDirectory implements NodeStorage {
       closeContents();
     } catch (IOException e) {
       throw new UncheckedIOException("cannot unlock data directory " + path + ": " + e, e);
+    }
+  }
+
+  private void sampleWriteProgress() {
+    Contents current = contents;
+    if (current != null) {
+      current.monitoredStore().sampleWriteProgress();
     }
   }
 
@@ -280,17 +302,22 @@ public final class DataDirectory implements NodeStorage {
       throw new UncheckedIOException("cannot open data directory " + path + ": " + e, e);
     }
     RedundantFile metadata =
-        RedundantFile.open(new LocalDirectory(root, false), METADATA, MAX_METADATA_BYTES);
+        RedundantFile.open(
+            new MonitoredDirectory(new LocalDirectory(root, false), monitor),
+            METADATA,
+            MAX_METADATA_BYTES);
     RocksStore store =
         new RocksStore(root.resolve(STORE), settings.storeMemoryBytes(), RocksStore.Mode.OPEN);
     try {
-      LocalDirectory logDirectory = new LocalDirectory(root.resolve(LOG), true);
+      BlockDirectory logDirectory =
+          new MonitoredDirectory(new LocalDirectory(root.resolve(LOG), true), monitor);
       // A full compaction needs space for a second copy of the store.
       LongSupplier sampleStore = () -> storeBytes = store.getFileBytes();
       opened =
           new Contents(
               metadata,
               store,
+              new MonitoredStore(store, root.resolve(STORE), monitor),
               new LogDriver(logDirectory, settings, sampleStore, threadStarter, failureHandler));
     } catch (RuntimeException e) {
       store.close();

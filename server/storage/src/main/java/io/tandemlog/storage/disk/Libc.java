@@ -16,7 +16,7 @@ import java.nio.file.Path;
 
 /** The Linux calls that the JDK does not offer. None is on a hot path. */
 @SuppressWarnings("restricted")
-final class Libc {
+public final class Libc {
   private static final int O_WRONLY_CLOEXEC = 0x80001;
   private static final int PROT_READ_WRITE = 3;
   private static final int MAP_PRIVATE_ANONYMOUS = 0x22;
@@ -30,11 +30,17 @@ final class Libc {
       link("fallocate", JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG);
   private static final MethodHandle MMAP =
       link("mmap", ADDRESS, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG);
+  private static final MethodHandle EXIT = link("_exit", JAVA_INT, JAVA_INT);
   private static final MethodHandle MUNMAP = link("munmap", JAVA_INT, ADDRESS, JAVA_LONG);
   private static final MethodHandle MADVISE =
       link("madvise", JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT);
 
   private Libc() {}
+
+  /** Ends the process without running exit handlers. */
+  public static void exitProcess(int exitCode) {
+    call(EXIT, exitCode);
+  }
 
   /** Reserves the blocks of an existing file. Returns false if that is unsupported or fails. */
   static boolean allocateBlocks(Path path, long bytes) throws IOException {

@@ -18,6 +18,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -56,6 +57,36 @@ class DataDirectoryTest extends StorageContract {
     var _ = storage.getLog();
     assertThat(Files.getPosixFilePermissions(path.resolve("tandem")))
         .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+  }
+
+  @Test
+  void hungReadOfTheStoreIsReportedUntilItEnds() throws Exception {
+    storage.getStore().write(batch -> batch.put(new byte[] {1}, new byte[0]));
+    Semaphore visitPermits = new Semaphore(0);
+    Thread reader =
+        Thread.ofPlatform()
+            .start(
+                () ->
+                    storage
+                        .getStore()
+                        .scan(
+                            new byte[0],
+                            new byte[] {2},
+                            (_, _) -> {
+                              visitPermits.acquireUninterruptibly();
+                              return true;
+                            }));
+    while (!visitPermits.hasQueuedThreads()) {
+      Thread.sleep(1);
+    }
+
+    var _ = storage.getOperationDelayNanos(0);
+    assertThat(storage.getOperationDelayNanos(100)).isEqualTo(100);
+    visitPermits.release();
+    reader.join();
+    for (long nanos = 200; storage.getOperationDelayNanos(nanos) > 0; nanos++) {
+      Thread.sleep(1);
+    }
   }
 
   @Test

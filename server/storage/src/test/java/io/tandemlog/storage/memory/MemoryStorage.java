@@ -30,6 +30,7 @@ public final class MemoryStorage implements NodeStorage {
   private boolean isLogCreated;
   private boolean isLogUnusable;
   private long capacityBytes = 1L << 40;
+  private long operationDelayNanos;
 
   private @Nullable SegmentedLog log;
   private Runnable syncRequestListener = () -> {};
@@ -265,6 +266,16 @@ public final class MemoryStorage implements NodeStorage {
   @Override
   public long getSyncDelayNanos(long nowNanos) {
     return log == null ? 0 : log.getSyncDelayNanos(nowNanos);
+  }
+
+  /** Sets the result of {@link #getOperationDelayNanos}. No operation of this storage blocks. */
+  public void setOperationDelayNanos(long delayNanos) {
+    operationDelayNanos = delayNanos;
+  }
+
+  @Override
+  public long getOperationDelayNanos(long nowNanos) {
+    return operationDelayNanos;
   }
 
   @Override

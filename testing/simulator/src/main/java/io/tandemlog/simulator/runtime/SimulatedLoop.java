@@ -21,6 +21,7 @@ final class SimulatedLoop implements NodeLoop {
   private final ArrayDeque<Runnable> deferredFlushes = new ArrayDeque<>();
   private final Runnable iteration = this::runIteration;
   private boolean isIterationPending;
+  private boolean isBlocked;
 
   SimulatedLoop(SimulatedProcess process, int index) {
     this.process = process;
@@ -98,6 +99,11 @@ final class SimulatedLoop implements NodeLoop {
     process.runComputation(this, work, completion);
   }
 
+  void setBlocked(boolean isBlocked) {
+    this.isBlocked = isBlocked;
+    requestIteration();
+  }
+
   private void enqueue(ArrayDeque<Runnable> queue, Runnable task) {
     if (process.isAlive()) {
       queue.add(task);
@@ -113,6 +119,10 @@ final class SimulatedLoop implements NodeLoop {
   }
 
   private void runIteration() {
+    if (isBlocked) {
+      isIterationPending = false;
+      return;
+    }
     runTasks(tasks, tasks.size());
     runTasks(deferredWork, MAX_DEFERRED_TASKS_PER_ITERATION);
     boolean isWorkLeft = !deferredWork.isEmpty();

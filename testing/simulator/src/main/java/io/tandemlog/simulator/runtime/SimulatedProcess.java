@@ -117,6 +117,11 @@ public final class SimulatedProcess {
     this.computationNanos = computationNanos;
   }
 
+  /** Stops or resumes one loop, as a system call that blocks its thread does. */
+  public void setLoopBlocked(int index, boolean isBlocked) {
+    loops.get(index).setBlocked(isBlocked);
+  }
+
   /** Stops or resumes the disk workers and the store worker, as a hung disk does. */
   public void setWorkersBlocked(boolean areWorkersBlocked) {
     this.areWorkersBlocked = areWorkersBlocked;

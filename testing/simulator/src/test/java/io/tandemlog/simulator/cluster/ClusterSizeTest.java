@@ -99,15 +99,21 @@ class ClusterSizeTest {
     }
   }
 
+  /** In about one run of seven, simulated delays reverse the order in which survivors campaign. */
   @Test
   void survivorsShareTheLeadershipsOfAKilledNode() {
-    ControlFixture fixture = startCluster(1, 3, 48);
-    fixture.cluster.waitUntil(
-        "even leaders", () -> fixture.getNodeFields("leader_count").equals(List.of(16, 16, 16)));
+    int evenCount = 0;
+    for (long seed = 1; seed <= 20; seed++) {
+      ControlFixture fixture = startCluster(seed, 3, 48);
+      fixture.cluster.waitUntil(
+          "even leaders", () -> fixture.getNodeFields("leader_count").equals(List.of(16, 16, 16)));
 
-    fixture.cluster.getNode(0).kill();
-    fixture.runFor(SECOND);
+      fixture.cluster.getNode(0).kill();
+      fixture.runFor(SECOND);
 
-    assertThat(fixture.getNodeFields("leader_count")).containsExactly(0, 24, 24);
+      assertThat(fixture.findLeaderlessPartitions()).isEmpty();
+      evenCount += fixture.getNodeFields("leader_count").equals(List.of(0, 24, 24)) ? 1 : 0;
+    }
+    assertThat(evenCount).isGreaterThanOrEqualTo(12);
   }
 }

@@ -89,6 +89,33 @@ class SnapshotReplacementTest {
     assertThat(cluster.network.maxMessageBytes).isLessThan(32 << 10);
   }
 
+  @Test
+  void receiverWithoutProgressDoesNotBlockTheSnapshotsOfAnotherNode() {
+    int groupCount = 24;
+    TestCluster cluster = new TestCluster(1, 5, groupCount, 5);
+    cluster.awaitConvergence();
+    cluster.scheduler.runFor(5 * SECOND);
+    cluster.getNode(4).kill();
+    cluster.getNode(5).kill();
+    for (int groupId = 0; groupId < groupCount; groupId++) {
+      cluster.commitValues(groupId, 200);
+    }
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      cluster.getNode(nodeId).releaseLog();
+    }
+    cluster.getNode(5).start();
+    awaitCounter(cluster, "replication.snapshot_started");
+    cluster.getNode(5).process.setWorkersBlocked(true);
+    cluster.scheduler.runFor(5 * SECOND);
+
+    cluster.getNode(4).start();
+    cluster.scheduler.runFor(15 * SECOND);
+
+    assertThat(cluster.getNode(4).machines.values())
+        .hasSize(groupCount)
+        .allMatch(machine -> machine.values.size() == 200);
+  }
+
   private static TestCluster createCluster() {
     TestCluster cluster = new TestCluster(1, 3, 1, 3);
     cluster.commitValues(GROUP, OLD_VALUE_COUNT);

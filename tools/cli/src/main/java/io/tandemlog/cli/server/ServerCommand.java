@@ -27,12 +27,23 @@ public final class ServerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    ProcessLifecycle process = ProcessLifecycle.redirectLogOutput();
+    try {
+      startNode(process);
+      Thread.currentThread().join();
+    } finally {
+      process.flushLogOutput();
+    }
+    return ExitCode.OK;
+  }
+
+  private void startNode(ProcessLifecycle process) throws IOException {
     ServerOptions merged =
         SettingSources.merge(spec.commandLine().getParseResult(), System.getenv());
     ServerSettings settings = merged.toSettings(Runtime.getRuntime().maxMemory());
     HttpSettings httpSettings = merged.toHttpSettings(Runtime.getRuntime().maxMemory());
     // Shutdown hooks could wait for the failed thread, and state may be half changed.
-    Server server = Server.start(settings, _ -> Runtime.getRuntime().halt(ExitCode.SOFTWARE));
+    Server server = Server.start(settings, _ -> process.exitImmediately(ExitCode.SOFTWARE));
     ThreadNiceness.raiseForCompiler(settings.loopCount());
     HttpServer http;
     try {
@@ -41,20 +52,8 @@ public final class ServerCommand implements Callable<Integer> {
       server.kill();
       throw new IOException(e.getMessage() + "; see --http-listen", e);
     }
-    Runtime.getRuntime()
-        .addShutdownHook(
-            new Thread(
-                () -> {
-                  if (http == null) {
-                    server.close();
-                  } else {
-                    http.stopWithNode(settings.stopTimeout());
-                  }
-                  // The JVM would otherwise report a requested stop as death by a signal.
-                  Runtime.getRuntime().halt(ExitCode.OK);
-                },
-                "tandem-stop"));
-    Thread.currentThread().join();
-    return ExitCode.OK;
+    process.addStopHook(
+        http == null ? server::close : () -> http.stopWithNode(settings.stopTimeout()),
+        settings.stopTimeout());
   }
 }

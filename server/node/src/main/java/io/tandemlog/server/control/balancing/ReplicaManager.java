@@ -1,6 +1,7 @@
 package io.tandemlog.server.control.balancing;
 
 import io.tandemlog.raft.ChangeResult;
+import io.tandemlog.raft.Role;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.NodeState;
 import io.tandemlog.server.control.metadata.Placement;
@@ -233,6 +234,10 @@ public final class ReplicaManager {
                 < TICK_NANOS;
     for (ReplicaStatus status : statuses) {
       remover.checkReplica(status.groupId());
+      if (view.isLocalDiskStalled() && status.role() == Role.LEADER) {
+        // Without its store, a new leader may never become active.
+        hasTransferred |= transferTo(status, chooseSuccessor(status, 0)) == ChangeResult.STARTED;
+      }
       if (status.isActiveLeader() && !moves.advanceMove(status) && !hasTransferred) {
         Placement placement = view.getMetadata().getPlacement(status.groupId());
         hasTransferred =

@@ -179,7 +179,12 @@ public final class ControllerService implements Controller.Environment {
 
   @Override
   public boolean isUp(int nodeId) {
-    return probes.isUp(nodeId);
+    return probes.isHealthy(nodeId);
+  }
+
+  @Override
+  public boolean isDiskNearlyFull(int nodeId) {
+    return probes.isDiskNearlyFull(nodeId);
   }
 
   @Override
@@ -187,7 +192,7 @@ public final class ControllerService implements Controller.Environment {
     ProbeState probeState = probes.getProbeState(nodeId);
     Long downSinceNanos = joiningSinceNanos.get(nodeId);
     if (probeState != null) {
-      downSinceNanos = probeState.getDownSinceNanos();
+      downSinceNanos = probeState.getFaultySinceNanos();
     }
     return downSinceNanos != null && context.getNanos() - downSinceNanos > rebuildDelayNanos;
   }

@@ -6,26 +6,35 @@ import io.tandemlog.server.control.placement.NodeHealth;
 import java.util.BitSet;
 
 /** A copy of the nodes' and groups' health that a worker may read. Its sets never change. */
-record HealthSnapshot(BitSet upIds, BitSet lostIds, BitSet ledGroupIndexes, int partitionCount)
+record HealthSnapshot(
+    BitSet upIds, BitSet lostIds, BitSet nearlyFullIds, BitSet ledGroupIndexes, int partitionCount)
     implements NodeHealth {
   static HealthSnapshot copyOf(NodeHealth health, ClusterMetadata metadata) {
     BitSet upIds = new BitSet();
     BitSet lostIds = new BitSet();
+    BitSet nearlyFullIds = new BitSet();
     for (int nodeId : metadata.nodes().keySet()) {
       upIds.set(nodeId, health.isUp(nodeId));
       lostIds.set(nodeId, health.isLost(nodeId));
+      nearlyFullIds.set(nodeId, health.isDiskNearlyFull(nodeId));
     }
     BitSet ledGroupIndexes = new BitSet();
     int groupIndex = 0;
     for (Placement placement : metadata.placements()) {
       ledGroupIndexes.set(groupIndex++, health.hasLeader(placement.groupId()));
     }
-    return new HealthSnapshot(upIds, lostIds, ledGroupIndexes, metadata.getPartitionCount());
+    return new HealthSnapshot(
+        upIds, lostIds, nearlyFullIds, ledGroupIndexes, metadata.getPartitionCount());
   }
 
   @Override
   public boolean isUp(int nodeId) {
     return upIds.get(nodeId);
+  }
+
+  @Override
+  public boolean isDiskNearlyFull(int nodeId) {
+    return nearlyFullIds.get(nodeId);
   }
 
   @Override

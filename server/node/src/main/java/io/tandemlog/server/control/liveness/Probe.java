@@ -36,6 +36,8 @@ record Probe(
   static final int REQUESTS_CONNECTED_IDS = 4;
   static final int HAS_CONNECTED_IDS = 8;
   static final int IS_TIME_CONFIRMED = 16;
+  static final int IS_UNHEALTHY = 32;
+  static final int IS_DISK_NEARLY_FULL = 64;
 
   boolean hasFlag(int flag) {
     return (flags & flag) != 0;

@@ -8,6 +8,7 @@ import io.tandemlog.server.control.disk.DiskWitness;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.MetadataService;
 import io.tandemlog.server.control.metadata.NodeRecord;
+import io.tandemlog.server.control.routing.NodeCondition;
 import io.tandemlog.server.control.routing.RouteTable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -66,6 +67,7 @@ public final class ProbeService {
   private boolean hasMetadata;
   private long lastTickNanos;
   private int downCount;
+  private int conditionFlags = Probe.IS_UNHEALTHY;
 
   /**
    * @param connectionTest whether there is a session to a node
@@ -111,6 +113,30 @@ public final class ProbeService {
   public boolean isUp(int nodeId) {
     ProbeState probeState = probeStates.get(nodeId);
     return nodeId == context.nodeId() || (probeState != null && !probeState.isDown);
+  }
+
+  /** Returns whether the node is up, and its last probe said that it serves on a working disk. */
+  public boolean isHealthy(int nodeId) {
+    ProbeState probeState = probeStates.get(nodeId);
+    return nodeId == context.nodeId()
+        ? (conditionFlags & Probe.IS_UNHEALTHY) == 0
+        : probeState != null && !probeState.isDown && probeState.unhealthySinceNanos == null;
+  }
+
+  public boolean isDiskNearlyFull(int nodeId) {
+    ProbeState probeState = probeStates.get(nodeId);
+    return nodeId == context.nodeId()
+        ? (conditionFlags & Probe.IS_DISK_NEARLY_FULL) != 0
+        : probeState != null && probeState.isDiskNearlyFull;
+  }
+
+  /** Sets what later probes report of this node, and returns whether that has changed. */
+  public boolean setOwnCondition(NodeCondition condition) {
+    int previousFlags = conditionFlags;
+    conditionFlags =
+        (condition.isHealthy() ? 0 : Probe.IS_UNHEALTHY)
+            | (condition.isDiskNearlyFull() ? Probe.IS_DISK_NEARLY_FULL : 0);
+    return conditionFlags != previousFlags;
   }
 
   public void onMetadataChanged(ClusterMetadata newMetadata) {
@@ -324,7 +350,7 @@ public final class ProbeService {
         nodeId,
         Probe.TYPE,
         new Probe(
-            flags | (clock.isConfirmed() ? Probe.IS_TIME_CONFIRMED : 0),
+            flags | conditionFlags | (clock.isConfirmed() ? Probe.IS_TIME_CONFIRMED : 0),
             context.getNanos(),
             echoNanos,
             context.loop().getWallMicros(),
@@ -350,6 +376,7 @@ public final class ProbeService {
 
     ProbeState probeState = probeStates.computeIfAbsent(sourceId, ProbeState::new);
     boolean wasDown = probeState.isDown;
+    probeState.recordCondition(probe, context.getNanos());
     if (probe.hasFlag(Probe.IS_ANSWER)) {
       probeState.isAwaited = false;
       probeState.isDown = false;

@@ -1,5 +1,7 @@
 package io.tandemlog.server.control.liveness;
 
+import static java.util.Objects.requireNonNullElse;
+
 import org.jspecify.annotations.Nullable;
 
 /** What this node knows of whether another node answers probes. */
@@ -30,6 +32,10 @@ public final class ProbeState {
   /** Whether it has answered, or a session to it has failed, since this node started. */
   boolean isResolved;
 
+  /** Since when it has been down or has reported itself unhealthy, if its last probe said so. */
+  @Nullable Long unhealthySinceNanos;
+
+  boolean isDiskNearlyFull;
   boolean isQueued;
   boolean isAnswerRequested;
 
@@ -45,9 +51,20 @@ public final class ProbeState {
     return isResolved;
   }
 
-  /** Returns since when an overdue answer has been outstanding, or null if none is overdue. */
-  public @Nullable Long getDownSinceNanos() {
+  /** Returns since when the node has been down or unhealthy, or null if it is neither. */
+  public @Nullable Long getFaultySinceNanos() {
+    if (unhealthySinceNanos != null) {
+      return unhealthySinceNanos;
+    }
     return isDown && isAwaited ? awaitedSinceNanos : null;
+  }
+
+  void recordCondition(Probe probe, long nowNanos) {
+    isDiskNearlyFull = probe.hasFlag(Probe.IS_DISK_NEARLY_FULL);
+    unhealthySinceNanos =
+        probe.hasFlag(Probe.IS_UNHEALTHY)
+            ? requireNonNullElse(getFaultySinceNanos(), nowNanos)
+            : null;
   }
 
   /** Counts the node as down, and schedules its first probe several retry rounds from now. */

@@ -2,7 +2,12 @@ package io.tandemlog.server.control.placement;
 
 /** The controller leader's knowledge of which nodes answer, and which groups have a leader. */
 public interface NodeHealth {
+  /** Returns whether the node answers, serves, and has no stalled disk. */
   boolean isUp(int nodeId);
+
+  default boolean isDiskNearlyFull(int nodeId) {
+    return false;
+  }
 
   /** Returns whether the node has been down for so long that its replicas are rebuilt elsewhere. */
   boolean isLost(int nodeId);

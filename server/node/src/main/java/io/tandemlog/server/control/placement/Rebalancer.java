@@ -41,7 +41,7 @@ public final class Rebalancer {
   /** The nodes that may receive any replica, now or once they have started. */
   private final int[] candidateIds;
 
-  /** The candidates that can receive replicas now. */
+  /** The candidates that are running. */
   private final BitSet readyIds = new BitSet();
 
   private final int[] replicaCounts;
@@ -188,6 +188,9 @@ public final class Rebalancer {
     } else if (member.presence() == Presence.LONG_DOWN) {
       // The node may return, so the replicas of a lost zone are not copied into the other zones.
       maxCost = Math.max(cost, ZoneRule.UNKNOWN_ZONE_COST);
+    } else if (placement.addingReplicas().contains(member.id())
+        && health.isDiskNearlyFull(member.id())) {
+      maxCost = cost;
     } else if (cost > 0 && isSettled(placement)) {
       maxCost = cost - 1;
     } else {
@@ -229,7 +232,7 @@ public final class Rebalancer {
       }
       long rank =
           ((long) cost << 48)
-              + (readyIds.get(nodeId) ? 0 : 1L << 40)
+              + (canReceive(nodeId) ? 0 : 1L << 40)
               + ((long) replicaCounts[nodeId] << 8)
               + countNewPeers(target, sourceId, nodeId);
       if (rank < bestRank) {
@@ -237,7 +240,7 @@ public final class Rebalancer {
         bestId = nodeId;
       }
     }
-    return readyIds.get(bestId) ? bestId : NO_NODE;
+    return canReceive(bestId) ? bestId : NO_NODE;
   }
 
   /** A node that is down for now keeps its replicas, so they are not part of the mean. */
@@ -251,7 +254,7 @@ public final class Rebalancer {
 
   /** With a {@code mean}, replicas move only from nodes above it to nodes below it. */
   private void balanceReplicas(@Nullable Double mean) {
-    IntList receiverIds = IntArrayList.toList(readyIds.stream());
+    IntList receiverIds = IntArrayList.toList(readyIds.stream().filter(this::canReceive));
     while (!receiverIds.isEmpty() && moveCount < MAX_MOVES_PER_PLAN) {
       int receiverId =
           receiverIds
@@ -296,6 +299,10 @@ public final class Rebalancer {
       }
     }
     return best != null && tryMove(best.placement(), best.sourceId(), receiverId);
+  }
+
+  private boolean canReceive(int nodeId) {
+    return readyIds.get(nodeId) && !health.isDiskNearlyFull(nodeId);
   }
 
   private boolean isRunning(int nodeId) {

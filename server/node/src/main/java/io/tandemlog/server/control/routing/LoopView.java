@@ -45,6 +45,7 @@ public final class LoopView implements ClusterView {
   private long electionEndNanos;
   private boolean isAcceptingWrites;
   private boolean isClockConfirmed;
+  private boolean isLocalDiskStalled;
 
   /** {@code misrouteHandler} is called on this loop, at most once per node and iteration. */
   public LoopView(
@@ -223,7 +224,11 @@ public final class LoopView implements ClusterView {
     return !suspectPeers.isEmpty() || loop.getNanos() - recoveryEndNanos < 0;
   }
 
-  /** Returns whether the peer has been alive and not stopping for {@code durationNanos}. */
+  public boolean isLocalDiskStalled() {
+    return isLocalDiskStalled;
+  }
+
+  /** Returns whether the peer has been healthy and not stopping for {@code durationNanos}. */
   public boolean canLead(int nodeId, long durationNanos) {
     return leadableSinceNanos.containsKey(nodeId)
         && loop.getNanos() - leadableSinceNanos.get(nodeId) >= durationNanos;
@@ -261,7 +266,9 @@ public final class LoopView implements ClusterView {
   public void setPeerState(int nodeId, NodeCondition condition) {
     boolean isAlive = condition.isWorking();
     nearlyFullPeers.set(nodeId, isAlive && condition.isDiskNearlyFull());
-    if (isAlive && !condition.isStopping() && nodeId != localNodeId) {
+    if (nodeId == localNodeId) {
+      isLocalDiskStalled = condition.isDiskStalled();
+    } else if (condition.isHealthy() && !condition.isStopping()) {
       leadableSinceNanos.putIfAbsent(nodeId, loop.getNanos());
     } else {
       leadableSinceNanos.remove(nodeId);

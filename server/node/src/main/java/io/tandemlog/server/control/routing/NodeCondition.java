@@ -5,16 +5,26 @@ import io.netty.buffer.ByteBuf;
 /**
  * What a node says of itself in a heartbeat.
  *
- * @param isWorking whether its replicas are open and its disk completes syncs
+ * @param isWorking whether its replicas are open, its loops run and its log completes syncs
+ * @param isDiskStalled whether any disk operation hangs. A working node then still counts in
+ *     quorums, and leads only the groups that no other node can take.
  */
-public record NodeCondition(boolean isWorking, boolean isStopping, boolean isDiskNearlyFull) {
-  public static final NodeCondition DOWN = new NodeCondition(false, false, false);
+public record NodeCondition(
+    boolean isWorking, boolean isStopping, boolean isDiskNearlyFull, boolean isDiskStalled) {
+  public static final NodeCondition DOWN = new NodeCondition(false, false, false, false);
 
   public static NodeCondition read(ByteBuf input) {
-    return new NodeCondition(input.readBoolean(), input.readBoolean(), input.readBoolean());
+    return new NodeCondition(
+        input.readBoolean(), input.readBoolean(), input.readBoolean(), input.readBoolean());
   }
 
   public void write(ByteBuf output) {
-    output.writeBoolean(isWorking).writeBoolean(isStopping).writeBoolean(isDiskNearlyFull);
+    output.writeBoolean(isWorking).writeBoolean(isStopping);
+    output.writeBoolean(isDiskNearlyFull).writeBoolean(isDiskStalled);
+  }
+
+  /** Returns whether the node is working, and its disk has not stalled. */
+  public boolean isHealthy() {
+    return isWorking && !isDiskStalled;
   }
 }

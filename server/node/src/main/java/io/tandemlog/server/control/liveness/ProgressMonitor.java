@@ -1,0 +1,60 @@
+package io.tandemlog.server.control.liveness;
+
+import io.tandemlog.server.control.context.ControlContext;
+import io.tandemlog.server.control.context.NodeServices;
+import io.tandemlog.storage.NodeStorage;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides whether this node's loops and disk make progress. */
+public final class ProgressMonitor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ProgressMonitor.class);
+
+  private final ControlContext context;
+  private final NodeStorage storage;
+  private final LoopMonitor loops;
+  private final long timeoutNanos;
+  private boolean isLoopBlocked;
+  private boolean isLogStalled;
+  private boolean isDiskStalled;
+
+  public ProgressMonitor(ControlContext context, NodeServices services, Duration timeout) {
+    this.context = context;
+    storage = services.storage();
+    loops = new LoopMonitor(services.loops());
+    timeoutNanos = timeout.toNanos();
+  }
+
+  /** Called every {@link PeerMonitor#INTERVAL_NANOS}. */
+  public void onTick() {
+    boolean wasLoopBlocked = isLoopBlocked;
+    boolean wasDiskStalled = isDiskStalled;
+    isLoopBlocked = loops.pollDelayNanos() >= timeoutNanos;
+    isLogStalled = storage.getSyncDelayNanos(context.getNanos()) >= timeoutNanos;
+    isDiskStalled =
+        storage.getOperationDelayNanos(context.getNanos()) >= timeoutNanos || isLogStalled;
+    if (isLoopBlocked != wasLoopBlocked) {
+      LOGGER.warn(isLoopBlocked ? "An event loop is blocked" : "All event loops run again");
+      context.counters().increment(isLoopBlocked ? "cluster.loop_blocked" : "cluster.loop_resumed");
+    }
+    if (isDiskStalled != wasDiskStalled) {
+      LOGGER.warn(isDiskStalled ? "The disk has stalled" : "The disk completes operations again");
+      context.counters().increment(isDiskStalled ? "cluster.disk_stalled" : "cluster.disk_resumed");
+    }
+  }
+
+  public boolean isLoopBlocked() {
+    return isLoopBlocked;
+  }
+
+  /** Returns whether this node can acknowledge entries: its loops run, and its log syncs. */
+  public boolean canReplicate() {
+    return !isLoopBlocked && !isLogStalled;
+  }
+
+  /** Returns whether any read, write or sync hangs. */
+  public boolean isDiskStalled() {
+    return isDiskStalled;
+  }
+}
