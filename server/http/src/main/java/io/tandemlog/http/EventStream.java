@@ -16,7 +16,6 @@ import io.tandemlog.client.StreamRecord;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.protocol.ErrorCode;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -44,9 +43,7 @@ final class EventStream extends FollowEvents {
     String lastEventId = call.request.headers().get("last-event-id", "");
     Position start = lastEventId.isEmpty() ? parameters.getStart() : parseEventId(lastEventId);
     String stream = parameters.getSingleStream();
-    FollowOptions options = createOptions(start, parameters);
-    StreamEndpoints.runWithExclusiveClient(
-        call, List.of(stream), () -> openFollow(call, stream, options));
+    openFollow(call, stream, createOptions(start, parameters));
   }
 
   /** Returns whether {@code request} is from an EventSource, and may succeed later. */

@@ -8,6 +8,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
@@ -22,6 +23,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
+import io.netty.handler.ssl.SslHandler;
 import io.tandemlog.client.Follow;
 import io.tandemlog.client.FollowOptions;
 import io.tandemlog.client.Position;
@@ -92,6 +94,7 @@ final class FollowSocket extends FollowEvents {
     } finally {
       handshake.release();
     }
+    call.preventPreemption();
     SocketInputMeter.install(call, socket::endResponse);
     call.channel
         .pipeline()
@@ -153,10 +156,23 @@ final class FollowSocket extends FollowEvents {
   }
 
   private void closeSocket(WebSocketCloseStatus status) {
+    if (isStopped()) {
+      return;
+    }
     stopEvents();
     output.flush();
-    channel.writeAndFlush(new CloseWebSocketFrame(status)).addListener(ChannelFutureListener.CLOSE);
+    // A close with unread input resets the connection, which can discard the last events.
+    channel.pipeline().addFirst(new InputDiscarder());
+    channel.writeAndFlush(new CloseWebSocketFrame(status)).addListener(_ -> shutdownOutput());
     channel.eventLoop().schedule(() -> channel.close(), CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  /** The channel closes when the caller has also ended its output. */
+  private void shutdownOutput() {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    (tls == null ? channel.newSucceededFuture() : tls.closeOutbound())
+        .addListener(_ -> ((DuplexChannel) channel).shutdownOutput());
+    channel.config().setAutoRead(true);
   }
 
   private void handleMessage(Parameters message) {
@@ -254,6 +270,11 @@ final class FollowSocket extends FollowEvents {
     }
   }
 
+  private static final class InputDiscarder extends SimpleChannelInboundHandler<ByteBuf> {
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {}
+  }
+
   private final class FrameHandler extends SimpleChannelInboundHandler<WebSocketFrame> {
     @Override
     protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
@@ -278,7 +299,7 @@ final class FollowSocket extends FollowEvents {
     /** Messages cause events, so they are not read while the caller does not read. */
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
-      channel.config().setAutoRead(channel.isWritable());
+      channel.config().setAutoRead(channel.isWritable() || isStopped());
     }
 
     @Override

@@ -107,18 +107,11 @@ final class HttpCall {
     } else if (route.clientUse() == Route.ClientUse.NONE) {
       admit();
     } else {
-      Quota clients = services.clients();
-      acquireClient(
-          route.clientUse() == Route.ClientUse.EXCLUSIVE
-              || (route.clientUse() == Route.ClientUse.EXCLUSIVE_WHEN_AVAILABLE
-                  && 2 * clients.getUsedAmount() < clients.getLimit()),
-          this::admit);
+      acquireClient(route.clientUse() == Route.ClientUse.EXCLUSIVE);
     }
   }
 
-  /** Replaces the call's client, and runs {@code nextStep} once the gateway has admitted it. */
-  void acquireClient(boolean isExclusive, Runnable nextStep) {
-    releaseClient();
+  private void acquireClient(boolean isExclusive) {
     client = connection.pool.acquire(RequestChecks.findCredential(request.headers()), isExclusive);
     if (client == null) {
       throw new HttpError(connection.pool.getQuota(isExclusive).createError());
@@ -130,7 +123,7 @@ final class HttpCall {
                   if (error != null) {
                     throw new HttpError(error);
                   }
-                  nextStep.run();
+                  admit();
                 }));
   }
 
@@ -246,6 +239,13 @@ final class HttpCall {
     reservedBytes += byteCount;
   }
 
+  /** Keeps a later call from taking this call's client, because the response has started. */
+  void preventPreemption() {
+    if (client != null) {
+      connection.pool.preventPreemption(client);
+    }
+  }
+
   boolean isResponseStarted() {
     return isResponseStarted;
   }
@@ -346,10 +346,6 @@ final class HttpCall {
       services.requestBytes().release(reservedBytes);
       reservedBytes = 0;
     }
-    releaseClient();
-  }
-
-  private void releaseClient() {
     BridgedClient released = client;
     client = null;
     if (released != null) {
@@ -443,6 +439,7 @@ final class HttpCall {
 
   private void beginResponse(HttpResponse response, String contentType) {
     isResponseStarted = true;
+    preventPreemption();
     // A caller that was not told to continue may or may not send its body.
     isKeepAlive &= isAdmitted || !HttpUtil.is100ContinueExpected(request);
     // The exit could otherwise close the connection just as the caller sends its next request.

@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
 import io.netty.util.ReferenceCountUtil;
 import io.tandemlog.http.bridge.ClientPool;
 import io.tandemlog.protocol.ErrorCode;
@@ -95,7 +96,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    closeAfterFailure(channel, cause);
+    if (cause instanceof CorruptedWebSocketFrameException) {
+      context.fireExceptionCaught(cause);
+    } else {
+      closeAfterFailure(channel, cause);
+    }
   }
 
   static void closeAfterFailure(Channel channel, Throwable cause) {

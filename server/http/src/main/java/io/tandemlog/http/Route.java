@@ -19,9 +19,7 @@ record Route(List<HttpMethod> methods, ClientUse clientUse, Consumer<HttpCall> h
   enum ClientUse {
     NONE,
     SHARED,
-    EXCLUSIVE,
-    /** Exclusive, but shared at first if half of the exclusive clients are in use. */
-    EXCLUSIVE_WHEN_AVAILABLE
+    EXCLUSIVE
   }
 
   private static final List<HttpMethod> GET = List.of(HttpMethod.GET);
@@ -35,16 +33,13 @@ record Route(List<HttpMethod> methods, ClientUse clientUse, Consumer<HttpCall> h
               new Route(List.of(HttpMethod.POST), ClientUse.SHARED, CommitEndpoint::commit)),
           Map.entry(
               "/v1/read",
-              new Route(
-                  GET_OR_POST, ClientUse.EXCLUSIVE_WHEN_AVAILABLE, StreamEndpoints::readStreams)),
+              new Route(GET_OR_POST, ClientUse.EXCLUSIVE, StreamEndpoints::readStreams)),
           Map.entry(
               "/v1/stat", new Route(GET_OR_POST, ClientUse.SHARED, StreamEndpoints::statStreams)),
           Map.entry("/v1/streams", new Route(GET, ClientUse.SHARED, StreamEndpoints::listStreams)),
           Map.entry(
               "/v1/explain", new Route(GET, ClientUse.SHARED, StreamEndpoints::explainStream)),
-          Map.entry(
-              EventStream.PATH,
-              new Route(GET, ClientUse.EXCLUSIVE_WHEN_AVAILABLE, EventStream::start)),
+          Map.entry(EventStream.PATH, new Route(GET, ClientUse.EXCLUSIVE, EventStream::start)),
           Map.entry("/v1/websocket", new Route(GET, ClientUse.EXCLUSIVE, FollowSocket::start)),
           Map.entry("/v1/status", new Route(GET, ClientUse.SHARED, MonitorEndpoints::sendStatus)),
           Map.entry("/v1/node", new Route(GET, ClientUse.NONE, MonitorEndpoints::sendNode)),

@@ -28,28 +28,6 @@ final class StreamEndpoints {
   static void readStreams(HttpCall call) {
     Parameters parameters = call.getParameters().checkNames("streams", "from", "limit");
     List<String> streams = reserveStreams(call, parameters);
-    runWithExclusiveClient(call, streams, () -> sendRecords(call, streams, parameters));
-  }
-
-  /**
-   * Runs {@code nextStep} once the call has an exclusive client. A call that started with a shared
-   * one first waits there for the leaders of {@code streams}, so that calls to an unavailable
-   * partition cannot take all exclusive clients.
-   */
-  static void runWithExclusiveClient(HttpCall call, List<String> streams, Runnable nextStep) {
-    if (call.getBridgedClient().isExclusive()) {
-      nextStep.run();
-    } else if (streams.isEmpty()) {
-      call.acquireClient(true, nextStep);
-    } else {
-      int pageSize = Math.min(streams.size(), STAT_PAGE_STREAMS);
-      call.respondWhenDone(
-          call.getClient().stat(streams.subList(0, pageSize)),
-          _ -> runWithExclusiveClient(call, streams.subList(pageSize, streams.size()), nextStep));
-    }
-  }
-
-  private static void sendRecords(HttpCall call, List<String> streams, Parameters parameters) {
     BatchedOutput output = new BatchedOutput(call, DefaultHttpContent::new);
     // The response starts with the first record, so that an early error gets its own status.
     Supplier<ByteBuf> bufferSource =
@@ -63,6 +41,7 @@ final class StreamEndpoints {
           return output.getBuffer();
         };
     CompletableFuture<@Nullable HttpError> end = new CompletableFuture<>();
+    call.getBridgedClient().whenClosed(reason -> end.complete(new HttpError(reason)));
     // The read holds its streams' cursors until it ends.
     call.getBridgedClient()
         .setResponseListener(
@@ -88,7 +67,6 @@ final class StreamEndpoints {
             .whenComplete(
                 (_, failure) ->
                     end.complete(failure == null ? null : HttpError.fromClientFailure(failure)));
-    call.getBridgedClient().whenClosed(reason -> end.complete(new HttpError(reason)));
     call.respondWhenDone(
         end,
         error -> {

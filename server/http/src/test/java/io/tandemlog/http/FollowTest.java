@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tandemlog.server.kernel.security.Tokens;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -13,6 +14,7 @@ import java.net.SocketException;
 import java.net.URI;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -241,6 +243,44 @@ class FollowTest {
       for (Socket socket : sockets) {
         socket.close();
       }
+    }
+  }
+
+  @Test
+  void waitingReadsUseOnlyTheirOwnClients(@TempDir Path directory) throws Exception {
+    try (HttpCluster three =
+        new HttpCluster(directory, 3, false, HTTP_MEMORY_BYTES).initialize(1)) {
+      three.servers.get(1).kill();
+      List<Socket> sockets = new ArrayList<>();
+      for (int index = 0; index < 120; index++) {
+        sockets.add(three.sendRaw("GET /v1/read?stream=s" + index + " HTTP/1.1\r\n\r\n"));
+        three.send("/ready", null);
+      }
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+      // A request on a shared client would continue after its caller has left.
+      assertThat(three.getMetric("tandem_http_used{resource=\"shared_clients\"}")).isZero();
+      waitUntil(() -> three.getMetric("tandem_http_used{resource=\"clients\"}") == 0);
+    }
+  }
+
+  @Test
+  void readOnABusyNodeTakesOneConnectionOfItsToken(@TempDir Path directory) throws Exception {
+    try (HttpCluster one = new HttpCluster(directory, 1, true, HTTP_MEMORY_BYTES).initialize()) {
+      String token = Tokens.createToken(new SecureRandom());
+      String arguments =
+          "{'name':'reader','sha256':'%s','grants':['read:'],'max_connections':1}"
+              .formatted(Tokens.hashToken(token));
+      one.client.admin("token.create", arguments.replace('\'', '"')).join();
+      for (int index = 0; index < 8; index++) {
+        one.http.send(
+            one.createRequest(
+                "/v1/follow?stream=a", null, "Authorization", "Bearer " + HttpCluster.SECRET),
+            HttpResponse.BodyHandlers.ofInputStream());
+      }
+      var response = one.send("/v1/read?stream=a", null, "Authorization", "Bearer " + token);
+      assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
     }
   }
 

@@ -113,6 +113,16 @@ class MemoryLimitTest {
   }
 
   @Test
+  void oversizedWebSocketFrameGetsAClosedEvent() throws Exception {
+    Socket socket = openWebSocket();
+    // The frame exceeds the kernel's buffers, so the write fails unless the node reads all of it.
+    sendFrame(socket, 16 << 20, " ".repeat(16 << 20));
+    assertThat(new String(socket.getInputStream().readAllBytes(), ISO_8859_1))
+        .containsOnlyOnce("\"type\":\"closed\"")
+        .contains("LIMIT_EXCEEDED", "\u0003\u00f1");
+  }
+
+  @Test
   void unreadWebSocketEventsAreCharged() throws Exception {
     String message =
         "{\"type\":\"unfollow\",\"streams\":[" + "\"abcdef\",".repeat(199_999) + "\"a\"]}";

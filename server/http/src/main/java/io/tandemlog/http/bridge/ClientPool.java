@@ -5,6 +5,7 @@ import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.server.node.runtime.Server;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,6 +31,10 @@ public final class ClientPool {
   private final long submissionBufferBytes;
   private final Map<String, BridgedClient> sharedClients = new HashMap<>();
   private final Set<BridgedClient> openClients = new HashSet<>();
+
+  /** The exclusive clients whose response has not started, oldest first. */
+  private final Set<BridgedClient> preemptibleClients = new LinkedHashSet<>();
+
   private boolean isIdleCheckScheduled;
 
   public ClientPool(
@@ -52,8 +57,12 @@ public final class ClientPool {
     BridgedClient client = isExclusive ? null : sharedClients.get(credential);
     if (client == null) {
       Quota quota = getQuota(isExclusive);
-      if (!isExclusive && quota.getUsedAmount() >= quota.getLimit()) {
-        closeIdleClients(0);
+      if (quota.getUsedAmount() >= quota.getLimit()) {
+        if (isExclusive) {
+          preemptClient();
+        } else {
+          closeIdleClients(0);
+        }
       }
       if (!quota.tryAcquire(1)) {
         return null;
@@ -81,6 +90,21 @@ public final class ClientPool {
     }
   }
 
+  public void preventPreemption(BridgedClient client) {
+    preemptibleClients.remove(client);
+  }
+
+  /**
+   * Ends a call that still waits for its start, so that calls to an unavailable partition cannot
+   * hold all clients. The oldest quarter is exempt, so that some calls finish under overload.
+   */
+  private void preemptClient() {
+    preemptibleClients.stream()
+        .skip(Math.ceilDiv(preemptibleClients.size(), 4))
+        .findFirst()
+        .ifPresent(client -> client.close(exclusiveQuota.createError()));
+  }
+
   public void closeAll(ErrorDetail reason) {
     List.copyOf(openClients).forEach(client -> client.close(reason));
   }
@@ -90,12 +114,15 @@ public final class ClientPool {
         new BridgedClient(
             server, executor, credential, seenTimestamp, submissionBufferBytes, isExclusive);
     openClients.add(client);
-    if (!isExclusive) {
+    if (isExclusive) {
+      preemptibleClients.add(client);
+    } else {
       sharedClients.put(credential, client);
     }
     client.whenClosed(
         _ -> {
           openClients.remove(client);
+          preemptibleClients.remove(client);
           sharedClients.remove(credential, client);
           getQuota(isExclusive).release(1);
         });
