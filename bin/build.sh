@@ -65,7 +65,8 @@ build_project() (
     mv benchmarks/bench/target/tandem-bench-*.jar tools/testkit/target/tandem-testkit-*.jar output/lib
     cp tools/cli/src/main/jvm/client-jvm.options output
     cp tools/local-cluster/src/main/resources/io/tandemlog/localcluster/server-jvm.options output
-    create_aot_cache "$work_directory/output"
+    sed -n 's|^  <version>\(.*\)</version>|\1|p' pom.xml >output/version
+    create_aot_cache "$work_directory/output" "$(<output/version)"
     mv output "$build_directory"
     delete_unused_builds "$builds_directory"
     echo "tandem: built in $SECONDS s" >&2

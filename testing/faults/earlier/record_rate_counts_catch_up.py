@@ -14,7 +14,7 @@ from pathlib import Path
 import blackbox
 
 blackbox.BASE_PORT = PORT = 13430
-QUERY = "sum(max by (partition) (rate(tandem_partition_records_total[1m])))"
+QUERY = "sum(rate(tandem_partition_records_total[1m]))"
 
 
 def start_node(cluster, index):
@@ -43,8 +43,7 @@ def read_record_total(index):
 
 
 def check(cluster):
-    if QUERY not in Path("docs/metrics.md").read_text():
-        return True, "docs/metrics.md no longer has this query"
+    blackbox.require(QUERY in Path("docs/metrics.md").read_text(), "the documented query differs")
     nodes = [start_node(cluster, index) for index in range(3)]
     blackbox.wait_until(
         lambda: (

@@ -15,4 +15,9 @@ public interface ContinuityMemory {
    * @throws IOException if there is no such memory
    */
   ByteBuffer mapBytes(long diskId, int byteCount) throws IOException;
+
+  /** Returns false if something has removed the mapped bytes from the next process's reach. */
+  default boolean isRetained() {
+    return true;
+  }
 }

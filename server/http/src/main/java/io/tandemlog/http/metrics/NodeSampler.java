@@ -116,7 +116,7 @@ public final class NodeSampler {
                       replica.isActiveLeader(),
                       replica.computeLag(),
                       dataPlane.getInDoubtCount(id),
-                      dataPlane.getPublishedCount(id)));
+                      dataPlane.getLeaderRecordCount(id)));
             }
           }
           Map<String, Long> events = new TreeMap<>();

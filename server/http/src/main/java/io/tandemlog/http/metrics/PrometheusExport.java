@@ -137,7 +137,7 @@ public final class PrometheusExport {
         withLabel("partition", ledPartitions, id, Partition::lag));
     addCounter(
         "partition_records",
-        "Records published by this replica",
+        "Records published by this replica as the leader",
         withLabel("partition", partitions, id, Partition::publishedCount));
   }
 

@@ -130,6 +130,12 @@ public final class DataPlane implements PartitionMetrics {
     return state == null ? 0 : state.getPublishedCount();
   }
 
+  /** See {@link PartitionState#getLeaderRecordCount}. */
+  public long getLeaderRecordCount(int partitionId) {
+    PartitionState state = findState(partitionId);
+    return state == null ? 0 : state.getLeaderRecordCount();
+  }
+
   @Override
   public long getClockMicros(int partitionId) {
     PartitionState state = findState(partitionId);

@@ -112,6 +112,12 @@ record RecoveredDisk(
             startId);
     replication.setContinuity(continuity);
     replication.setForkArchive(storage);
-    return new StoredMembership(identity, metadata, position, startId, continuity, bytes != null);
+    return new StoredMembership(
+        identity,
+        metadata,
+        position,
+        startId,
+        continuity,
+        bytes != null ? memory::isRetained : () -> false);
   }
 }

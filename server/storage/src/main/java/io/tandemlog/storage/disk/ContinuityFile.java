@@ -76,6 +76,11 @@ public final class ContinuityFile implements ContinuityMemory, AutoCloseable {
     return file.map(FileChannel.MapMode.READ_WRITE, HEADER_BYTES, byteCount);
   }
 
+  @Override
+  public synchronized boolean isRetained() {
+    return path != null && Files.exists(path, NOFOLLOW_LINKS);
+  }
+
   /** Deletes the file, if this object has opened one, so that the next start has no proof. */
   public synchronized void deleteFile() {
     try {

@@ -80,6 +80,16 @@ class ContinuityFileTest {
     }
   }
 
+  @Test
+  void deletionUnderARunningProcessIsReported() throws IOException {
+    try (ContinuityFile file = new ContinuityFile(directory, dataDirectory)) {
+      file.mapBytes(1, Long.BYTES);
+      assertThat(file.isRetained()).isTrue();
+      file.deleteFile();
+      assertThat(file.isRetained()).isFalse();
+    }
+  }
+
   private long exchangeValue(Path data, long diskId, long value) throws IOException {
     return exchangeValue(directory, data, diskId, value);
   }

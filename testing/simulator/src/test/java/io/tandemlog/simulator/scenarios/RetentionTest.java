@@ -256,6 +256,20 @@ class RetentionTest {
     assertRefused("{'prefix':'a\\ud83d'}", "not valid UTF-8");
   }
 
+  @Test
+  void busyStreamExpiresOnTimeBetweenCheckpoints() {
+    Scenario defaults = Scenario.startCluster(3, 1);
+    TandemClient writer = defaults.connectClient();
+    defaults.cluster.waitFor(writer.admin("retention", "{\"prefix\":\"busy\",\"max_age_s\":60}"));
+
+    for (int second = 0; second < 150; second++) {
+      defaults.commit(writer, Scenario.appendToAll("text", "busy"));
+      assertThat(defaults.cluster.waitFor(writer.stat("busy")).firstOffset())
+          .isGreaterThanOrEqualTo(second - 64);
+      defaults.runFor(SECOND);
+    }
+  }
+
   private void assertRefused(String json, String message) {
     String oldRules = listRules();
     TandemException error = scenario.awaitError(callRetention(json));

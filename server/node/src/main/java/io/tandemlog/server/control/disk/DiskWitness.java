@@ -78,7 +78,7 @@ public final class DiskWitness {
     return new DiskReport(
         membership.startId(),
         membership.continuity().isDiskOld(),
-        membership.hasContinuityMemory());
+        membership.hasContinuityMemory().getAsBoolean());
   }
 
   public DiskStamp getStamp(int nodeId) {

@@ -2,6 +2,7 @@ package io.tandemlog.server.control.disk;
 
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.replication.Continuity;
+import java.util.function.BooleanSupplier;
 
 /**
  * What a member has on its disk when it starts.
@@ -15,4 +16,4 @@ public record StoredMembership(
     long recoveredPosition,
     long startId,
     Continuity continuity,
-    boolean hasContinuityMemory) {}
+    BooleanSupplier hasContinuityMemory) {}

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 
 /**
@@ -155,7 +156,8 @@ final class RetentionPass {
             repeatTimestamp = repeatTimestamp == Long.MAX_VALUE ? oldestTimestamp : repeatTimestamp;
             return false;
           }
-          repeatTimestamp = cutoffTimestamp + Math.max(1, remainingSpan / REPEAT_DIVISOR);
+          repeatTimestamp =
+              cutoffTimestamp + Math.clamp(remainingSpan / REPEAT_DIVISOR, 1, getMaxRepeatMicros());
           for (ExpiryEntry entry : entries.get()) {
             if (remainingTimestamps.getOrDefault(entry.name(), entry.timestamp())
                 <= cutoffTimestamp) {
@@ -168,6 +170,14 @@ final class RetentionPass {
         });
     batch.sort(
         (left, right) -> Arrays.compareUnsigned(right.name.getBytes(), left.name.getBytes()));
+  }
+
+  /** Returns half of the documented delay of an expiry: 2 s, or 1% of the age limit. */
+  private long getMaxRepeatMicros() {
+    long maxAgeMicros = range.rule().maxAgeMicros();
+    return maxAgeMicros == 0
+        ? Long.MAX_VALUE
+        : Math.max(TimeUnit.SECONDS.toMicros(1), maxAgeMicros / 200);
   }
 
   private RecordScan.Visitor createExpiryVisitor(StreamName name, Map<StreamName, Long> trims) {

@@ -47,6 +47,7 @@ public final class PartitionState {
 
   private PartitionObserver observer = PartitionObserver.NONE;
   private long publishedCount;
+  private long leaderRecordCount;
 
   public PartitionState(int partitionId, StreamCache streams, BlockPool blocks) {
     this.partitionId = partitionId;
@@ -111,6 +112,15 @@ public final class PartitionState {
 
   public long getPublishedCount() {
     return publishedCount;
+  }
+
+  /** Returns the records that this replica has published as the leader, so none of a catch-up. */
+  public long getLeaderRecordCount() {
+    return leaderRecordCount;
+  }
+
+  public void countLeaderRecord() {
+    leaderRecordCount++;
   }
 
   public RetentionIndex getRetentionIndex() {
