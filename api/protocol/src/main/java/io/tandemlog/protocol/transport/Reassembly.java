@@ -19,7 +19,11 @@ public final class Reassembly {
       ByteBufAllocator allocator, @Nullable ByteBuf partial, ByteBuf input, int totalBytes) {
     int heldBytes = partial == null ? 0 : partial.readableBytes();
     int addedBytes = Math.min(input.readableBytes(), totalBytes - heldBytes);
-    int capacity = (int) Math.min(totalBytes, (long) (heldBytes + addedBytes) * GROWTH_FACTOR);
+    // Counting down from the total keeps the buffer small that the last step has beside the whole.
+    int capacity = totalBytes;
+    while (capacity / GROWTH_FACTOR >= Math.max(1, heldBytes + addedBytes)) {
+      capacity /= GROWTH_FACTOR;
+    }
     ByteBuf output = partial == null ? allocator.buffer(capacity) : partial;
     if (!output.isWritable(addedBytes)) {
       output.capacity(capacity);

@@ -43,6 +43,19 @@ public interface Messenger {
   boolean isCongested(int nodeId, Lane lane);
 
   /**
+   * Returns whether the node has memory for a message of {@code bytes}. Only one above the lane
+   * window can lack it, while others of that size are unsent; {@link Listener#onDrained} follows.
+   */
+  default boolean hasCapacity(int nodeId, Lane lane, long bytes) {
+    return true;
+  }
+
+  /** Counts a message that is not written yet as unsent, until the result is run once. */
+  default Runnable reserveCapacity(long bytes) {
+    return () -> {};
+  }
+
+  /**
    * Returns the largest payload that may be sent on the delivery or the bulk lane. It is unlimited
    * while this loop's undelivered bytes on those lanes, to all nodes including this one, are below
    * {@code budgetBytes}. Above that, only a lane that holds little has capacity.

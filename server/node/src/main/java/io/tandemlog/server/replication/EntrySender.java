@@ -156,7 +156,9 @@ final class EntrySender {
       return false;
     }
     if (isNextEntryRecent()) {
-      if (!acquireLane(Lane.COMMIT)) {
+      int entryBytes = state.entries.locations.getLength(follower.getNextIndex());
+      if (!acquireLane(Lane.COMMIT)
+          || !host.messenger.hasCapacity(follower.getMemberId(), Lane.COMMIT, entryBytes)) {
         return false;
       }
       if (sendFromMemory()) {
@@ -198,6 +200,7 @@ final class EntrySender {
     ByteBuf output = beginAppend();
     for (long index = startIndex; index < endIndex; index++) {
       Wire.writeVarint(output, locations.getLength(index));
+      Wire.reserveBytes(output, locations.getLength(index));
       if (!host.log.readCached(locations.getPosition(index), locations.getLength(index), output)) {
         host.messenger.cancel();
         return false;
@@ -241,7 +244,7 @@ final class EntrySender {
     long position = batch.locations.getPosition(follower.getNextIndex());
     int entryCount = EntryReader.countEntries(entries);
     int byteCount = entries.readableBytes();
-    beginAppend().writeBytes(entries);
+    Wire.reserveBytes(beginAppend(), byteCount).writeBytes(entries);
     endAppend(entryCount, byteCount, position);
     batch.markSent();
     return true;

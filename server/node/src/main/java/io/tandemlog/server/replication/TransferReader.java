@@ -20,6 +20,9 @@ final class TransferReader implements Messenger.Listener {
   /** By node id, the reservations of the entries that wait in a congested bulk lane. */
   private final Map<Integer, List<Reservation>> unsentReservations = new HashMap<>();
 
+  /** The batches that wait until the messenger has capacity for them. */
+  private final List<Batch> waitingBatches = new ArrayList<>();
+
   /** A range of entries for one node. Its owner calls {@link #markSent} or {@link #cancelRead}. */
   final class Batch {
     final EntryLocations locations;
@@ -32,6 +35,7 @@ final class TransferReader implements Messenger.Listener {
     private final Priority priority;
     private final Consumer<Batch> onProgress;
     private final Reservation reservation;
+    private @Nullable Runnable releaseCapacity;
     private boolean isStarted;
     private volatile boolean isCancelled;
 
@@ -66,7 +70,7 @@ final class TransferReader implements Messenger.Listener {
       } else {
         reservation.releaseBytes();
       }
-      entries = Unpooled.EMPTY_BUFFER;
+      dropEntries();
     }
 
     /** Releases the memory, once no worker uses it. */
@@ -74,6 +78,15 @@ final class TransferReader implements Messenger.Listener {
       isCancelled = true;
       if (!isStarted || entries != null) {
         reservation.releaseBytes();
+        dropEntries();
+      }
+    }
+
+    private void dropEntries() {
+      entries = Unpooled.EMPTY_BUFFER;
+      if (releaseCapacity != null) {
+        releaseCapacity.run();
+        releaseCapacity = null;
       }
     }
 
@@ -81,6 +94,11 @@ final class TransferReader implements Messenger.Listener {
       if (isCancelled) {
         return;
       }
+      if (!host.messenger.hasCapacity(nodeId, Lane.BULK, locations.sumLengths())) {
+        waitingBatches.add(this);
+        return;
+      }
+      releaseCapacity = host.messenger.reserveCapacity(locations.sumLengths());
       isStarted = true;
       host.bulkScheduler.submit(
           priority,
@@ -95,6 +113,7 @@ final class TransferReader implements Messenger.Listener {
     private void finishRead(ByteBuf readEntries) {
       if (isCancelled) {
         reservation.releaseBytes();
+        dropEntries();
       } else {
         entries = readEntries;
         onProgress.accept(this);
@@ -121,6 +140,9 @@ final class TransferReader implements Messenger.Listener {
   public void onDrained(int nodeId, Lane lane) {
     if (lane == Lane.BULK) {
       releaseUnsent(nodeId);
+      List<Batch> batches = List.copyOf(waitingBatches);
+      waitingBatches.clear();
+      batches.forEach(Batch::startRead);
     }
   }
 

@@ -40,6 +40,13 @@ final class FrameOutput {
     }
   }
 
+  /** Like {@link #writeFrame}, but keeps no reference to {@code source}. */
+  void copyFrame(int frameType, ByteBuf source, int bodyBytes) {
+    ByteBuf body = allocator.buffer(bodyBytes).writeBytes(source, bodyBytes);
+    writeFrame(frameType, body, bodyBytes);
+    body.release();
+  }
+
   /** Passes what has been copied to the connection. */
   void finish() {
     ByteBuf bytes = copiedBytes;

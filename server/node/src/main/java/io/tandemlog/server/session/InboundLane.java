@@ -15,6 +15,7 @@ final class InboundLane {
   private final SessionShard shard;
   private final int nodeId;
   private final int windowBytes;
+  private final ReassemblyBudget reassemblyBudget;
   private final Runnable creditListener;
 
   /** The bytes that each loop has handled and not reported. Each loop owns its own element. */
@@ -28,8 +29,23 @@ final class InboundLane {
 
   private @Nullable ByteBuf partialMessage;
 
-  /** {@code creditListener} is called when {@link #takeCredit} has something to return. */
-  InboundLane(SessionShard shard, int nodeId, Lane lane, Runnable creditListener) {
+  /** Exists while {@code partialMessage} is the start of a message above the lane window. */
+  private ReassemblyBudget.@Nullable Reservation reservation;
+
+  private boolean isGranted;
+  private boolean isGrantDue;
+
+  /**
+   * {@code creditListener} is called when {@link #takeCredit} or {@link #takeGrant} has something
+   * to return.
+   */
+  InboundLane(
+      SessionShard shard,
+      int nodeId,
+      Lane lane,
+      ReassemblyBudget reassemblyBudget,
+      Runnable creditListener) {
+    this.reassemblyBudget = reassemblyBudget;
     this.shard = shard;
     this.nodeId = nodeId;
     this.windowBytes = PeerFrames.getWindowBytes(lane, shard.layer.settings.laneWindowBytes());
@@ -52,6 +68,9 @@ final class InboundLane {
     chargeCredit(body);
     ByteBuf firstFragment = partialMessage == null ? body : partialMessage;
     int messageBytes = readMessageBytes(firstFragment, firstFragment.readerIndex());
+    if (messageBytes > shard.layer.settings.laneWindowBytes()) {
+      admitLargeFragment(messageBytes);
+    }
     ByteBuf message =
         Reassembly.append(shard.loop.getAllocator(), partialMessage, body, messageBytes);
     partialMessage = message;
@@ -62,8 +81,9 @@ final class InboundLane {
     if (message.readableBytes() == messageBytes) {
       for (int mask = readLoopMask(message, message.readerIndex()); mask != 0; mask &= mask - 1) {
         int loopIndex = Integer.numberOfTrailingZeros(mask);
-        addDeliveryCallback(
-            shard.sorter.shareMessage(loopIndex, nodeId, message), loopIndex, messageBytes);
+        InboundBatch batch = shard.sorter.shareMessage(loopIndex, nodeId, message);
+        addDeliveryCallback(batch, loopIndex, messageBytes);
+        handOverReservation(batch, loopIndex);
       }
       releasePartialMessage();
     }
@@ -81,6 +101,48 @@ final class InboundLane {
     if (partialMessage != null) {
       partialMessage.release();
       partialMessage = null;
+    }
+    if (reservation != null) {
+      reservation.releaseBytes(shard);
+      reservation = null;
+    }
+  }
+
+  /** Returns whether to send a GRANT now. */
+  boolean takeGrant() {
+    boolean wasDue = isGrantDue;
+    isGrantDue = false;
+    return wasDue;
+  }
+
+  boolean hasReservation() {
+    return reservation != null;
+  }
+
+  private void admitLargeFragment(int messageBytes) {
+    if (partialMessage == null) {
+      isGranted = false;
+      reservation = reassemblyBudget.reserveBytes(shard, messageBytes, this::onGranted);
+    } else if (!isGranted) {
+      throw new MalformedFrameException(
+          "FRAGMENT frame continues a message of " + messageBytes + " bytes without a GRANT");
+    } else if (partialMessage.capacity() < messageBytes) {
+      partialMessage.capacity(messageBytes);
+    }
+  }
+
+  private void onGranted() {
+    isGranted = true;
+    isGrantDue = true;
+    creditListener.run();
+  }
+
+  /** The message keeps its memory until a target loop handles it. */
+  private void handOverReservation(InboundBatch batch, int loopIndex) {
+    ReassemblyBudget.Reservation granted = reservation;
+    if (granted != null) {
+      reservation = null;
+      batch.addDeliveryCallback(() -> granted.releaseBytes(shard.layer.getShard(loopIndex)));
     }
   }
 

@@ -1,7 +1,10 @@
 package io.tandemlog.server.session;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageType;
@@ -9,7 +12,9 @@ import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.session.Outbox.Batch;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Messenger} of one loop: it batches outgoing messages. */
@@ -26,6 +31,10 @@ final class LoopMessenger implements Messenger {
   private final LocalMessages localMessages;
   private final List<Listener> listeners = new ArrayList<>();
   private final List<Batch> batches = new ArrayList<>();
+
+  /** The outboxes for which {@link #hasCapacity} has returned false. */
+  private final Set<Outbox> waitingOutboxes = new LinkedHashSet<>();
+
   private final Runnable flushTask = this::flush;
   private final int localNodeId;
   private final int softLimitBytes;
@@ -89,6 +98,11 @@ final class LoopMessenger implements Messenger {
     startedBuffer.setInt(startedIndex, bodyBytes);
     outbox.sizer.recordMessage(messageBytes);
     outbox.unsentBytes += messageBytes;
+    if (messageBytes > shard.layer.settings.laneWindowBytes()) {
+      requireNonNull(outbox.openBatch).largeMessageBytes = messageBytes;
+      shard.layer.largeOutput.chargeBytes(messageBytes);
+      outbox.endIteration();
+    }
     if (outbox.carriesRecords()) {
       recordUndelivered(outbox, messageBytes);
     }
@@ -105,6 +119,27 @@ final class LoopMessenger implements Messenger {
     Outbox outbox = getOutbox(nodeId, lane);
     outbox.isAwaitingDrain |= outbox.unsentBytes > softLimitBytes;
     return outbox.isAwaitingDrain;
+  }
+
+  @Override
+  public boolean hasCapacity(int nodeId, Lane lane, long bytes) {
+    Budget budget = shard.layer.largeOutput;
+    if (bytes <= shard.layer.settings.laneWindowBytes()
+        || budget.getUsedBytes() == 0
+        || bytes <= budget.getFreeBytes()) {
+      return true;
+    }
+    waitingOutboxes.add(getOutbox(nodeId, lane));
+    return false;
+  }
+
+  @Override
+  public Runnable reserveCapacity(long bytes) {
+    if (bytes <= shard.layer.settings.laneWindowBytes()) {
+      return () -> {};
+    }
+    shard.layer.largeOutput.chargeBytes(bytes);
+    return () -> shard.releaseLargeOutput(bytes);
   }
 
   @Override
@@ -144,9 +179,20 @@ final class LoopMessenger implements Messenger {
     outbox.unsentBytes -= bytes;
     if (outbox.isAwaitingDrain && outbox.unsentBytes <= softLimitBytes / 2) {
       outbox.isAwaitingDrain = false;
-      for (int i = 0; i < listeners.size(); i++) {
-        listeners.get(i).onDrained(outbox.nodeId, outbox.lane);
-      }
+      notifyDrained(outbox);
+    }
+  }
+
+  /** A congested lane is left to {@link #releaseUnsent}. */
+  void resumeLargeOutput() {
+    List<Outbox> outboxes = List.copyOf(waitingOutboxes);
+    waitingOutboxes.clear();
+    outboxes.stream().filter(outbox -> !outbox.isAwaitingDrain).forEach(this::notifyDrained);
+  }
+
+  private void notifyDrained(Outbox outbox) {
+    for (int i = 0; i < listeners.size(); i++) {
+      listeners.get(i).onDrained(outbox.nodeId, outbox.lane);
     }
   }
 

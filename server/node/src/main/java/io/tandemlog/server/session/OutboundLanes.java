@@ -1,6 +1,7 @@
 package io.tandemlog.server.session;
 
 import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.server.session.Outbox.Batch;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -17,6 +18,8 @@ final class OutboundLanes {
   private final LaneQueue[] queues = new LaneQueue[PeerFrames.LANE_COUNT];
   private long virtualTime;
   private long queuedBytes;
+  private int largeMessageCount;
+  private int peerWindowBytes;
 
   OutboundLanes(SessionShard shard) {
     this.shard = shard;
@@ -31,6 +34,7 @@ final class OutboundLanes {
   boolean add(Batch batch) {
     LaneQueue queue = queues[PeerFrames.getIndex(batch.outbox.lane)];
     queue.batches.add(batch);
+    largeMessageCount += batch.largeMessageBytes > 0 ? 1 : 0;
     queue.queuedBytes += batch.messages.readableBytes();
     queuedBytes += batch.messages.readableBytes();
     long overheadBytes = (long) queue.batches.size() * BATCH_OVERHEAD_BYTES;
@@ -39,6 +43,7 @@ final class OutboundLanes {
 
   /** Sets the credit of a new link from the receiver's {@code laneWindowBytes}. */
   void resetCredit(int laneWindowBytes) {
+    peerWindowBytes = laneWindowBytes;
     for (LaneQueue queue : queues) {
       queue.creditBytes =
           PeerFrames.getWindowBytes(PeerFrames.LANES.get(queue.index), laneWindowBytes);
@@ -49,11 +54,24 @@ final class OutboundLanes {
     queues[laneIndex].creditBytes += bytes;
   }
 
+  boolean hasLargeMessage() {
+    return largeMessageCount > 0;
+  }
+
+  void receiveGrant(int laneIndex) {
+    if (laneIndex >= queues.length || !queues[laneIndex].isAwaitingGrant) {
+      throw new MalformedFrameException("no message of lane " + laneIndex + " awaits a GRANT");
+    }
+    queues[laneIndex].isAwaitingGrant = false;
+  }
+
   /** Writes one frame of the lane that is furthest behind its share. Returns false if none can. */
   boolean writeNextFrame(FrameOutput output) {
     LaneQueue selected = null;
     for (LaneQueue queue : queues) {
-      if (!queue.batches.isEmpty() && queue.creditBytes >= PeerFrames.MAX_BODY_BYTES) {
+      if (!queue.batches.isEmpty()
+          && !queue.isAwaitingGrant
+          && queue.creditBytes >= PeerFrames.MAX_BODY_BYTES) {
         // A lane does not accumulate a share while it has nothing to send.
         queue.startTime = Math.max(queue.startTime, virtualTime);
         if (selected == null || queue.startTime < selected.startTime) {
@@ -73,11 +91,12 @@ final class OutboundLanes {
     for (LaneQueue queue : queues) {
       for (Batch batch : queue.batches) {
         shard.reportDequeued(batch.outbox, batch.messages.readableBytes());
-        batch.messages.release();
+        releaseBatch(batch);
       }
       queue.batches.clear();
       queue.queuedBytes = 0;
       queue.remainingFragmentBytes = 0;
+      queue.isAwaitingGrant = false;
     }
     queuedBytes = 0;
   }
@@ -86,24 +105,40 @@ final class OutboundLanes {
     Batch batch = queue.batches.element();
     ByteBuf messages = batch.messages;
     int bodyBytes = queue.remainingFragmentBytes > 0 ? 0 : measureWholeMessages(messages);
-    if (bodyBytes > 0) {
-      output.writeFrame(PeerFrames.MESSAGES + queue.index, messages, bodyBytes);
-    } else {
+    int frameType = (bodyBytes > 0 ? PeerFrames.MESSAGES : PeerFrames.FRAGMENT) + queue.index;
+    if (bodyBytes == 0) {
       if (queue.remainingFragmentBytes == 0) {
         queue.remainingFragmentBytes = PeerFrames.getMessageBytes(messages, messages.readerIndex());
+        queue.isAwaitingGrant = queue.remainingFragmentBytes > peerWindowBytes;
       }
-      bodyBytes = Math.min(queue.remainingFragmentBytes, PeerFrames.MAX_BODY_BYTES);
+      bodyBytes =
+          queue.isAwaitingGrant
+              ? PeerFrames.MESSAGE_HEADER_BYTES
+              : Math.min(queue.remainingFragmentBytes, PeerFrames.MAX_BODY_BYTES);
       queue.remainingFragmentBytes -= bodyBytes;
-      output.writeFrame(PeerFrames.FRAGMENT + queue.index, messages, bodyBytes);
+    }
+    if (batch.largeMessageBytes > 0) {
+      // A slice in the socket's queue would keep the whole buffer after its charge has ended.
+      output.copyFrame(frameType, messages, bodyBytes);
+    } else {
+      output.writeFrame(frameType, messages, bodyBytes);
     }
     if (!messages.isReadable()) {
-      queue.batches.remove().messages.release();
+      releaseBatch(queue.batches.remove());
     }
     queue.creditBytes -= bodyBytes;
     queue.queuedBytes -= bodyBytes;
     queuedBytes -= bodyBytes;
     shard.reportDequeued(batch.outbox, bodyBytes);
     return bodyBytes;
+  }
+
+  private void releaseBatch(Batch batch) {
+    batch.messages.release();
+    if (batch.largeMessageBytes > 0) {
+      largeMessageCount--;
+      shard.releaseLargeOutput(batch.largeMessageBytes);
+    }
   }
 
   /**
@@ -133,6 +168,7 @@ final class OutboundLanes {
     long startTime;
 
     int remainingFragmentBytes;
+    boolean isAwaitingGrant;
 
     LaneQueue(int index) {
       this.index = index;

@@ -52,6 +52,9 @@ final class Outbox {
     /** That of the most urgent message. */
     Urgency urgency = Urgency.NORMAL;
 
+    /** The size of its last message if that is above the lane window, and otherwise 0. */
+    int largeMessageBytes;
+
     Batch(Outbox outbox, ByteBuf messages) {
       this.outbox = outbox;
       this.messages = messages;

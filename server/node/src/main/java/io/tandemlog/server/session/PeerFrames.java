@@ -40,6 +40,9 @@ public final class PeerFrames {
   /** The metadata version of the latest revocation of a token that the sender has heard of. */
   static final int REVOCATION = 145;
 
+  /** The receiver has memory for the message above its lane window whose header it has got. */
+  static final int GRANT = 146;
+
   static final int MAX_BODY_BYTES = FrameSplitter.HANDSHAKE_FRAME_BYTES - 1;
 
   /** A message starts with {@code body_length:u32 type:u8 target:i32}. */

@@ -36,6 +36,7 @@ final class PeerLink implements ConnectionHandler {
   private long lastWriteNanos = Long.MIN_VALUE / 2;
   private long sentClusterMicros;
   private long sentRevocationVersion;
+  private boolean isWatchScheduled;
   private boolean isPingDue;
   private boolean isPongDue;
   private boolean isClosed;
@@ -62,16 +63,20 @@ final class PeerLink implements ConnectionHandler {
                         + shard.layer.settings.silenceTimeout().toMillis()
                         + " ms"));
     Runnable creditListener = this::requestFlush;
+    ReassemblyBudget budget =
+        connection instanceof Tunnel ? shard.layer.relayedReassembly : shard.layer.directReassembly;
     Arrays.setAll(
         inbound,
         index ->
-            new InboundLane(shard, session.nodeId, PeerFrames.LANES.get(index), creditListener));
+            new InboundLane(
+                shard, session.nodeId, PeerFrames.LANES.get(index), budget, creditListener));
   }
 
   void start() {
     connection.setHandler(this);
     connection.setMaxOutputBytes(MAX_OUTPUT_BYTES);
     silenceDetector.start();
+    watchLargeMessages();
     requestFlush();
   }
 
@@ -85,6 +90,7 @@ final class PeerLink implements ConnectionHandler {
 
   void onEnqueued(Urgency urgency) {
     silenceDetector.recordSend(shard.estimateNodeSessionCount());
+    watchLargeMessages();
     if (isFlushDeferred) {
       return;
     }
@@ -126,8 +132,12 @@ final class PeerLink implements ConnectionHandler {
       inbound[frameType - PeerFrames.MESSAGES].receiveMessages(body);
     } else if (frameType >= PeerFrames.FRAGMENT && frameType < PeerFrames.CREDIT) {
       inbound[frameType - PeerFrames.FRAGMENT].receiveFragment(body);
+      watchLargeMessages();
     } else if (frameType == PeerFrames.CREDIT) {
       receiveCredit(Wire.readUnsignedByte(body), Wire.readInt(body));
+    } else if (frameType == PeerFrames.GRANT) {
+      outbound.receiveGrant(Wire.readUnsignedByte(body));
+      requestFlush();
     } else if (frameType == PeerFrames.CHALLENGE) {
       unansweredStartId = Wire.readLong(body);
       requestFlush();
@@ -193,6 +203,31 @@ final class PeerLink implements ConnectionHandler {
     requestFlush();
   }
 
+  /** A silent peer must not keep the memory that the large messages of other peers wait for. */
+  private void watchLargeMessages() {
+    if (!isWatchScheduled && hasLargeMessage()) {
+      isWatchScheduled = true;
+      shard.loop.schedule(
+          shard.layer.settings.silenceTimeout().toNanos() / SilenceDetector.PROBE_DELAY_DIVISOR,
+          () -> {
+            isWatchScheduled = false;
+            if (!isClosed && hasLargeMessage()) {
+              silenceDetector.probe();
+              watchLargeMessages();
+            }
+          });
+    }
+  }
+
+  private boolean hasLargeMessage() {
+    for (InboundLane lane : inbound) {
+      if (lane.hasReservation()) {
+        return true;
+      }
+    }
+    return outbound.hasLargeMessage();
+  }
+
   private void sendPing() {
     isPingDue = true;
     requestFlush();
@@ -251,6 +286,9 @@ final class PeerLink implements ConnectionHandler {
       unansweredStartId = 0;
     }
     for (int laneIndex = 0; laneIndex < inbound.length; laneIndex++) {
+      if (inbound[laneIndex].takeGrant()) {
+        output.writeHeader(PeerFrames.GRANT, 1).writeByte(laneIndex);
+      }
       int creditBytes = inbound[laneIndex].takeCredit();
       if (creditBytes > 0) {
         output

@@ -1,6 +1,7 @@
 package io.tandemlog.server.session;
 
 import io.tandemlog.protocol.transport.Connection;
+import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.ClusterTime;
 import io.tandemlog.server.kernel.Counters;
 import io.tandemlog.server.kernel.MessageId;
@@ -25,6 +26,13 @@ public final class SessionLayer {
   final Authenticator authenticator;
   final TokenVersions tokenVersions;
   final LinkTable links = new LinkTable();
+  final ReassemblyBudget directReassembly;
+
+  /** A tunnel's packets can queue behind a message that waits for {@link #directReassembly}. */
+  final ReassemblyBudget relayedReassembly;
+
+  /** The unsent messages above the lane window, of all loops. */
+  final Budget largeOutput;
 
   private final ClusterTime clusterTime;
   private final List<SessionShard> shards = new ArrayList<>();
@@ -40,6 +48,9 @@ public final class SessionLayer {
     this.identity = identity;
     this.settings = settings;
     this.authenticator = authenticator;
+    directReassembly = new ReassemblyBudget(this, settings.getReassemblyBytes());
+    relayedReassembly = new ReassemblyBudget(this, settings.getReassemblyBytes());
+    largeOutput = Budget.createSharedRoot(settings.getLargeOutputBytes(), /* reserveBytes= */ 0);
     tokenVersions = authenticator.getTokenVersions();
     clusterTime = new ClusterTime(loops.getFirst()::readClockNanos);
     for (int loopIndex = 0; loopIndex < loops.size(); loopIndex++) {

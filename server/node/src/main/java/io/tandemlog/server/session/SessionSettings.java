@@ -42,6 +42,16 @@ public record SessionSettings(
         true);
   }
 
+  /** Returns the node's budget for the messages above the lane window that it is receiving. */
+  long getReassemblyBytes() {
+    return 32L * laneWindowBytes;
+  }
+
+  /** Returns the node's budget for its unsent messages above the lane window. */
+  long getLargeOutputBytes() {
+    return 48L * laneWindowBytes;
+  }
+
   public SessionSettings withHardLimitBytes(long newHardLimitBytes) {
     return new SessionSettings(
         handshakeTimeout,

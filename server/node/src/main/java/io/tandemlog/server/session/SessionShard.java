@@ -143,6 +143,14 @@ final class SessionShard {
     }
   }
 
+  /** Tells every loop that a message above the lane window has left a session's queue. */
+  void releaseLargeOutput(long bytes) {
+    layer.largeOutput.releaseBytes(bytes);
+    for (int loopIndex = 0; loopIndex < loopCount; loopIndex++) {
+      mailboxes.post(loopIndex, layer.getShard(loopIndex).messenger::resumeLargeOutput);
+    }
+  }
+
   private PeerSession getSession(int nodeId) {
     PeerSession session = sessions.get(nodeId);
     if (session == null) {

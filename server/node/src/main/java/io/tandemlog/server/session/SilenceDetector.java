@@ -10,7 +10,7 @@ final class SilenceDetector {
   private static final long NEVER = Long.MIN_VALUE;
 
   /** A link in use is probed after it has left messages unanswered for this part of the timeout. */
-  private static final int PROBE_DELAY_DIVISOR = 8;
+  static final int PROBE_DELAY_DIVISOR = 8;
 
   /** In a large cluster a link rarely carries an answer, and each PONG is a packet of its own. */
   private static final long PROBE_DELAY_NANOS_PER_SESSION = 5_000_000;

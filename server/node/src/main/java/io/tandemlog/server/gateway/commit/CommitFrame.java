@@ -188,6 +188,7 @@ public final class CommitFrame {
     }
     Wire.writeVarint(output.writeLong(seenTimestamp), encodedPrepare.getSize());
     encodedPrepare.copyTo(output);
+    Wire.reserveBytes(output, header.payloadBytes);
     for (int i = start; i < end; i++) {
       Part part = getSortedPart(i);
       body.readerIndex(part.recordsIndex);

@@ -13,6 +13,7 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.gateway.output.ClientOutput;
 import io.tandemlog.server.gateway.output.InvalidRequestException;
 import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.security.Access;
@@ -277,7 +278,11 @@ public final class ConnectionCommits {
         return diskError;
       }
     }
-    if (!budget.canAdmitTransaction(inFlightBytes, chargedBytes)) {
+    // An unsent PREPARE keeps its memory after a RESEND, and shares it with the node's entries.
+    if (!budget.canAdmitTransaction(inFlightBytes, chargedBytes)
+        || !context
+            .messenger()
+            .hasCapacity(cluster.getLeader(partitions[0]), Lane.COMMIT, chargedBytes)) {
       String message = "node " + cluster.getLocalNodeId() + " has too many transactions in flight";
       return new ErrorDetail(ErrorCode.OVERLOADED, message, "", "", -1);
     }

@@ -38,6 +38,9 @@ final class Admission {
               ErrorCode.ABORTED, "the sender's preceding transaction did not commit in time"));
   private static final long DISK_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  /** A smaller payload would keep the buffer of a whole batch of messages. */
+  private static final int MAX_COPIED_BYTES = 256 << 10;
+
   final Conditions conditions;
 
   private final Overlay overlay;
@@ -243,7 +246,9 @@ final class Admission {
     Attempt attempt = candidate.attempt;
     ByteBuf payload = candidate.payload;
     candidate.payload =
-        context.loop().getAllocator().buffer(payload.readableBytes()).writeBytes(payload);
+        payload.readableBytes() > MAX_COPIED_BYTES
+            ? payload.retainedSlice()
+            : context.loop().getAllocator().buffer(payload.readableBytes()).writeBytes(payload);
     attempt.candidate = candidate;
     overlay.addToMap(attempt);
     overlay.memory.queueBudget.chargeBytes(candidate.getHeapBytes());

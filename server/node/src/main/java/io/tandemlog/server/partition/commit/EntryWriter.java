@@ -130,12 +130,17 @@ public final class EntryWriter {
     int length = records.readableBytes();
     openEntry(length);
     hasRows = true;
+    queueBudget.chargeBytes(length);
+    if (payload == null && length > Math.max(targetEntryBytes, MAX_SPARE_BYTES)) {
+      // These records fill the entry, so nothing is appended to their buffer.
+      payload = records.retainedSlice();
+      return rows;
+    }
     if (payload == null) {
       payload = reuseBuffer(sparePayload, Math.max(length, payloadSizeHint));
       sparePayload = null;
     }
     payload.writeBytes(records, records.readerIndex(), length);
-    queueBudget.chargeBytes(length);
     return rows;
   }
 
