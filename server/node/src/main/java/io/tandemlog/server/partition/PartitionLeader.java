@@ -63,7 +63,9 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
     this.state = state;
     commits = new CommitDriver(context, replica, state, services, this);
     publisher = new LivePublisher(context, state, settings.deliveryBudgetBytes());
-    barriers = new StreamBarriers(state.getStreams(), commits.getClock(), context.counters());
+    barriers =
+        new StreamBarriers(
+            context, state.getStreams(), commits.getClock(), settings.deliveryBudgetBytes());
     history = new StreamHistory(context.loop(), undoQueue, commits.getClock().getMicros());
     requests = new StreamRequests(context, replica, state, commits, barriers, history);
     listings = new ListingQueue(context, replica, state.getStreams(), commits);

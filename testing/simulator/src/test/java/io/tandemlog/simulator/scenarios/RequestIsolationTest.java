@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.simulator.cluster.SimulatedNode;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -32,6 +33,55 @@ class RequestIsolationTest {
 
   @Test
   void streamInDoubtDelaysOtherRequestsBriefly() {
+    assertIsolation(createStreamInDoubt(), 3 * SECOND);
+  }
+
+  @Test
+  void abandonedReadsOfAStreamInDoubtDelayNoOtherStream() {
+    List<String> streams = Collections.nCopies(4000, createStreamInDoubt());
+    for (int i = 0; i < 26; i++) {
+      try (TandemClient dashboard = scenario.connectClient(gateway)) {
+        var _ = dashboard.stat(streams);
+        scenario.runFor(100 * MILLISECOND);
+      }
+    }
+
+    var unrelated = client.stat(scenario.findStream(scenario.cluster.getNode(1), "unrelated"));
+    scenario.runFor(SECOND);
+    assertThat(unrelated).isCompleted();
+  }
+
+  @Test
+  void leaderDropsAWaitingRequestWhoseCallerHasLeft() {
+    String stream = scenario.findStream(scenario.cluster.getNode(1), "in-doubt");
+    scenario.commit(client, appendToAll("first", stream));
+    // A delete starts with a stat, which has to precede the transaction.
+    SimulatedNode leader = scenario.cluster.getNode(1);
+    scenario.holdMessages(leader, gateway);
+    TandemClient caller = scenario.connectClient(gateway);
+    var _ = caller.delete(stream);
+    scenario.runFor(Scenario.STEP_NANOS);
+    createStreamInDoubt();
+    scenario.runFor(SECOND);
+    caller.close();
+    scenario.runFor(15 * SECOND);
+
+    failingNode.start();
+    scenario.runFor(10 * SECOND);
+    assertThat(scenario.cluster.waitFor(client.stat(stream)).isDeleted()).isFalse();
+  }
+
+  @Test
+  void wideReadHasABoundedNumberOfRequestsAtItsLeader() {
+    var result = client.stat(Collections.nCopies(10_000, createStreamInDoubt()));
+    scenario.runFor(SECOND);
+    assertThat(scenario.getCount("read.waited_for_transaction")).isBetween(1L, 4096L);
+
+    failingNode.start();
+    assertThat(scenario.cluster.waitFor(result)).hasSize(10_000);
+  }
+
+  private String createStreamInDoubt() {
     String stream = scenario.findStream(scenario.cluster.getNode(1), "in-doubt");
     scenario.holdMessages(failingNode, scenario.cluster.getNode(1));
     var _ =
@@ -41,8 +91,7 @@ class RequestIsolationTest {
     scenario.runFor(Scenario.STEP_NANOS);
     failingNode.kill();
     scenario.network.heal();
-
-    assertIsolation(stream, 3 * SECOND);
+    return stream;
   }
 
   private void assertIsolation(String blockedStream, long maxDelayNanos) {

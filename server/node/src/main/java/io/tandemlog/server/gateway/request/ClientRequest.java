@@ -24,6 +24,7 @@ final class ClientRequest {
   private final ConnectionRequests owner;
   private final ObjectLinkedOpenHashSet<UpstreamRequest<?, ?>> outstanding =
       new ObjectLinkedOpenHashSet<>(2);
+  private Runnable endListener = () -> {};
   private long progressNanos;
   private int weight;
   private long chargedBytes;
@@ -76,6 +77,11 @@ final class ClientRequest {
       }
     }
     return -1;
+  }
+
+  /** Sets what runs once, when the request is answered or cancelled. */
+  void setEndListener(Runnable listener) {
+    endListener = listener;
   }
 
   long getProgressNanos() {
@@ -135,6 +141,7 @@ final class ClientRequest {
     outstanding.forEach(request -> owner.getServices().upstream().cancel(request));
     owner.remove(this);
     chargeBytes(-chargedBytes);
+    endListener.run();
     return true;
   }
 }

@@ -10,7 +10,6 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.gateway.output.InvalidRequestException;
 import io.tandemlog.server.kernel.HistoryEpochs;
 import io.tandemlog.server.kernel.security.Access;
-import io.tandemlog.server.kernel.security.Right;
 import io.tandemlog.server.messages.StreamMessages.ConfirmSnapshot;
 import io.tandemlog.server.messages.StreamMessages.PastState;
 import io.tandemlog.server.messages.StreamMessages.Stat;
@@ -19,6 +18,7 @@ import io.tandemlog.server.messages.StreamName;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,14 +32,22 @@ import org.jspecify.annotations.Nullable;
 final class StatRequest {
   private static final int MAX_RESULT_BYTES = Limits.MAX_FRAME_BYTES - 1024;
 
+  /** Bounds the heap that one request takes at its gateway and at the leaders. */
+  private static final int MAX_OUTSTANDING_STREAMS = 4096;
+
   private final ClientRequest request;
   private final RequestServices services;
   private final boolean isSnapshot;
-  private final StreamName[] names;
+  private final EncodedNames names;
   private final byte[][] encodedStates;
   private final byte[] historyIds;
   private final Map<Integer, Long> unconfirmedTermsByPartition = new TreeMap<>();
   private final long[] timelineIds;
+
+  /** Sends the current phase's request for the stream with an index. */
+  private IntConsumer phaseSender = _ -> {};
+
+  private int nextIndex;
   private long timestamp;
   private long resultBytes;
   private int remainingCount;
@@ -55,69 +63,70 @@ final class StatRequest {
     int count = Wire.readLength(body);
     InvalidRequestException.checkLimit(
         "the request's stream count", count, Limits.MAX_STAT_STREAMS);
-    names = new StreamName[count];
-    for (int i = 0; i < count; i++) {
-      names[i] = InvalidRequestException.readStreamName(body, access, Right.READ);
-    }
+    names = new EncodedNames(body, count, access);
+    request.setEndListener(names::release);
     encodedStates = new byte[count][];
     historyIds = new byte[isSnapshot ? count : 0];
     timelineIds = new long[historyIds.length];
     request.setWeight(count);
+    request.chargeBytes(names.getHeldBytes());
   }
 
   void start() {
-    startPhase();
-    // Read with the route of each transmission, so that no state gets the epoch of a later history.
-    int[] partitionEpochs = new int[names.length];
-    Runnable next = isSnapshot ? this::startSecondPhase : this::sendResult;
-    for (int i = 0; i < names.length; i++) {
-      int index = i;
-      int partitionId = services.getPartition(names[i]);
-      request.sendPartitionRequest(
-          partitionId,
-          Stat.TYPE,
-          () -> {
-            partitionEpochs[index] = services.context().cluster().getHistoryEpoch(partitionId);
-            return new Stat(names[index], isSnapshot);
-          },
-          result -> {
-            if (isSnapshot) {
-              timelineIds[index] = result.timelineId();
-              historyIds[index] =
-                  HistoryEpochs.getHistoryId(
-                      partitionEpochs[index], (byte) result.epoch(), result.timelineId());
-            }
-            timestamp = Math.max(timestamp, result.clockMicros());
-            collectState(index, result.state(), next);
-          });
-    }
-    if (names.length == 0) {
+    startPhase(this::sendStat);
+    if (encodedStates.length == 0) {
       sendResult();
     }
   }
 
+  private void sendStat(int index) {
+    StreamName name = names.getName(index);
+    int partitionId = services.getPartition(name);
+    // Read with the route of each transmission, so that no state gets the epoch of a later history.
+    int[] partitionEpoch = {0};
+    request.sendPartitionRequest(
+        partitionId,
+        Stat.TYPE,
+        () -> {
+          partitionEpoch[0] = services.context().cluster().getHistoryEpoch(partitionId);
+          return new Stat(name, isSnapshot);
+        },
+        result -> {
+          if (isSnapshot) {
+            timelineIds[index] = result.timelineId();
+            historyIds[index] =
+                HistoryEpochs.getHistoryId(
+                    partitionEpoch[0], (byte) result.epoch(), result.timelineId());
+          }
+          timestamp = Math.max(timestamp, result.clockMicros());
+          collectState(
+              index, result.state(), isSnapshot ? this::startSecondPhase : this::sendResult);
+        });
+  }
+
   private void startSecondPhase() {
-    startPhase();
     isTimestampTooOld = false;
     unconfirmedTermsByPartition.clear();
-    for (int i = 0; i < names.length; i++) {
-      int index = i;
-      long knownNextOffset =
-          StreamState.read(Unpooled.wrappedBuffer(encodedStates[i])).nextOffset();
-      int partitionId = services.getPartition(names[i]);
-      request.sendPartitionRequest(
-          partitionId,
-          StatAt.TYPE,
-          () -> new StatAt(names[index], timestamp, knownNextOffset, timelineIds[index]),
-          result -> {
-            isTimestampTooOld |= result.isEmpty();
-            result
-                .map(PastState::unconfirmedTerm)
-                .filter(term -> term != 0)
-                .ifPresent(term -> unconfirmedTermsByPartition.merge(partitionId, term, Math::min));
-            collectState(index, result.map(PastState::state).orElse(null), this::confirmTerms);
-          });
-    }
+    startPhase(this::sendStatAt);
+  }
+
+  private void sendStatAt(int index) {
+    StreamName name = names.getName(index);
+    long knownNextOffset =
+        StreamState.read(Unpooled.wrappedBuffer(encodedStates[index])).nextOffset();
+    int partitionId = services.getPartition(name);
+    request.sendPartitionRequest(
+        partitionId,
+        StatAt.TYPE,
+        () -> new StatAt(name, timestamp, knownNextOffset, timelineIds[index]),
+        result -> {
+          isTimestampTooOld |= result.isEmpty();
+          result
+              .map(PastState::unconfirmedTerm)
+              .filter(term -> term != 0)
+              .ifPresent(term -> unconfirmedTermsByPartition.merge(partitionId, term, Math::min));
+          collectState(index, result.map(PastState::state).orElse(null), this::confirmTerms);
+        });
   }
 
   private void confirmTerms() {
@@ -148,9 +157,14 @@ final class StatRequest {
     }
   }
 
-  private void startPhase() {
-    remainingCount = names.length;
+  private void startPhase(IntConsumer sender) {
+    phaseSender = sender;
+    remainingCount = encodedStates.length;
     resultBytes = historyIds.length;
+    nextIndex = 0;
+    while (nextIndex < Math.min(encodedStates.length, MAX_OUTSTANDING_STREAMS)) {
+      sender.accept(nextIndex++);
+    }
   }
 
   private void collectState(int index, @Nullable StreamState state, Runnable next) {
@@ -169,6 +183,8 @@ final class StatRequest {
       request.fail(ClientRequest.MEMORY_EXHAUSTED);
     } else if (--remainingCount == 0) {
       next.run();
+    } else if (nextIndex < encodedStates.length) {
+      phaseSender.accept(nextIndex++);
     }
   }
 

@@ -94,6 +94,7 @@ public final class StreamRequests {
             barriers.awaitTimestamp(
                 name,
                 timestamp,
+                () -> refuseToWait(responder),
                 stream -> sendStateAt(responder, stream, timestamp, knownNextOffset));
     // This leader then proposes above the timestamp, and by the ceiling so does every later one.
     commits.getClock().raiseTo(timestamp);
@@ -157,6 +158,10 @@ public final class StreamRequests {
     commits.startDeletion(name);
     barriers.awaitPending(
         name,
+        () -> {
+          commits.finishDeletion(name);
+          refuseToWait(responder);
+        },
         stream -> {
           if (refuseIfWriteForbidden(responder, request.tokenVersion(), request.seenTimestamp())) {
             commits.finishDeletion(name);
@@ -185,11 +190,12 @@ public final class StreamRequests {
 
   private void readLinearizably(
       RequestResponder<?> responder, StreamName name, Consumer<Stream> reader) {
-    if (barriers.isFull()) {
-      responder.sendError(ErrorCode.OVERLOADED, "too many reads wait for transactions in doubt");
-    } else {
-      replica.confirmLeadership(() -> barriers.awaitPending(name, reader));
-    }
+    replica.confirmLeadership(
+        () -> barriers.awaitPending(name, () -> refuseToWait(responder), reader));
+  }
+
+  private static void refuseToWait(RequestResponder<?> responder) {
+    responder.sendError(ErrorCode.UNAVAILABLE, "a transaction on the stream is in doubt");
   }
 
   /** Records below {@code knownNextOffset} are at or below {@code timestamp}; later ones may be. */
