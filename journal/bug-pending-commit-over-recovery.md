@@ -21,4 +21,6 @@ Both checks now exempt only the partitions that an operator has recovered, and o
 
 **Cost.** Such commits have an unknown outcome even if nothing was lost, also after `trust-disk`.
 
-**Not fixed.** An application's new commit with the same idempotency key still gets the original's offsets from an intact coordinator, because a stored key has no recovery number.
+**Repeated keys.** A new commit with the same idempotency key still got the original's offsets from an intact coordinator, because a stored key has no recovery number. A partition now
+stores its clock when that number rises. An earlier key gets `HISTORY_CHANGED` if another participant has been recovered, for the rest of the key window and even if nothing was lost.
+The tests are `MixedOutcomeTest.repeatedKeyOfAPartlyLostTransactionGetsNoOffsets`, and the script's `--case key`.

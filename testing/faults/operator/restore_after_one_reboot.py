@@ -2,9 +2,12 @@
 
 All three nodes are restored from the copies of one stop. The machine of node 3 reboots while they
 are stopped, as a repaired or replaced machine does. --control reboots no machine.
+--keep-continuity omits the step that deletes the continuity files. `status` must then name the older
+disks and a command that ends the wait.
 """
 
 import subprocess
+import sys
 
 from rig import IS_CONTROL, Servers, log_step, run_scenario
 
@@ -30,12 +33,15 @@ def check_restore():
     for node, directory in enumerate(directories):
         directory.rename(directory.with_name("tandem.before-restore"))
         subprocess.run(["cp", "-aT", servers.root / f"backup-{node}", directory], check=True)
+    keeps_continuity = "--keep-continuity" in sys.argv
+    servers.clear_continuity([] if keeps_continuity else NODES)
     servers.start_nodes(NODES)
     is_healthy = servers.wait_healthy(0)
     summary = servers.get_status(0)["summary"]
-    if not is_healthy:
-        servers.show_command(NODES, "node", "trust-disk", "--all", "--accept-data-loss")
-        log_step("healthy after trust-disk:", bool(servers.wait_healthy(0, 30)))
+    command = ["node", "trust-disk", "--all", "--accept-data-loss"]
+    if keeps_continuity and "older disks" in summary and " ".join(command) in summary:
+        servers.show_command(NODES, *command)
+        is_healthy = servers.wait_healthy(0, 30)
     has_records = servers.read_records(0, STREAMS) == acknowledged
     log_step("the cluster serves the backup's records:", has_records)
     return not (is_healthy and has_records), summary

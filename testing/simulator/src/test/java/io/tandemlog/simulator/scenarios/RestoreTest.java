@@ -334,6 +334,27 @@ class RestoreTest {
     scenario.commit(client, appendToAll("after", streams));
   }
 
+  @Test
+  void restoreWithOneRebootNamesTheOlderDisks() {
+    startCluster(1, 3, 1);
+    appendTexts("saved");
+    scenario.runFor(SECOND);
+    List<MemoryStorage> backup = copyDisks();
+    appendTexts("lost");
+    List<SimulatedNode> nodes = scenario.cluster.getNodes();
+    nodes.getLast().powerOff();
+    nodes.subList(0, 2).forEach(SimulatedNode::kill);
+    for (int index = 0; index < nodes.size(); index++) {
+      nodes.get(index).getDisk().getStorage().restore(backup.get(index));
+      nodes.get(index).start();
+    }
+    scenario.runFor(10 * SECOND);
+
+    assertThat(getStatus()).contains("older disks of nodes 1, 2", "trust-disk --all --accept-data-loss");
+    scenario.cluster.waitFor(client.admin("trust-disk", "{\"all\":true,\"accept_data_loss\":true}"));
+    assertThat(scenario.readTexts(STREAM)).containsExactly("saved");
+  }
+
   private void recoverWithDataLoss() {
     scenario.cluster.waitUntil(
         "the recovery",

@@ -112,9 +112,7 @@ final class HealthCheck {
           ? Problem.ofUnavailable("no leader because " + cause, step)
           : Problem.ofDegraded(cause, step);
     } else if (!status.findNodesLackingEntries(groupId).isEmpty()) {
-      return Problem.ofUnavailable(
-          "no leader until a replica can supply damaged entries",
-          "start or reconnect every replica; if none has the entries, see \"tandem node trust-disk --help\"");
+      return describeLostEntries(groupId);
     } else if (leader == null) {
       return Problem.ofUnavailable("no leader", describeElectionStep(placement));
     } else if (status.getTimelineStatus(groupId) == TimelineStatus.CONFLICTING) {
@@ -247,5 +245,16 @@ final class HealthCheck {
     return configuration.learners().isEmpty()
         && configuration.voters().size() == target.size()
         && configuration.voters().containsAll(target);
+  }
+
+  private Problem describeLostEntries(int groupId) {
+    List<Integer> oldIds = status.findNodesLackingEntries(groupId).stream()
+        .filter(nodeId -> status.hasReport(nodeId, report -> report.continuity().isOld()))
+        .toList();
+    String cause = "no leader until a replica can supply damaged entries";
+    return oldIds.isEmpty()
+        ? Problem.ofUnavailable(cause, "start or reconnect every replica; if none has the entries, see \"tandem node trust-disk --help\"")
+        : Problem.ofUnavailable(cause + ", or those lost by the older disks of " + ProblemList.formatIds("node", oldIds),
+            "start or reconnect every replica; if all are up, as after a restore, run \"tandem node trust-disk --all --accept-data-loss\"");
   }
 }

@@ -129,8 +129,7 @@ final class Admission {
     } else if (!linkPredecessor(candidate)) {
       driver.logFence(attempt, PREDECESSOR_ABORTED);
     } else {
-      IdempotencyKey key = attempt.getPrepare().getKey();
-      candidate.keyLookup = key == null ? null : new KeyChecker.Lookup(key, candidate);
+      candidate.keyLookup = attempt.getPrepare().getKey() == null ? null : new KeyChecker.Lookup(attempt.getPrepare(), candidate);
       candidate.awaitsVote =
           attempt.isLastVoter() && lateCoordinators.get(attempt.votes.getPartition(0));
       loadStreams(candidate);

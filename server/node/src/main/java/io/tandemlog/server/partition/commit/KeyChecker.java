@@ -1,5 +1,9 @@
 package io.tandemlog.server.partition.commit;
 
+import io.tandemlog.server.messages.operation.Vote;
+import io.tandemlog.server.messages.operation.Prepare;
+import io.tandemlog.server.kernel.ClusterView;
+import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.protocol.ErrorCode;
@@ -50,7 +54,8 @@ final class KeyChecker {
   static final class Lookup {
     private static final long NOT_READ = -1;
 
-    private final IdempotencyKey key;
+    private final Prepare prepare;
+ private final IdempotencyKey key;
     private final long hash;
     private final Runnable onRead;
 
@@ -61,8 +66,7 @@ final class KeyChecker {
     private @Nullable KeyResult storedResult;
     private @Nullable KeyResult result;
 
-    Lookup(IdempotencyKey key, Runnable onRead) {
-      this.key = key;
+    Lookup(Prepare prepare, Runnable onRead) { this.prepare = prepare; key = requireNonNull(prepare.getKey());
       this.onRead = onRead;
       hash = KeyTable.hashKey(key.scopedName());
     }
@@ -74,7 +78,7 @@ final class KeyChecker {
           : new KeyResult(
               original.timestamp(),
               original.contentDigest(),
-              key.layout().truncateStoredOffsets(original.offsets()));
+              key.layout().truncateStoredOffsets(original.offsets(), prepare.getStreamCount()));
     }
   }
 
@@ -125,14 +129,21 @@ final class KeyChecker {
           new KeyResult(
               holder.outcome,
               heldKey.contentDigest(),
-              lookup.key.layout().truncateStoredOffsets(offsets));
+              lookup.key.layout().truncateStoredOffsets(offsets, lookup.prepare.getStreamCount()));
     } else if (original == null
         || original.timestamp() <= overlay.replica.getExpiredTimestamp(windowMicros)) {
       return callAgeMicros > graceMicros ? KEY_CHECK_TOO_LATE : null;
     }
     overlay.countEvent("commit.duplicate_key");
     return lookup.key.createUsedKeyReason(
-        original.contentDigest(), original.timestamp(), original.offsets());
+        original.contentDigest(), original.timestamp(), mayBePartlyLost(lookup.prepare, original) ? Vote.NO_OFFSETS : original.offsets()); }
+
+  /** Returns whether a recovery of another participant may have followed {@code original}. */
+  private boolean mayBePartlyLost(Prepare prepare, KeyResult original) {
+    ClusterView cluster = overlay.context.cluster();
+    boolean isBeforeRecovery = overlay.entries.getRecoveryNumber() > overlay.state.getRecoveryNumber()
+        || original.timestamp() <= overlay.state.getRecoveryTimestamp();
+    return isBeforeRecovery && IntStream.of(prepare.findPeers(cluster.getPartitionCount())).anyMatch(peer -> cluster.getHistoryEpoch(peer) > 0);
   }
 
   /** Claims the key of a prepared attempt, if it has one. */

@@ -198,7 +198,9 @@ public final class EntryApplier {
     ArrayReader entryHeader = new ArrayReader(operations, 1);
     state.clock = Math.max(state.clock, entryHeader.readLong());
     state.ceiling = Math.max(state.ceiling, entryHeader.readLong());
-    state.recoveryNumber = entryHeader.readInt();
+    int recoveryNumber = entryHeader.readInt();
+if (recoveryNumber > state.recoveryNumber) { state.recoveryTimestamp = state.clock; }
+state.recoveryNumber = recoveryNumber;
     int streamIndex = 0;
     for (RowCursor rows = new RowCursor(operations); rows.moveToNext(); ) {
       ArrayReader input = rows.body;

@@ -30,6 +30,7 @@ public final class PartitionState {
   long conversionCeiling = -1;
 
   int recoveryNumber;
+ long recoveryTimestamp;
 
   Timelines timelines = Timelines.FIRST;
   final Dependencies dependencies = new Dependencies();
@@ -90,8 +91,10 @@ public final class PartitionState {
   }
 
   public int getRecoveryNumber() {
-    return recoveryNumber;
-  }
+    return recoveryNumber; }
+
+/** Returns the clock when the recovery number last rose, or 0. */
+public long getRecoveryTimestamp() { return recoveryTimestamp; }
 
   public Timelines getTimelines() {
     return timelines;
