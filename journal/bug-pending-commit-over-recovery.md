@@ -24,3 +24,6 @@ Both checks now exempt only the partitions that an operator has recovered, and o
 **Repeated keys.** A new commit with the same idempotency key still got the original's offsets from an intact coordinator, because a stored key has no recovery number. A partition now
 stores its clock when that number rises. An earlier key gets `HISTORY_CHANGED` if another participant has been recovered, for the rest of the key window and even if nothing was lost.
 The tests are `MixedOutcomeTest.repeatedKeyOfAPartlyLostTransactionGetsNoOffsets`, and the script's `--case key`.
+
+**Unrelated recoveries.** The simulator (seed 98) found `HISTORY_CHANGED` for a commit whose participant had forgotten its offsets, after `trust-disk` on another partition. The coordinator asked
+whether any partition had been recovered, and now asks only about the participants. That seed then ended with `EXPIRED`, as documented. Only the simulator's check of such errors covers this.

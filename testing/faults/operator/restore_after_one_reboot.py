@@ -2,8 +2,8 @@
 
 All three nodes are restored from the copies of one stop. The machine of node 3 reboots while they
 are stopped, as a repaired or replaced machine does. --control reboots no machine.
---keep-continuity omits the step that deletes the continuity files. `status` must then name the older
-disks and a command that ends the wait.
+--keep-continuity omits the step that deletes the continuity files. `status` must then name the
+older disks and a command that ends the wait.
 """
 
 import subprocess

@@ -1,6 +1,5 @@
 package io.tandemlog.simulator.cluster;
 
-import java.util.function.Function;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -17,6 +16,7 @@ import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.Names;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -257,7 +257,14 @@ class MixedOutcomeTest {
     SimulatedNode gateway = cluster.getNode(4);
     String lost = findStream("lost", findPartitionOn(cluster.getNodes().subList(0, 3)));
     String intact = findStream("intact", findPartitionOn(cluster.getNodes().subList(3, 5)));
-    Function<String, Transaction> createExchange = key -> Transaction.builder().sender(intact).idempotencyKey(key).append(intact, key).append(lost, key).build();
+    Function<String, Transaction> createExchange =
+        key ->
+            Transaction.builder()
+                .sender(intact)
+                .idempotencyKey(key)
+                .append(intact, key)
+                .append(lost, key)
+                .build();
     stale.kill();
     fixture.runFor(3 * SECOND);
     var client = connectClient(gateway).client();
@@ -265,15 +272,18 @@ class MixedOutcomeTest {
     fixture.runFor(SECOND);
     cluster.getNodes().subList(1, 3).forEach(SimulatedNode::powerOff);
     stale.start();
-    fixture.pollCommand(gateway, "recover", "{\"lost\":[\"2\",\"3\"],\"accept_data_loss\":true}", "done");
+    fixture.pollCommand(
+        gateway, "recover", "{\"lost\":[\"2\",\"3\"],\"accept_data_loss\":true}", "done");
     cluster.waitFor(client.commit(createExchange.apply("after")));
 
     var repeat = client.commit(createExchange.apply("before"));
     cluster.waitUntil("the repeat", repeat::isDone);
 
     assertThat(repeat).isCompletedExceptionally();
-    assertThat(TandemException.unwrap(repeat.exceptionNow()).getCode()).isEqualTo(ErrorCode.HISTORY_CHANGED);
-    assertThat(cluster.waitFor(client.commit(createExchange.apply("after"))).isDuplicate()).isTrue();
+    assertThat(TandemException.unwrap(repeat.exceptionNow()).getCode())
+        .isEqualTo(ErrorCode.HISTORY_CHANGED);
+    assertThat(cluster.waitFor(client.commit(createExchange.apply("after"))).isDuplicate())
+        .isTrue();
   }
 
   private int findPartitionLedBy(List<SimulatedNode> voters) {

@@ -94,9 +94,9 @@ class IdempotencyKeyTest {
     assertThat(getMismatchedOffsets()).isEqualTo(Arrays.copyOf(offsets, 256));
     var large = client.commit(appendToAll("y", streams).idempotencyKey("k").build());
     assertThat(scenario.awaitError(large).getOriginalResult().getOffsets()).isEqualTo(offsets);
-Arrays.setAll(streams, index -> index == 0 ? "a" : "stream-" + index);
-var wide = client.commit(appendToAll("y", streams).idempotencyKey("k").build());
-assertThat(scenario.awaitError(wide).getOriginalResult().getOffsets()).isEqualTo(offsets);
+    Arrays.setAll(streams, index -> index == 0 ? "a" : "stream-" + index);
+    var wide = client.commit(appendToAll("y", streams).idempotencyKey("k").build());
+    assertThat(scenario.awaitError(wide).getOriginalResult().getOffsets()).isEqualTo(offsets);
   }
 
   private long[] getMismatchedOffsets() {

@@ -350,8 +350,10 @@ class RestoreTest {
     }
     scenario.runFor(10 * SECOND);
 
-    assertThat(getStatus()).contains("older disks of nodes 1, 2", "trust-disk --all --accept-data-loss");
-    scenario.cluster.waitFor(client.admin("trust-disk", "{\"all\":true,\"accept_data_loss\":true}"));
+    assertThat(getStatus())
+        .contains("older disks of nodes 1, 2", "trust-disk --all --accept-data-loss");
+    scenario.cluster.waitFor(
+        client.admin("trust-disk", "{\"all\":true,\"accept_data_loss\":true}"));
     assertThat(scenario.readTexts(STREAM)).containsExactly("saved");
   }
 

@@ -248,13 +248,19 @@ final class HealthCheck {
   }
 
   private Problem describeLostEntries(int groupId) {
-    List<Integer> oldIds = status.findNodesLackingEntries(groupId).stream()
-        .filter(nodeId -> status.hasReport(nodeId, report -> report.continuity().isOld()))
-        .toList();
+    List<Integer> oldIds =
+        status.findNodesLackingEntries(groupId).stream()
+            .filter(nodeId -> status.hasReport(nodeId, report -> report.continuity().isOld()))
+            .toList();
     String cause = "no leader until a replica can supply damaged entries";
     return oldIds.isEmpty()
-        ? Problem.ofUnavailable(cause, "start or reconnect every replica; if none has the entries, see \"tandem node trust-disk --help\"")
-        : Problem.ofUnavailable(cause + ", or those lost by the older disks of " + ProblemList.formatIds("node", oldIds),
+        ? Problem.ofUnavailable(
+            cause,
+            "start or reconnect every replica; if none has the entries, see \"tandem node trust-disk --help\"")
+        : Problem.ofUnavailable(
+            cause
+                + ", or those lost by the older disks of "
+                + ProblemList.formatIds("node", oldIds),
             "start or reconnect every replica; if all are up, as after a restore, run \"tandem node trust-disk --all --accept-data-loss\"");
   }
 }

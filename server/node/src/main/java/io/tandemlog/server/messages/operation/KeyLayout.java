@@ -59,11 +59,15 @@ public record KeyLayout(long[] streamRanks, long[] appendRanks) {
 
   /**
    * Truncates the appends in the stored offsets of any transaction to the largest of {@code
-   * MAX_MISMATCH_OFFSETS}, that transaction's stream count and the append count of this
-   * layout's transaction, which has {@code ownStreamCount} streams. */
+   * MAX_MISMATCH_OFFSETS}, that transaction's stream count and the append count of this layout's
+   * transaction, which has {@code ownStreamCount} streams.
+   */
   public long[] truncateStoredOffsets(long[] stored, int ownStreamCount) {
     int streamCount = countStreams(stored);
-    int appendCount = Math.max(MAX_MISMATCH_OFFSETS, Math.max(streamCount, isIdentity() ? ownStreamCount : appendRanks.length));
+    int appendCount =
+        Math.max(
+            MAX_MISMATCH_OFFSETS,
+            Math.max(streamCount, isIdentity() ? ownStreamCount : appendRanks.length));
     int length = streamCount + 1 + appendCount;
     return length < stored.length ? Arrays.copyOf(stored, length) : stored;
   }

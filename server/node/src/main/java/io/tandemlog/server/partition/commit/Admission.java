@@ -11,7 +11,6 @@ import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.messages.operation.AbortReason;
 import io.tandemlog.server.messages.operation.CommitProtocol;
-import io.tandemlog.server.messages.operation.IdempotencyKey;
 import io.tandemlog.server.messages.operation.Prepare;
 import io.tandemlog.server.messages.operation.TransactionId;
 import io.tandemlog.server.messages.operation.Vote;
@@ -129,7 +128,10 @@ final class Admission {
     } else if (!linkPredecessor(candidate)) {
       driver.logFence(attempt, PREDECESSOR_ABORTED);
     } else {
-      candidate.keyLookup = attempt.getPrepare().getKey() == null ? null : new KeyChecker.Lookup(attempt.getPrepare(), candidate);
+      candidate.keyLookup =
+          attempt.getPrepare().getKey() == null
+              ? null
+              : new KeyChecker.Lookup(attempt.getPrepare(), candidate);
       candidate.awaitsVote =
           attempt.isLastVoter() && lateCoordinators.get(attempt.votes.getPartition(0));
       loadStreams(candidate);

@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
-import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.HistoryEpochs;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.messages.StreamName;
@@ -252,7 +251,7 @@ public final class CommitDriver {
     overlay.countEvent("commit.prepare_repeated");
     if (prepare.isCoordinator()
         && attempt.isComplete()
-        && isPeerRecoveredSince(
+        && overlay.isPeerRecoveredSince(
             prepare, attempt.getCompletionNumber(entries.getRecoveryNumber()))) {
       messages.sendPartlyLost(gatewayNodeId, gatewayLoopIndex, attempt, prepare.contentDigest);
       return;
@@ -314,7 +313,8 @@ public final class CommitDriver {
           prepare.contentDigest,
           vote.value(),
           result.offsets(),
-          vote.reason());
+          vote.reason(),
+          overlay.isPeerRecoveredSince(prepare, 0));
     } else if (prepare.isCoordinator()) {
       messages.sendExpired(gatewayNodeId, gatewayLoopIndex, id, prepare.contentDigest);
     }
@@ -326,13 +326,7 @@ public final class CommitDriver {
   private boolean mayBePartlyLost(Prepare prepare, TransactionResult result) {
     return result.offsets().length > 0
         && result.vote().contentDigest() != 0
-        && isPeerRecoveredSince(prepare, Math.max(0, result.vote().recoveryNumber()));
-  }
-
-  private boolean isPeerRecoveredSince(Prepare prepare, int recoveryNumber) {
-    ClusterView cluster = overlay.context.cluster();
-    return IntStream.of(prepare.findPeers(cluster.getPartitionCount()))
-        .anyMatch(peer -> cluster.getHistoryEpoch(peer) > recoveryNumber);
+        && overlay.isPeerRecoveredSince(prepare, Math.max(0, result.vote().recoveryNumber()));
   }
 
   /**

@@ -15,6 +15,7 @@ import io.tandemlog.server.messages.operation.Vote;
 import io.tandemlog.server.messages.operation.VoteMessage;
 import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 
 /** Sends a leader's votes, queries and results. The bodies are in {@link CommitProtocol}. */
 final class CommitMessages {
@@ -127,7 +128,11 @@ final class CommitMessages {
   void sendResult(Attempt attempt) {
     long[] offsets = attempt.getResultOffsets();
     // A client takes EXPIRED for an abort, unless it has sent the transaction more than once.
-    boolean isExpired = !attempt.isAborted() && offsets.length == 0 && !mayHaveLostData();
+    boolean isPeerRecovered =
+        offsets.length == 0
+            && overlay.isAnyRecoveredSince(
+                IntStream.range(0, attempt.votes.getCount()).map(attempt.votes::getPartition), 0);
+    boolean isExpired = !attempt.isAborted() && offsets.length == 0 && !isPeerRecovered;
     if (attempt.gatewayNodeId != ClusterView.NO_NODE && (!isExpired || attempt.isPrepareRepeated)) {
       sendResult(
           attempt.gatewayNodeId,
@@ -136,7 +141,8 @@ final class CommitMessages {
           attempt.contentDigest,
           attempt.outcome,
           offsets,
-          attempt.abortReason);
+          attempt.abortReason,
+          isPeerRecovered);
       attempt.gatewayNodeId = ClusterView.NO_NODE;
     }
   }
@@ -149,7 +155,8 @@ final class CommitMessages {
       int contentDigest,
       long outcome,
       long[] offsets,
-      AbortReason reason) {
+      AbortReason reason,
+      boolean isPeerRecovered) {
     ByteBuf output = beginResult(nodeId, loopIndex, id, contentDigest);
     if (outcome == Vote.ABORT) {
       boolean isOriginalLost =
@@ -159,7 +166,7 @@ final class CommitMessages {
       writeAbort(output, isOriginalLost ? PARTLY_LOST : reason);
     } else if (offsets.length > 0) {
       Wire.writeVarints(output.writeByte(CommitStatus.COMMITTED).writeLong(outcome), offsets);
-    } else if (mayHaveLostData()) {
+    } else if (isPeerRecovered) {
       writeAbort(output, PARTLY_LOST);
     } else {
       output.writeByte(CommitStatus.EXPIRED);
@@ -182,10 +189,6 @@ final class CommitMessages {
   void sendPartlyLost(int nodeId, int loopIndex, TransactionId id, int contentDigest) {
     writeAbort(beginResult(nodeId, loopIndex, id, contentDigest), PARTLY_LOST);
     messenger.end();
-  }
-
-  private boolean mayHaveLostData() {
-    return overlay.entries.getRecoveryNumber() > 0;
   }
 
   private int getDurableFlag(Attempt attempt) {

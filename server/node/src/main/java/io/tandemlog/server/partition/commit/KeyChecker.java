@@ -1,9 +1,5 @@
 package io.tandemlog.server.partition.commit;
 
-import io.tandemlog.server.messages.operation.Vote;
-import io.tandemlog.server.messages.operation.Prepare;
-import io.tandemlog.server.kernel.ClusterView;
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.protocol.ErrorCode;
@@ -11,6 +7,8 @@ import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.messages.operation.AbortReason;
 import io.tandemlog.server.messages.operation.IdempotencyKey;
+import io.tandemlog.server.messages.operation.Prepare;
+import io.tandemlog.server.messages.operation.Vote;
 import io.tandemlog.server.partition.keys.KeyResult;
 import io.tandemlog.server.partition.keys.KeyTable;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -55,7 +53,7 @@ final class KeyChecker {
     private static final long NOT_READ = -1;
 
     private final Prepare prepare;
- private final IdempotencyKey key;
+    private final IdempotencyKey key;
     private final long hash;
     private final Runnable onRead;
 
@@ -66,7 +64,9 @@ final class KeyChecker {
     private @Nullable KeyResult storedResult;
     private @Nullable KeyResult result;
 
-    Lookup(Prepare prepare, Runnable onRead) { this.prepare = prepare; key = requireNonNull(prepare.getKey());
+    Lookup(Prepare prepare, Runnable onRead) {
+      this.prepare = prepare;
+      key = requireNonNull(prepare.getKey());
       this.onRead = onRead;
       hash = KeyTable.hashKey(key.scopedName());
     }
@@ -136,14 +136,17 @@ final class KeyChecker {
     }
     overlay.countEvent("commit.duplicate_key");
     return lookup.key.createUsedKeyReason(
-        original.contentDigest(), original.timestamp(), mayBePartlyLost(lookup.prepare, original) ? Vote.NO_OFFSETS : original.offsets()); }
+        original.contentDigest(),
+        original.timestamp(),
+        mayBePartlyLost(lookup.prepare, original) ? Vote.NO_OFFSETS : original.offsets());
+  }
 
   /** Returns whether a recovery of another participant may have followed {@code original}. */
   private boolean mayBePartlyLost(Prepare prepare, KeyResult original) {
-    ClusterView cluster = overlay.context.cluster();
-    boolean isBeforeRecovery = overlay.entries.getRecoveryNumber() > overlay.state.getRecoveryNumber()
-        || original.timestamp() <= overlay.state.getRecoveryTimestamp();
-    return isBeforeRecovery && IntStream.of(prepare.findPeers(cluster.getPartitionCount())).anyMatch(peer -> cluster.getHistoryEpoch(peer) > 0);
+    boolean isBeforeRecovery =
+        overlay.entries.getRecoveryNumber() > overlay.state.getRecoveryNumber()
+            || original.timestamp() <= overlay.state.getRecoveryTimestamp();
+    return isBeforeRecovery && overlay.isPeerRecoveredSince(prepare, 0);
   }
 
   /** Claims the key of a prepared attempt, if it has one. */

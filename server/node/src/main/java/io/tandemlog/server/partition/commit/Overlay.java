@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -152,5 +153,15 @@ final class Overlay {
         write.stream.dropOverlay();
       }
     }
+  }
+
+  /** Returns whether any of the partitions has been recovered under a higher number. */
+  boolean isAnyRecoveredSince(IntStream partitionIds, int recoveryNumber) {
+    return partitionIds.anyMatch(id -> context.cluster().getHistoryEpoch(id) > recoveryNumber);
+  }
+
+  boolean isPeerRecoveredSince(Prepare prepare, int recoveryNumber) {
+    return isAnyRecoveredSince(
+        IntStream.of(prepare.findPeers(context.cluster().getPartitionCount())), recoveryNumber);
   }
 }

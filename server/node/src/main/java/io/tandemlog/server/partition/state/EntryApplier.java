@@ -199,8 +199,10 @@ public final class EntryApplier {
     state.clock = Math.max(state.clock, entryHeader.readLong());
     state.ceiling = Math.max(state.ceiling, entryHeader.readLong());
     int recoveryNumber = entryHeader.readInt();
-if (recoveryNumber > state.recoveryNumber) { state.recoveryTimestamp = state.clock; }
-state.recoveryNumber = recoveryNumber;
+    if (recoveryNumber > state.recoveryNumber) {
+      state.recoveryTimestamp = state.clock;
+    }
+    state.recoveryNumber = recoveryNumber;
     int streamIndex = 0;
     for (RowCursor rows = new RowCursor(operations); rows.moveToNext(); ) {
       ArrayReader input = rows.body;

@@ -30,7 +30,7 @@ public final class PartitionState {
   long conversionCeiling = -1;
 
   int recoveryNumber;
- long recoveryTimestamp;
+  long recoveryTimestamp;
 
   Timelines timelines = Timelines.FIRST;
   final Dependencies dependencies = new Dependencies();
@@ -91,10 +91,13 @@ public final class PartitionState {
   }
 
   public int getRecoveryNumber() {
-    return recoveryNumber; }
+    return recoveryNumber;
+  }
 
-/** Returns the clock when the recovery number last rose, or 0. */
-public long getRecoveryTimestamp() { return recoveryTimestamp; }
+  /** Returns the clock when the recovery number last rose, or 0. */
+  public long getRecoveryTimestamp() {
+    return recoveryTimestamp;
+  }
 
   public Timelines getTimelines() {
     return timelines;
