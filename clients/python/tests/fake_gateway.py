@@ -136,6 +136,7 @@ class FakeGateway(asyncio.Protocol):
         self.cluster = cluster
         self.follows: dict[int, FakeFollow] = {}
         self.is_silent = False
+        self.is_refusing_follows = False
         self._credit_bytes = 0
         self._splitter = wire.FrameSplitter()
 
@@ -249,7 +250,9 @@ class FakeGateway(asyncio.Protocol):
         follow.flags = flags
         follow.history_id = reader.data[reader.index :]
         self.follows[follow_id] = follow
-        if offset < state.first_offset:
+        if self.is_refusing_follows:
+            self.end_follow(follow, ErrorCode.OVERLOADED)
+        elif offset < state.first_offset:
             self.end_follow(follow, ErrorCode.OFFSET_TRIMMED, state.first_offset)
         else:
             body = encode_varints(follow_id, offset) + self.cluster.history_id

@@ -12,6 +12,7 @@ from fake_gateway import FakeCluster, FakeGateway, encode_addresses, encode_erro
 from tandemlog import Client, ErrorCode, Settings, Transaction, connect
 from tandemlog import _wire as wire
 from tandemlog._commits import REFUSED
+from tandemlog._refusals import FollowRefusals
 from tandemlog._silence import SilenceDetector
 
 
@@ -184,3 +185,22 @@ async def test_a_server_without_tls_is_a_refusal():
     await client.close()
     for each in [server, *writers]:
         each.close()
+
+
+async def test_leaves_a_gateway_that_goes_on_refusing_its_follow(cluster, create_client):
+    await cluster.add_node()
+    client = await create_client()
+    full_gateway = cluster.gateway
+    follow = client.follow("a")
+    await follow.wait_opened()
+    full_gateway.is_refusing_follows = True
+    full_gateway.end_follow(full_gateway.find_follow("a"), ErrorCode.OVERLOADED)
+    await wait_until(lambda: client.statistics.reconnects, timeout=10)
+    cluster.append_records("a", 1)
+    assert (await anext(follow)).offset == 0
+
+
+def test_moves_rarely_while_every_gateway_refuses():
+    refusals = FollowRefusals(lambda: 3)
+    move_count = sum(refusals.record_refusal(step / 10, 100) for step in range(6000))
+    assert 3 * 6 <= move_count <= 3 * 8

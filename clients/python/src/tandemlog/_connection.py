@@ -128,6 +128,15 @@ class GatewayConnection:
         if self._attempt and len(self._addresses.known) > 1:
             self._fail_attempt(ErrorCode.UNAVAILABLE, reason)
 
+    def leave_full_gateway(self, reason: str) -> None:
+        """Leaves a gateway that has no room for the client's follows."""
+        # The balancer would send the client back.
+        self._next_move_time = self.loop.time() + _FAILED_MOVE_DELAY_SECONDS
+        self.leave_gateway(reason)
+
+    def get_address_count(self) -> int:
+        return len(self._addresses.known)
+
     def close(self) -> asyncio.Future[None] | None:
         """Writes the queued frames and closes for good. The result completes with the close."""
         self._is_closed = True

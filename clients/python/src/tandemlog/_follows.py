@@ -10,6 +10,7 @@ from ._connection import GatewayConnection
 from ._consumer import Consumer
 from ._history import History, format_history
 from ._limits import MAX_FOLLOWS_PER_CONNECTION, check_limit
+from ._refusals import FollowRefusals
 from ._subscription import NO_ID, UNRESOLVED_OFFSET, Subscription
 from ._wire import MalformedFrameError, Reader
 from .errors import ErrorCode, TandemError, copy_error, create_trimmed_error
@@ -50,6 +51,7 @@ class FollowTable:
         self._open_queue: deque[Subscription] = deque()
         # The subscriptions with a retryable error. A timer reopens a few, and each success more.
         self._refused: deque[Subscription] = deque()
+        self._refusals = FollowRefusals(gateway.get_address_count)
         self._is_probe_scheduled = False
         # A refusal overtakes the confirmations of earlier opens, so those show no free capacity.
         self._is_refused_since_probe = False
@@ -103,6 +105,7 @@ class FollowTable:
                 self._open_queue.append(subscription)
         self._open_queue.extend(self._refused)
         self._refused.clear()
+        self._refusals.on_disconnected()
         self._subscriptions_by_id.clear()
         self._free_ids.clear()
 
@@ -128,6 +131,7 @@ class FollowTable:
             subscription.set_history(reader.data[reader.index :])
             self._on_opened(subscription, offset)
             if not self._is_refused_since_probe:
+                self._refusals.record_reopen()
                 self._reopen_refused(_REOPENS_PER_SUCCESS)
         elif frame_type == wire.FOLLOW_CAUGHT_UP:
             subscription.on_caught_up()
@@ -239,6 +243,10 @@ class FollowTable:
             if not self._is_probe_scheduled:
                 _logger.warning("follows are refused and will be retried: %s", error)
                 self._schedule_probe()
+            if error.code == ErrorCode.OVERLOADED and self._refusals.record_refusal(
+                self.loop.time(), len(self._refused)
+            ):
+                self._gateway.leave_full_gateway(error.message)
             return
         error.stream = subscription.stream
         subscription.error = error

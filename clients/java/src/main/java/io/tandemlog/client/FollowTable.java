@@ -2,6 +2,7 @@ package io.tandemlog.client;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.client.ClientStatistics.Counter;
+import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.Limits;
@@ -31,6 +32,7 @@ final class FollowTable {
   final DeliveryBudget budget;
   private final GatewayConnection gateway;
   private final StallMonitor stallMonitor;
+  private final FollowRefusals refusals;
 
   /** An entry is null from FOLLOW_CLOSE on; its id is free once FOLLOW_CLOSED arrives. */
   private final List<@Nullable BufferedFollow> followsById = new ArrayList<>();
@@ -54,6 +56,7 @@ final class FollowTable {
   FollowTable(ClientContext context, GatewayConnection gateway, int budgetBytes) {
     this.context = context;
     this.gateway = gateway;
+    this.refusals = new FollowRefusals(context.loop, gateway::getAddressCount);
     this.budget = new DeliveryBudget(context, gateway, budgetBytes);
     this.stallMonitor = new StallMonitor(context, budget, this::deferSend);
   }
@@ -81,6 +84,7 @@ final class FollowTable {
 
   void onDisconnected() {
     budget.onDisconnected();
+    refusals.onDisconnected();
     for (BufferedFollow follow : followsById) {
       if (follow != null) {
         follow.id = BufferedFollow.NO_ID;
@@ -122,6 +126,7 @@ final class FollowTable {
         follow.onOpened(Wire.readVarint(body), body);
         context.statistics.increment(Counter.FOLLOW_OPENS);
         if (!isRefusedSinceProbe) {
+          refusals.recordReopen();
           reopenRefusedFollows(REOPENS_PER_SUCCESS);
         }
       }
@@ -173,6 +178,9 @@ final class FollowTable {
       if (!isProbeScheduled) {
         LOG.warn("follows are refused and will be retried: {}: {}", error.code(), error.message());
         scheduleProbe();
+      }
+      if (error.code() == ErrorCode.OVERLOADED && refusals.recordRefusal(refusedFollows.size())) {
+        gateway.leaveFullGateway(error.message());
       }
     } else {
       follow.end(TandemException.ofFailure(error));

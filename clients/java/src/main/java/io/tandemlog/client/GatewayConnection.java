@@ -219,11 +219,22 @@ final class GatewayConnection {
     }
   }
 
-  /** Moves to another node, if one is known, because this one refuses every write. */
+  /** Moves to another node, if one is known, because this one cannot serve the client. */
   void leaveRefusingGateway(String reason) {
     if (attempt != null && addresses.hasAlternativeTo(attempt.address)) {
       attempt.fail(ErrorCode.UNAVAILABLE, reason);
     }
+  }
+
+  /** Leaves a gateway that has no room for the client's follows. */
+  void leaveFullGateway(String reason) {
+    // The balancer would send the client back.
+    nextMoveNanos = loop.getNanos() + FAILED_MOVE_DELAY_NANOS;
+    leaveRefusingGateway(reason);
+  }
+
+  int getAddressCount() {
+    return addresses.getAddressCount();
   }
 
   /** Closes for good. Output of this loop iteration is dropped unless {@code isGraceful}. */

@@ -213,7 +213,7 @@ public final class ControlPlane {
     metadata.addListener(this::onMetadataChanged);
     context.runPeriodically(PeerMonitor.INTERVAL_NANOS, this::onTick);
     new GatewayBalancer(
-            context, services.loops().size(), probes, replicas, views.views().getFirst(), admission)
+            context, services, probes, replicas, views.views().getFirst(), admission)
         .start();
     incarnation.runWhenAdmitted(
         () -> {

@@ -20,17 +20,17 @@ public final class BalancerMessages {
   }
 
   /** Has a gateway move a few clients to {@code address}. */
-  public record MoveClients(String address, long maxWeight) {
+  public record MoveClients(String address, long maxWeight, long maxFollowBytes) {
     public static final MessageType<MoveClients> TYPE =
         MessageType.of(MessageId.MOVE_CLIENTS, Lane.CONTROL, MoveClients::read, MoveClients::write);
 
     private static MoveClients read(ByteBuf input) {
-      return new MoveClients(Wire.readString(input), input.readLong());
+      return new MoveClients(Wire.readString(input), input.readLong(), input.readLong());
     }
 
     private void write(ByteBuf output) {
       Wire.writeString(output, address);
-      output.writeLong(maxWeight);
+      output.writeLong(maxWeight).writeLong(maxFollowBytes);
     }
   }
 

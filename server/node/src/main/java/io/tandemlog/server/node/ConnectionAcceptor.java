@@ -25,7 +25,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -51,6 +53,9 @@ public final class ConnectionAcceptor {
 
   /** Has a limit of its own, so that clients cannot keep a node from joining. */
   private final AtomicInteger nodeCallCount = new AtomicInteger();
+
+  /** A connection that its client has lost must not use up the limits of the client's next one. */
+  private final Map<Long, AdmittedClient> clientsById = new ConcurrentHashMap<>();
 
   private volatile @Nullable SessionLayer sessions;
   private volatile Consumer<String> memberListener = _ -> {};
@@ -86,6 +91,28 @@ public final class ConnectionAcceptor {
   /** Returns the handler for one connection that is accepted on the loop {@code loopIndex}. */
   public ConnectionHandler createHandler(int loopIndex) {
     return new FirstFrameHandler(loops.get(loopIndex));
+  }
+
+  /** Counts a connection against the limits of the node and the token, or returns the error. */
+  private @Nullable ErrorDetail countConnection(AtomicInteger openCount, Access access) {
+    ErrorDetail error =
+        openCount.incrementAndGet() > settings.maxConnectionCount()
+            ? ErrorDetail.of(
+                ErrorCode.OVERLOADED,
+                "the node is at its limit of " + settings.maxConnectionCount() + " client connections")
+            : access.acquireConnection();
+    if (error != null) {
+      openCount.decrementAndGet();
+    }
+    return error;
+  }
+
+  /** Runs at the first frame after HELLO, because a late HELLO may be of an abandoned attempt. */
+  private void replacePreviousConnection(long clientId, AdmittedClient client) {
+    AdmittedClient previous = clientsById.put(clientId, client);
+    if (previous != null && !previous.equals(client)) {
+      previous.closeAsReplaced();
+    }
   }
 
   /** Takes over a client's connection, on the loop that owns it. */
@@ -233,25 +260,27 @@ public final class ConnectionAcceptor {
       }
       AtomicInteger openCount =
           hello.role() == Hello.ROLE_NODE_CALL && access.isNode() ? nodeCallCount : clientCount;
-      if (openCount.incrementAndGet() > settings.maxConnectionCount()) {
-        openCount.decrementAndGet();
-        refuse(
-            ErrorCode.OVERLOADED,
-            "the node is at its limit of " + settings.maxConnectionCount() + " client connections");
-        return;
+      long clientId = ClientIds.deriveClientId(identity);
+      ErrorDetail limitError = countConnection(openCount, access);
+      AdmittedClient previous = limitError == null ? null : clientsById.remove(clientId);
+      if (previous != null) {
+        previous.closeAsReplaced();
+        limitError = countConnection(openCount, access);
       }
-      ErrorDetail limitError = access.acquireConnection();
       if (limitError != null) {
-        openCount.decrementAndGet();
         refuse(limitError);
         return;
       }
+      Connection accepted = takeConnection();
+      AdmittedClient admitted = new AdmittedClient(loop, accepted, openCount, access);
+      clientsById.putIfAbsent(clientId, admitted);
       Connection client =
           new ObservedConnection(
-              takeConnection(),
+              accepted,
+              () -> replacePreviousConnection(clientId, admitted),
               () -> {
-                openCount.decrementAndGet();
-                access.releaseConnection();
+                clientsById.remove(clientId, admitted);
+                admitted.onClosed();
               });
       client.setMaxFrameBytes(Limits.MAX_FRAME_BYTES);
       clientHandler.acceptClient(loop.getIndex(), client, hello, access);

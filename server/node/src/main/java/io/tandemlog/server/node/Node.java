@@ -67,6 +67,7 @@ public final class Node {
   private final NodeSettings settings;
   private final List<Counters> counters;
   private final List<DataPlane> dataPlanes;
+  private final FollowMemory followMemory;
   private final TokenAuthenticator authenticator;
   private final ConnectionAcceptor acceptor;
 
@@ -93,7 +94,7 @@ public final class Node {
     this.settings = settings;
     controlLoop = loops.getFirst();
     counters = loops.stream().map(_ -> new Counters()).toList();
-    FollowMemory followMemory = new FollowMemory(settings.data().followBytes());
+    followMemory = new FollowMemory(settings.data().followBytes());
     dataPlanes =
         loops.stream()
             .map(
@@ -285,7 +286,8 @@ public final class Node {
         settings.joinAddresses(),
         controlLoop.getRandom().nextLong(1, Long.MAX_VALUE),
         authenticator,
-        this::getScrubStatus);
+        this::getScrubStatus,
+        followMemory::getFreeBytes);
   }
 
   private void onRecovered(RecoveredDisk disk, Consumer<CommandHandler> onMemberStarted) {

@@ -7,13 +7,15 @@ import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.ConnectionHandler;
 import org.jspecify.annotations.Nullable;
 
-/** A client's connection that reports its end to the acceptor, whichever handler it has. */
+/** A client's connection that reports its first frame and its end to the acceptor, whichever handler it has. */
 final class ObservedConnection implements Connection, ConnectionHandler {
   private final Connection connection;
   private final Runnable closeListener;
+  private @Nullable Runnable firstFrameListener;
   private @Nullable ConnectionHandler handler;
 
-  ObservedConnection(Connection connection, Runnable closeListener) {
+  ObservedConnection(Connection connection, Runnable firstFrameListener, Runnable closeListener) {
+    this.firstFrameListener = firstFrameListener;
     this.connection = connection;
     this.closeListener = closeListener;
     connection.setHandler(this);
@@ -71,6 +73,10 @@ final class ObservedConnection implements Connection, ConnectionHandler {
 
   @Override
   public void onFrame(int frameType, ByteBuf body) {
+    if (firstFrameListener != null) {
+      firstFrameListener.run();
+      firstFrameListener = null;
+    }
     requireNonNull(handler).onFrame(frameType, body);
   }
 
@@ -91,9 +97,9 @@ final class ObservedConnection implements Connection, ConnectionHandler {
 
   @Override
   public void onClosed(String reason) {
-    closeListener.run();
     if (handler != null) {
       handler.onClosed(reason);
     }
+    closeListener.run();
   }
 }

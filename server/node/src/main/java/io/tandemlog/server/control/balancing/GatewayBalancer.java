@@ -3,6 +3,7 @@ package io.tandemlog.server.control.balancing;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.server.control.bootstrap.PeerAdmission;
 import io.tandemlog.server.control.context.ControlContext;
+import io.tandemlog.server.control.context.NodeServices;
 import io.tandemlog.server.control.liveness.PeerMonitor;
 import io.tandemlog.server.control.liveness.ProbeService;
 import io.tandemlog.server.control.liveness.ProbeState;
@@ -18,6 +19,7 @@ import io.tandemlog.server.kernel.Messenger;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * Evens out the gateways' load, which is the byte rate of their clients.
@@ -54,6 +56,7 @@ public final class GatewayBalancer {
   private final LocalReplicas replicas;
   private final LoopView view;
   private final PeerAdmission admission;
+  private final LongSupplier freeFollowBytes;
 
   // By loop, in bytes per second.
   private final long[] loads;
@@ -87,23 +90,23 @@ public final class GatewayBalancer {
   }
 
   /** Accepts an offer. */
-  private record ClientRequest(long maxWeight, boolean isImbalanceSustained) {
+  private record ClientRequest(long maxWeight, boolean isImbalanceSustained, long maxFollowBytes) {
     static final MessageType<ClientRequest> TYPE =
         MessageType.of(
             MessageId.CLIENT_REQUEST, Lane.CONTROL, ClientRequest::read, ClientRequest::write);
 
     private static ClientRequest read(ByteBuf input) {
-      return new ClientRequest(input.readLong(), input.readBoolean());
+      return new ClientRequest(input.readLong(), input.readBoolean(), input.readLong());
     }
 
     private void write(ByteBuf output) {
-      output.writeLong(maxWeight).writeBoolean(isImbalanceSustained);
+      output.writeLong(maxWeight).writeBoolean(isImbalanceSustained).writeLong(maxFollowBytes);
     }
   }
 
   public GatewayBalancer(
       ControlContext context,
-      int loopCount,
+      NodeServices services,
       ProbeService probes,
       LocalReplicas replicas,
       LoopView view,
@@ -114,6 +117,8 @@ public final class GatewayBalancer {
     this.replicas = replicas;
     this.view = view;
     this.admission = admission;
+    freeFollowBytes = services.freeFollowBytes();
+    int loopCount = services.loops().size();
     loads = new long[loopCount];
     lightestMovableWeights = new long[loopCount];
     Arrays.fill(lightestMovableWeights, Long.MAX_VALUE);
@@ -128,7 +133,7 @@ public final class GatewayBalancer {
     messenger.register(CLIENT_OFFER, (source, _, load) -> onOffer(source, load));
     messenger.register(
         ClientRequest.TYPE,
-        (source, _, request) -> onRequest(source, request.maxWeight, request.isImbalanceSustained));
+        (source, _, request) -> onRequest(source, request));
     context.runPeriodically(INTERVAL_NANOS, this::onTick);
   }
 
@@ -184,7 +189,7 @@ public final class GatewayBalancer {
               .allMatch(replica -> replica.isLeader() || replica.isCaughtUp())) {
             long maxWeight = (long) (MAX_WEIGHT_SHARE * difference);
             context.sendMessage(
-                sourceId, ClientRequest.TYPE, new ClientRequest(maxWeight, isImbalanceSustained));
+                sourceId, ClientRequest.TYPE, new ClientRequest(maxWeight, isImbalanceSustained, freeFollowBytes.getAsLong()));
           }
         });
   }
@@ -193,13 +198,13 @@ public final class GatewayBalancer {
    * Either node's timer suffices: offers go to random nodes, so in a large cluster only the node
    * whose load deviates observes consecutive imbalances.
    */
-  private void onRequest(int sourceId, long maxWeight, boolean isImbalanceSustained) {
-    if (overloadTimer.recordImbalance(context.getNanos()) || isImbalanceSustained) {
-      moveClients(sourceId, maxWeight);
+  private void onRequest(int sourceId, ClientRequest request) {
+    if (overloadTimer.recordImbalance(context.getNanos()) || request.isImbalanceSustained) {
+      moveClients(sourceId, request.maxWeight, request.maxFollowBytes);
     }
   }
 
-  private void moveClients(int destinationId, long maxWeight) {
+  private void moveClients(int destinationId, long maxWeight, long maxFollowBytes) {
     NodeRecord destination = view.getMetadata().nodes().get(destinationId);
     int loopIndex = findBusiestLoop(maxWeight);
     if (destination != null && loopIndex >= 0) {
@@ -209,7 +214,7 @@ public final class GatewayBalancer {
               context.nodeId(),
               MessageTargets.ofLoop(loopIndex),
               BalancerMessages.MoveClients.TYPE,
-              new BalancerMessages.MoveClients(admission.getAddress(destination), maxWeight));
+              new BalancerMessages.MoveClients(admission.getAddress(destination), maxWeight, maxFollowBytes));
     }
   }
 

@@ -6,6 +6,7 @@ import io.tandemlog.server.kernel.ScrubStatus;
 import io.tandemlog.server.kernel.security.TokenAuthenticator;
 import io.tandemlog.storage.NodeStorage;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -23,7 +24,8 @@ public record NodeServices(
     List<String> joinAddresses,
     long startId,
     TokenAuthenticator authenticator,
-    Supplier<ScrubStatus> scrubStatus) {
+    Supplier<ScrubStatus> scrubStatus,
+    LongSupplier freeFollowBytes) {
 
   public NodeLoop getControlLoop() {
     return loops.getFirst();

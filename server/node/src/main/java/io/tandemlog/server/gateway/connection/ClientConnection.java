@@ -192,8 +192,10 @@ final class ClientConnection implements ConnectionHandler {
     return commits != null && (usesStreams || commits.hasCommitted());
   }
 
+  /** Only the destination knows whether a token's limit leaves room for the client's follows. */
   boolean isMovable() {
     return acceptsMove
+        && !(access.hasFollowLimit() && follows != null && follows.getFollowCount() > 0)
         && isCountedForBalancing()
         && gateway.loop.getNanos() - startNanos >= MIN_MOVABLE_AGE_NANOS;
   }

@@ -32,7 +32,7 @@ final class ClientMover {
         .messenger()
         .register(
             BalancerMessages.MoveClients.TYPE,
-            (_, _, move) -> moveClients(move.address(), move.maxWeight()));
+            (_, _, move) -> moveClients(move.address(), move.maxWeight(), move.maxFollowBytes()));
   }
 
   void reportChanges() {
@@ -62,7 +62,7 @@ final class ClientMover {
   }
 
   /** A move delays a client in proportion to its follows, so those with the fewest go first. */
-  private void moveClients(String address, long maxWeight) {
+  private void moveClients(String address, long maxWeight, long maxFollowBytes) {
     List<ClientConnection> candidates =
         clients.stream()
             .filter(client -> client.isMovable() && getWeight(client) <= maxWeight)
@@ -71,7 +71,12 @@ final class ClientMover {
             .limit(MAX_MOVES_PER_REQUEST)
             .toList();
     long movedWeight = 0;
+    long movedFollowBytes = 0;
     for (ClientConnection client : candidates) {
+      movedFollowBytes += requireNonNull(client.follows).getMemoryBytes();
+      if (movedFollowBytes > maxFollowBytes) {
+        return;
+      }
       if (movedWeight == 0 || movedWeight + getWeight(client) <= maxWeight / STEP_DIVISOR) {
         movedWeight += getWeight(client);
         context.counters().increment("connection.moved");

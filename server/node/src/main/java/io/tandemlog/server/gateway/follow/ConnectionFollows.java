@@ -102,7 +102,8 @@ public final class ConnectionFollows {
       throw new MalformedFrameException("follow_id " + followId + " is in use");
     }
     ErrorDetail error = checkOpen(name, startKind, startValue, cursorName);
-    error = error == null ? admitFollow(name) : error;
+    boolean isReopened = (flags & (RESUMED_FLAG | SNAPSHOT_FLAG)) == RESUMED_FLAG;
+    error = error == null ? admitFollow(name, isReopened) : error;
     if (error != null) {
       sendEnded(followId, error);
       return;
@@ -187,6 +188,11 @@ public final class ConnectionFollows {
   /** Returns the bytes of the records that were fetched for follows that were behind. */
   public long getFetchedBytes() {
     return fetchedBytes;
+  }
+
+  /** Returns what the follows count against {@link FollowMemory}. */
+  public long getMemoryBytes() {
+    return budget.getUsedBytes();
   }
 
   public int getFollowCount() {
@@ -325,8 +331,8 @@ public final class ConnectionFollows {
   }
 
   /** Counts a new follow against its token's limit and the node's memory, or returns the error. */
-  private @Nullable ErrorDetail admitFollow(StreamName name) {
-    ErrorDetail error = access.acquireFollow();
+  private @Nullable ErrorDetail admitFollow(StreamName name, boolean isReopened) {
+    ErrorDetail error = access.acquireFollow(isReopened);
     int bytes = FollowMemory.FOLLOW_BYTES + FollowMemory.getNameBytes(name);
     if (error != null || service.memory.tryChargeBytes(budget, bytes)) {
       return error;

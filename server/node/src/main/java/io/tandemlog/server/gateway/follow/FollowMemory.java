@@ -36,6 +36,11 @@ public final class FollowMemory {
     return 2 * name.getBytes().length;
   }
 
+  /** May be called on any thread. */
+  public long getFreeBytes() {
+    return Math.max(0, budget.getFreeBytes());
+  }
+
   Budget createConnectionBudget() {
     return budget.createChild(Math.max(MIN_SHARE_BYTES, budget.getLimitBytes() / SHARE_DIVISOR));
   }

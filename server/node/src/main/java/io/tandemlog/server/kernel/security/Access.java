@@ -44,6 +44,7 @@ public final class Access {
 
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final AtomicInteger followCount = new AtomicInteger();
+  private final AtomicInteger replacedConnectionCount = new AtomicInteger();
   private volatile boolean isRevoked;
 
   private Access(boolean isNode) {
@@ -163,13 +164,32 @@ public final class Access {
             .toList();
   }
 
-  /** Counts a follow until {@link #releaseFollows}, or returns the error for the limit. */
-  public @Nullable ErrorDetail acquireFollow() {
+  /**
+   * Counts a follow until {@link #releaseFollows}, or returns the error for the limit. That is
+   * retryable if the follow has been open before, or a replaced connection still counts.
+   */
+  public @Nullable ErrorDetail acquireFollow(boolean isReopened) {
+    boolean isRetryable = isReopened || replacedConnectionCount.get() > 0;
     if (token == null || followCount.incrementAndGet() <= token.maxFollowCount()) {
       return null;
     }
     releaseFollows(1);
-    return checkFollowCount(token.maxFollowCount() + 1L);
+    return isRetryable
+        ? ErrorDetail.of(
+            ErrorCode.OVERLOADED,
+            "token \"%s\" is at its limit of %d follows on this node"
+                .formatted(token.name(), token.maxFollowCount()))
+        : checkFollowCount(token.maxFollowCount() + 1L);
+  }
+
+  /** Returns whether the token was given a lower limit on follows than a connection has. */
+  public boolean hasFollowLimit() {
+    return token != null && token.maxFollowCount() < Limits.MAX_FOLLOWS_PER_CONNECTION;
+  }
+
+  /** Changes the number of connections that are replaced, but have not released their follows. */
+  public void addReplacedConnections(int delta) {
+    replacedConnectionCount.addAndGet(delta);
   }
 
   /** Returns the error if {@code count} follows alone exceed the token's limit, or null. */

@@ -1,0 +1,70 @@
+package io.tandemlog.client;
+
+import io.tandemlog.protocol.transport.EventLoop;
+import java.util.function.IntSupplier;
+
+/**
+ * Decides when to leave a gateway that has no room for the client's follows. The client tries the
+ * nodes in rounds, with growing intervals between them, because every node may be full.
+ */
+final class FollowRefusals {
+  private static final long MOVE_DELAY_NANOS = 400_000_000;
+  private static final long ROUND_INTERVAL_NANOS = 4_000_000_000L;
+  private static final int MAX_ROUND_DOUBLINGS = 6;
+  private static final int MAX_MOVES_PER_ROUND = 8;
+
+  /** Refused follows are retried continually, so this long without a refusal ends a shortage. */
+  private static final long RESET_INTERVAL_NANOS = 30_000_000_000L;
+
+  /** A client stays while at least this part of its refused follows opens during each delay. */
+  private static final int PROGRESS_DIVISOR = 32;
+
+  private final EventLoop loop;
+  private final IntSupplier addressCount;
+  private long lastRefusalNanos;
+  private long moveNanos;
+  private int moveCount;
+  private int reopenedCount;
+  private boolean isMoveScheduled;
+
+  FollowRefusals(EventLoop loop, IntSupplier addressCount) {
+    this.addressCount = addressCount;
+    this.loop = loop;
+  }
+
+  void onDisconnected() {
+    isMoveScheduled = false;
+  }
+
+  void recordReopen() {
+    reopenedCount++;
+  }
+
+  /** Returns whether the client, which has {@code refusedCount} waiting follows, should move now. */
+  boolean recordRefusal(int refusedCount) {
+    long now = loop.getNanos();
+    if (now - lastRefusalNanos > RESET_INTERVAL_NANOS) {
+      moveCount = 0;
+      isMoveScheduled = false;
+    }
+    lastRefusalNanos = now;
+    if (!isMoveScheduled) {
+      isMoveScheduled = true;
+      reopenedCount = 0;
+      int roundSize = Math.min(addressCount.getAsInt(), MAX_MOVES_PER_ROUND);
+      long delayNanos =
+          moveCount > 0 && moveCount % roundSize == 0
+              ? ROUND_INTERVAL_NANOS << Math.min(moveCount / roundSize - 1, MAX_ROUND_DOUBLINGS)
+              : MOVE_DELAY_NANOS;
+      // Of two clients that crowd each other out, one should leave first.
+      moveNanos = now + delayNanos + loop.getRandom().nextLong(delayNanos);
+    } else if (now - moveNanos >= 0) {
+      isMoveScheduled = false;
+      if (reopenedCount <= refusedCount / PROGRESS_DIVISOR) {
+        moveCount++;
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,139 @@
+package io.tandemlog.simulator.scenarios;
+
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tandemlog.client.ClientStatistics.Counter;
+import io.tandemlog.client.Position;
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.protocol.FrameType;
+import io.tandemlog.server.kernel.security.Tokens;
+import io.tandemlog.simulator.cluster.ClusterSettings;
+import io.tandemlog.simulator.cluster.SimulatedCluster;
+import io.tandemlog.simulator.cluster.SimulatedNode;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Open follows continue although some gateway has no room for them. */
+class FollowPlacementTest {
+  private static final String TOKEN = "tdm_limited";
+
+  /** The follows that use up the follow memory of a node. */
+  private static final int FULL_FOLLOW_COUNT = 16_384;
+
+  private final Scenario scenario =
+      Scenario.startWithSecret(1, ClusterSettings.createDefault(3, 3));
+  private final SimulatedCluster cluster = scenario.cluster;
+
+  @Test
+  void followsPassAGatewayWhereTheirTokenIsAtItsLimit() {
+    createToken("\"max_follows\":10");
+    TandemClient client = cluster.addClient(builder -> builder.token(TOKEN)).client();
+    List<FollowEvents> follows = openFollows(client, 6);
+    SimulatedNode first = scenario.findGateway(client);
+    for (SimulatedNode node : scenario.listOtherNodes(first)) {
+      openFollows(scenario.connectClient(node, TOKEN), 6);
+    }
+
+    first.kill();
+    scenario.runFor(10 * SECOND);
+    first.start();
+    scenario.commit(scenario.connectClient(), appendToAll("text", listStreams(6)));
+
+    follows.forEach(follow -> follow.awaitTexts(scenario, List.of("text")));
+  }
+
+  @Test
+  void lostConnectionDoesNotCountAgainstTheLimitsOfItsClient() {
+    createToken("\"max_connections\":1");
+    RawClient client = new RawClient(scenario, cluster.getNode(0), TOKEN);
+    for (int i = 0; i < 4; i++) {
+      client.getReceivedFrameTypes().clear();
+      client.connectTo(cluster.getNode(0));
+      scenario.runFor(SECOND);
+      assertThat(client.getReceivedFrameTypes()).containsOnlyOnce(FrameType.WELCOME);
+    }
+  }
+
+  @Test
+  void followsReopenAtOnceBesideTheirLostConnection() {
+    createToken("\"max_follows\":1");
+    RawClient client = new RawClient(scenario, cluster.getNode(0), TOKEN);
+    for (int i = 0; i < 4; i++) {
+      client.connectTo(cluster.getNode(0));
+      client.sendFrame(FrameType.PING, _ -> {});
+      scenario.runFor(Scenario.STEP_NANOS);
+      client.getReceivedFrameTypes().clear();
+      // Follow 0 of the stream "s" from offset 0, without credit.
+      client.sendFrame(
+          FrameType.FOLLOW_OPEN, body -> body.writeBytes(new byte[] {0, 1, 's', 0, 0, 0, 0, 0, 0}));
+      scenario.runFor(SECOND);
+      assertThat(client.getReceivedFrameTypes()).contains(FrameType.FOLLOW_OPENED);
+    }
+  }
+
+  @Test
+  void balancerMovesNoClientToANodeWithoutFollowMemory() {
+    TandemClient client = scenario.connectClient();
+    SimulatedNode crowded = scenario.findGateway(client);
+    for (SimulatedNode node : scenario.listOtherNodes(crowded)) {
+      openFollows(scenario.connectClient(node), FULL_FOLLOW_COUNT);
+    }
+    scenario.runFor(30 * SECOND);
+    openFollows(client, 1000);
+    IntStream.range(0, 12).forEach(_ -> openFollows(scenario.connectClient(crowded), 1));
+
+    scenario.runFor(30 * SECOND);
+
+    assertThat(scenario.getCount("follow.refused")).isZero();
+  }
+
+  @Test
+  void clientLeavesFullGatewaysAndMovesRarelyIfAllAreFull() {
+    List<TandemClient> residents = cluster.getNodes().stream().map(scenario::connectClient).toList();
+    residents.forEach(resident -> openFollows(resident, FULL_FOLLOW_COUNT));
+    TandemClient client = scenario.connectClient();
+    List<FollowEvents> follows = startFollows(client, 1000);
+    scenario.runFor(30 * SECOND);
+    assertThat(client.getStatistics().getCount(Counter.RECONNECTS)).isLessThanOrEqualTo(12);
+
+    residents.stream()
+        .filter(resident -> !resident.getGatewayAddress().equals(client.getGatewayAddress()))
+        .findFirst()
+        .orElseThrow()
+        .close();
+
+    awaitOpened(follows);
+  }
+
+  private void createToken(String limit) {
+    String arguments =
+        "{\"name\":\"limited\",\"sha256\":\"%s\",\"grants\":[\"read:\"],%s}"
+            .formatted(Tokens.hashToken(TOKEN), limit);
+    cluster.waitFor(scenario.connectClient().admin("token.create", arguments));
+  }
+
+  private static String[] listStreams(int count) {
+    return IntStream.range(0, count).mapToObj("s-%06d"::formatted).toArray(String[]::new);
+  }
+
+  private static List<FollowEvents> startFollows(TandemClient client, int count) {
+    return List.of(listStreams(count)).stream()
+        .map(stream -> FollowEvents.followStream(client, stream, Position.earliest()))
+        .toList();
+  }
+
+  private List<FollowEvents> openFollows(TandemClient client, int count) {
+    List<FollowEvents> follows = startFollows(client, count);
+    awaitOpened(follows);
+    return follows;
+  }
+
+  private void awaitOpened(List<FollowEvents> follows) {
+    for (FollowEvents follow : follows) {
+      cluster.waitUntil("an open follow", () -> follow.openedOffset >= 0);
+    }
+  }
+}
