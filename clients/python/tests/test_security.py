@@ -85,3 +85,16 @@ async def test_reads_the_ca_file_for_each_connection(nodes, tmp_path):
     client._core.gateway._fail_attempt(ErrorCode.UNAVAILABLE, "the test requests a reconnect")
     await client.wait_connected()
     await client.close()
+
+
+async def test_a_read_opens_no_more_follows_than_its_token_permits(nodes):
+    options = ["--allow", "append,read,sender:few/", "--max-follows", "3"]
+    token = await nodes.run_token_command("create", "few", *options)
+    streams = [f"few/{index}" for index in range(100)]
+    async with connect(nodes.addresses, tls=nodes.ca_file, credential=token) as client:
+        transactions = [Transaction().append(name, "a").append(name, "b") for name in streams]
+        await asyncio.gather(*map(client.commit, transactions))
+        records = [(record.stream, record.text) async for record in client.read(streams)]
+        assert records == [(name, text) for name in streams for text in "ab"]
+        await client.follow_many(streams[:3]).wait_opened()
+        await assert_error(anext(client.read(streams)), ErrorCode.LIMIT_EXCEEDED)

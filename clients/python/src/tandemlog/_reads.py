@@ -81,6 +81,8 @@ class SnapshotReader(ResumableIterator[Record]):
         self._request = ResumableRequest[StatResult]()
         self._snapshot_count = 0
         self._has_yielded = False
+        self._has_yielded_from_range = False
+        self._max_open_count = _MAX_PREFETCH_RECORDS
         # None while the read has no snapshot.
         self._unopened: deque[ReadRange] | None = None
         self._opened: deque[tuple[ReadRange, Follow]] = deque()
@@ -103,22 +105,39 @@ class SnapshotReader(ResumableIterator[Record]):
             if type(event) is Record:
                 self._has_yielded = True
                 self._waited_seconds = 0
-                if event.offset + 1 == current_range.end_offset:
+                self._has_yielded_from_range = event.offset + 1 < current_range.end_offset
+                if not self._has_yielded_from_range:
                     follow.close()
                     self._opened.popleft()
                     self._prefetch_count -= current_range.prefetch_count
                 return event
             if type(event) is Ended:
-                self._restart_or_raise(event.error)
+                if not self._reduce_open_count(event.error, self._unopened):
+                    self._restart_or_raise(event.error)
             elif event is None:
                 await self._wait_for_records(follow, current_range.stream)
 
     def _open_ahead(self, unopened: deque[ReadRange]) -> None:
-        while unopened and self._prefetch_count < _MAX_PREFETCH_RECORDS:
+        while (
+            unopened
+            and self._prefetch_count < _MAX_PREFETCH_RECORDS
+            and len(self._opened) < self._max_open_count
+        ):
             stream, start, end_offset = next_range = unopened.popleft()
             follow = Follow(self._table, stream, start, False, end_offset)
             self._opened.append((next_range, follow))
             self._prefetch_count += next_range.prefetch_count
+
+    def _reduce_open_count(self, error: TandemError, unopened: deque[ReadRange]) -> bool:
+        """Opens fewer ranges ahead if `error` is the token's limit. Returns whether it does."""
+        can_reduce = self._max_open_count > 1 and not self._has_yielded_from_range
+        if error.code != ErrorCode.LIMIT_EXCEEDED or not can_reduce:
+            return False
+        self._max_open_count = max(1, len(self._opened) // 2)
+        unopened.extendleft(read_range for read_range, _ in reversed(self._opened))
+        _close_follows(self._opened)
+        self._prefetch_count = 0
+        return True
 
     def _restart_or_raise(self, error: TandemError) -> None:
         can_restart = not self._has_yielded and self._snapshot_count < _MAX_SNAPSHOT_COUNT

@@ -40,7 +40,9 @@ final class FollowRefusals {
     reopenedCount++;
   }
 
-  /** Returns whether the client, which has {@code refusedCount} waiting follows, should move now. */
+  /**
+   * Returns whether the client, which has {@code refusedCount} waiting follows, should move now.
+   */
   boolean recordRefusal(int refusedCount) {
     long now = loop.getNanos();
     if (now - lastRefusalNanos > RESET_INTERVAL_NANOS) {

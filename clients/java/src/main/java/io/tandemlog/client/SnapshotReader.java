@@ -35,19 +35,23 @@ final class SnapshotReader implements Runnable {
   private volatile @Nullable Range current;
   private volatile boolean hasProgressed;
   private int prefetchRecordCount;
+  private int maxOpenCount = Integer.MAX_VALUE;
 
   /** A moving average of what a record takes from the delivery budget. It starts with a guess. */
   private int averageRecordBytes = 4096;
 
   private final class Range extends BufferedFollow {
+    final Position start;
     final long endOffset;
     final int prefetchCost;
+    boolean hasDelivered;
 
     Range(String stream, Position start, long recordCount) {
       super(
           SnapshotReader.this.table,
           stream,
           FollowOptions.from(start).withManualDemand(recordCount));
+      this.start = start;
       endOffset = start.value + recordCount;
       prefetchCost = (int) Math.min(recordCount, PREFETCH_RECORDS_PER_STREAM);
     }
@@ -155,10 +159,16 @@ final class SnapshotReader implements Runnable {
       if (item == null) {
         return;
       } else if (item instanceof TandemException error) {
-        throw error;
+        if (error.getCode() != ErrorCode.LIMIT_EXCEEDED
+            || range.hasDelivered
+            || maxOpenCount == 1) {
+          throw error;
+        }
+        reduceOpenCount();
       } else if (item instanceof StreamRecord record) {
         consumer.accept(record);
         hasProgressed = true;
+        range.hasDelivered = true;
         averageRecordBytes +=
             (record.frameBytes + DeliveryBudget.RECORD_OVERHEAD_BYTES - averageRecordBytes) / 16;
         if (record.getOffset() + 1 == range.endOffset) {
@@ -169,11 +179,23 @@ final class SnapshotReader implements Runnable {
     }
   }
 
+  /** Opens fewer ranges ahead, because they count against the token's limit on follows. */
+  private void reduceOpenCount() {
+    maxOpenCount = Math.max(1, opened.size() / 2);
+    prefetchRecordCount = 0;
+    while (!opened.isEmpty()) {
+      Range range = opened.removeLast();
+      range.close();
+      unopened.addFirst(
+          new Range(range.getStream(), range.start, range.endOffset - range.start.value));
+    }
+  }
+
   private void openAhead() {
     // Under pressure the waiting follows would be rewound, and then fetched one at a time.
     int limit =
         Math.min(MAX_PREFETCH_RECORDS, table.budget.getPressureBytes() / 2 / averageRecordBytes);
-    while (!unopened.isEmpty() && prefetchRecordCount <= limit) {
+    while (!unopened.isEmpty() && prefetchRecordCount <= limit && opened.size() < maxOpenCount) {
       Range range = unopened.remove();
       prefetchRecordCount += range.prefetchCost;
       opened.add(range);

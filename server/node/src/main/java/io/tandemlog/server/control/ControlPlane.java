@@ -212,8 +212,7 @@ public final class ControlPlane {
     context.messenger().register(MovePermit.TYPE, (_, _, permit) -> replicas.onMovePermit(permit));
     metadata.addListener(this::onMetadataChanged);
     context.runPeriodically(PeerMonitor.INTERVAL_NANOS, this::onTick);
-    new GatewayBalancer(
-            context, services, probes, replicas, views.views().getFirst(), admission)
+    new GatewayBalancer(context, services, probes, replicas, views.views().getFirst(), admission)
         .start();
     incarnation.runWhenAdmitted(
         () -> {

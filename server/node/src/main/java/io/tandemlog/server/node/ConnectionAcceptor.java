@@ -99,7 +99,9 @@ public final class ConnectionAcceptor {
         openCount.incrementAndGet() > settings.maxConnectionCount()
             ? ErrorDetail.of(
                 ErrorCode.OVERLOADED,
-                "the node is at its limit of " + settings.maxConnectionCount() + " client connections")
+                "the node is at its limit of "
+                    + settings.maxConnectionCount()
+                    + " client connections")
             : access.acquireConnection();
     if (error != null) {
       openCount.decrementAndGet();

@@ -7,7 +7,10 @@ import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.ConnectionHandler;
 import org.jspecify.annotations.Nullable;
 
-/** A client's connection that reports its first frame and its end to the acceptor, whichever handler it has. */
+/**
+ * A client's connection that reports its first frame and its end to the acceptor, whichever handler
+ * it has.
+ */
 final class ObservedConnection implements Connection, ConnectionHandler {
   private final Connection connection;
   private final Runnable closeListener;

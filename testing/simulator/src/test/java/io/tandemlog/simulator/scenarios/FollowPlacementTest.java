@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tandemlog.client.ClientStatistics.Counter;
 import io.tandemlog.client.Position;
 import io.tandemlog.client.TandemClient;
+import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.FrameType;
 import io.tandemlog.server.kernel.security.Tokens;
 import io.tandemlog.simulator.cluster.ClusterSettings;
@@ -14,6 +15,7 @@ import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Open follows continue although some gateway has no room for them. */
@@ -43,6 +45,23 @@ class FollowPlacementTest {
     scenario.commit(scenario.connectClient(), appendToAll("text", listStreams(6)));
 
     follows.forEach(follow -> follow.awaitTexts(scenario, List.of("text")));
+  }
+
+  @Test
+  void readOpensNoMoreFollowsThanItsTokenPermits() {
+    createToken("\"max_follows\":3");
+    String[] streams = listStreams(100);
+    List.of("a", "b")
+        .forEach(text -> scenario.commit(scenario.connectClient(), appendToAll(text, streams)));
+    TandemClient client = scenario.connectClient(cluster.getNode(0), TOKEN);
+
+    assertThat(cluster.waitFor(client.readAll(List.of(streams), Position.earliest())))
+        .map(record -> record.getStream() + record.getText())
+        .isEqualTo(Stream.of(streams).flatMap(name -> Stream.of(name + "a", name + "b")).toList());
+
+    openFollows(client, 3);
+    assertThat(scenario.awaitError(client.readAll(List.of(streams), Position.earliest())).getCode())
+        .isEqualTo(ErrorCode.LIMIT_EXCEEDED);
   }
 
   @Test
@@ -92,7 +111,8 @@ class FollowPlacementTest {
 
   @Test
   void clientLeavesFullGatewaysAndMovesRarelyIfAllAreFull() {
-    List<TandemClient> residents = cluster.getNodes().stream().map(scenario::connectClient).toList();
+    List<TandemClient> residents =
+        cluster.getNodes().stream().map(scenario::connectClient).toList();
     residents.forEach(resident -> openFollows(resident, FULL_FOLLOW_COUNT));
     TandemClient client = scenario.connectClient();
     List<FollowEvents> follows = startFollows(client, 1000);

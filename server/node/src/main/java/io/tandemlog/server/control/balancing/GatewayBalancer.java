@@ -131,9 +131,7 @@ public final class GatewayBalancer {
     Messenger messenger = context.messenger();
     messenger.register(BalancerMessages.ClientLoad.TYPE, (_, _, report) -> onLoad(report));
     messenger.register(CLIENT_OFFER, (source, _, load) -> onOffer(source, load));
-    messenger.register(
-        ClientRequest.TYPE,
-        (source, _, request) -> onRequest(source, request));
+    messenger.register(ClientRequest.TYPE, (source, _, request) -> onRequest(source, request));
     context.runPeriodically(INTERVAL_NANOS, this::onTick);
   }
 
@@ -189,7 +187,9 @@ public final class GatewayBalancer {
               .allMatch(replica -> replica.isLeader() || replica.isCaughtUp())) {
             long maxWeight = (long) (MAX_WEIGHT_SHARE * difference);
             context.sendMessage(
-                sourceId, ClientRequest.TYPE, new ClientRequest(maxWeight, isImbalanceSustained, freeFollowBytes.getAsLong()));
+                sourceId,
+                ClientRequest.TYPE,
+                new ClientRequest(maxWeight, isImbalanceSustained, freeFollowBytes.getAsLong()));
           }
         });
   }
@@ -214,7 +214,8 @@ public final class GatewayBalancer {
               context.nodeId(),
               MessageTargets.ofLoop(loopIndex),
               BalancerMessages.MoveClients.TYPE,
-              new BalancerMessages.MoveClients(admission.getAddress(destination), maxWeight, maxFollowBytes));
+              new BalancerMessages.MoveClients(
+                  admission.getAddress(destination), maxWeight, maxFollowBytes));
     }
   }
 
