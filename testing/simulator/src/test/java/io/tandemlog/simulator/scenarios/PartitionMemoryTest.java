@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tandemlog.client.Position;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
+import io.tandemlog.protocol.Limits;
 import io.tandemlog.server.partition.DataSettings;
 import io.tandemlog.server.partition.MemorySettings;
 import io.tandemlog.server.replication.ReplicationSettings;
@@ -42,7 +43,7 @@ class PartitionMemoryTest {
 
     assertThat(scenario.getCount("replication.checkpoint_written"))
         .isGreaterThan(3L * STREAM_COUNT * STREAM_BYTES / MAX_UNSTORED_BYTES);
-    assertCursorCommitLoadsStream("stream-0", 2);
+    assertCursorCommitLoadsStream("stream-0", 2, 3);
   }
 
   @Test
@@ -50,7 +51,7 @@ class PartitionMemoryTest {
     FollowEvents events = FollowEvents.followStream(client, "stream-0", Position.earliest());
     writeStreamsWithCursors();
 
-    assertCursorCommitLoadsStream("stream-0", 2);
+    assertCursorCommitLoadsStream("stream-0", 2, 3);
     events.awaitTexts(scenario, List.of("first", "second"));
   }
 
@@ -99,6 +100,50 @@ class PartitionMemoryTest {
   }
 
   @Test
+  void wideTransactionLoadsOnlyTheCursorsThatItNames() {
+    writeStreamsWithCursors();
+    List<String> streams = createNames("stream-", STREAM_COUNT / 2);
+    String cursor = formatCursorName(7);
+    long[] loadCounts = new long[2];
+    for (int round = 0; round < loadCounts.length; round++) {
+      Transaction.Builder builder = Transaction.builder().sender("sender");
+      for (String stream : streams) {
+        builder.expectCursor(stream, cursor, 7 + round).setCursor(stream, cursor, 8 + round);
+      }
+      scenario.commit(client, builder);
+      scenario.cluster.waitUntilQuiescent();
+      loadCounts[round] = countStreamLoads();
+    }
+    assertThat(loadCounts[1])
+        .as("with one cursor each, all streams fit into the cache")
+        .isEqualTo(loadCounts[0]);
+
+    scenario.restartNode(leader);
+    assertThat(scenario.cluster.waitFor(scenario.connectClient().stat(streams)))
+        .hasSameSizeAs(streams)
+        .allMatch(state -> state.cursors().size() == CURSOR_COUNT)
+        .allMatch(state -> state.cursors().get(cursor) == 9)
+        .allMatch(state -> state.cursors().get(formatCursorName(8)) == 8);
+  }
+
+  @Test
+  void cursorLimitCountsTheCursorsThatAreOnlyInTheStore() {
+    writeStreamsWithCursors();
+    Transaction.Builder builder = Transaction.builder().sender("sender");
+    createNames("new-", Limits.MAX_CURSORS_PER_STREAM - CURSOR_COUNT - 1)
+        .forEach(name -> builder.setCursor("stream-0", name, 1));
+    scenario.commit(client, builder);
+    // The next leader has set those cursors without knowing whether they were new.
+    scenario.restartNode(leader);
+    TandemClient other = scenario.connectClient();
+    scenario.commit(other, appendToAll("", "sender").setCursor("stream-0", "last", 1));
+    scenario.commit(other, appendToAll("", "sender").setCursor("stream-0", formatCursorName(1), 5));
+
+    Transaction excess = appendToAll("", "sender").setCursor("stream-0", "excess", 1).build();
+    assertThat(scenario.awaitError(other.commit(excess))).hasMessageContaining("1025 cursors");
+  }
+
+  @Test
   void cursorsThatReadsLoadIntoCachedStreamsAreEvicted() {
     writeStreamsWithCursors();
     List<String> streams = createNames("stream-", STREAM_COUNT / 2);
@@ -108,7 +153,8 @@ class PartitionMemoryTest {
 
     streams.forEach(stream -> scenario.cluster.waitFor(client.stat(stream)));
 
-    assertCursorCommitLoadsStream("stream-0", 3);
+    // The followers still have the stream, and set a cursor without loading the others.
+    assertCursorCommitLoadsStream("stream-0", 3, 1);
   }
 
   @Test
@@ -126,7 +172,8 @@ class PartitionMemoryTest {
     results.forEach(result -> assertThat(scenario.cluster.waitFor(result)).hasSize(500));
   }
 
-  private void assertCursorCommitLoadsStream(String stream, long expectedNextOffset) {
+  private void assertCursorCommitLoadsStream(
+      String stream, long expectedNextOffset, int expectedLoadCount) {
     scenario.cluster.waitUntilQuiescent();
     long waitCount = countStreamLoads();
     scenario.commit(
@@ -135,7 +182,7 @@ class PartitionMemoryTest {
 
     assertThat(countStreamLoads() - waitCount)
         .as("the replicas that loaded %s", stream)
-        .isEqualTo(3);
+        .isEqualTo(expectedLoadCount);
     var state = scenario.cluster.waitFor(client.stat(stream));
     assertThat(state.nextOffset()).isEqualTo(expectedNextOffset);
     assertThat(state.cursors()).hasSize(CURSOR_COUNT);

@@ -66,7 +66,7 @@ public final class StreamWrite {
   }
 
   /** Interprets the field that follows the name. */
-  public static boolean hasConditions(int indexAndFlags) {
+  private static boolean hasConditions(int indexAndFlags) {
     return (indexAndFlags & CONDITIONS_FLAG) != 0;
   }
 

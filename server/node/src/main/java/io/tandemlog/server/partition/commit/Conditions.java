@@ -100,7 +100,7 @@ final class Conditions {
     }
     for (CursorChange cursor : conditions.cursors()) {
       StreamOverlay.CursorUses uses = overlay.getCursorUses(cursor.name());
-      long value = uses.getDecidedValue(stream.getCursors().getOrDefault(cursor.name(), 0L));
+      long value = uses.getDecidedValue(stream.getLoadedCursors().getOrDefault(cursor.name(), 0L));
       if (cursor.isCheck() && !uses.hasOpenSet() && cursor.expectedValue() != value) {
         String subject = "cursor \"" + cursor.name() + "\" at";
         return createMismatch(
@@ -168,20 +168,21 @@ final class Conditions {
         || (!cursor.isSet() && intents.containsKey(new Intent(stream, cursor.name())));
   }
 
-  /** {@code pendingNames} count only if {@code conditions} add a cursor. */
+  /** Returns 0 unless {@code conditions} add a cursor. */
   private static int countCursorsAfter(
       Stream stream, WriteConditions conditions, Set<String> pendingNames) {
-    Set<String> existing = stream.getCursors().keySet();
+    Set<String> existing = stream.getLoadedCursors().keySet();
     Set<String> added = new HashSet<>();
     for (CursorChange cursor : conditions.cursors()) {
       if (cursor.isSet() && !existing.contains(cursor.name())) {
         added.add(cursor.name());
       }
     }
-    if (!added.isEmpty()) {
-      pendingNames.stream().filter(name -> !existing.contains(name)).forEach(added::add);
+    if (added.isEmpty()) {
+      return 0;
     }
-    return existing.size() + added.size();
+    pendingNames.stream().filter(name -> !existing.contains(name)).forEach(added::add);
+    return stream.getCursorCount() + added.size();
   }
 
   private static String getConditionName(CursorChange cursor) {

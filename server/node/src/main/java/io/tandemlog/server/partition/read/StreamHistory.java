@@ -62,7 +62,7 @@ public final class StreamHistory {
       cursors.omitChange(timestamp);
       return;
     }
-    Map<String, Long> current = stream.getState().cursors();
+    Map<String, Long> current = stream.getLoadedCursors();
     List<CursorValue> previousValues = new ArrayList<>(changes.size());
     int bytes = 0;
     for (CursorChange change : changes) {

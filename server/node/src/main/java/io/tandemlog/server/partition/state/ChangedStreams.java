@@ -116,10 +116,10 @@ final class ChangedStreams {
         slotCursors == null ? Map.of() : slotCursors);
   }
 
-  /** Returns whether the stream's cursors are unchanged, and only in the store. */
+  /** Returns whether the stream has unchanged cursors that are only in the store. */
   boolean hasOmittedCursors(int slot) {
     CursorMap slotCursors = cursors.get(slot);
-    return slotCursors != null && slotCursors.isPlaceholder();
+    return slotCursors != null && slotCursors.isPartial();
   }
 
   private static int getCheckpointBytes(@Nullable CursorMap cursorMap) {

@@ -1,11 +1,20 @@
 package io.tandemlog.server.partition.state;
 
+import io.tandemlog.protocol.Limits;
 import io.tandemlog.server.messages.operation.CursorChange;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** A stream's cursors, with an estimate of their heap use. Only {@link #setCursor} changes it. */
+/**
+ * A stream's cursors, with an estimate of their heap use. It never changes once it is shared.
+ *
+ * <p>A <em>partial</em> map has only the cursors that transactions have named since the stream was
+ * loaded, which include all that were set. For the others the store is up to date.
+ */
 @SuppressWarnings("serial")
 final class CursorMap extends TreeMap<String, Long> {
   private static final int MAP_BYTES = 64;
@@ -13,22 +22,34 @@ final class CursorMap extends TreeMap<String, Long> {
   /** A tree entry, a boxed value, a string and the header of its array. */
   private static final int CURSOR_BYTES = 96;
 
+  private static final int UNKNOWN_COUNT = -1;
+
   private int heapBytes = MAP_BYTES;
 
-  /** The length of the stored state if this is a placeholder for its cursors, and otherwise 0. */
+  /** About the length of the stored state if this map is partial, and otherwise 0. */
   private int omittedBytes;
 
-  CursorMap() {}
+  /** The number of cursors that are only in the store, or {@link #UNKNOWN_COUNT}. */
+  private int omittedCount;
 
-  CursorMap(CursorMap source) {
+  /** For a partial map, names that the store has no cursor for. Immutable. */
+  private Set<String> unstoredNames = Set.of();
+
+  private CursorMap() {}
+
+  private CursorMap(CursorMap source) {
     super(source);
     heapBytes = source.heapBytes;
+    omittedBytes = source.omittedBytes;
+    omittedCount = source.omittedCount;
+    unstoredNames = source.unstoredNames;
   }
 
-  /** Returns a placeholder for cursors that are only in the store, in about {@code storedBytes}. */
+  /** Returns a partial map of cursors that are only in the store, in about {@code storedBytes}. */
   static CursorMap createPlaceholder(int storedBytes) {
     CursorMap placeholder = new CursorMap();
     placeholder.omittedBytes = storedBytes;
+    placeholder.omittedCount = UNKNOWN_COUNT;
     return placeholder;
   }
 
@@ -42,14 +63,69 @@ final class CursorMap extends TreeMap<String, Long> {
         if (changed == null) {
           changed = source == null ? new CursorMap() : new CursorMap(source);
         }
+        if (!changed.isKnown(change.name())) {
+          changed.omittedCount = UNKNOWN_COUNT;
+        }
         changed.setCursor(change.name(), change.newValue());
       }
     }
     return changed != null ? changed : source;
   }
 
-  boolean isPlaceholder() {
+  /** Returns the whole map, of the {@code stored} cursors and the newer ones of this map. */
+  CursorMap addAllStored(Map<String, Long> stored) {
+    if (!isPartial()) {
+      return this;
+    }
+    CursorMap whole = new CursorMap();
+    stored.forEach(whole::setCursor);
+    forEach(whole::setCursor);
+    return whole;
+  }
+
+  /** Returns a map that also knows the {@code needed} cursors, and the count of all. */
+  CursorMap addStored(Map<String, Long> stored, List<CursorChange> needed) {
+    if (!isPartial() || needed.isEmpty()) {
+      return this;
+    } else if (unstoredNames.size() > Limits.MAX_CURSORS_PER_STREAM) {
+      return addAllStored(stored);
+    }
+    Set<String> missingNames = new HashSet<>();
+    for (CursorChange change : needed) {
+      if (!isKnown(change.name())) {
+        missingNames.add(change.name());
+      }
+    }
+    CursorMap extended = new CursorMap(this);
+    extended.omittedCount = 0;
+    stored.forEach(
+        (name, value) -> {
+          if (missingNames.remove(name)) {
+            extended.setCursor(name, value);
+          } else if (!containsKey(name)) {
+            extended.omittedCount++;
+          }
+        });
+    missingNames.forEach(name -> extended.heapBytes += estimateBytes(name));
+    missingNames.addAll(unstoredNames);
+    extended.unstoredNames = missingNames;
+    return extended;
+  }
+
+  boolean isPartial() {
     return omittedBytes > 0;
+  }
+
+  /** Returns whether {@link #get} is right for each of {@code changes}, and the count is known. */
+  boolean canCheck(List<CursorChange> changes) {
+    return !isPartial()
+        || changes.stream()
+            .allMatch(change -> omittedCount != UNKNOWN_COUNT && isKnown(change.name()));
+  }
+
+  /** Returns the number of the stream's cursors, if {@link #canCheck} holds for any change. */
+  int getTotalCount() {
+    return size() + omittedCount;
   }
 
   /** Returns the heap during a checkpoint, which reads the omitted cursors to write them again. */
@@ -57,14 +133,22 @@ final class CursorMap extends TreeMap<String, Long> {
     return heapBytes + omittedBytes;
   }
 
-  void setCursor(String name, Long value) {
+  int getHeapBytes() {
+    return heapBytes;
+  }
+
+  private boolean isKnown(String name) {
+    return !isPartial() || containsKey(name) || unstoredNames.contains(name);
+  }
+
+  private void setCursor(String name, Long value) {
     if (put(name, value) == null) {
-      boolean isLatin1 = name.chars().allMatch(character -> character <= 0xFF);
-      heapBytes += CURSOR_BYTES + (isLatin1 ? 1 : 2) * name.length();
+      heapBytes += estimateBytes(name);
     }
   }
 
-  int getHeapBytes() {
-    return heapBytes;
+  private static int estimateBytes(String name) {
+    boolean isLatin1 = name.chars().allMatch(character -> character <= 0xFF);
+    return CURSOR_BYTES + (isLatin1 ? 1 : 2) * name.length();
   }
 }

@@ -165,12 +165,10 @@ public final class EntryApplier {
         streams.add(stream);
       } else if (rows.getType() <= Rows.LAST_STREAM_TYPE) {
         Stream stream = findStream(rows.body);
-        boolean needsCursors =
-            rows.getType() == Rows.PUBLISH
-                && StreamWrite.hasConditions(rows.body.readVarintAsInt());
         streams.add(stream);
-        if (!stream.isLoaded(needsCursors) && loadingStreams.add(stream)) {
-          state.streams.loadForEntry(stream, needsCursors, isPreload, () -> onLoadFinished(stream));
+        if (!stream.isLoaded && loadingStreams.add(stream)) {
+          state.streams.loadForEntry(
+              stream, /* needsCursors= */ false, isPreload, () -> onLoadFinished(stream));
         }
       }
     }

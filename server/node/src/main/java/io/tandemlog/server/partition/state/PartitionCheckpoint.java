@@ -18,6 +18,8 @@ import io.tandemlog.server.replication.StateMachine;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -117,7 +119,11 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
   private StreamState addStoredCursors(StreamState stream, byte[] key) {
     StreamState stored =
         StreamState.readCompact(Unpooled.wrappedBuffer(requireNonNull(store.get(key))));
-    return new StreamState(
-        stream.firstOffset(), stream.nextOffset(), stream.isDeleted(), stored.cursors());
+    Map<String, Long> cursors = stored.cursors();
+    if (!stream.cursors().isEmpty()) {
+      cursors = new TreeMap<>(cursors);
+      cursors.putAll(stream.cursors());
+    }
+    return new StreamState(stream.firstOffset(), stream.nextOffset(), stream.isDeleted(), cursors);
   }
 }

@@ -2,10 +2,12 @@ package io.tandemlog.server.partition.state;
 
 import io.tandemlog.server.messages.ArrayReader;
 import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.server.messages.operation.CursorChange;
 import io.tandemlog.server.messages.operation.Prepare;
 import io.tandemlog.server.messages.operation.StreamWrite;
 import io.tandemlog.server.messages.operation.TransactionId;
 import io.tandemlog.server.messages.operation.WriteConditions;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction's write to one stream, in a leader's overlay. */
@@ -130,6 +132,10 @@ public final class PendingWrite {
 
   /** Returns whether the stream has all in memory that this write reads or changes. */
   public boolean isStreamLoaded() {
-    return stream.isLoaded(conditions != null);
+    return stream.isLoadedFor(getCursorChanges());
+  }
+
+  List<CursorChange> getCursorChanges() {
+    return conditions == null ? List.of() : conditions.cursors();
   }
 }

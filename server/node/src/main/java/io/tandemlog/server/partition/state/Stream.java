@@ -1,5 +1,7 @@
 package io.tandemlog.server.partition.state;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.StreamState;
@@ -10,6 +12,7 @@ import io.tandemlog.server.partition.index.RecentIndex;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,7 +122,7 @@ public final class Stream extends StreamName {
   }
 
   private boolean hasOmittedCursors() {
-    return cursors != null && cursors.isPlaceholder();
+    return cursors != null && cursors.isPartial();
   }
 
   @Nullable CursorMap getCursorMap() {
@@ -130,8 +133,29 @@ public final class Stream extends StreamName {
     if (hasOmittedCursors()) {
       throw new IllegalStateException("the cursors of stream \"" + this + "\" are not loaded");
     }
-    CursorMap current = overlay != null && overlay.cursors != null ? overlay.cursors : cursors;
+    return getLoadedCursors();
+  }
+
+  /** Returns at least the cursors of the writes for which the stream is loaded, if they exist. */
+  public Map<String, Long> getLoadedCursors() {
+    CursorMap current = getPublishedCursors();
     return current == null ? Map.of() : current;
+  }
+
+  /** Returns the number of all cursors. The stream must be loaded for a write that names one. */
+  public int getCursorCount() {
+    CursorMap current = getPublishedCursors();
+    return current == null ? 0 : current.getTotalCount();
+  }
+
+  /** Returns whether a write with {@code changes} can be checked and published. */
+  boolean isLoadedFor(List<CursorChange> changes) {
+    CursorMap current = changes.isEmpty() ? null : getPublishedCursors();
+    return isLoaded && (current == null || current.canCheck(changes));
+  }
+
+  private @Nullable CursorMap getPublishedCursors() {
+    return overlay != null && overlay.cursors != null ? overlay.cursors : cursors;
   }
 
   int getCursorBytes() {
@@ -156,10 +180,10 @@ public final class Stream extends StreamName {
   }
 
   /**
-   * Loads the parts that are missing; the others may be newer than {@code stored}. Omits the
-   * cursors if {@code stored} is longer than {@code maxBytes}.
+   * Loads the parts that are missing; the others may be newer than {@code stored}. If that is
+   * longer than {@code maxBytes}, it omits all cursors but the {@code needed} ones.
    */
-  void load(byte @Nullable [] stored, int maxBytes) {
+  void load(byte @Nullable [] stored, int maxBytes, List<CursorChange> needed) {
     if (stored != null && !isLoaded(true)) {
       ByteBuf input = Unpooled.wrappedBuffer(stored);
       StreamState state = StreamState.readCompact(input);
@@ -169,14 +193,18 @@ public final class Stream extends StreamName {
         isSealed = state.isDeleted();
         epoch = input.isReadable() ? Wire.readVarintAsInt(input) : 0;
         timelineStarts = input.isReadable() ? Wire.readVarints(input) : TimelineStarts.NONE;
+        cursors = state.cursors().isEmpty() ? null : CursorMap.createPlaceholder(stored.length);
       }
-      if (state.cursors().isEmpty()) {
-        cursors = null;
-      } else if (stored.length > maxBytes) {
-        cursors = CursorMap.createPlaceholder(stored.length);
-      } else {
-        cursors = new CursorMap();
-        state.cursors().forEach(cursors::setCursor);
+      UnaryOperator<CursorMap> addStored =
+          map ->
+              stored.length > maxBytes
+                  ? map.addStored(state.cursors(), needed)
+                  : map.addAllStored(state.cursors());
+      if (cursors != null) {
+        cursors = addStored.apply(cursors);
+      }
+      if (overlay != null && overlay.cursors != null) {
+        overlay.cursors = addStored.apply(overlay.cursors);
       }
     }
     isLoaded = true;
@@ -184,7 +212,7 @@ public final class Stream extends StreamName {
 
   /** Drops the cursors, which must be in the store, until a load needs them. */
   void omitCursors() {
-    cursors = CursorMap.createPlaceholder(getCursorBytes());
+    cursors = CursorMap.createPlaceholder(requireNonNull(cursors).getCheckpointBytes());
   }
 
   void appendRecord(

@@ -38,7 +38,10 @@ public final class StreamCache {
   /** The heap of a pending load: its stream, its queue entry and its callback. */
   private static final int LOAD_BYTES = 256;
 
-  /** A load that needs no cursors omits those of a longer state. A small cache lowers the limit. */
+  /**
+   * A load omits the cursors of a longer state that it does not need. A small cache lowers the
+   * limit.
+   */
   private static final int MAX_EAGER_STATE_BYTES = 128;
 
   /** The cursors that a stream keeps while only its subscribers keep it in memory. */
@@ -90,8 +93,17 @@ public final class StreamCache {
    */
   private boolean hasAllStreams;
 
-  /** The callback of an optional load may run while its stream is still not loaded. */
-  private record Load(Stream stream, boolean needsCursors, boolean isOptional, Runnable callback) {}
+  /**
+   * The callback of an optional load may run while its stream is still not loaded.
+   *
+   * @param namedCursors the cursors that it loads even without {@code needsCursors}
+   */
+  private record Load(
+      Stream stream,
+      boolean needsCursors,
+      List<CursorChange> namedCursors,
+      boolean isOptional,
+      Runnable callback) {}
 
   /** {@code capacityBytes} gives the heap of written streams above which clean ones are evicted. */
   public StreamCache(
@@ -167,7 +179,7 @@ public final class StreamCache {
     if (stream.isLoaded(needsCursors)) {
       callback.run();
     } else {
-      enqueueLoad(readLoads, new Load(stream, needsCursors, false, callback));
+      enqueueLoad(readLoads, new Load(stream, needsCursors, List.of(), false, callback));
     }
   }
 
@@ -198,7 +210,12 @@ public final class StreamCache {
 
   /** Loads what a leader's {@code write} needs, ahead of the loads for reads. */
   public void loadForWrite(PendingWrite write, Runnable callback) {
-    enqueueWriteLoad(write.stream, write.conditions != null, /* isOptional= */ false, callback);
+    enqueueWriteLoad(
+        write.stream,
+        /* needsCursors= */ false,
+        write.getCursorChanges(),
+        /* isOptional= */ false,
+        callback);
   }
 
   /**
@@ -208,7 +225,7 @@ public final class StreamCache {
   void loadForEntry(Stream stream, boolean needsCursors, boolean isOptional, Runnable callback) {
     hasWaitingEntry = true;
     hasPreloadedStreams = true;
-    enqueueWriteLoad(stream, needsCursors, isOptional, callback);
+    enqueueWriteLoad(stream, needsCursors, List.of(), isOptional, callback);
   }
 
   /** Loads a stream with its cursors on the calling worker, before the loop uses this cache. */
@@ -216,18 +233,23 @@ public final class StreamCache {
     loadStream(
         stream,
         /* needsCursors= */ true,
+        List.of(),
         reader.get(PartitionKeys.getStreamKey(partitionId, stream)));
   }
 
   private void enqueueWriteLoad(
-      Stream stream, boolean needsCursors, boolean isOptional, Runnable callback) {
+      Stream stream,
+      boolean needsCursors,
+      List<CursorChange> namedCursors,
+      boolean isOptional,
+      Runnable callback) {
     pinForWrite(stream);
     Runnable completion =
         () -> {
           unpinForWrite(stream);
           callback.run();
         };
-    enqueueLoad(writeLoads, new Load(stream, needsCursors, isOptional, completion));
+    enqueueLoad(writeLoads, new Load(stream, needsCursors, namedCursors, isOptional, completion));
   }
 
   private void addToCache(Stream stream) {
@@ -372,11 +394,15 @@ public final class StreamCache {
     return capacityBytes.getAsLong() + (hasPreloadedStreams ? getMaxLoadCount() * LOAD_BYTES : 0);
   }
 
-  private void loadStream(Stream stream, boolean needsCursors, byte @Nullable [] stored) {
+  private void loadStream(
+      Stream stream,
+      boolean needsCursors,
+      List<CursorChange> namedCursors,
+      byte @Nullable [] stored) {
     int previousBytes = stream.getHeapBytes();
     int maxEagerBytes =
         (int) Math.min(MAX_EAGER_STATE_BYTES, capacityBytes.getAsLong() / MAX_LOAD_BATCH);
-    stream.load(stored, needsCursors ? Integer.MAX_VALUE : maxEagerBytes);
+    stream.load(stored, needsCursors ? Integer.MAX_VALUE : maxEagerBytes, namedCursors);
     if (stream.isCached) {
       int addedBytes = stream.getHeapBytes() - previousBytes;
       cachedBytes += addedBytes;
@@ -448,7 +474,7 @@ public final class StreamCache {
     for (int i = 0; i < batch.size(); i++) {
       Load load = batch.get(i);
       if (i < states.length) {
-        loadStream(load.stream, load.needsCursors, states[i]);
+        loadStream(load.stream, load.needsCursors, load.namedCursors, states[i]);
       }
       if (i < states.length || load.isOptional) {
         load.callback.run();
