@@ -2,7 +2,13 @@ package io.tandemlog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tandemlog.cli.io.Console;
 import io.tandemlog.localcluster.LocalCluster;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.PrintWriter;
+import java.io.Writer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import tools.jackson.databind.JsonNode;
@@ -56,6 +62,28 @@ class AdminCommandsTest {
     try {
       assertThat(awaitExitCode(1, "node", "safe-to-stop", nodes.getAddress(1)).output())
           .contains("NOT safe");
+      OutputStream closedPipe =
+          new OutputStream() {
+            @Override
+            public void write(int value) throws IOException {
+              throw new IOException("Broken pipe");
+            }
+          };
+      Console console =
+          new Console(
+              InputStream.nullInputStream(),
+              closedPipe,
+              new PrintWriter(Writer.nullWriter()),
+              false);
+      assertThat(
+              TandemCommand.execute(
+                  console,
+                  "node",
+                  "safe-to-stop",
+                  nodes.getAddress(1),
+                  "--servers",
+                  nodes.getAddress(0)))
+          .isEqualTo(1);
     } finally {
       nodes.resumeNode(2);
     }

@@ -22,7 +22,7 @@ class LauncherTest {
       echo "Maven output"
       ! grep -q broken tools/cli/src/main/Source.java || exit 1
       mkdir -p benchmarks/bench/target/lib
-      touch benchmarks/bench/target/tandem-bench-1.jar benchmarks/bench/target/lib/tandem-cli-1.jar
+      touch benchmarks/bench/target/tandem-bench-1.jar benchmarks/bench/target/lib/tandem-cli-1.jar benchmarks/bench/target/lib/tandem-cli-0.jar
       mkdir -p tools/testkit/target && touch tools/testkit/target/tandem-testkit-1.jar
       """;
 
@@ -47,6 +47,7 @@ class LauncherTest {
             "tools/local-cluster/src/main/resources/io/tandemlog/localcluster/server-jvm.options")) {
       writeExecutable(project.resolve(file), Files.readString(Path.of("../..", file)));
     }
+    Files.writeString(project.resolve("pom.xml"), "  <version>1</version>\n");
     writeSource("first");
     writeExecutable(directory.resolve("jdk/release"), "JAVA_VERSION=\"25.0.1\"\n");
     writeExecutable(
@@ -120,6 +121,16 @@ class LauncherTest {
     writeSource("fifth");
     readOutput(startLauncher("status"));
     assertThat(libraries).doesNotExist();
+  }
+
+  @Test
+  void closedStandardInputLeavesNoDescriptorForTheJvm() throws Exception {
+    Path launcher = project.resolve("bin/tandem");
+    Files.move(launcher, project.resolve("bin/original"));
+    writeExecutable(launcher, "#!/bin/sh\nexec \"$(dirname \"$0\")/original\" \"$@\" <&-\n");
+    writeExecutable(directory.resolve("jdk/bin/java"), "#!/bin/sh\nreadlink /proc/self/fd/0\n");
+
+    assertThat(readOutput(startLauncher("commit"))).containsExactly("/dev/null");
   }
 
   private Process startLauncher(String... arguments) throws IOException {

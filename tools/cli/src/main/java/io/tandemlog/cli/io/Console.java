@@ -44,10 +44,12 @@ public record Console(
         "tandem: " + TerminalText.escapeMessage(TOKEN.matcher(message).replaceAll("(a token)")));
   }
 
-  /** Prints one line of results, which must already be escaped. */
+  /** Prints one line of results, which must already be escaped. A closed pipe ends no command. */
   public void printResult(String line) {
     try (ResultWriter writer = new ResultWriter(this)) {
       writer.writeLine(line);
+    } catch (OutputClosedException _) {
+      // The command may have steps left, and its exit code may be its answer.
     }
   }
 
