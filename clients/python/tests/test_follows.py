@@ -9,7 +9,7 @@ from unittest import mock
 import pytest
 
 from assertions import assert_error
-from fake_gateway import wait_until
+from fake_gateway import FakeGateway, wait_until
 from tandemlog import CaughtUp, ErrorCode, Opened, Position, Record, TandemError
 
 
@@ -266,3 +266,42 @@ async def test_follows_from_the_largest_count(cluster, client):
     await follow.wait_opened()
     assert cluster.sent_record_count == 3
     assert await take_offsets(follow, 3) == [0, 1, 2]
+
+
+async def test_reopens_a_follow_as_starting_until_it_has_caught_up(cluster, client):
+    starting_flag = 16
+    cluster.append_records("a", 3)
+    with mock.patch.object(FakeGateway, "deliver_records"):
+        follow = client.follow("a", Position.last(3))
+        await follow.wait_opened()
+        cluster.gateway.transport.abort()
+        await wait_until(lambda: client.statistics.reconnects)
+        await client.stat("a")
+        assert cluster.gateway.find_follow("a").flags & starting_flag
+    await client.stat("a")
+    assert await take_offsets(follow, 3) == [0, 1, 2]
+    await client.stat("a")
+    cluster.gateway.transport.abort()
+    await wait_until(lambda: client.statistics.reconnects == 2)
+    await client.stat("a")
+    assert not cluster.gateway.find_follow("a").flags & starting_flag
+
+
+async def test_a_read_does_not_time_out_while_its_record_arrives(cluster, create_client):
+    client = await create_client(request_timeout=1000, silence_timeout=100_000)
+    cluster.append_records("a", 1, 1000)
+    loop, transport, frames = asyncio.get_running_loop(), cluster.gateway.transport, []
+    with mock.patch.object(FakeGateway, "deliver_records"):
+        record = asyncio.ensure_future(anext(client.read("a")))
+        await wait_until(lambda: cluster.gateway.follows)
+    with mock.patch.object(cluster.gateway, "transport", write=frames.append) as replacement:
+        replacement.is_closing.return_value = False
+        cluster.gateway.deliver_records()
+    cluster.gateway.is_silent = True
+    get_time, skipped_seconds = loop.time, 0
+    with mock.patch.object(loop, "time", side_effect=lambda: get_time() + skipped_seconds):
+        for index in range(0, len(frames[0]), 100):
+            transport.write(frames[0][index : index + 100])
+            await asyncio.sleep(0.01)
+            skipped_seconds += 200
+        assert (await record).offset == 0

@@ -49,6 +49,8 @@ class ConnectionListener(Protocol):
 
     def on_frame(self, frame_type: int, reader: Reader) -> None: ...
 
+    def on_partial_record(self, follow_id: int) -> None: ...
+
     def on_flush(self) -> None:
         """Adds pending frames to the batch that is about to be written."""
 
@@ -262,6 +264,8 @@ class GatewayConnection:
                     self._on_connection_frame(attempt, frame_type, Reader(body))
                 if attempt is not self._attempt:
                     return
+            if (follow_id := attempt.splitter.peek_partial_record()) is not None:
+                self._listener.on_partial_record(follow_id)
         except wire.DECODE_ERRORS as error:
             _LOGGER.warning("%s sent a malformed frame: %s", attempt.address, error)
             self._fail_attempt(ErrorCode.UNAVAILABLE, f"malformed frame: {error}")

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import math
 from collections import deque
 from typing import TYPE_CHECKING
 
@@ -26,6 +27,8 @@ class Consumer:
         self.subscriptions: dict[str, Subscription] = {}
         self.queued_count = 0
         self.taken_since_check = 0
+        # When a record, or a part of one, last arrived.
+        self.receive_time = -math.inf
         self.is_closed = False
         self.close_reason: TandemError | None = None
         self._ready: deque[Subscription] = deque()

@@ -55,6 +55,9 @@ class ClientCore:
         else:
             raise MalformedFrameError(f"unexpected frame type {frame_type}")
 
+    def on_partial_record(self, follow_id: int) -> None:
+        self.follows.on_partial_record(follow_id)
+
     def on_flush(self) -> None:
         # Opens are bounded per iteration and commits are not, so commits come last.
         self.follows.send_queued()

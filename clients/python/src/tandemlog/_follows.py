@@ -141,6 +141,10 @@ class FollowTable:
         else:
             raise MalformedFrameError(f"FOLLOW_CLOSED for open follow_id {follow_id}")
 
+    def on_partial_record(self, follow_id: int) -> None:
+        if subscription := self._subscriptions_by_id.get(follow_id):
+            subscription.consumer.receive_time = self.loop.time()
+
     def send_queued(self) -> None:
         gateway = self._gateway
         used_bytes = self._held_bytes - self._exempt_bytes + self._credit_bytes * _MAX_EXPANSION
@@ -221,6 +225,9 @@ class FollowTable:
         subscription.queued_bytes += frame_bytes
         subscription.record_credit -= 1
         subscription.byte_credit -= frame_bytes
+        if subscription.record_credit <= 0 or subscription.byte_credit <= 0:
+            subscription.is_starting = False
+        consumer.receive_time = self.loop.time()
         self._held_bytes += frame_bytes + _RECORD_OVERHEAD_BYTES
         consumer.queued_count += 1
         consumer.mark_ready(subscription)

@@ -150,6 +150,10 @@ class SnapshotReader(ResumableIterator[Record]):
     async def _wait_for_records(self, follow: Follow, stream: str) -> None:
         follow._consumer.raise_close_reason()
         if self._waited_seconds >= self._timeout:
+            # On a slow link, one record or those of later streams can take longer than the timeout.
+            receive_time = max(follow._consumer.receive_time for _, follow in self._opened)
+            self._waited_seconds = min(self._timeout, self._table.loop.time() - receive_time)
+        if self._waited_seconds >= self._timeout:
             message = f'the read received no record of stream "{stream}" for {self._timeout:g} s'
             raise TandemError(ErrorCode.TIMEOUT, message, stream)
         start_time = self._table.loop.time()

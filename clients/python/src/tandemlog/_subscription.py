@@ -22,6 +22,7 @@ _HEADERS_ONLY_FLAG = 1
 _RESUMED_FLAG = 2
 _CAUGHT_UP_FLAG = 4
 _SNAPSHOT_FLAG = 8
+_STARTING_FLAG = 16
 _HISTORY_AND_TIMELINE_BYTES = 9
 
 
@@ -43,6 +44,7 @@ class Subscription:
         "is_in_ready_queue",
         "is_past_tail",
         "is_rewound",
+        "is_starting",
         "next_offset",
         "queued_bytes",
         "receive_offset",
@@ -79,6 +81,8 @@ class Subscription:
         self.is_rewound = False
         # How many rewinds have dropped all its records since the consumer last took one.
         self.starvation_count = 0
+        # Whether the gateway chose its start, and it has neither caught up nor used up its credit.
+        self.is_starting = start.kind != StartKind.OFFSET
         self._start = start
         self._caught_up_offset = MAX_INT64
         self._is_opened_reported = self._is_caught_up_reported = False
@@ -106,7 +110,7 @@ class Subscription:
         elif self._caught_up_offset != MAX_INT64:
             flags |= _RESUMED_FLAG | _CAUGHT_UP_FLAG
         elif is_resolved:
-            flags |= _RESUMED_FLAG
+            flags |= _RESUMED_FLAG | (_STARTING_FLAG if self.is_starting else 0)
         self.record_credit = self.byte_credit = 0
         self.record_credit = self._get_record_grant()
         self.byte_credit = self._get_byte_grant(byte_window)

@@ -41,6 +41,8 @@ INT64 = struct.Struct(">q")
 INT64_PAIR = struct.Struct(">qq")
 
 _SINGLE_BYTES = [bytes([value]) for value in range(0x80)]
+# A frame's header, and the longest follow id.
+_RECORD_PREFIX_BYTES = 10
 
 
 class MalformedFrameError(Exception):
@@ -169,3 +171,9 @@ class FrameSplitter:
             end_index += 5
         self._partial = bytearray(data[index:])
         self._required_bytes = end_index - index
+
+    def peek_partial_record(self) -> int | None:
+        """Returns the follow id of the RECORD frame that has partly arrived, if there is one."""
+        if len(self._partial) < _RECORD_PREFIX_BYTES or self._partial[4] != RECORD:
+            return None
+        return Reader(bytes(self._partial[5:_RECORD_PREFIX_BYTES])).read_varint()

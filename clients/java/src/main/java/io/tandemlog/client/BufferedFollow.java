@@ -1,5 +1,6 @@
 package io.tandemlog.client;
 
+import io.tandemlog.protocol.StartKind;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
@@ -23,6 +24,7 @@ abstract class BufferedFollow implements Follow {
   private static final int RESUMED_FLAG = 2;
   private static final int CAUGHT_UP_FLAG = 4;
   private static final int SNAPSHOT_FLAG = 8;
+  private static final int STARTING_FLAG = 16;
 
   /** A follow is slow if its queue would take more than this many stall checks to drain. */
   private static final int MAX_BACKLOG_CHECKS = 8;
@@ -74,6 +76,9 @@ abstract class BufferedFollow implements Follow {
   /** Whether it waits beyond the stream's end, so that its offset refers to no record. */
   private boolean isPastTail;
 
+  /** Whether the gateway chose its start, and it has neither caught up nor used up its credit. */
+  private boolean isStarting;
+
   private boolean wasSlowAtLastCheck;
   private boolean isStarted;
   private boolean isClosed;
@@ -92,6 +97,7 @@ abstract class BufferedFollow implements Follow {
     this.stream = stream;
     this.options = options;
     this.demand = options.initialDemand();
+    this.isStarting = options.start().kind != StartKind.OFFSET;
     this.historyId = options.start().history.partitionHistoryId();
     this.timelineId = options.start().history.timelineId();
   }
@@ -103,6 +109,9 @@ abstract class BufferedFollow implements Follow {
   long getSnapshotEndOffset() {
     return 0;
   }
+
+  /** Called on the loop when a record, or a part of one, has arrived. */
+  void onRecordBytes() {}
 
   private boolean isSnapshot() {
     return getSnapshotEndOffset() > 0;
@@ -274,6 +283,7 @@ abstract class BufferedFollow implements Follow {
     int flags =
         (options.isHeadersOnly() ? HEADERS_ONLY_FLAG : 0)
             | (nextOffset >= 0 ? RESUMED_FLAG : 0)
+            | (nextOffset >= 0 && isStarting ? STARTING_FLAG : 0)
             | (caughtUpOffset != Long.MAX_VALUE ? CAUGHT_UP_FLAG : 0)
             | (isSnapshot() ? RESUMED_FLAG | SNAPSHOT_FLAG : 0);
     output.writeByte(flags).writeByte(start.kind);
@@ -324,6 +334,7 @@ abstract class BufferedFollow implements Follow {
   final synchronized void onCaughtUp() {
     if (caughtUpOffset == Long.MAX_VALUE && nextOffset >= 0 && !isEnded()) {
       caughtUpOffset = getReceiveOffset();
+      isStarting = false;
       notifyConsumer();
     }
   }
@@ -348,6 +359,7 @@ abstract class BufferedFollow implements Follow {
     queuedBytes += frameBytes;
     recordCredit--;
     byteCredit -= frameBytes;
+    isStarting &= recordCredit > 0 && byteCredit > 0;
     notifyConsumer();
   }
 

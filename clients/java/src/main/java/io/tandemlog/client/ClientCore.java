@@ -101,6 +101,11 @@ final class ClientCore implements GatewayConnection.Listener {
   }
 
   @Override
+  public void onPartialFrame(ByteBuf received) {
+    follows.onPartialFrame(received);
+  }
+
+  @Override
   public void onWritable() {
     commits.deferSend();
     follows.deferSend();

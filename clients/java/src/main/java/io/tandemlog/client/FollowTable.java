@@ -120,6 +120,7 @@ final class FollowTable {
     switch (frameType) {
       case FrameType.RECORD -> {
         follow.onRecord(Wire.readVarint(body), body, frameBytes);
+        follow.onRecordBytes();
         stallMonitor.watchFollow(follow);
       }
       case FrameType.FOLLOW_OPENED -> {
@@ -133,6 +134,17 @@ final class FollowTable {
       case FrameType.FOLLOW_CAUGHT_UP -> follow.onCaughtUp();
       case FrameType.FOLLOW_ENDED -> onEnded(follow, ErrorDetail.read(body));
       default -> throw new MalformedFrameException("FOLLOW_CLOSED for open follow_id " + id);
+    }
+  }
+
+  void onPartialFrame(ByteBuf received) {
+    if (received.readableBytes() > Long.BYTES
+        && received.getByte(received.readerIndex()) == FrameType.RECORD) {
+      int id = Wire.readVarintAsInt(received.duplicate().skipBytes(1));
+      BufferedFollow follow = usedIds.get(id) ? followsById.get(id) : null;
+      if (follow != null) {
+        follow.onRecordBytes();
+      }
     }
   }
 

@@ -60,6 +60,9 @@ final class GatewayConnection {
 
     void onFrame(int frameType, ByteBuf body);
 
+    /** Reports the start of a frame, from its type on. The indexes must stay unchanged. */
+    void onPartialFrame(ByteBuf received);
+
     void onWritable();
 
     /** Reports a revoked token, or that every server refused the first connection for good. */
@@ -340,10 +343,7 @@ final class GatewayConnection {
       if (attempt != this) {
         return;
       }
-      if (silentTickCount >= LATE_TICKS) {
-        extendedTimeoutEndNanos = loop.getNanos() + EXTENDED_TIMEOUT_PERIOD_NANOS;
-      }
-      silentTickCount = 0;
+      endSilence();
       if (frameType == FrameType.CONNECTION_ERROR) {
         onConnectionError(ErrorDetail.read(body));
       } else if (frameType == FrameType.GOAWAY) {
@@ -368,6 +368,21 @@ final class GatewayConnection {
       } else {
         listener.onFrame(frameType, body);
       }
+    }
+
+    @Override
+    public void onPartialFrame(int length, ByteBuf received) {
+      if (attempt == this && isReady) {
+        endSilence();
+        listener.onPartialFrame(received);
+      }
+    }
+
+    private void endSilence() {
+      if (silentTickCount >= LATE_TICKS) {
+        extendedTimeoutEndNanos = loop.getNanos() + EXTENDED_TIMEOUT_PERIOD_NANOS;
+      }
+      silentTickCount = 0;
     }
 
     @Override

@@ -61,6 +61,12 @@ final class SnapshotReader implements Runnable {
       return endOffset;
     }
 
+    /** On a slow link, one record or those of later streams can take longer than the timeout. */
+    @Override
+    void onRecordBytes() {
+      hasProgressed = true;
+    }
+
     @Override
     void wakeConsumer(Executor executor) {
       if (this == current) {

@@ -74,6 +74,23 @@ class CatchUpTest {
   }
 
   @Test
+  void readFinishesBeforeTheConnectionsFollowsHaveCaughtUp() {
+    scenario.commit(writer, appendToAll("settings", busyStream));
+    String backlog = scenario.findStream(scenario.cluster.getNode(1), "backlog");
+    scenario.commit(writer, appendToAll("x".repeat(20_000), backlog));
+    scenario.network.setExtraDelay(gateway.getHost(), 20 * MILLISECOND);
+    List<FollowEvents> follows =
+        IntStream.range(0, 2000)
+            .mapToObj(_ -> FollowEvents.followStream(reader, backlog, Position.offset(0)))
+            .toList();
+    scenario.cluster.waitUntil("the last open", () -> follows.getLast().openedOffset >= 0);
+
+    scenario.cluster.waitFor(reader.readAll(List.of(busyStream), Position.earliest()));
+
+    assertThat(follows).filteredOn(follow -> follow.texts.isEmpty()).hasSizeGreaterThan(500);
+  }
+
+  @Test
   void shortPauseOfTheClientCausesNoFetch() {
     ClusterSettings settings = ClusterSettings.createDefault(3, 3);
     Scenario largeHeap = new Scenario(1, settings.withData(DataSettings.createDefault(1L << 30)));

@@ -162,6 +162,22 @@ class ReadConsistencyTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void startingFollowGetsTrimmedRecordsAfterAReconnect(int firstOffset) {
+    scenario.commit(writer, appendToAll("record", inbox, inbox, inbox));
+    scenario.network.setExtraDelay(inboxLeader.getHost(), STEP_NANOS / 10);
+    FollowEvents events = FollowEvents.followStream(reader, inbox, Position.last(3));
+    cluster.waitUntil("the open", () -> events.openedOffset >= 0);
+    reader.setReading(false);
+    cluster.waitFor(writer.trim(inbox, firstOffset));
+    assertThat(events.texts).isEmpty();
+    reader.reconnect();
+    reader.setReading(true);
+
+    events.awaitTexts(scenario, List.of("record", "record", "record"));
+  }
+
   @Test
   void followChecksThePartitionHistoryOfItsPosition() {
     scenario.commit(writer, appendToAll("record", inbox));

@@ -242,9 +242,14 @@ public final class ConnectionCommits {
     long windowBytes = scaleWindow();
     if (isActive(nowNanos) && Math.abs(windowBytes - grantedWindowBytes) > grantedWindowBytes / 8) {
       grantedWindowBytes = windowBytes;
-      Wire.writeVarint(output.beginFrame(FrameType.COMMIT_WINDOW), windowBytes);
-      output.endFrame();
+      sendWindow();
     }
+  }
+
+  /** Sends the granted window. Repeating it has no effect on any client. */
+  public void sendWindow() {
+    Wire.writeVarint(output.beginFrame(FrameType.COMMIT_WINDOW), grantedWindowBytes);
+    output.endFrame();
   }
 
   public void close() {

@@ -56,6 +56,8 @@ final class ClientConnection implements ConnectionHandler {
   private long receivedBytes;
   private long lastHeardNanos;
   private long moveNanos;
+  private long writtenBytesAtLastTick;
+  private boolean hasReceivedPartialFrame;
   private boolean usesStreams;
   private boolean isClosed;
 
@@ -142,6 +144,8 @@ final class ClientConnection implements ConnectionHandler {
 
   @Override
   public void onPartialFrame(int length, ByteBuf received) {
+    lastHeardNanos = gateway.loop.getNanos();
+    hasReceivedPartialFrame = true;
     input.recordPartialFrame(length, received);
   }
 
@@ -177,7 +181,13 @@ final class ClientConnection implements ConnectionHandler {
     requests.onTick(nowNanos);
     if (commits != null) {
       commits.onTick(nowNanos);
+      // The client's PING waits behind its large frame, and it would take the silence for a failure.
+      if (hasReceivedPartialFrame && output.getWrittenBytes() == writtenBytesAtLastTick) {
+        commits.sendWindow();
+      }
     }
+    hasReceivedPartialFrame = false;
+    writtenBytesAtLastTick = output.getWrittenBytes();
   }
 
   /** Returns whether a node that is cut off should send this client away now. */

@@ -68,7 +68,8 @@ final class CatchUpScheduler {
 
   void enqueue(Follow follow, boolean isUrgent) {
     follow.setPhase(Follow.Phase.QUEUED);
-    follow.owner.catchUpQueue.add(follow, isUrgent);
+    // A read has a timeout, so it cannot wait behind all follows of its connection.
+    follow.owner.catchUpQueue.add(follow, isUrgent || follow.isSnapshot());
     activate(follow.owner.catchUpQueue);
   }
 
@@ -189,7 +190,7 @@ final class CatchUpScheduler {
       follow = turn.follow();
       partition = turn.partition();
       this.subscription = subscription;
-      isUrgent = turn.isUrgent();
+      isUrgent = turn.isUrgent() && !follow.isSnapshot();
       backoffLevel = backoffLevelsByPartition.get(subscription.partitionId);
       knownTailOffset = subscription.tailOffset;
       offset = follow.nextOffset;

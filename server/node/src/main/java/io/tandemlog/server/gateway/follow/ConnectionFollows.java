@@ -38,6 +38,7 @@ public final class ConnectionFollows {
   private static final int RESUMED_FLAG = 2;
   private static final int CAUGHT_UP_FLAG = 4;
   private static final int SNAPSHOT_FLAG = 8;
+  private static final int STARTING_FLAG = 16;
 
   /** Bounds the queue of a client that opens and closes faster than the loop attaches. */
   private static final int MAX_CLOSED_OPENINGS = 1024;
@@ -123,7 +124,7 @@ public final class ConnectionFollows {
     if (follow.hasCaughtUp()) {
       follow.nextOffset = startValue;
     }
-    follow.setStarting(startKind != StartKind.OFFSET);
+    follow.setStarting(startKind != StartKind.OFFSET || (flags & STARTING_FLAG) != 0);
     String cursor = startKind == StartKind.CURSOR ? new String(cursorName, UTF_8) : "";
     openings.enqueue(new Opening(follow, name, startKind, startValue, cursor, isResumed));
     if (!isOpenJobSubmitted) {
@@ -471,7 +472,10 @@ public final class ConnectionFollows {
       StreamState state = result.state();
       long offset = state.resolveStart(opening.startKind, opening.startValue, opening.cursorName);
       ErrorDetail error = state.checkStart(subscription.toString(), offset, opening.cursorName);
-      if (error != null) {
+      // The first fetch finds out whether the leader still has the trimmed records.
+      boolean mayBeTrimmed =
+          opening.startKind == StartKind.OFFSET && follow.acceptsTrimmed() && !state.isDeleted();
+      if (error != null && !(mayBeTrimmed && error.code() == ErrorCode.OFFSET_TRIMMED)) {
         end(follow, error);
         return;
       }

@@ -79,6 +79,10 @@ final class Follow extends FollowId {
     flags |= SNAPSHOT_FLAG | CAUGHT_UP_FLAG;
   }
 
+  boolean isSnapshot() {
+    return (flags & SNAPSHOT_FLAG) != 0;
+  }
+
   /**
    * A follow whose start the gateway chose is starting until it reaches the tail or uses up its
    * credit.
