@@ -127,6 +127,15 @@ async def test_task_accepts_a_commit_that_is_hashed_before_or_after(client, rece
     assert (await asyncio.create_task(first)).offsets == [0]
 
 
+async def test_wait_accepts_a_hashed_commit_whose_task_has_not_run(client, received_texts):
+    for offset in range(2):
+        future = client.commit(create_transaction("a"))
+        futures = {future}
+        task = asyncio.create_task(future)
+        assert await asyncio.wait(futures) == (futures, set())
+        assert (await task).offsets == [offset]
+
+
 async def test_follow_refuses_calls_from_another_thread(client):
     follows = client.follow_many(["a"])
     calls = [

@@ -7,11 +7,22 @@ its answer by type, so the future changes its type. See journal/bug-python-task-
 
 import asyncio
 import sys
+from types import CoroutineType, FrameType
 from typing import NoReturn
 
 from .values import CommitResult
 
 _set_type = vars(object)["__class__"].__set__
+
+
+def _is_iscoroutine(frame: FrameType) -> bool:
+    return frame.f_code is asyncio.iscoroutine.__code__
+
+
+def _is_check_by_wait(frame: FrameType) -> bool:
+    """Returns whether `frame` is a call of `asyncio.iscoroutine` by `asyncio.wait`."""
+    caller = frame.f_back if _is_iscoroutine(frame) else None
+    return caller is not None and caller.f_code.co_qualname.startswith("wait.")
 
 
 class _PlainFuture(asyncio.Future[CommitResult]):
@@ -20,26 +31,29 @@ class _PlainFuture(asyncio.Future[CommitResult]):
     __slots__ = ()
 
     def send(self, value: None) -> object:
-        _set_type(self, _HashedFuture)
         return self.__await__().send(value)
 
     def throw(self, error: BaseException) -> NoReturn:
         raise error
 
 
-class _HashedFuture(_PlainFuture):
-    """Becomes a coroutine again for any caller of `asyncio.iscoroutine` but `asyncio.wait`."""
+class _UncachedType(type):
+    """Makes `asyncio.wait` miss the answer that `asyncio.iscoroutine` has cached for a task."""
+
+    def __hash__(cls) -> int:
+        return type.__hash__(cls) + _is_check_by_wait(sys._getframe(1))
+
+
+class _HashedFuture(_PlainFuture, metaclass=_UncachedType):
+    """Is a coroutine for any caller of `asyncio.iscoroutine` but `asyncio.wait`."""
 
     __slots__ = ()
 
     @property  # type: ignore[misc]
     def __class__(self) -> type:
         frame = sys._getframe(1)
-        if frame.f_code is asyncio.iscoroutine.__code__:
-            caller = frame.f_back
-            if caller is None or not caller.f_code.co_qualname.startswith("wait."):
-                _set_type(self, CommitFuture)
-        return type(self)
+        is_coroutine = _is_iscoroutine(frame) and not _is_check_by_wait(frame)
+        return CoroutineType if is_coroutine else type(self)
 
 
 class CommitFuture(_PlainFuture):

@@ -1,10 +1,10 @@
 package io.tandemlog.client;
 
-import io.tandemlog.protocol.StartKind;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.FrameType;
+import io.tandemlog.protocol.StartKind;
 import io.tandemlog.protocol.Wire;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;

@@ -25,7 +25,10 @@ class SlowClientLinkTest {
   @Test
   void largeRecordIsCommittedAndReadOnOneConnection() {
     TandemClient client =
-        scenario.cluster.addClient(builder -> builder.requestTimeout(Duration.ofSeconds(2))).client();
+        scenario
+            .cluster
+            .addClient(builder -> builder.requestTimeout(Duration.ofSeconds(2)))
+            .client();
 
     scenario.commit(client, appendToAll(TEXT, "large"));
     assertThat(client.getStatistics().getCount(Counter.RECONNECTS)).isZero();

@@ -181,7 +181,8 @@ final class ClientConnection implements ConnectionHandler {
     requests.onTick(nowNanos);
     if (commits != null) {
       commits.onTick(nowNanos);
-      // The client's PING waits behind its large frame, and it would take the silence for a failure.
+      // The client's PING waits behind its large frame, and it would take the silence for a
+      // failure.
       if (hasReceivedPartialFrame && output.getWrittenBytes() == writtenBytesAtLastTick) {
         commits.sendWindow();
       }
